@@ -318,9 +318,9 @@ class Service:
             self.paid, self.seqno = self.paid + count, reply["results"][-1]["seqno"]
         return status == 200
 
-    def pay(self, count, reference=""):
+    def pay(self, count, reference="", seconds=LONG):
         for done in range(0, count, 250):
-            require(self.try_to_pay(min(250, count - done), reference, LONG), "a payment failed")
+            require(self.try_to_pay(min(250, count - done), reference, seconds), "a payment failed")
 
     def balance(self):
         return self.ask("/v1/accounts/B")[1].get("balance")

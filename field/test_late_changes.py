@@ -103,3 +103,25 @@ def test_a_precondition_is_renewed_and_a_repeat_succeeds(site):
     assert precondition != "new"
     assert unfreeze(service, precondition)[0] == 200
     assert unfreeze(service, "soon")[0] == 400
+
+
+def test_other_changes_hold_back_neither_a_freeze_nor_a_revocation(site):
+    """A distant operator always finds that somebody near has changed something meanwhile."""
+    service = site.service()
+    key = service.new_key("deputy")
+    addition = {"changes": [{"add_operator": {"key": key}}]}
+    require(service.ask("/v1/directory", addition, "operator", LONG)[0] == 200, "not listed")
+    for path, change in [
+        ("/v1/account-changes", {"id": "A", "frozen": True}),
+        ("/v1/directory", {"revoke_key": {"key": key}}),
+    ]:
+        precondition = "new"
+        for limit in range(10):
+            headers = {"Kedge-Precondition": precondition}
+            status, reply = service.ask(path, {"changes": [change]}, "operator", LONG, headers)
+            if status != 409:
+                break
+            precondition = reply["error"]["precondition"]
+            service.operate("change-accounts", "B", "--credit-limit", limit)
+            service.ask("/v1/directory", addition, "deputy", LONG)
+        expect(status == 200, f"{change} to be made", reply)

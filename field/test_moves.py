@@ -37,7 +37,7 @@ def test_a_moved_replica_is_found_at_its_address_in_the_ledger(site):
         file.write_text(file.read_text().replace(f':{old}"', f':{service.ports["replica3"]}"'))
     service.start("replica3")
     service.operate("replica", "add", "replica3")
-    service.pay(500)
+    service.pay(500, seconds=15)
     assert service.opens(30), service.status("replica3")
 
 
@@ -53,14 +53,14 @@ def test_a_mirror_outlives_all_the_replicas_in_its_configuration(site):
         service.operate("replica", "replace", old, new)
         service.stop(old)
         service.names.remove(old)
-    service.pay(10)
+    service.pay(10, seconds=15)
     assert service.opens(30)
     service.stop("mirror1")
     recovery = service.recover()
     assert recovery.ok, recovery
     shutil.copy(service.identity, service.node("mirror1") / "service.pem")
     service.start("mirror1")
-    service.pay(10)
+    service.pay(10, seconds=15)
     assert service.opens(30), service.log("mirror1")[-600:]
 
 

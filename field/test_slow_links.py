@@ -45,7 +45,7 @@ def test_replicas_far_apart_restart_elect_and_recover(site, round_trip):
     service.slow_down(round_trip=round_trip)
     service.start()
     assert service.opens(60), [service.status(name) for name in service.names]
-    service.pay(500)
+    service.pay(500, seconds=15)
     leader = service.leader()
     service.stop(leader)
     assert service.try_to_pay(seconds=60)

@@ -10,7 +10,7 @@ same way.
 comes between.
 
 **Fix.** Account changes and changes of the directory carry a precondition (`crates/books/src/precondition.rs`), which the leader
-gives and checks where it orders the request. It lapses with every change that the leader answers, and with the term. The leader
+gives and checks where it orders the request. It lapses with every change to the same account, key, node or setting that the leader answers, and with the term. The leader
 renews it for a sender that still waits, unless the ledger has changed since that sender first asked. A request that would change
 nothing is always answered, so a repeat succeeds.
 
@@ -19,12 +19,15 @@ nothing is always answered, so a repeat succeeds.
 - *Compare values.* Freeze, unfreeze and freeze again leave the value that the late attempt expects.
 - *The seqno of the account's last change alone.* A freeze of what is frozen, or the revocation of a key that is not yet listed, is
   acknowledged and leaves no transaction. Recording those would need a new format. The term covers them instead.
+- *One counter for all changes.* This was the first fix. A model that attacked it showed that a job which set another account's limit
+  every 50 ms kept an operator 90 ms away from ever freezing an account or revoking a key. Revocations are now never held back, since
+  a stolen operator's key could otherwise keep itself listed.
 - *Channels for operators.* Also a new format, and two operators' machines that share a key would need different channels.
 - *A new call between replicas.* A replica of 0.3.0 hangs up on a call that it does not know, which would fail the payments on that
   connection during an upgrade. The precondition is a last field of the existing call, which such a replica passes over.
 
-**Cost.** Each such write takes one more round trip, and its body is sent twice. All changes share one counter, so writers that
-run at once turn each other back, and one whose attempt was lost beside another's change ends in `outcome_unknown`. No stored
+**Cost.** Each such write takes one more round trip, and its body is sent twice. Writers that change one subject at once turn each other back, and
+one whose attempt was lost beside another's change may end in `outcome_unknown`. No stored
 format changed. A caller that sends no `Kedge-Precondition`, as the clients of 0.3.0 do, is served as before and is not
 protected: nothing in its late attempt differs from a new request. Nor is anyone while a replica of 0.3.0 leads or forwards.
 

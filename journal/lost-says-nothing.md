@@ -17,6 +17,9 @@ whatever it could not read: damage, a log that ends before its `reach`, or missi
 that was named cannot be told from the living ledger by the disk alone, so the command asks. A replica notes up to 32 mirrors in its
 data directory, and asks them. One that returns with a damaged log after an accepted loss raises an alarm.
 
+A model that attacked this found that sealed segments with no log after them, as in an archive or a cut copy, still passed for nothing.
+They are now named too. A mirror's log is still read only up to its first gap, with exit 1.
+
 It does not go on to the intact frames behind damage: without the blocks between, nothing shows which log they belong to.
 
 **Cost.** `--after` on a node that has run since the recovery now exits 1. A new note, `mirrors`, is a hint that older releases ignore.

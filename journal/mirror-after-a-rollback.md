@@ -1,6 +1,6 @@
 # A mirror that was ahead of the service
 
-**Found by** models, following up the servers' leads and reading the code.
+**Found by** models, testing the servers and reading the code.
 
 **How it showed.** After every replica was put back from an image, a running mirror gave the lost balances, and said that it was current.
 

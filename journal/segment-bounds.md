@@ -1,6 +1,6 @@
 # Segments that outgrew their readers
 
-**Found by** a model testing the API, and one following up the servers' leads.
+**Found by** a model testing the API, and one testing the servers.
 
 **How it showed.** A gateway that repeated one request, or got 409s, added an empty block each time. The segment never closed,
 the leader kept each request's buffer, and once sealed the file was "longer than its transactions can make it" on every replica.

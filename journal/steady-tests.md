@@ -38,3 +38,10 @@ pass. Its one failure left no log and was never reproduced.
 
 The simulation (261 s) and the seeded fuzzers (132 s, on one core) ran before and after suites that mostly wait. They
 now run beside them, the simulation at idle priority, which is safe only since it keeps no real time.
+
+## One long limit for a set-up
+
+A model that reviewed the tests found that the field tests gave a node 10 s to start, and a new service 15 s to open and take its first
+payments, while several tests ran at once. Those steps judge nothing, and now share the rig's one long limit. A payment that must
+succeed after a fault keeps its 15 s. A bound on how long a fork takes went for the same reason, and two Python tests have more
+patience for a call that must succeed. A second reader would have kept the old figures.

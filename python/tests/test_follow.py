@@ -53,6 +53,9 @@ def test_a_node_that_no_roster_lists_is_not_believed_when_it_says_settled(
     monkeypatch.setattr(Trust, "rank", lambda *_: "other")
     with bank(cluster, held, patience=15) as client, pytest.raises(OutcomeUnknown):
         client.channel("unlisted", sequence=0).pay(ONE)
+    monkeypatch.undo()
+    with bank(cluster, held) as client:
+        assert client.channel("unlisted").sequence == 1
 
 
 def test_a_bank_follows_in_memory_if_it_cannot_store(cluster, held):

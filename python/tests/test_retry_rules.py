@@ -161,12 +161,13 @@ def test_a_change_of_folder_does_not_lose_the_key(node, tmp_path, monkeypatch):
 
 
 def test_a_request_in_doubt_stays_so_and_blocks_all_others(connect, node):
-    channel = connect(HANG_UP, error(503, "recovering"), SETTLED, patience=0)
+    channel = connect(SETTLED, HANG_UP, error(503, "recovering"), SETTLED, patience=0)
+    channel.pay(OTHER)
     for payments in (ONE, OTHER, ONE, OTHER):
         with pytest.raises(OutcomeUnknown):
             channel.pay(payments)
     assert channel.pay(ONE)[0].settled
-    assert node.seen == [node.seen[0]] * 3
+    assert node.seen[1:] == [node.seen[1]] * 3
 
 
 def test_a_conflict_names_the_expected_number_and_is_not_retried(connect):

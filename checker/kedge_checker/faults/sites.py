@@ -131,7 +131,13 @@ class SiteDisasters:
         stage, operators = self._stage, self._stage.operators
         offer = operators.offer()
         end = max(each["last"] for each in offer["sources"])
-        named = [bank for bank in offer["banks"] if bank["seen"] > end or bank["found"] is False]
+        named = [
+            bank
+            for bank in offer["banks"]
+            if bank["seen"] > end
+            or bank["found"] is False
+            or (bank["seen"] > offer["last"] and bank["found"] is not True)
+        ]
         stage.note("following", "the banks that a dry run names, with nothing lost", named, [])
         plan = operators.plan(operators.recover, "--accept-loss-after", offer["last"], *flags)
         first, second = stage.rng.sample([1, 2, 3], 2)

@@ -42,7 +42,7 @@ pub use executor::{AccountIds, BORDER, Committed, Divergence, Executor, Signer, 
 pub use limits::Invalid;
 pub use payment::{Outcome, Payment, PaymentRef, Reason};
 pub use placement::check_sites_needed;
-pub use precondition::{Precondition, TurnedBack};
+pub use precondition::{Answered, Precondition, TurnedBack};
 pub use record::{Mention, Parties, RecordedAccountChange, changes_bank, mention, parties};
 pub use request::{AccountChanges, NewAccounts, Reply, Request};
 pub use shadow::Shadow;

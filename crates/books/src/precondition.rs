@@ -4,15 +4,23 @@
 //! gets its answer from another. The operator then freezes A. The replica wakes, and passes the old
 //! attempt on. Payments have their channel's numbers against this.
 //!
-//! Invariant: a write with a precondition changes something only if no other change was answered
-//! since the leader gave it that, and none was made since its sender first asked for one. Only a
-//! sender that still waits can have one renewed.
+//! Invariant: a write with a precondition changes something only if no other change to the same
+//! account, key, node or setting was answered since the leader gave it that. Only a sender that still
+//! waits can have one renewed, and it is told if any change was made since it first asked.
 
+use std::collections::HashMap;
 use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::discriminant;
 use std::str::FromStr;
 
 use kedge_trust::{Epoch, Seqno, Term};
 use serde::{Deserialize, Serialize};
+
+use crate::{Change, Request};
+
+/// Past this many, a leader forgets them and lets every precondition lapse.
+const MOST_SUBJECTS: usize = 1 << 18;
 
 /// The place in a leader's log at which it was given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +52,7 @@ impl Precondition {
 
     /// Judges a write that would change something, at a leader that would give the precondition `now`.
     ///
-    /// `answered` is the index of the last entry that answers a change, and `changed` a seqno after
+    /// `answered` is what [`Answered::last_for`] gives for it, and `changed` a seqno after
     /// which none was made. A freeze of what is frozen leaves nothing in the ledger, so only its own
     /// leader knows of it: hence a precondition lapses with the term.
     pub fn check(self, now: Self, answered: u64, changed: Seqno) -> Result<(), TurnedBack> {
@@ -59,6 +67,77 @@ impl Precondition {
             Err(TurnedBack::Overtaken(now))
         }
     }
+}
+
+/// For each account, key, node and setting, the index of a leader's last entry that answers a change
+/// to it. They go by their hashes: two that share one only turn each other's writes back.
+pub struct Answered {
+    /// Nothing is known of the entries up to this one.
+    since: u64,
+    subjects: HashMap<u64, u64>,
+}
+
+impl Answered {
+    pub fn since(since: u64) -> Self {
+        let subjects = HashMap::new();
+        Self { since, subjects }
+    }
+
+    /// The last that `request` could undo. `None` unless it is an operator's change.
+    ///
+    /// No answer holds a revocation back, or the thief of an operator's key could keep it listed by
+    /// asking for that again and again. A late one can only shut out a key that was listed anew.
+    pub fn last_for(&self, request: &Request) -> Option<u64> {
+        let subjects = subjects(request, |change| {
+            !matches!(change, Change::RevokeKey { .. })
+        })?;
+        let known = subjects.iter().filter_map(|it| self.subjects.get(it));
+        Some(known.fold(self.since, |last, index| last.max(*index)))
+    }
+
+    /// Says whether `request`, which the entry at `index` answers, is an operator's change.
+    pub fn note(&mut self, request: &Request, index: u64) -> bool {
+        let Some(subjects) = subjects(request, |_| true) else {
+            return false;
+        };
+        (self.subjects).extend(subjects.into_iter().map(|subject| (subject, index)));
+        if self.subjects.len() > MOST_SUBJECTS {
+            *self = Self::since(index);
+        }
+        true
+    }
+}
+
+fn subjects(request: &Request, counts: fn(&&Change) -> bool) -> Option<Vec<u64>> {
+    let of_change = |change: &Change| match change {
+        Change::AddBank { key, .. }
+        | Change::AddOperator { key }
+        | Change::AddAuditor { key }
+        | Change::RevokeKey { key } => hash(key),
+        Change::AddReplica(node) | Change::AddSpare(node) | Change::AddMirror(node) => {
+            hash(("node", &node.name))
+        }
+        Change::RemoveReplica { name }
+        | Change::RemoveSpare { name }
+        | Change::RemoveMirror { name }
+        | Change::Site { name, .. } => hash(("node", name)),
+        setting => hash(discriminant(setting)),
+    };
+    match request {
+        Request::AccountChangesBy(_, changes) => {
+            Some(changes.0.iter().map(|change| hash(&change.id)).collect())
+        }
+        Request::ChangesBy(_, changes) => {
+            Some(changes.iter().filter(counts).map(of_change).collect())
+        }
+        _ => None,
+    }
+}
+
+fn hash(subject: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    subject.hash(&mut hasher);
+    hasher.finish()
 }
 
 impl fmt::Display for Precondition {

@@ -72,11 +72,6 @@ impl Request {
         }
     }
 
-    /// Whether it is an operator's change, which a late attempt at an earlier one could undo.
-    pub fn ends_preconditions(&self) -> bool {
-        matches!(self, Self::ChangesBy(..) | Self::AccountChangesBy(..))
-    }
-
     /// How many things it asks for.
     pub fn items(&self) -> usize {
         match self {

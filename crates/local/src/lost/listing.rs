@@ -11,7 +11,7 @@ use kedge_books::Block;
 use kedge_restore::identities;
 use kedge_store::{
     Ancestry, Entry, Error, FileSource, Head, HighWaterMark, LostBranch, LostLogs, MovedLog,
-    Result, Sealed, SegmentName, Tail,
+    Result, Sealed, SegmentFile, SegmentName, Tail,
 };
 use kedge_trust::{Fingerprint, Link, Seqno};
 
@@ -72,7 +72,7 @@ impl Listing {
     ) -> Result<Self> {
         let mut listing = Self::default();
         let mark = HighWaterMark::read(&*disk)?;
-        let mut reached = None;
+        let (mut reached, mut furthest) = (None, after);
         for source in with_moved_logs(&disk)? {
             for identity in listing.identities_on(&*source)? {
                 let Some(tail) = listing.read(&*source, &identity)? else {
@@ -84,6 +84,7 @@ impl Listing {
                 if !tail.has_opened() || tail.last_seqno() <= after {
                     continue;
                 }
+                furthest = furthest.max(tail.last_seqno());
                 if !abandoned.contains(&identity) && follows_loss(&*disk, tail.head(), after) {
                     listing.unread.push(format!(
                         "the log of identity {identity} goes on from a recovery that accepted the \
@@ -114,6 +115,10 @@ impl Listing {
                 "the log of identity {} once reached seqno {}, and no longer does",
                 mark.identity, mark.seqno
             ));
+        }
+        let is_beyond = |file: &SegmentFile| matches!(file.name, SegmentName::Sealed { last, .. } if last > furthest);
+        if let Some(file) = SegmentFile::list(&*disk)?.into_iter().rfind(is_beyond) {
+            (listing.unread).push(format!("no log here goes on from {}", file.name));
         }
         Ok(listing)
     }

@@ -14,15 +14,16 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::{Change, Directory, Precondition, Reply, Request, Signer};
+use kedge_books::{Answered, Change, Directory, Precondition, Reply, Request, Signer};
 use kedge_local::machine::{self, Machine, Responder, next_index};
 use kedge_protocol::{Acknowledgement, Refusal};
 use kedge_rules::removal;
-use kedge_store::{Entry, EntryId, Index};
+use kedge_store::{Entry, EntryId};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
 use openraft::errors::{ClientWriteError, ForwardReason};
 use openraft::impls::ProgressResponder;
 use openraft::raft::WriteOption;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -127,13 +128,13 @@ impl Batch {
     }
 
     /// Turns the last request back if its precondition has lapsed, unless it would change nothing:
-    /// so a repeat succeeds. `tip` ends the log, and `answered` is the last entry to answer a change.
+    /// so a repeat succeeds. `tip` ends the log.
     fn check_precondition(
         &mut self,
         machine: &mut Machine,
         signer: &Signer,
         tip: EntryId,
-        answered: Index,
+        answered: &Answered,
     ) {
         let (Some(precondition), Some(request)) = (self.precondition, self.requests.last()) else {
             return;
@@ -144,8 +145,8 @@ impl Batch {
             index: tip.index.0,
             seen: machine.committed_seqno(),
         };
-        if request.ends_preconditions()
-            && let Err(why) = precondition.check(now, answered.0, machine.executor.last_change())
+        if let Some(answered) = answered.last_for(request)
+            && let Err(why) = precondition.check(now, answered, machine.executor.last_change())
             && machine.executor.would_change(request, signer)
             && let Some((_, responder)) = self.requests.pop().zip(self.responders.pop())
         {
@@ -206,7 +207,7 @@ impl Tip {
 )]
 enum Made {
     /// With the new tip, the commit point that it signs, and the last entry to answer a change.
-    Block(Entry, Tip, Seqno, Index),
+    Block(Entry, Tip, Seqno),
     /// No transaction, and nothing else calls for an entry.
     Replies(Vec<(Responder, Reply)>),
 }
@@ -294,7 +295,7 @@ async fn lead(
     let mut in_flight = FuturesUnordered::new();
     let mut signed_commit = Seqno(0);
     let mut last_made = Instant::now();
-    let mut answered = tip.entry.index;
+    let answered = Arc::new(Mutex::new(Answered::since(tip.entry.index.0)));
     let mut closing = Closing::default();
     loop {
         let applied = engine.core.applied.borrow().seqno;
@@ -358,31 +359,29 @@ async fn lead(
             term: previous.term,
             index: next_index(Some(previous)),
         };
+        let answered = answered.clone();
         let execute = move |machine: &mut Machine| {
             // A new leader's entries may have arrived meanwhile.
             let Some(signer) = core.signer().filter(|_| machine.tip() == Some(previous)) else {
                 batch.refuse();
                 return None;
             };
-            batch.check_precondition(machine, signer, previous, answered);
+            let mut answered = answered.lock();
+            batch.check_precondition(machine, signer, previous, &answered);
             batch.check_replicas_left(machine, previous);
-            let is_change = batch
-                .requests
-                .last()
-                .is_some_and(Request::ends_preconditions);
-            let answered = if is_change { id.index } else { answered };
+            let is_change = (batch.requests.last()).is_some_and(|it| answered.note(it, id.index.0));
             let stamp = core.stamp(machine.executor.state().time());
             let entry = machine.lead(id, &batch.requests, batch.responders, signer, stamp);
             if !(needs_entry || is_change) && entry.block().is_some_and(|it| it.count == 0) {
                 return Some(Made::Replies(machine.take_back()));
             }
             let commit = machine.committed_seqno();
-            Some(Made::Block(entry, Tip::of(machine)?, commit, answered))
+            Some(Made::Block(entry, Tip::of(machine)?, commit))
         };
         let entry;
-        (entry, tip, signed_commit, answered) =
+        (entry, tip, signed_commit) =
             match machine::with(&engine.core.machine, |_| batch_bytes, execute).await? {
-                Made::Block(entry, tip, commit, answered) => (entry, tip, commit, answered),
+                Made::Block(entry, tip, commit) => (entry, tip, commit),
                 Made::Replies(replies) => {
                     unchanged::answer(engine.clone(), previous, replies);
                     continue;

@@ -519,6 +519,12 @@ fn a_backup_from_before_a_recovery_is_led_to_the_payments_that_a_mirror_took_sin
     assert_eq!(refusal.code, "stale_identity", "{refusal:?}");
     assert!(refusal.message.contains("mirror1"), "{refusal:?}");
 
+    let opening = cluster.identity().with_extension("opening");
+    fs::rename(&opening, opening.with_extension("away")).unwrap();
+    let refusal = cluster.command("recover --dry-run").refused();
+    assert!(refusal.message.contains("service.opening"), "{refusal:?}");
+    fs::rename(opening.with_extension("away"), &opening).unwrap();
+
     // The command adds the opening that was kept beside the newest certificate.
     assert_eq!(error_of(cluster.command("recover --dry-run"))["last"], last);
 }
