@@ -201,10 +201,6 @@ impl Tip {
 }
 
 /// What executing a batch came to.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "the large one is a payment's path"
-)]
 enum Made {
     /// With the new tip, the commit point that it signs, and the last entry to answer a change.
     Block(Entry, Tip, Seqno),
