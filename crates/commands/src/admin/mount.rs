@@ -87,7 +87,7 @@ pub fn check_mounted(data: &Path, key: &Path) -> anyhow::Result<()> {
     mounts.retain(|mount| !keys.starts_with(mount.path));
     let mount = mounts.iter().find(|it| it.is_device).or(mounts.first());
     if let Some(mount) = mount.filter(|&&mount| noted != Some(mount))
-        && let Err(error) = folder::replace(&note, &mount.encode())
+        && let Err(error) = folder::replace(&note, mount.encode())
     {
         warn!("{error:#}; this node will not notice if its disk is not mounted");
     }

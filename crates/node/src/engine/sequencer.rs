@@ -202,7 +202,7 @@ impl Tip {
 
 /// What executing a batch came to.
 enum Made {
-    /// With the new tip, the commit point that it signs, and the last entry to answer a change.
+    /// With the new tip, and the commit point that it signs.
     Block(Entry, Tip, Seqno),
     /// No transaction, and nothing else calls for an entry.
     Replies(Vec<(Responder, Reply)>),
