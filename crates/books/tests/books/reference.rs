@@ -102,6 +102,12 @@ impl Reference {
         match self.accounts.get(&account.id) {
             _ if !self.banks.contains(&account.bank) => AccountOutcome::UnknownBank,
             Some((known, _)) if known == account => AccountOutcome::Exists,
+            Some((known, _))
+                if (&known.bank, &known.currency) == (&account.bank, &account.currency)
+                    && self.limits[&account.id].credit_limit == account.credit_limit =>
+            {
+                AccountOutcome::Exists
+            }
             Some(_) => AccountOutcome::IdTaken,
             None => {
                 self.accounts
