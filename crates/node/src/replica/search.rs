@@ -19,7 +19,9 @@ use kedge_restore::{
     Expected, Fork, Furthest, MirrorSnapshot, ReadAhead, Sources, Warning, furthest_with, holds,
     last_gap, restore, verify_blocks,
 };
-use kedge_store::{Conflict, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, Tail};
+use kedge_store::{
+    Conflict, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, Tail, Unsealed, block_ends,
+};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
@@ -145,6 +147,27 @@ fn beginning(log: &Tail, count: usize) -> Hash {
     Hash::sha256(&bytes)
 }
 
+/// Where the rival runs that replicas have noted end, as far as they can be read, if the history that
+/// was `found` in `archive` may be theirs.
+///
+/// A clone once uploads one payment, and the real service thousands more. Every disk is lost. The
+/// archive is passed over for last night's backup.
+fn disputed_at(
+    found: &Furthest,
+    archive: &Arc<dyn FileSource>,
+    identity: &Fingerprint,
+) -> Option<Vec<Checkpoint>> {
+    let noted = Conflict::open_runs(&**archive, identity).ok()?;
+    let runs = noted
+        .iter()
+        .filter_map(|name| Unsealed::read(&**archive, name).ok());
+    let ends =
+        Vec::from_iter(runs.filter_map(|run| block_ends(&run.head, run.entries.iter()).pop()));
+    let sources = Sources::one(archive.clone());
+    let is_lacking = |end: &Checkpoint| matches!(holds(&sources, &found.tail, *end), Ok(false));
+    (!noted.is_empty() && !ends.iter().any(is_lacking)).then_some(ends)
+}
+
 /// Makes the `archived` history a fork of the one that the `others` hold, if they hold any.
 ///
 /// A clone pays a million as a test while the real service is idle, and uploads that. By its roots it
@@ -238,20 +261,26 @@ impl Replica {
         let mut found = search(disks.clone());
         // What is wrong with the archive is judged against all of this disk's files.
         let is_clean = |found: &Furthest| found.warnings.len() == found.unread.len();
-        let is_disputed = |found: &Furthest| {
-            let holder = archive.as_ref().filter(|it| found.place == it.label());
-            holder.is_some_and(|it| Conflict::is_open(&**it, &identity).is_ok_and(|it| it))
+        let rival_ends = |found: &Furthest| {
+            let holder = archive.as_ref().filter(|it| found.place == it.label())?;
+            disputed_at(found, holder, &identity)
         };
-        let is_plain = |found: &Furthest| is_clean(found) && !is_disputed(found);
+        let is_plain = |found: &Furthest| is_clean(found) && rival_ends(found).is_none();
         if step.skips_disk && archive.is_some() && !found.as_ref().is_ok_and(is_plain) {
             found = search(vec![disk.clone()]);
         }
         if let Ok(found) = &mut found
-            && is_disputed(found)
+            && let Some(rivals) = rival_ends(found)
         {
             disks.extend(step.skips_disk.then(|| disk.clone()));
             let others = furthest_with(&Sources { sources: disks }, &anchor, &wanted);
-            pass_over_disputed(found, others.ok());
+            // A disk that has gone on past the rival, as the archive has, bears the archive out.
+            let bears_out = |others: &Furthest| {
+                let last = rivals.iter().map(|end| end.seqno).max();
+                found.forks.is_empty() && last.is_some_and(|last| others.signed.end.seqno > last)
+            };
+            let others = others.ok().filter(|others| !bears_out(others));
+            pass_over_disputed(found, others);
         }
         if let Some(ahead) = ahead {
             *self.searches.expected.lock() = Some(ahead.expected());

@@ -31,20 +31,20 @@ pub struct Conflict {
 impl Conflict {
     pub const FILE: &str = "kedge-archive-conflict";
 
-    /// Whether `archive` has such a note about `identity`, which no operator has seen to.
-    pub fn is_open(archive: &dyn FileSource, identity: &Fingerprint) -> Result<bool> {
+    /// The runs of `identity` that such a note in `archive` names, unless an operator has seen to it.
+    pub fn open_runs(
+        archive: &dyn FileSource,
+        identity: &Fingerprint,
+    ) -> Result<Vec<UnsealedName>> {
         let Some(conflict) = read_note::<Self>(archive, Self::FILE)? else {
-            return Ok(false);
+            return Ok(Vec::new());
         };
         let marker = read_note::<Marker>(archive, Marker::FILE)?;
-        let mut runs = conflict
-            .runs
-            .iter()
-            .filter_map(|run| UnsealedName::parse(run));
-        Ok(
-            marker.is_none_or(|marker| conflict.generation >= marker.generation)
-                && runs.any(|run| run.identity == Prefix::from(identity)),
-        )
+        let is_open = marker.is_none_or(|marker| conflict.generation >= marker.generation);
+        let runs = (conflict.runs.iter()).filter_map(|run| UnsealedName::parse(run));
+        Ok(runs
+            .filter(|run| is_open && run.identity == Prefix::from(identity))
+            .collect())
     }
 }
 
