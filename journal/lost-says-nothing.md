@@ -18,7 +18,8 @@ that was named cannot be told from the living ledger by the disk alone, so the c
 data directory, and asks them. One that returns with a damaged log after an accepted loss raises an alarm.
 
 A model that attacked this found that sealed segments with no log after them, as in an archive or a cut copy, still passed for nothing.
-They are now named too. A mirror's log is still read only up to its first gap, with exit 1.
+They are now named too. Another found that the note of an abandoned recovery made lost payments pass for kept, so `--recovery` refuses
+a note that does not accept the loss named (`field/test_lost_notes.py`). A mirror's log is still read only up to its first gap, with exit 1.
 
 It does not go on to the intact frames behind damage: without the blocks between, nothing shows which log they belong to.
 

@@ -94,6 +94,15 @@ impl Arguments {
             let note: Publication = serde_json::from_slice(&folder::read(path)?)
                 .with_context(|| format!("{} is no recovery's note", path.display()))?;
             let link = (note.link).with_context(|| format!("{} has no link", path.display()))?;
+            let (lost, last) = (link.claims().lost_after(), link.claims().last);
+            let is_its_loss =
+                |after| lost.is_some_and(|lost| (lost..=last).contains(&Seqno(after)));
+            ensure!(
+                self.after.is_none_or(is_its_loss),
+                "{} is the note of a recovery that accepted no loss after that seqno; take the one \
+                 of the identity that `kedge recoveries` lists",
+                path.display()
+            );
             logs.iter_mut()
                 .try_for_each(|log| leave_out_kept(log, &link))?;
             logs.retain(|log| log.branch.last > log.branch.after);

@@ -95,8 +95,8 @@ impl<'a> Reader<'a> {
                 || run.len() == self.parts.len()
                 || run.iter().any(|it| Some(it.sequence) == asked.sequence)
         });
-        // A recent beginning may be another file's, and so may any number of older ones.
-        let is_oldest = !runs.is_empty();
+        // Any beginning, recent or old, may be another file's.
+        let is_oldest = !runs.is_empty() || self.parts.len() > 1;
         if !is_new_run
             && !is_known
             && let Some(begun) = self.older_run(asked, is_oldest).await?

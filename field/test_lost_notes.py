@@ -1,0 +1,44 @@
+"""`kedge lost --after --recovery` when the office has two notes about the same old identity."""
+
+import re
+import shutil
+
+import pytest
+from operators import kept, loss_after, settle
+from outages import repeat_until_done
+from rig import THREE, expect, kedge, require
+
+
+@pytest.mark.parametrize("which", ["control", "abandoned"])
+def test_the_note_of_an_abandoned_recovery(site, which):
+    service = site.service()
+    service.pay(100)
+    settle(service)
+    backup, first = site.dir / "backup", shutil.copy(service.identity, site.dir / "first.pem")
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    service.pay(300, "LOST")
+    settle(service)
+    service.stop(THREE[2])
+    returns = shutil.copytree(service.data(THREE[2]), site.dir / "returns")
+    service.start(THREE[2])
+    settle(service)
+    abandoned = service.recover()
+    require(abandoned.ok, abandoned)
+    service.stop()
+    shutil.rmtree(service.office / "service.opening", ignore_errors=True)
+    shutil.copy(first, service.identity)
+    service.restore(backup)
+    offer = re.search(
+        r"--accept-loss-after (\d+)",
+        service.recover("--supersede", abandoned.json["fingerprint"]).text,
+    )
+    recovery = service.recover(
+        "--supersede", abandoned.json["fingerprint"], "--accept-loss-after", offer[1]
+    )
+    require(recovery.ok and kept(service) == 100, recovery)
+    name = (recovery if which == "control" else abandoned).json["fingerprint"][:16]
+    note = service.office / f"service.recovery-{name}.json"
+    lost = kedge("lost", "--data", returns, "--after", loss_after(recovery), "--recovery", note)
+    expect(
+        not lost.ok or lost.text.count("LOST") == 300, "300 listed, or a refusal", lost.text[:200]
+    )

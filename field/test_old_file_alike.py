@@ -1,0 +1,27 @@
+"""Two files that begin alike are both over five days old. The first comes back."""
+
+import re
+
+import pytest
+from desk import REQUEST, Desk, invoices, payment_file
+from rig import expect, require
+from test_files_misjudged import a_week_later
+
+
+@pytest.mark.parametrize("is_alike", [False, True], ids=["control", "alike"])
+def test_an_old_file_after_an_old_one_that_began_alike(site, is_alike):
+    service = site.service(snapshot_every=200_000)
+    desk = Desk(site, service)
+    standing = invoices(REQUEST, "standing order")
+    mon = ("--file", payment_file(site.dir / "mon.csv", standing + invoices(5, "mon")))
+    rows = (standing if is_alike else []) + invoices(5, "tue")
+    tue = ("--file", payment_file(site.dir / "tue.csv", rows), "--again")
+    require(desk.pay(*mon).ok, "Monday's file")
+    require(desk.pay(*tue).ok or desk.pay(*tue, "--sequence", 3).ok, "Tuesday's file")
+    with a_week_later(service):
+        before = service.balance()
+        done = desk.pay(*mon)
+        if advised := re.search(r"--sequence (\d+) sends the rest", done.text):
+            done = desk.pay(*mon, "--sequence", advised[1])
+        moved = service.balance() - before
+    expect(moved == 0, "a file that was paid whole to pay nothing", f"{moved} moved, ok={done.ok}")
