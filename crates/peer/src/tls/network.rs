@@ -18,6 +18,8 @@ use super::{NodeKey, PEER_VERSIONS, Socket, peer_protocols};
 use crate::{Network, Stream};
 
 /// A paused node accepts a connection and then says nothing.
+/// The most that one connection begins.
+const HANDSHAKES: usize = 8;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The real [`Network`]: TCP and mutual TLS 1.3.
@@ -41,7 +43,24 @@ impl TlsNetwork {
         }
     }
 
+    /// A node that is flooded hangs up on its oldest handshakes, whoever's they are. A recovery would
+    /// take it for lost, and offer to do without its disk.
     async fn shake_hands(&self, member: &Member) -> io::Result<TlsStream<Socket>> {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        let (began, mut attempts) = (tokio::time::Instant::now(), 0);
+        loop {
+            attempts += 1;
+            match self.shake_hands_once(member).await {
+                Err(error)
+                    if matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+                        && attempts < HANDSHAKES
+                        && began.elapsed() < CONNECT_TIMEOUT / 4 => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn shake_hands_once(&self, member: &Member) -> io::Result<TlsStream<Socket>> {
         let (host, port) = host_and_port(&member.url)?;
         let socket = kedge_wire::tcp::connect(&host, port).await?;
         let name = ServerName::from(socket.peer_addr()?.ip());
