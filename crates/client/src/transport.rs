@@ -19,7 +19,7 @@ use crate::flight::Flight;
 use crate::follow::Pass;
 use crate::pulse::Pulse;
 use crate::route::parse;
-use crate::trust::{Rank, Trust};
+use crate::trust::{Era, Rank, Trust};
 use crate::write::Write;
 use crate::{Error, Settings, follow, tls};
 
@@ -39,7 +39,7 @@ pub(crate) struct Link {
     pub(crate) connection: Connection,
     /// The identity that its certificate was found to be under.
     issuer: OnceLock<Anchor>,
-    checked: Flight<Pass>,
+    checked: Flight<Pass, Era>,
     /// The policy that it was last asked for, and when.
     pinned: Mutex<Option<(Option<u64>, Instant)>>,
 }
@@ -253,7 +253,7 @@ impl Transport {
             }
         };
         let is_open = |link: &Arc<Link>| !link.connection.is_closed();
-        self.flight(address).get(is_open, open).await
+        self.flight(address).get((), is_open, open).await
     }
 
     async fn check(self: &Arc<Self>, link: Arc<Link>, confirm: bool) -> Result<Checked, Failure> {
@@ -261,10 +261,8 @@ impl Transport {
             let (link, transport) = (link.clone(), self.clone());
             async move { follow::check(&link.connection, &transport, confirm).await }
         };
-        let pass = link
-            .checked
-            .get(|pass| pass.holds_in(self.trust.era()), check)
-            .await?;
+        let holds = |pass: &Pass| pass.holds_in(self.trust.era());
+        let pass = link.checked.get(self.trust.era(), holds, check).await?;
         Ok(Checked { link, pass })
     }
 }

@@ -38,7 +38,7 @@ pub(crate) use self::stop::Stop;
 use crate::{Error, Halted, OwnStack, Settings};
 
 /// Changes whenever connections that were checked must be checked again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Era(u64);
 
 pub(crate) struct Trust {

@@ -17,9 +17,9 @@ use super::verify::{HoldsKey, proven_key};
 use super::{NodeKey, PEER_VERSIONS, Socket, peer_protocols};
 use crate::{Network, Stream};
 
-/// A paused node accepts a connection and then says nothing.
 /// The most that one connection begins.
 const HANDSHAKES: usize = 8;
+/// A paused node accepts a connection and then says nothing.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The real [`Network`]: TCP and mutual TLS 1.3.
