@@ -1,37 +1,36 @@
-"""A bank that was last told of a payment in a hole of history goes on paying."""
+"""A bank that was last told of a payment in a hole of history halts, and pays once a person accepts."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 from operators import APPROVALS, copy_office, planned
-from rig import THREE, expect, kedge, known_issue, require
+from rig import LONG, THREE, kedge, require, within
 from test_mirror_disasters import await_mirror, lose_replicas, mirrored, without_the_mirror
 
-from kedge import Client, Payment, Unavailable
-
-ISSUE = known_issue("it waits for ever for a proof that no node can give")
+from kedge import Client, Halted, Payment, Unavailable
 
 
 @pytest.mark.parametrize("client", ["command", "python"])
-@pytest.mark.parametrize("last_paid", ["after", pytest.param("in", marks=ISSUE)])
+@pytest.mark.parametrize("last_paid", ["after", "in"])
 def test_a_bank_pays_after_an_approved_recovery_from_a_mirrors_snapshot(site, client, last_paid):
     service = mirrored(site, **APPROVALS)
     desk = copy_office(service, "desk")
 
-    def pay():
-        """Gives the refusal, if there is one. A bank that halts for a person would do, too."""
+    def pay(patience=LONG):
+        """Gives the refusal's code, if there is one."""
         if client == "command":
             words = ("pay", "--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR")
-            done = kedge(*words, "--dir", desk, "--as", "bank")
+            done = kedge(*words, "--dir", desk, "--as", "bank", "--timeout", patience)
             service.paid += done.ok
-            return done.json.get("error", {}).get("code") == "unavailable" and str(done)
+            return done.json.get("error", {}).get("code")
         urls = [f"https://127.0.0.1:{port}" for port in service.ports_of(*THREE)]
         keys = {"certificate": desk / "banks/bank.pem", "key": desk / "banks/bank.key"}
-        with Client(urls, identity=desk / "service.pem", patience=15, **keys) as bank:
+        with Client(urls, identity=desk / "service.pem", patience=patience, **keys) as bank:
             try:
                 bank.channel("desk").pay([Payment("A", "B", 1, "EUR")])
-            except Unavailable as error:
-                return str(error)
+            except Halted as halted:
+                return halted.code
         service.paid += 1
         return False
 
@@ -52,5 +51,16 @@ def test_a_bank_pays_after_an_approved_recovery_from_a_mirrors_snapshot(site, cl
     require(service.balance() == service.paid, "payments are lost")
     service.pay(1)
 
-    refusal = pay() and pay()
-    expect(not refusal, "a payment, since nothing is lost", refusal)
+    if last_paid == "in":
+        assert within(LONG, lambda: halts(pay))
+        identity = service.ask("/v1/status", seconds=LONG)[1]["fingerprint"]
+        assert kedge("follow", "--once", "--accept", identity, "--dir", desk, "--as", "bank").ok
+    assert not pay()
+    assert service.balance() == service.paid
+
+
+def halts(pay):
+    """A call that runs out of patience on a busy machine may have heard from no node."""
+    with suppress(Unavailable):
+        return pay(patience=3) == "history_unread"
+    return False

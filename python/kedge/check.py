@@ -277,7 +277,9 @@ class Check:
                 if own and halted.code in ("disks_attested", "succession_invalid"):
                     self._say_what_it_lacks(halted, own, held)
         # A replica that lags may lack the newest roster.
-        is_credible = is_listed and not (is_vouched and halted.code == "succession_invalid")
+        may_lag = is_vouched and halted.code == "succession_invalid"
+        # An unread segment may come back, so it is waited for as long as patience lasts.
+        is_credible = is_listed and not may_lag and halted.code != "history_unread"
         ends = held.ticket if is_credible and is_later and not halted.is_drill else None
         return Disqualified(self.url, self._advised(halted), is_credible, ends)
 

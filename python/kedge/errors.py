@@ -44,7 +44,8 @@ class OutcomeUnknown(KedgeError):
 class Halted(KedgeError):
     """The service has changed in a way that only a person may accept.
 
-    `code` is `loss_accepted`, `disks_attested`, `succession_invalid` or `history_diverged`.
+    `code` is `loss_accepted`, `disks_attested`, `succession_invalid`, `history_diverged`, or
+    `history_unread`, which also ends if the service gets the missing segment back.
     `claimed` is the fingerprint that a node says is now the service's, which nothing shows.
     `loss` has the `epoch` and `after` of what that node admits, if it admits a loss.
     `in_doubt` says whether an earlier attempt at this request may have been applied.

@@ -84,7 +84,7 @@ def prove(
     newest = owed = None
     for checkpoint in sorted(seen):
         response = ask(f"/v1/checkpoint?from={checkpoint[0]}")
-        if response.code == "history_unread" and not successor:
+        if response.code == "history_unread":
             owed = owed or checkpoint
             continue
         if response.code not in ("history_diverged", "bad_request"):
@@ -97,6 +97,15 @@ def prove(
             why = f"{loss.message}. It is not followed: {why}"
             raise Halted(loss.code, why, anchor.fingerprint, loss_in(loss))
         raise Halted("history_diverged", why, anchor.fingerprint)
+    # A recovery from a mirror's snapshot leaves a hole, and the bank's last payment lies in it.
+    # No proof will ever come, and the bank would be told to try again for ever.
+    if owed and successor:
+        why = (
+            f"the service has been recovered, and cannot read seqno {owed[0]}, so nothing proves "
+            "that it still holds what this caller was told. If that part of the ledger can be "
+            "brought back, as when the archive is only out of reach, try again then"
+        )
+        raise Halted("history_unread", why, anchor.fingerprint)
     return Proved(newest if seen else signed_in(ask("/v1/checkpoint"), anchor), owed)
 
 

@@ -25,7 +25,13 @@ FIRST_PAUSE, LONGEST_PAUSE = 0.02, 0.1
 PIN_GAP = 1.0
 LONGEST_PASS = 60.0
 """How long a node that is no replica may be believed after its key was revoked."""
-GRAVEST_FIRST = ["loss_accepted", "disks_attested", "succession_invalid", "history_diverged"]
+GRAVEST_FIRST = [
+    "loss_accepted",
+    "disks_attested",
+    "succession_invalid",
+    "history_diverged",
+    "history_unread",
+]
 
 
 @dataclass

@@ -17,6 +17,8 @@ from kedge_checker.clients.site import TIMEOUT, Site
 from kedge_checker.program import PATIENCE, Stalled
 from kedge_checker.record import Attempt, Followed, Request, acknowledgement
 
+# This halt ends when the archive is back. If it lasts, the client has stalled.
+AWAITS_SEGMENT = "history_unread"
 CHANNEL = "gateway"
 PAUSE = 0.02
 ONE_CALL = 2.0
@@ -93,6 +95,10 @@ class Gateway:
                     status = 503
                 except OutcomeUnknown:
                     status, in_doubt = 504, True
+                except Halted as halt:
+                    if halt.code != AWAITS_SEGMENT:
+                        raise
+                    status, in_doubt = 504 if halt.in_doubt else 503, in_doubt or halt.in_doubt
                 self._session.record.add(Attempt(name, "", start, time.monotonic(), status, kept))
                 if status == 200:
                     sequence, last_paid = sequence + 1, time.monotonic()
@@ -163,4 +169,4 @@ def _serve(site: Site, bank: str, identity: Path, pipe: Connection) -> None:
             except (Unavailable, OutcomeUnknown):
                 pipe.send(Told(NO_ANSWER))
             except Halted as halt:
-                pipe.send(Told(halt.code))
+                pipe.send(Told(NO_ANSWER if halt.code == AWAITS_SEGMENT else halt.code))

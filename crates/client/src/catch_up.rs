@@ -43,7 +43,8 @@ impl Client {
                     }
                 }
                 Verdict::Halted(mut halted)
-                    if halted.is_credible || self.route.have_all_halted(began) =>
+                    if halted.is_credible
+                        || !halted.halt.may_pass() && self.route.have_all_halted(began) =>
                 {
                     self.route.transport.trust.remember(&halted).await;
                     halted.is_credible = true;

@@ -333,7 +333,7 @@ impl<'a> Asked<'a> {
         let is_listed = self.trust.rank(node.key()) != Rank::Other || is_vouched && is_by_hand;
         // A replica that lags may lack the newest roster.
         let may_lag = is_vouched && matches!(halt, Halt::SuccessionInvalid(_));
-        let is_credible = is_listed && !may_lag;
+        let is_credible = is_listed && !may_lag && !halt.may_pass();
         let is_later = (claimed.as_ref()).is_some_and(|claimed| is_before(&held.anchor, claimed));
         Failure::Halted(Box::new(Halted {
             is_credible,

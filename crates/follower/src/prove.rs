@@ -58,7 +58,9 @@ impl Lead {
         if let Some(stop) = provisional.and_then(|provisional| objection(provisional, seen)) {
             return Err(stop.if_open(node).await);
         }
-        let answers = try_join_all(checkpoints.iter().map(|seen| self.ask(node, seen))).await?;
+        let waits = self.is_successor() && matches!(seen, Seen::Node(_));
+        let ask = |checkpoint| self.ask(node, checkpoint, waits);
+        let answers = try_join_all(checkpoints.iter().map(ask)).await?;
         let (mut owed, mut lacks, mut held) = (None, false, None);
         for (checkpoint, answer) in checkpoints.into_iter().zip(answers) {
             match (answer, provisional, seen) {
@@ -70,6 +72,11 @@ impl Lead {
                 }
                 (Answer::Lacks(diverged), ..) => return Err(self.halt(diverged, None)),
             }
+        }
+        // A recovery from a mirror's snapshot leaves a hole, and the bank's last payment lies in it.
+        // No proof will ever come, and the bank would be told to try again for ever.
+        if let Some(unread) = owed.filter(|_| self.is_successor()) {
+            return Err(self.halt(Halt::HistoryUnread(unread.seqno), None));
         }
         let newest = match &held {
             Some((_, newest, _)) => Some(*newest),
@@ -96,7 +103,13 @@ impl Lead {
         })
     }
 
-    async fn ask<N: Node>(&self, node: &N, seen: &Checkpoint) -> Result<Answer, Stop<N::Error>> {
+    /// A caller that `waits` for a proof which cannot be read asks again later.
+    async fn ask<N: Node>(
+        &self,
+        node: &N,
+        seen: &Checkpoint,
+        waits: bool,
+    ) -> Result<Answer, Stop<N::Error>> {
         match node.checkpoint(Some(seen.seqno)).await {
             Ok(signed) => {
                 let newest = self.verified(&signed)?;
@@ -109,7 +122,7 @@ impl Lead {
                 Some(Code::HistoryDiverged | Code::BadRequest) => {
                     Ok(Answer::Lacks(Halt::HistoryDiverged(seen.seqno)))
                 }
-                Some(Code::HistoryUnread) if !self.is_successor() => Ok(Answer::Unread),
+                Some(Code::HistoryUnread) if !waits => Ok(Answer::Unread),
                 _ => Err(Stop::Later(refusal)),
             },
         }

@@ -22,6 +22,12 @@ pub enum Halt {
     SuccessionInvalid(String),
     #[error("the service's history does not hold seqno {0} as this caller saw it committed")]
     HistoryDiverged(Seqno),
+    #[error(
+        "the service has been recovered, and cannot read seqno {0}, so nothing proves that it still \
+         holds what this caller was told. If that part of the ledger can be brought back, as when \
+         the archive is only out of reach, try again then"
+    )]
+    HistoryUnread(Seqno),
 }
 
 impl Halt {
@@ -31,7 +37,13 @@ impl Halt {
             Self::DisksAttested { .. } => Code::DisksAttested,
             Self::SuccessionInvalid(_) => Code::SuccessionInvalid,
             Self::HistoryDiverged(_) => Code::HistoryDiverged,
+            Self::HistoryUnread(_) => Code::HistoryUnread,
         }
+    }
+
+    /// Whether it may end by itself, so that it is reported only once a caller's patience has.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::HistoryUnread(_))
     }
 
     pub(crate) fn invalid(why: impl ToString) -> Self {

@@ -29,7 +29,7 @@ impl Stop {
                 after,
             } => Some((identity, epoch, Some(after))),
             Halt::DisksAttested { identity, epoch } => Some((identity, epoch, None)),
-            Halt::SuccessionInvalid(_) | Halt::HistoryDiverged(_) => None,
+            Halt::SuccessionInvalid(_) | Halt::HistoryDiverged(_) | Halt::HistoryUnread(_) => None,
         };
         let loss = loss.map(|(identity, epoch, after)| Loss {
             identity,

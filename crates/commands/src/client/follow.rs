@@ -114,7 +114,7 @@ impl Follow {
                     _ if self.once || halted.is_credible() => {
                         return Err(Error::Halted(halted).into());
                     }
-                    // Only a mirror or a stranger says so, and the replicas may yet come back.
+                    // The replicas, or the segment that they cannot read, may yet come back.
                     _ => out.say(format_args!("Still waiting: {halted}")),
                 },
                 Err(error @ Error::Unavailable { .. }) if !self.once => {
@@ -162,7 +162,7 @@ fn report(halted: &Halted, out: Output) -> anyhow::Result<()> {
             (claims["epoch"], claims["after"]) = (json!(epoch), json!(after))
         }
         Halt::DisksAttested { epoch, .. } => claims["epoch"] = json!(epoch),
-        Halt::HistoryDiverged(seen) => claims["seen"] = json!(seen),
+        Halt::HistoryDiverged(seen) | Halt::HistoryUnread(seen) => claims["seen"] = json!(seen),
         Halt::SuccessionInvalid(_) => {}
     }
     let error = Refusal::new(halted.halt.code(), halted.to_string());
