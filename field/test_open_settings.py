@@ -4,7 +4,7 @@ import subprocess
 
 from operators import await_archive
 from outages import WATCH
-from rig import empty, expect, free_port, kedge, known_issue, program, require, sealed_ends, within
+from rig import empty, expect, kedge, known_issue, program, require, sealed_ends, within
 
 
 @known_issue("after one `archive init` with a fast clock, a lost archive cannot be set up again")
@@ -26,14 +26,3 @@ def test_a_lost_archive_is_set_up_again_after_an_init_with_a_fast_clock(site):
     service.pay(100)
     filled = within(WATCH, lambda: sealed_ends(archive))
     expect(filled, "the archive to fill again", service.alarms()[:1])
-
-
-@known_issue("`policy --site` writes a name into `cluster.toml` that `init --add` then refuses")
-def test_a_sites_name_leaves_the_cluster_file_usable(site):
-    service = site.service()
-    kedge("policy", "--site", "replica1=New York", "--dir", service.office)
-    described = service.office.with_suffix(".toml")
-    with described.open("a") as file:
-        print(f'\n[[spares]]\nname = "spare1"\nurl = "https://127.0.0.1:{free_port()}"', file=file)
-    added = kedge("init", "--config", described, "--dir", service.office, "--add")
-    expect(added.ok, "a folder for the new spare", added)

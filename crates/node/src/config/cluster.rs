@@ -7,6 +7,7 @@ use std::path::Path;
 
 use bytesize::ByteSize;
 use kedge_books::check_sites_needed;
+use kedge_books::limits::check_name;
 use kedge_trust::BanksFollow;
 use serde::{Deserialize, Serialize};
 
@@ -147,7 +148,9 @@ impl Settings for ClusterConfig {
                 .url
                 .truncate(machine.url.trim_end_matches('/').len());
             check_url(&machine.url)?;
-            check_names("site", &machine.site)?;
+            if let Some(site) = &machine.site {
+                check_name("a site's name", site).map_err(|invalid| invalid.to_string())?;
+            }
             check_aliases(&machine.aliases)?;
         }
         if let Some(mirror) = self.mirrors.iter().find(|one| !one.aliases.is_empty()) {
