@@ -16,14 +16,14 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::http::header::EXPECT;
-use axum::http::{HeaderMap, Method, Request, Response, Uri};
+use axum::http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use axum::response::IntoResponse;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use kedge_books::Principal;
 use kedge_protocol::Refusal;
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 use kedge_wire::{
     CHECKPOINT_HEADER, PRECONDITION_HEADER, SIGNED_CHECKPOINT_HEADER, checkpoint_from_header,
     checkpoint_to_header,
@@ -38,6 +38,9 @@ use super::writes::GivenPrecondition;
 use super::{Api, body, https_threads, routes};
 
 pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
+/// A longer head is read this far, so that it can be refused in the API's own words. Beyond that
+/// the HTTP library answers, with a bare 431.
+pub(super) const READ_HEAD_BYTES: usize = 64 << 10;
 /// What a request costs to hold, apart from its path, its body and its reply.
 const REQUEST_BYTES: usize = 8 << 10;
 /// The same for one that is only told that there is no room for it.
@@ -64,7 +67,14 @@ pub(super) struct Connection {
 pub(super) struct Admitted {
     request: Request<Body>,
     room: Portion,
-    is_refused: bool,
+    /// Why it gets no handler.
+    refusal: Option<Refuse>,
+}
+
+#[derive(Clone, Copy)]
+enum Refuse {
+    OverShare,
+    LongHead,
 }
 
 impl Admitted {
@@ -149,17 +159,24 @@ impl Connection {
         if self.is_retired() {
             return None;
         }
-        let request = self.trimmed(request);
+        let is_too_long = head_bytes(&request) > MAX_HEAD_BYTES;
+        let mut request = self.trimmed(request);
+        if is_too_long {
+            *request.uri_mut() = Uri::default();
+        }
         let target = request.uri().path_and_query();
         let path_bytes = target.map_or(0, |target| target.as_str().len());
-        let (room, is_refused) = match api.memory.take(holder.clone(), REQUEST_BYTES + path_bytes) {
-            Some(room) => (room, false),
-            None => (api.refusals.take(holder, REFUSAL_BYTES + path_bytes)?, true),
+        let (room, refusal) = match api.memory.take(holder.clone(), REQUEST_BYTES + path_bytes) {
+            Some(room) => (room, is_too_long.then_some(Refuse::LongHead)),
+            None => (
+                api.refusals.take(holder, REFUSAL_BYTES + path_bytes)?,
+                Some(Refuse::OverShare),
+            ),
         };
         Some(Admitted {
             request,
             room,
-            is_refused,
+            refusal,
         })
     }
 
@@ -191,17 +208,20 @@ impl Connection {
         let Admitted {
             request,
             mut room,
-            is_refused,
+            refusal,
         } = admitted;
         let is_write = request.method() == Method::POST;
-        let mut reply = if is_refused {
+        let mut reply = if let Some(refusal) = refusal {
             Box::pin(body::discard(request)).await;
-            over_share().await
+            match refusal {
+                Refuse::OverShare => over_share().await,
+                Refuse::LongHead => long_head().await,
+            }
         } else {
             whole(routes::route(&self.api, &self.router, request).await).await
         };
         // A write has happened, and its reply is no larger than a few times its body, which fitted.
-        if is_write || is_refused {
+        if is_write || refusal.is_some() {
             room.overdraw(reply.body().len());
         } else if !room.grow_by(reply.body().len()) {
             reply = over_share().await;
@@ -227,6 +247,18 @@ impl Connection {
 
 async fn over_share() -> Response<Bytes> {
     whole(ApiError::from(Refusal::overloaded()).into_response()).await
+}
+
+async fn long_head() -> Response<Bytes> {
+    let message = format!("the request's URL and headers are over {MAX_HEAD_BYTES} bytes");
+    let error = ApiError::new(Code::TooLarge, message);
+    whole((StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, error).into_response()).await
+}
+
+fn head_bytes(request: &Request<Body>) -> usize {
+    let target = request.uri().path_and_query();
+    let headers = (request.headers().iter()).map(|(name, value)| name.as_str().len() + value.len());
+    target.map_or(0, |target| target.as_str().len()) + headers.sum::<usize>()
 }
 
 async fn whole(reply: Response<Body>) -> Response<Bytes> {

@@ -13,7 +13,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use kedge_peer::tls::Socket;
 use tokio_rustls::server::TlsStream;
 
-use super::connection::{Connection, MAX_HEAD_BYTES};
+use super::connection::{Connection, MAX_HEAD_BYTES, READ_HEAD_BYTES};
 
 /// How long a connection may go without completing a request's head.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -37,7 +37,7 @@ pub(super) async fn serve(
         .header_read_timeout(IDLE_TIMEOUT)
         // Or else a caller who hangs up would cancel its handler.
         .half_close(true)
-        .max_buf_size(MAX_HEAD_BYTES)
+        .max_buf_size(READ_HEAD_BYTES)
         .serve_connection(TokioIo::new(stream), service);
     tokio::pin!(serving);
     if let Some(served) = connection

@@ -27,7 +27,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
 
-use super::connection::{Admitted, Connection, MAX_HEAD_BYTES, Unsent};
+use super::connection::{Admitted, Connection, READ_HEAD_BYTES, Unsent};
 
 const PREFACE_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_GAP: Duration = Duration::from_secs(30);
@@ -76,7 +76,7 @@ pub(super) async fn serve(
     };
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(limits.streams)
-        .max_header_list_size(MAX_HEAD_BYTES as u32)
+        .max_header_list_size(READ_HEAD_BYTES as u32)
         .initial_window_size(limits.stream_window)
         .initial_connection_window_size(limits.connection_window)
         .handshake(tokio::io::join(incoming, outgoing));
