@@ -100,15 +100,17 @@ def test_a_restarted_reader_that_lost_nothing_goes_on_by_seqno(site):
     expect(done.ok, "a page", done)
 
 
-@known_issue("a request whose head is over 16 KiB gets a 431 with no error body")
-def test_a_head_that_is_too_long_gets_an_error_body(site):
+@pytest.mark.parametrize("length", [17_000, 60_000])
+def test_a_head_that_is_too_long_gets_an_error_body(site, length):
     service = site.service(names=["replica1"])
-    with Desk(service, site.dir / "desk").client() as bank, pytest.raises(Refused) as refused:
-        bank.call("/v1/accounts?after=" + "x" * 17_000)
-    expect(not refused.value.code.startswith("http_"), "an error body", refused.value)
+    desk = Desk(service, site.dir / "desk")
+    with desk.client() as bank, pytest.raises(Refused) as refused:
+        bank.call("/v1/accounts?after=" + "x" * length)
+    assert (refused.value.status, refused.value.code) == (431, "too_large")
+    status, reply = service.ask("/v1/payments", {"channel": "c"}, headers={"Note": "x" * length})
+    assert (status, reply["error"]["code"]) == (431, "too_large")
 
 
-@known_issue("a revoked key reads the status of a replica that is not open")
 def test_a_closed_replica_refuses_a_revoked_key_its_status(site):
     service = site.service(snapshot_every=100)
     require(kedge("key", "new", service.office / "former").ok, "no key")
@@ -119,7 +121,9 @@ def test_a_closed_replica_refuses_a_revoked_key_its_status(site):
     service.stop()
     service.start("replica1")
 
-    def status():
-        return service.call("replica1", "/v1/status", caller="former")[0]
-
-    expect(within(5, lambda: status() == 403), 403, status())
+    # It has its directory once it has restored its state, and so knows its epoch.
+    require(within(LONG, lambda: service.status("replica1").get("epoch") is not None), "no state")
+    for path in "/v1/status", "/metrics":
+        status, reply = service.call("replica1", path, caller="former")
+        assert (status, list(reply)) == (503, ["error"])
+    assert service.call("replica1", "/v1/status")[0] == 200

@@ -48,6 +48,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
         let key = ProvenKey::of(request)?;
         let principal = identify(api, key).await?.ok_or_else(|| unknown(key))?;
+        api.service.admit(&key, &principal).await?;
         let room = api.memory.take(Some(principal.clone()), 0);
         Ok(Self {
             key,
@@ -95,11 +96,28 @@ impl Caller {
 
 /// A caller who may see how the node is, which says nothing about any bank.
 ///
-/// A node that is not open cannot tell who holds a key, and that is when its status matters most;
-/// so only a key that it knows to be unlisted is turned away.
-pub(super) struct Observer(pub Fingerprint);
+/// That matters most while the node is not open, so its last directory will do. A key which that
+/// lacks may have been added since, and is told to try again. With no directory, any key will do.
+pub(super) struct Observer;
 
 impl FromRequestParts<Arc<Api>> for Observer {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        let key = ProvenKey::of(request)?;
+        if api.service.has_directory() {
+            let principal = identify(api, key).await?.ok_or_else(|| unknown(key))?;
+            api.service.admit(&key, &principal).await?;
+        }
+        Ok(Self)
+    }
+}
+
+/// A caller who asks for what is no secret. A node that a recovery left behind must tell every bank
+/// where the service went, so only a key that it knows to be unlisted is turned away.
+pub(super) struct Inquirer(pub Fingerprint);
+
+impl FromRequestParts<Arc<Api>> for Inquirer {
     type Rejection = ApiError;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {

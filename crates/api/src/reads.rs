@@ -19,7 +19,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Api;
-use super::caller::{Caller, Observer};
+use super::caller::{Caller, Inquirer, Observer};
 use super::error::ApiError;
 use super::query::{Answer, HistoryQuery, Moment, Query, StateQuery, only_bank};
 
@@ -197,7 +197,7 @@ pub(super) struct SuccessionParameters {
     responses((status = 200, body = Object, description = "As in docs/formats/succession.md")))]
 pub(super) async fn succession(
     State(api): State<Arc<Api>>,
-    Observer(key): Observer,
+    Inquirer(key): Inquirer,
     parameters: Parameters<SuccessionParameters>,
 ) -> Reply {
     let from = parameters?.from;

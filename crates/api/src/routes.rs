@@ -17,7 +17,7 @@ use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use super::caller::Observer;
+use super::caller::Inquirer;
 use super::error::ApiError;
 use super::parameters::Described;
 use super::{Api, body, health, metrics, pages, reads, writes};
@@ -118,7 +118,7 @@ async fn no_such_path(uri: Uri) -> ApiError {
 
 /// This description.
 #[utoipa::path(get, path = "/v1/openapi.json", tag = "node", responses((status = 200, body = Object)))]
-async fn description(_: Observer) -> Json<Value> {
+async fn description(_: Inquirer) -> Json<Value> {
     Json(openapi())
 }
 

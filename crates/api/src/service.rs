@@ -48,6 +48,20 @@ pub trait Service: Send + Sync + 'static {
     /// state.
     fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal>;
 
+    /// Whether the node has a directory, however old. Without one it cannot tell any key from another.
+    fn has_directory(&self) -> bool;
+
+    /// Whether `key` has `role`, by everything acknowledged before the call.
+    async fn lists(&self, key: &Fingerprint, role: &Principal) -> Result<bool, Refusal> {
+        self.refresh().await?;
+        Ok(self.principal(key)?.as_ref() == Some(role))
+    }
+
+    /// The last word on a caller that this node's own directory lists, where that is only a copy.
+    async fn admit(&self, _key: &Fingerprint, _role: &Principal) -> Result<(), Refusal> {
+        Ok(())
+    }
+
     /// The DER certificate that the anchor's key issued for this node's own key, once it has one.
     fn certificate(&self) -> Option<Vec<u8>>;
 

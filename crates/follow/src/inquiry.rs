@@ -1,7 +1,7 @@
-//! The two questions that any node may put to any other, whatever identities they are under.
+//! The questions that any node may put to any other, whatever identities they are under.
 //!
 //! A stream for them begins with [`MARK`], which begins no frame of another protocol. The answers
-//! are those of `GET /v1/succession` and `GET /v1/checkpoint`, and prove themselves.
+//! about the lineage and the checkpoint are those of the HTTPS API, and prove themselves.
 
 use std::io;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use kedge_api::Lineages;
 use kedge_api::query::{HistoryQuery, Query};
 use kedge_api::service::Service;
-use kedge_books::Member;
+use kedge_books::{Member, Principal};
 use kedge_follower::{Node, Refused};
 use kedge_peer::{self as peer, Dialer, Limits, Network, Stream};
 use kedge_protocol::Refusal;
@@ -36,6 +36,8 @@ const MARK_TIMEOUT: Duration = Duration::from_secs(5);
 enum Question {
     Lineage(Fingerprint),
     Checkpoint(Option<Seqno>),
+    /// Whether the key has that role now. Release 0.3.0 hangs up on this.
+    Lists(Fingerprint, Principal),
 }
 
 type Answer = Result<Bytes, Refusal>;
@@ -74,6 +76,7 @@ async fn answer(
     match (question, service.principal(&key)) {
         // A spare that is only prepared, and a replica that a recovery left behind, are not listed.
         (Question::Lineage(from), _) => lineages.json(&key, || service.lineage(Some(from))).await,
+        (Question::Lists(key, role), _) => Ok(service.lists(&key, &role).await?.to_string().into()),
         (Question::Checkpoint(_), Ok(None)) => Err(Refusal::new(
             Code::UnknownKey,
             format!("the key {key} is not listed"),
@@ -135,6 +138,10 @@ impl Inquiry {
 
     pub(super) async fn lineage_from(&self, from: Fingerprint) -> Option<kedge_trust::Lineage> {
         self.ask(Question::Lineage(from)).await.ok()
+    }
+
+    pub(super) async fn lists(&self, key: Fingerprint, role: Principal) -> Option<bool> {
+        self.ask(Question::Lists(key, role)).await.ok()
     }
 
     async fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T, Unanswered> {

@@ -10,6 +10,7 @@
 //!   proof, and a lying mirror could have a node set aside all that it has.
 
 mod inquiry;
+mod key_check;
 mod pins;
 mod witness;
 
@@ -30,6 +31,7 @@ use tokio::time::sleep;
 
 pub use self::inquiry::unless_inquiry;
 use self::inquiry::{Inquiry, Unanswered};
+pub use self::key_check::KeyCheck;
 pub use self::pins::{read_parent, write_parent};
 pub use self::witness::{Testimony, testimony};
 

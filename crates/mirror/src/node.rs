@@ -102,6 +102,10 @@ impl Service for MirrorNode {
         self.mirror().holder(key)
     }
 
+    fn has_directory(&self) -> bool {
+        self.mirror().books.applied().is_some() || !self.home.known.borrow().keys.is_empty()
+    }
+
     fn certificate(&self) -> Option<Vec<u8>> {
         self.mirror().mirror_status.lock().certificate.clone()
     }

@@ -195,6 +195,10 @@ impl Service for Node {
         Ok(self.script.lock().keys.get(key).cloned())
     }
 
+    fn has_directory(&self) -> bool {
+        true
+    }
+
     fn certificate(&self) -> Option<Vec<u8>> {
         self.script.lock().certificate.clone()
     }

@@ -4,8 +4,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
+use kedge_client::wire::Recovery;
 use kedge_client::{BanksFollow, Client, Member, Settings};
 use kedge_node::config::OperatorConfig;
+use kedge_protocol::{AnchorFile, AnchorPath};
+use kedge_trust::Anchor;
 
 use super::nodes::find;
 use crate::admin::folder::Folder;
@@ -99,21 +102,55 @@ impl Connection {
     }
 
     /// Moves those nodes to `list` in the operator's files.
-    pub fn refile(&self, names: &[String], list: List, out: Output) {
+    pub async fn refile(&self, names: &[String], list: List, out: Output) {
         let moves = names.iter().map(|name| (name.as_str(), list));
-        self.update_files(|config| node_lists::refile(config, moves), out);
+        self.update_files(|config| node_lists::refile(config, moves), out)
+            .await;
     }
 
-    /// Gives `update` the path of `operator.toml`, if there is one. The service has changed already,
-    /// so a file that cannot be written fails nothing.
-    pub fn update_files(&self, update: impl FnOnce(&Path) -> anyhow::Result<()>, out: Output) {
+    /// Gives `update` the path of `operator.toml`, if that describes the service that was called. The
+    /// service has changed already, so a file that cannot be written fails nothing.
+    pub async fn update_files(
+        &self,
+        update: impl FnOnce(&Path) -> anyhow::Result<()>,
+        out: Output,
+    ) {
         let Some(dir) = &self.dir else { return };
-        let folder = Folder::new(dir).map_err(Into::into);
-        if let Err(error) = folder.and_then(|folder| update(&folder.config())) {
+        let updated = async {
+            let folder = Folder::new(dir)?;
+            let config = folder.config();
+            let is_own = self.calls_service_of(&folder).await;
+            if is_own.with_context(|| format!("{} was not updated", config.display()))? {
+                return update(&config);
+            }
+            out.say(format_args!(
+                "{} is left as it is, since this was a drill or another service.",
+                config.display()
+            ));
+            Ok(())
+        };
+        if let Err(error) = updated.await {
             out.say(format_args!(
                 "Warning: {error:#}. The change is made, so put it in that file by hand."
             ));
         }
+    }
+
+    /// A spare's removal is practised on a drill. Filed as real, it would keep the next real recovery
+    /// from calling a machine that holds the last payments.
+    async fn calls_service_of(&self, folder: &Folder) -> anyhow::Result<bool> {
+        if self.identity.is_none() {
+            return Ok(true);
+        }
+        let own = AnchorPath(OperatorConfig::load(&folder.config())?.identity).read()?;
+        let client = self.client()?;
+        if client.identity() == own.fingerprint() {
+            return Ok(true);
+        }
+        let ledger = |anchor: &Anchor| anchor.minted_for().map(|(ledger, _)| ledger);
+        let is_drill = |recovery: &Recovery| recovery.completeness.is_drill();
+        Ok(ledger(&client.anchor()) == ledger(&own)
+            && !client.recoveries().await?.iter().any(is_drill))
     }
 
     /// Checks that a node could connect with its certificate, if its folder is still here.

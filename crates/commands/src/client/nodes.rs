@@ -134,7 +134,9 @@ impl Replica {
                 "Waiting for {name} to catch up; it must be running."
             ));
             voters = wait_for_voters(&client, |voters| voters.contains(name)).await?;
-            connection.refile(std::slice::from_ref(name), List::Replicas, out);
+            connection
+                .refile(std::slice::from_ref(name), List::Replicas, out)
+                .await;
         }
         if let Some(name) = &old {
             if let Some(removal) = removing {
@@ -142,7 +144,9 @@ impl Replica {
             }
             out.say(format_args!("Waiting until {name} no longer votes. If it works, any replica that was added must vote first, and the others must have its history."));
             voters = wait_for_voters(&client, |voters| !voters.contains(name)).await?;
-            connection.refile(std::slice::from_ref(name), List::Removed, out);
+            connection
+                .refile(std::slice::from_ref(name), List::Removed, out)
+                .await;
         }
         out.print(
             &json!({ "voters": voters }),
@@ -230,7 +234,7 @@ impl Mirror {
                 let done = format!("Mirrors admitted: {count}.");
                 changer.apply(&changes, &done, out).await?;
                 if !changer.only_plans() && !names.is_empty() {
-                    connection.refile(&names, List::Mirrors, out);
+                    connection.refile(&names, List::Mirrors, out).await;
                 }
                 Ok(())
             }
@@ -247,7 +251,7 @@ impl Mirror {
                 let done = format!("Mirrors revoked: {}.", changes.len());
                 changer.apply(&changes, &done, out).await?;
                 if !changer.only_plans() {
-                    connection.refile(&names, List::Removed, out);
+                    connection.refile(&names, List::Removed, out).await;
                 }
                 Ok(())
             }

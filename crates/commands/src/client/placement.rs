@@ -66,7 +66,7 @@ impl Spare {
             } else {
                 List::Removed
             };
-            connection.refile(names, list, out);
+            connection.refile(names, list, out).await;
         }
         Ok(())
     }
@@ -115,7 +115,7 @@ impl Policy {
             }));
             if !(sites.is_empty() || self.changer.only_plans()) {
                 let update = |config: &_| node_lists::set_sites(config, &sites);
-                self.changer.connection.update_files(update, out);
+                self.changer.connection.update_files(update, out).await;
             }
             return Ok(());
         }

@@ -5,6 +5,9 @@
 //!
 //! Without this: a drill is left running on the spares. In a real disaster its identity passes for a
 //! later one, and its note of the operators lets one of them recover alone.
+//!
+//! Its ledger is the real one up to its start, and its directory a copy that hears of no revocation.
+//! So it serves a key only while the real service lists that in the same role.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +16,8 @@ use arc_swap::ArcSwapOption;
 use async_trait::async_trait;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
-use kedge_books::{Precondition, Principal, Request};
+use kedge_books::{Member, Precondition, Principal, Request};
+use kedge_follow::{KeyCheck, members};
 use kedge_peer::Stream;
 use kedge_protocol::{RecoveryStep, Refusal, Reply};
 use kedge_rules::fence::Ballot;
@@ -38,6 +42,7 @@ struct Guest {
     replica: Arc<Replica>,
     /// The host's when the drill began.
     standing: Standing,
+    keys: KeyCheck,
 }
 
 /// A replica's anchor, and the fence on it. Only a real recovery changes them.
@@ -124,6 +129,7 @@ impl Replica {
         let guest = Arc::new(Guest {
             replica: Replica::start(setup)?,
             standing: self.standing(),
+            keys: KeyCheck::default(),
         });
         self.drill.guest.store(Some(guest.clone()));
         let watching = self.clone().give_way(guest.clone());
@@ -165,11 +171,14 @@ impl Replica {
 
     /// The drill for a stream from the holder of `key`. An operator's first stream makes it.
     async fn guest_for(self: &Arc<Self>, key: Fingerprint) -> Result<Arc<Guest>, Refusal> {
-        let may_begin = self.drill.guest.load().is_none() && self.admits_to_recover(&key).await;
+        // The drill's operators may have been revoked since, so the host must know them too.
+        let is_node = |guest: Arc<Guest>| !guest.replica.may_recover(&key);
+        let is_node = self.drill.guest.load_full().is_some_and(is_node);
+        let is_operator = !is_node && self.admits_to_recover(&key).await;
         let mut streams = self.drill.streams.lock().await;
         let guest = match (self.drill.guest.load_full(), self.drill_folder()) {
-            (Some(guest), _) => guest,
-            (None, Some(folder)) if may_begin || self.may_recover(&key) => {
+            (Some(guest), _) if is_node || is_operator => guest,
+            (None, Some(folder)) if is_operator || self.may_recover(&key) => {
                 if self.runs_the_service() {
                     let message = format!(
                         "a drill would stop {}, on which the service itself runs; name only \
@@ -184,6 +193,34 @@ impl Replica {
         };
         *streams += 1;
         Ok(guest)
+    }
+
+    /// Whether the real service lists `key` in `role` now, if it can be asked.
+    async fn really_lists(
+        &self,
+        guest: &Guest,
+        key: &Fingerprint,
+        role: &Principal,
+    ) -> Option<bool> {
+        if self.open().is_ok() {
+            return self.lists(key, role).await.ok();
+        }
+        let nodes = || self.real_nodes(guest);
+        (guest
+            .keys
+            .lists(&self.host.setup.network, nodes, (*key, role)))
+        .await
+    }
+
+    /// Those that the host knows of, and the replicas as they were when the drill's copy was made.
+    fn real_nodes(&self, guest: &Guest) -> Vec<Member> {
+        let (mut nodes, real) = (self.contacts(), self.anchor.load().fingerprint());
+        let rosters = (guest.replica.lineage(Some(real))).map_or(Vec::new(), |it| it.rosters);
+        let last = rosters.iter().rfind(|it| it.statement.identity == real);
+        nodes.extend(last.into_iter().flat_map(|it| members(&it.statement)));
+        nodes.sort();
+        nodes.dedup();
+        nodes
     }
 
     async fn serve_drill(self: &Arc<Self>, key: Fingerprint, stream: Stream) {
@@ -209,13 +246,16 @@ impl Replica {
 struct Port(Arc<Replica>);
 
 impl Port {
-    /// The drill once it has an identity of its own, and otherwise its host.
-    fn https(&self) -> Arc<Replica> {
+    /// The drill, once it has an identity of its own.
+    fn drill(&self) -> Option<Arc<Guest>> {
         let has_opened = |guest: &Arc<Guest>| {
             guest.replica.certificate().is_some() && guest.standing == self.0.standing()
         };
-        let guest = self.0.drill.guest.load_full().filter(has_opened);
-        guest.map_or_else(|| self.0.clone(), |guest| guest.replica.clone())
+        self.0.drill.guest.load_full().filter(has_opened)
+    }
+
+    fn https(&self) -> Arc<Replica> {
+        (self.drill()).map_or_else(|| self.0.clone(), |guest| guest.replica.clone())
     }
 }
 
@@ -227,6 +267,30 @@ impl Service for Port {
 
     fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
         self.https().principal(key)
+    }
+
+    fn has_directory(&self) -> bool {
+        self.https().has_directory()
+    }
+
+    async fn admit(&self, key: &Fingerprint, role: &Principal) -> Result<(), Refusal> {
+        let Some(guest) = self.drill() else {
+            return Ok(());
+        };
+        match Box::pin(self.0.really_lists(&guest, key, role)).await {
+            Some(true) => Ok(()),
+            Some(false) => Err(Refusal::new(
+                Code::UnknownKey,
+                format!(
+                    "this is a drill, which holds real payments, and the real service does not \
+                     list the key {key} as that of {role}"
+                ),
+            )),
+            None => Err(Refusal::catching_up(
+                "this is a drill, which holds real payments, and it cannot ask the real service \
+                 whether your key has been revoked",
+            )),
+        }
     }
 
     fn certificate(&self) -> Option<Vec<u8>> {

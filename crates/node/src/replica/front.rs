@@ -209,6 +209,10 @@ impl Service for Replica {
         }
     }
 
+    fn has_directory(&self) -> bool {
+        self.known_directory().is_some()
+    }
+
     fn certificate(&self) -> Option<Vec<u8>> {
         self.lasting.lock().certificate.clone()
     }

@@ -66,11 +66,10 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
     let dismissed = mirrors.map(|mirror| Change::RemoveMirror {
         name: mirror.name.clone(),
     });
-    // Keys can be revoked only while few enough are needed. A drill's copy needs nobody's approval.
+    // Keys can be revoked only while few enough are needed.
     let is_own_count = |change: &&Change| matches!(change, Change::OperatorsNeeded(_));
     let needed = match own.iter().rfind(is_own_count) {
         Some(Change::OperatorsNeeded(needed)) => *needed,
-        _ if step.completeness.is_drill() => 1,
         _ => new.threshold.needed,
     };
     let before = old.threshold().needed;
@@ -213,7 +212,7 @@ pub fn install(
 }
 
 /// Ends the `changes` that open `identity` with its first policy, if it has one. Where they leave
-/// too few operators to approve, as after a drill or root, banks follow no approvals any more.
+/// too few operators to approve, as after root replaced them, banks follow no approvals any more.
 fn add_first_policy(
     before: &Directory,
     changes: &mut Vec<Change>,
