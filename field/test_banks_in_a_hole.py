@@ -1,4 +1,4 @@
-"""A bank that was last told of a payment in a hole of history halts, and pays once a person accepts."""
+"""A bank whose last payment lies in a hole of history halts, and pays once a person accepts."""
 
 import shutil
 from contextlib import suppress
