@@ -33,6 +33,15 @@ def flip_a_bit(path):
     path.write_bytes(data)
 
 
+def test_a_payment_counts_as_unarchived_from_its_acknowledgement_on(site):
+    service, archive = archived_service(site, names=["replica1"])
+    for _ in range(2):
+        pay_into_archive(service, 1)
+        service.pay(1)
+        unarchived = service.status("replica1")["unarchived"]
+        expect(unarchived or restorable(service, archive) >= service.seqno, "above 0", unarchived)
+
+
 @pytest.mark.parametrize("mishap", [lambda run: run.unlink(), flip_a_bit], ids=["gone", "rotten"])
 def test_a_hole_among_the_runs_is_mended(site, mishap):
     service, archive = archived_service(site, names=["replica1"])

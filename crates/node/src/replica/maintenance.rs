@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use kedge_api::service::{Progress, Readiness, Status};
 use kedge_history::{
-    AccountIndex, Coverage, History, Maintenance, MaintenanceStatus, Pace, Settings, Shape, Worker,
-    budget,
+    AccountIndex, Coverage, History, Maintenance, MaintenanceStatus, Pace, Seqnos, Settings, Shape,
+    Worker, budget,
 };
 use kedge_local::{SealProgress, Write};
 use kedge_protocol::Refusal;
@@ -42,6 +42,7 @@ const SIDECARS_DELAY: Duration = Duration::from_millis(500);
 pub struct MaintenanceHandle {
     shared: Arc<Shared>,
     replica: Weak<Replica>,
+    has_archive: bool,
     stopping: CancellationToken,
     task: TaskTracker,
 }
@@ -101,6 +102,7 @@ impl MaintenanceHandle {
         Self {
             shared,
             replica: Arc::downgrade(replica),
+            has_archive: setup.archive.is_some(),
             stopping,
             task,
         }
@@ -144,6 +146,13 @@ impl MaintenanceHandle {
             own.coverage == Coverage::Complete && status.state == Readiness::Open;
         status.history_copies = own.copies;
         describe_archive(own.clone(), status);
+        // Maintenance counts now and then. An operator who is shown 0 just after a payment, or
+        // before the first count, would destroy the only disks that have it.
+        if self.has_archive {
+            let archived = own.archived.clone().unwrap_or_default();
+            let since = (Seqnos::up_to(status.commit) - &archived).count();
+            status.unarchived = status.unarchived.max(since);
+        }
         let time_alarm = self.shared.time_alarm.lock().clone();
         status
             .alarms
