@@ -20,7 +20,7 @@ BROKEN = 0
 
 OPERATOR = "operator"
 
-TriedCheck = Literal["outcasts", "following", "archive"]
+TriedCheck = Literal["outcasts", "following", "archive", "alarms"]
 
 ARCHIVE_LAG = 15.0
 """Seconds within which an acknowledged payment is promised to be in the archive."""
@@ -100,6 +100,16 @@ class PowerLoss:
     """Within some fault, these nodes crashed and lost all that they had not synced."""
 
     nodes: list[str]
+
+
+@dataclass(slots=True)
+class Alarms:
+    """What a node's status said `after` a fault, once the service was whole again."""
+
+    node: str
+    after: str
+    at: float
+    alarms: list[str]
 
 
 @dataclass(slots=True)
@@ -227,6 +237,7 @@ Event = (
     | Read
     | Fault
     | PowerLoss
+    | Alarms
     | Restore
     | Refusal
     | Verified

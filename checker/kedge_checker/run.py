@@ -19,7 +19,7 @@ from kedge_checker.faults.drills import drill
 from kedge_checker.faults.stage import Skipped, Stage
 from kedge_checker.faults.total_loss import lose_every_disk
 from kedge_checker.program import Program, Stalled
-from kedge_checker.record import Fault, Stall, Writer
+from kedge_checker.record import Stall, Writer
 
 Blow = tuple[str, Callable[[], None]]
 
@@ -64,6 +64,8 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
         stage = Stage(
             cluster, rng, record, plan.directory, no_sandbox, no_volumes, bool(plan.disk_budget)
         )
+        if no_volumes:
+            stage.skip("power losses", no_volumes)
         with stage.on_volumes():
             if plan.follow:
                 stage.followers.start()
@@ -130,7 +132,7 @@ def _schedule(plan: Plan, stage: Stage) -> list[Blow]:
         always += [impostors.drill_on_the_spares, impostors.lapsed_plan]
         blows += [(each.__name__, partial(each, stage)) for each in always]
     stage.rng.shuffle(blows)
-    return blows
+    return [*blows, (episodes.delete_a_segment.__name__, partial(episodes.delete_a_segment, stage))]
 
 
 def _deal(rng: random.Random, deck: list[Blow]) -> Iterator[Blow]:
@@ -144,12 +146,12 @@ def _strike(stage: Stage, blow: Blow) -> None:
     try:
         strike()
     except Skipped as why:
-        now = time.monotonic()
-        stage.record.add(Fault(name, [], now, now, skipped=str(why)))
+        stage.skip(name, str(why))
     try:
         cluster.site.wait_until_open()
     except Stalled as stall:
         dead = names(node for node in cluster.nodes if node not in cluster.pids())
         raise Stalled(f"after {name}, with {dead or 'no node'} dead: {stall}") from None
+    stage.read_alarms(name)
     stage.outcasts.try_revoked_keys()
     stage.linger(0, 1.0)

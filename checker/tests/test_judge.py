@@ -8,6 +8,7 @@ from kedge_checker import digests
 from kedge_checker.judge import CHECKS, judge
 from kedge_checker.ledger import Ledger, as_lines
 from kedge_checker.record import (
+    Alarms,
     Attempt,
     Fault,
     Final,
@@ -103,7 +104,10 @@ class Honest:
         told = {"code": "history_lost", "after": 6}
         self.loss = TotalLoss(6, loss, dict(loss), told, requests)
         self.followed = Followed("b1", "a loss", "loss_accepted", ["loss_accepted"], {})
+        self.full = Fault("fill disks", ["r"], 1, 2)
+        self.alarms = Alarms("r", "fill disks", 3, ["cannot write a snapshot: No space left"])
         self.events = [
+            *(self.full, self.alarms),
             *(self.followed, self.reread, self.admission, self.loss),
             *(Opened(a, 0), Opened(b, 0), first, second, self.refused),
             request("spent", 1, conflicting=True),
@@ -200,6 +204,10 @@ LIES = [
     ("archive", lambda r: r.loss.told.clear()),
     ("following", lambda r: r.events.append(Trial("following", "a loss", "answered", "halted"))),
     ("archive", lambda r: r.events.append(Trial("archive", "a mirror's payment", "0", "1"))),
+    ("alarms", lambda r: r.alarms.alarms.append("committed transactions are lost")),
+    ("alarms", lambda r: setattr(r.full, "nodes", ["m"])),
+    ("alarms", lambda r: setattr(r.full, "start", 4)),
+    ("alarms", lambda r: r.events.append(Trial("alarms", "a deleted segment", "False", "True"))),
     ("progress", lambda r: r.events.append(Stall("no leader"))),
 ]
 
@@ -240,7 +248,15 @@ def test_a_request_is_judged_whole_across_batches(monkeypatch):
 
 
 def test_every_check_is_shown_to_catch_something():
-    assert {check for check, _ in LIES} == set(CHECKS)
+    assert {check for check, _ in LIES} == set(CHECKS) - {"faults"}
+
+
+def test_a_run_that_skipped_a_fault_does_not_pass():
+    honest = Honest()
+    honest.events.append(Fault("power losses", [], 0, 0, skipped="no loop device"))
+    record = record_of(honest.events, honest.ledger)
+    assert not judge(record).passed
+    assert str(judge(record, excused=["faults"])).endswith("PASSED IN PART, without faults")
 
 
 def test_a_check_that_could_not_run_never_passes():

@@ -240,4 +240,5 @@ class Disasters:
             Restore("recovery", start, end, result.output, how, forged or {}, anchor, interruptions)
         )
         self._stage.followers.catch_up(name, result.output["fingerprint"], banks)
+        self._stage.outcasts.try_recovered(result.output)
         return result.output

@@ -7,13 +7,16 @@ The caller then waits until all nodes are open, so spoilt disks catch up before 
 import contextlib
 from collections.abc import Callable
 from itertools import combinations
+from pathlib import Path
 
 from kedge_checker.clients.collect import last_seqno
 from kedge_checker.clients.reread import reread
+from kedge_checker.clients.site import wait_for
 from kedge_checker.faults import disks, tampering
 from kedge_checker.faults.cluster import ARCHIVE, Node
 from kedge_checker.faults.network import Cuts, between, one_way
 from kedge_checker.faults.stage import Skipped, Stage
+from kedge_checker.judge.alarms import REPAIRED
 
 
 def kill_minority(stage: Stage) -> None:
@@ -196,9 +199,7 @@ def tamper_with_all(stage: Stage) -> None:
 
 def tamper_with_archive(stage: Stage) -> None:
     """Damages or deletes a third of the archive, just before a replica needs its history."""
-    files = sorted((stage.cluster.directory / ARCHIVE).glob("ledger/*.segment"))
-    if not files:
-        raise Skipped("nothing was archived")
+    files = _sealed_segments(stage.cluster.directory / ARCHIVE)
     with stage.fault("tamper with archive", []):
         for path in stage.rng.sample(files, len(files) // 3 + 1):
             stage.keep_before_harm(path)
@@ -207,6 +208,18 @@ def tamper_with_archive(stage: Stage) -> None:
             else:
                 disks.flip_bit(stage.rng, path)
     empty_minority(stage)
+
+
+def delete_a_segment(stage: Stage) -> None:
+    """A replica that has just started loses a sealed segment. It must mend that, and say so."""
+    cluster = stage.cluster
+    (victim,) = stage.some_replicas(1)
+    with stage.fault("delete a segment", [victim]):
+        cluster.kill([victim])  # Or an earlier alarm could pass for this one.
+        cluster.start([victim])
+        cluster.site.wait_until_open()
+        _sealed_segments(victim.data)[-1].unlink()
+        stage.must_alarm(victim, REPAIRED)
 
 
 def spoil_mirror(stage: Stage) -> None:
@@ -238,6 +251,14 @@ def spoil(stage: Stage, node: Node) -> None:
         stage.empty(node)
     else:
         stage.roll_back(node)
+
+
+def _sealed_segments(place: Path) -> list[Path]:
+    def listed() -> list[Path]:
+        return sorted(path for path in place.glob("ledger/*.segment") if "-open-" not in path.name)
+
+    wait_for(f"a sealed segment in {place}", lambda: bool(listed()))
+    return listed()
 
 
 def _random_cuts(stage: Stage, share: float) -> Cuts:

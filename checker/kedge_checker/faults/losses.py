@@ -104,14 +104,16 @@ def _lose_payments(stage: Stage, tellers: list[Teller]) -> None:
     with stage.fault(REAL_LOSS, victims), contextlib.ExitStack() as silence:
         with stage.archive_unmounted(), stage.partition(between(victims, stage.others(victims))):
             loss.pay()
-            holder = next(n for n in victims if _commit(stage, n) >= max(loss.seen.values()))
+            replicas = [node for node in victims if node in cluster.replicas]
+            _wait_for_commit(stage, replicas, max(loss.seen.values()))
             cluster.kill(victims)
             silence.enter_context(unsent_data_lost())
         stage.crash(victims)
         seated = {each["name"] for each in loss.accept()["onto"]}
     cluster.write_off(victims, [node for node in cluster.nodes if node.name in seated])
     loss.exactly_the_told_must_halt()
-    _must_list(stage, holder, loss.paid)
+    for holder in replicas:
+        _must_list(stage, holder, loss.paid)
 
 
 class RealLoss:
@@ -191,6 +193,8 @@ def _must_list(stage: Stage, holder: Node, lost: dict[str, int]) -> None:
     stage.note("following", "kedge lost", listed(), sorted(due.values()))
     for bank, payment in due.items():
         stage.note("following", f"kedge lost for {bank}", listed("--bank", bank), [payment])
+    stage.must_alarm(holder, "as the operators accepted", serves=False)
+    cluster.kill([holder])
 
 
 def pay_everywhere(stage: Stage, tellers: list[Teller], reference: str) -> int:

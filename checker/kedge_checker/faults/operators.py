@@ -6,12 +6,14 @@ from pathlib import Path
 
 from kedge.model import Json
 from kedge_checker.faults.cluster import Cluster
+from kedge_checker.faults.outcasts import Outcasts
 from kedge_checker.program import Stalled
 from kedge_checker.record import Refusal, Writer
 
 
 class Operators:
-    def __init__(self, cluster: Cluster, record: Writer, folder: Path) -> None:
+    def __init__(self, cluster: Cluster, record: Writer, folder: Path, outcasts: Outcasts) -> None:
+        self._outcasts = outcasts
         self._cluster = cluster
         self._record = record
         self.recover = ["recover", "--config", cluster.directory / "operator.toml"]
@@ -42,7 +44,9 @@ class Operators:
     def accept(self, after: int, *flags: object) -> Json:
         plan = self.plan(self.recover, "--accept-loss-after", after, *flags)
         self.approve(plan, 1, 2)
-        return self._cluster.program.must(*self.recover, "--approved", plan)
+        report = self._cluster.program.must(*self.recover, "--approved", plan)
+        self._outcasts.try_recovered(report, plan)
+        return report
 
     def change(self, *words: object) -> None:
         command = [*words, "--dir", self._cluster.directory]

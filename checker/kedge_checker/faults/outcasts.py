@@ -1,13 +1,14 @@
 """Revokes keys and removes replicas, and then tries whether they still have any right."""
 
 import contextlib
+import json
 import time
 from pathlib import Path
 
 from kedge.model import Json
 from kedge.transport import Broken, Connection, Credentials, NotSent
 from kedge_checker.faults import signers
-from kedge_checker.faults.cluster import Cluster, Node
+from kedge_checker.faults.cluster import Cluster, Node, names
 from kedge_checker.program import PATIENCE, Stalled
 from kedge_checker.record import Trial, Writer
 
@@ -63,7 +64,7 @@ class Outcasts:
 
     def try_removed(self, node: Node, report: Json) -> None:
         """The replica runs, under the new certificate, and has had time to ask for its place."""
-        cluster, site = self._cluster, self._cluster.site
+        site = self._cluster.site
         with site.operator([url for url in site.replicas if url != node.url]) as operator:
             listed = operator.call("/v1/directory").json()["replicas"]
             voters = operator.status()["voters"]
@@ -71,10 +72,29 @@ class Outcasts:
         self.note(f"{who} is in the directory", any(e["name"] == node.name for e in listed), False)
         self.note(f"{who} votes", node.name in voters, False)
         self.note(f"{who} serves", site.status(node.url)["state"] == "open", False)
-        service_key = f"service-{report['fingerprint']}.key"
-        holders = [each for each in cluster.replicas if (each.data.parent / service_key).exists()]
-        self.note("the new service key is where the docs say", bool(holders), True)
-        self.note(f"{who} has the new service key", node in holders, False)
+        self.note(f"{who} has the new service key", _holds_key(node, report), False)
+
+    def try_recovered(self, report: Json, plan: Path | None = None) -> None:
+        """The operators are the ones that were left, and only the seated have the new key."""
+        cluster, seats = self._cluster, report["onto"]
+        with cluster.site.operator([seat["url"] for seat in seats]) as operator:
+            directory = operator.call("/v1/directory").json()
+        several = list(cluster.directory.glob("operators/*.pem"))
+        keys = {*several, cluster.operator, cluster.site.keys / "operator"}
+        found = sorted(directory["operator"]), directory["operators_needed"]
+        due = sorted(set(map(_fingerprint, keys))), 2 if several else 1
+        self.note("the operators after a recovery, and how many must agree", found, due)
+        if plan:
+            planned = json.loads(plan.read_text())
+            self.note("the operators of the plan", sorted(planned["holders"]), due[0])
+            onto = planned["plan"]["recovery"]["onto"]
+            self.note("the seats of the plan", sorted(map(str, onto)), sorted(map(str, seats)))
+        seated = {seat["name"] for seat in seats}
+        self.note("the seats of removed machines", seated & set(names(cluster.former)), set())
+        if machines := cluster.on_this_machine():
+            holders = {node.name for node in machines if _holds_key(node, report)}
+            self.note("the new service key is where the docs say", bool(holders), True)
+            self.note("the machines that have it, and no seat", holders - seated, set())
 
     def note(self, trial: str, found: object, due: object) -> None:
         self._record.add(Trial("outcasts", trial, str(found), str(due)))
@@ -99,3 +119,7 @@ class Outcasts:
 
 def _fingerprint(key: Path) -> str:
     return signers.fingerprint(key.with_suffix(".pem"))
+
+
+def _holds_key(node: Node, report: Json) -> bool:
+    return (node.data.parent / f"service-{report['fingerprint']}.key").exists()

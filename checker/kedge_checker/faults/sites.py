@@ -115,6 +115,7 @@ class SiteDisasters:
         """Every bank must follow, and the plan must be spent."""
         stage, (report, end, plan, office) = self._stage, recovered
         stage.followers.catch_up_by_checkpoint(after)
+        stage.outcasts.try_recovered(report, plan)
         self._wait_for_gateways(after)
         self._cluster.site.wait_until_open(or_refilling=True)
         self.acknowledge(end)

@@ -8,12 +8,14 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from kedge_checker.clients.site import wait_for
 from kedge_checker.faults import disks, network, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, Node, names, urls
 from kedge_checker.faults.followers import Followers
 from kedge_checker.faults.operators import Operators
 from kedge_checker.faults.outcasts import Outcasts
-from kedge_checker.record import Fault, PowerLoss, Trial, TriedCheck, Writer
+from kedge_checker.program import Stalled
+from kedge_checker.record import Alarms, Fault, PowerLoss, Trial, TriedCheck, Writer
 
 
 class Skipped(Exception):
@@ -36,8 +38,8 @@ class Stage:
 
     def __post_init__(self) -> None:
         self.followers = Followers(self.cluster, self.record)
-        self.operators = Operators(self.cluster, self.record, self.scratch)
         self.outcasts = Outcasts(self.cluster, self.record, self.scratch / "revoked")
+        self.operators = Operators(self.cluster, self.record, self.scratch, self.outcasts)
 
     @contextlib.contextmanager
     def on_volumes(self) -> Iterator[None]:
@@ -87,6 +89,30 @@ class Stage:
 
     def note(self, check: TriedCheck, what: str, found: object, due: object) -> None:
         self.record.add(Trial(check, what, str(found), str(due)))
+
+    def skip(self, fault: str, why: str) -> None:
+        now = time.monotonic()
+        self.record.add(Fault(fault, [], now, now, skipped=why))
+
+    def read_alarms(self, after: str) -> None:
+        for node in self.cluster.nodes:
+            if (alarms := self.cluster.site.status(node.url).get("alarms")) is not None:
+                self.record.add(Alarms(node.name, after, time.monotonic(), alarms))
+
+    def must_alarm(self, node: Node, words: str, serves: bool = True) -> None:
+        """A node that serves nobody has only its log to say it in."""
+
+        def is_raised() -> bool:
+            if serves:
+                alarms = self.cluster.site.status(node.url).get("alarms", [])
+            else:
+                log = self.cluster.directory / "logs" / f"{node.name}.log"
+                alarms = [line for line in log.read_text().splitlines() if "alarm: " in line]
+            return any(words in alarm for alarm in alarms)
+
+        with contextlib.suppress(Stalled):
+            wait_for("an alarm", is_raised)
+        self.note("alarms", f"{node.name} says {words!r}", is_raised(), True)
 
     def linger(self, shortest: float = 0.5, longest: float = 3.0) -> None:
         time.sleep(self.rng.uniform(shortest, longest))

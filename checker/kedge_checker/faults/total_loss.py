@@ -47,6 +47,7 @@ def lose_every_disk(stage: Stage, collected: int) -> None:
         after = int(offer[1])
         report = cluster.program.must(*recover, "--accept-loss-after", after)
     stage.followers.catch_up(NAME, report["fingerprint"], ["loss_accepted"])
+    stage.outcasts.try_recovered(report)
     note(stage, paid, struck, after, report, collected)
     reread(site, cluster.program, stage.record, NAME, collected)
 

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
-from kedge_checker.judge import reads, restores, writes
+from kedge_checker.judge import alarms, reads, restores, writes
 from kedge_checker.judge.history import History
 from kedge_checker.judge.verdict import Check
 from kedge_checker.record import Fault, PowerLoss, Record, Restore
@@ -33,9 +33,11 @@ CHECKS: dict[str, Callable[[History], Check]] = {
     "outcasts": restores.outcasts_stay_out,
     "following": restores.banks_follow,
     "archive": restores.archive_is_enough,
+    "alarms": alarms.alarms_are_true,
     "progress": restores.service_returns,
+    "faults": alarms.faults_were_caused,
 }
-NEED_NO_LEDGER = {"history", "outcasts", "following", "progress"}
+NEED_NO_LEDGER = {"history", "outcasts", "following", "alarms", "progress", "faults"}
 
 
 @dataclass

@@ -96,14 +96,14 @@ def history_stays_readable(history: History) -> Check:
 
 def outcasts_stay_out(history: History) -> Check:
     check = Check("A revoked key, a removed replica or a plan without approval stays out")
-    return _with_trials(check, history, "outcasts")
+    return with_trials(check, history, "outcasts")
 
 
 def banks_follow(history: History) -> Check:
     check = Check("A bank follows each recovery by itself, and stops if anything may be lost")
     for followed in history.record.all(Followed):
         check.expect(followed.code in followed.allowed, followed)
-    return _with_trials(check, history, "following")
+    return with_trials(check, history, "following")
 
 
 def archive_is_enough(history: History) -> Check:
@@ -117,7 +117,7 @@ def archive_is_enough(history: History) -> Check:
             accepted = grounds.get("loss_accepted", {}) if isinstance(grounds, dict) else {}
             check.expect(accepted.get("after") == loss.after, "no loss after", loss.after, account)
         check.expect(loss.told == {"code": "history_lost", "after": loss.after}, loss.told)
-    return _with_trials(check, history, "archive")
+    return with_trials(check, history, "archive")
 
 
 def service_returns(history: History) -> Check:
@@ -128,7 +128,7 @@ def service_returns(history: History) -> Check:
     return check
 
 
-def _with_trials(check: Check, history: History, name: str) -> Check:
+def with_trials(check: Check, history: History, name: str) -> Check:
     for trial in history.record.all(Trial):
         if trial.check == name:
             check.expect(trial.found == trial.due, trial)

@@ -25,9 +25,13 @@ class Service(Cluster):
         self.handed_out = directory.parent / "handed-out"
         self.operator = directory / "operator"
         self.sites = {}
+        self.former = []
         self.first_site = Site(directory.parent / "keys", self.at(REPLICAS), self.at(MIRRORS))
         self.site = self.first_site
         self._settings = directory.parent / "cluster.toml"
+
+    def on_this_machine(self) -> list[Node]:
+        return []
 
     def at(self, places: Sequence[int]) -> list[str]:
         return [self.places[place] for place in places]

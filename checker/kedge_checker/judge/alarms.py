@@ -1,0 +1,58 @@
+"""What the nodes' alarms may say, given the faults that had struck, and whether all faults did."""
+
+from dataclasses import dataclass
+
+from kedge_checker.judge.history import History
+from kedge_checker.judge.restores import with_trials
+from kedge_checker.judge.verdict import Check
+from kedge_checker.record import Alarms, Fault
+
+
+@dataclass(frozen=True)
+class Cause:
+    """An alarm that has these `words` is true once this `fault` has struck."""
+
+    words: str
+    fault: str
+    anywhere: bool = False
+    """Otherwise it must have struck the node that raises the alarm."""
+
+
+REPAIRED = "has been repaired"
+CAUSES = [
+    Cause("No space left", "fill disks"),
+    Cause("log is damaged", "damage ledgers"),
+    Cause(REPAIRED, "damage ledgers"),
+    Cause(REPAIRED, "delete a segment"),
+    Cause(REPAIRED, "tamper with archive", anywhere=True),
+    # The archive is unmounted meanwhile.
+    *(Cause(words, "replace disks in waves") for words in ("no uploads", "is failing", REPAIRED)),
+]
+
+
+def alarms_are_true(history: History) -> Check:
+    check = Check("No alarm lacks a fault that explains it, and damage and losses raise theirs")
+    faults = history.record.all(Fault)
+    for read in history.record.all(Alarms):
+        struck = [fault for fault in faults if fault.start < read.at]
+        false = [alarm for alarm in read.alarms if not _is_explained(alarm, read.node, struck)]
+        check.expect(not false, f"{read.node} after {read.after}:", *false)
+    return with_trials(check, history, "alarms")
+
+
+def faults_were_caused(history: History) -> Check:
+    """It has not run if any was skipped, since the other checks then held too easily."""
+    check = Check("Every fault that was drawn was caused")
+    faults = history.record.all(Fault)
+    if not any(fault.skipped for fault in faults):
+        check.expect(True, cases=len(faults))
+    return check
+
+
+def _is_explained(alarm: str, node: str, struck: list[Fault]) -> bool:
+    return any(
+        fault.name == cause.fault and (cause.anywhere or node in fault.nodes)
+        for cause in CAUSES
+        if cause.words in alarm
+        for fault in struck
+    )
