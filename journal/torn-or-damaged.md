@@ -48,6 +48,15 @@ stopped counting, and a service of three, whose roll call needs every disk, stay
 Both are needed. The others may have lost the same unsynced entries, and a follower's unsynced entries may
 have been committed without it.
 
+## Zeros that a bank wrote
+
+A model, reading the code while it tested the core, saw that a reference of NUL characters makes whole sectors of zeros. With one in
+the last block, a flipped bit anywhere in that block passed for an unfinished write, and the block was dropped unsaid. Refusing such
+references would break banks that send them, and not help logs that have them. So zeros count only if they do not lie in a reference,
+as told by the currency, amount and length just before it. A sector that is really lost inside a long reference is now damage, which
+costs a copy from a peer; a lost page of 4 KiB never fits in one. Rot in the five bytes that mark the reference still reads as torn.
+The test is `zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write`.
+
 ## What remains
 
 A last entry whose final sector is zeroed after it was synced reads as torn, and so do a file that is

@@ -1,5 +1,7 @@
 //! A payment as a bank sends it, and what can become of it.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -58,6 +60,20 @@ impl PaymentRef<'_> {
         limits::check_currency(self.currency)?;
         limits::check_length("reference", self.reference, 0..=MAX_REFERENCE_BYTES)
     }
+}
+
+/// Whether `part` of some leaves lies within a payment's reference, going only by the currency, the
+/// amount and the length that come just before one. All around them may be damaged.
+pub fn may_lie_in_reference(bytes: &[u8], part: Range<usize>) -> bool {
+    let covers = |start: usize| {
+        let (before, length) = bytes[..start].split_last_chunk()?;
+        let length = usize::from(u16::from_le_bytes(*length));
+        let (before, _amount) = before.split_last_chunk::<8>()?;
+        let currency = str::from_utf8(before.last_chunk::<3>()?).ok()?;
+        let fits = length <= MAX_REFERENCE_BYTES && start + length >= part.end;
+        Some(fits && limits::check_currency(currency).is_ok())
+    };
+    (part.end.saturating_sub(MAX_REFERENCE_BYTES)..=part.start).any(|at| covers(at) == Some(true))
 }
 
 /// Why a payment was rejected, in the order in which the reasons are checked.

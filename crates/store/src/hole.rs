@@ -4,6 +4,8 @@
 //! under entries that were acknowledged. The entries after the hole tell the two apart, and show
 //! which of another replica's entries belong in it.
 
+use std::iter::once;
+
 use bytes::Bytes;
 use kedge_trust::{BlockHeader, Seqno};
 
@@ -13,7 +15,7 @@ use crate::{
     error::Result,
     set_aside::keep_copy,
     source::FileSource,
-    tail::{Damage, SECTOR, Tail},
+    tail::{Damage, SECTOR, Tail, is_unwritten},
 };
 
 pub struct Hole {
@@ -75,10 +77,9 @@ pub(crate) fn is_unsynced(file: &Bytes, start: usize, last: Seqno) -> bool {
     let end = later.peek().map_or(file.len(), |(at, _)| *at);
     // The sector in which the last synced entry ends is rewritten, and may keep its old end.
     let boundary = (start + 1).next_multiple_of(SECTOR);
-    let is_zero = |bytes: &[u8]| bytes.iter().all(|byte| *byte == 0);
-    let has_zeros = file.get(boundary..end).is_some_and(|rest| {
-        is_zero(&file[start..boundary]) || rest.chunks_exact(SECTOR).any(is_zero)
-    });
+    let sectors = (boundary..end).step_by(SECTOR).map(|at| at..at + SECTOR);
+    let mut sectors = once(start..boundary).chain(sectors);
+    let has_zeros = sectors.any(|sector| sector.end <= end && is_unwritten(file, sector));
     let is_uncommitted = |(_, entry): (_, Entry)| {
         let header = |block: &kedge_books::Block| BlockHeader::peek(&block.signature);
         (entry.block().map(header)).is_none_or(|header| header.is_ok_and(|it| it.commit <= last))

@@ -7,9 +7,10 @@
 //! A copy that never deletes keeps open files whose segments have been sealed since. Such
 //! leftovers are passed over, but only where a sealed segment ends just where the log goes on.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use bytes::Bytes;
+use kedge_books::may_lie_in_reference;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +110,23 @@ impl Tail {
             }
         }
         Ok(Some(tail))
+    }
+
+    /// The files of its identity after those that were read, if [`Self::damage`] stopped it there.
+    /// They do not follow on from this.
+    pub fn beyond_damage(&self, source: &dyn FileSource) -> Result<Option<Self>> {
+        if self.damage.is_none() {
+            return Ok(None);
+        }
+        let last = &self.segments[self.segments.len() - 1].head;
+        let (read, mut files) = (
+            last.open_name().to_string(),
+            files_of(source, &last.key.fingerprint())?,
+        );
+        files.retain(|name| *name.trim_end_matches(REPLACEMENT) > *read);
+        (!files.is_empty())
+            .then(|| Self::of_files(source, &files))
+            .transpose()
     }
 
     fn of_files(source: &dyn FileSource, files: &[String]) -> Result<Self> {
@@ -362,11 +380,19 @@ fn is_torn(file: &[u8], offset: usize, error: &FrameError) -> bool {
         FrameError::CutShort => true,
         FrameError::BadHeader => !frame::any_in(rest) && !frame::has_lost_its_header(rest),
         FrameError::BadBody { length } => {
-            let (frame, after) = rest.split_at(length);
-            let to_boundary = offset.next_multiple_of(SECTOR) - offset;
-            let mut sectors = frame.get(to_boundary..).unwrap_or_default().chunks(SECTOR);
-            !frame::any_in(after) && sectors.any(|sector| sector.iter().all(|byte| *byte == 0))
+            let end = offset + length;
+            let mut starts = (offset.next_multiple_of(SECTOR)..end).step_by(SECTOR);
+            !frame::any_in(&file[end..])
+                && starts.any(|start| is_unwritten(file, start..end.min(start + SECTOR)))
         }
         FrameError::Version(_) | FrameError::Malformed(_) => false,
     }
+}
+
+/// Whether `sector` of `file` holds zeros that nobody wrote.
+///
+/// A bank's reference is 1,024 NUL characters. A bit rots elsewhere in that block, the zeros make it
+/// pass for an unfinished write, and the acknowledged payment is dropped unsaid.
+pub(crate) fn is_unwritten(file: &[u8], sector: Range<usize>) -> bool {
+    file[sector.clone()].iter().all(|byte| *byte == 0) && !may_lie_in_reference(file, sector)
 }

@@ -122,6 +122,10 @@ impl Ledger {
 
     /// One block of payments among the accounts of `bank`.
     pub fn pay_within(&mut self, bank: usize, count: usize) {
+        self.pay_for(bank, count, |n| format!("invoice {n}"));
+    }
+
+    pub fn pay_for(&mut self, bank: usize, count: usize, reference: impl Fn(usize) -> String) {
         let mut account = || {
             format!(
                 "A{}",
@@ -134,7 +138,7 @@ impl Ledger {
                 to: account(),
                 amount: 1 + n as u64,
                 currency: "EUR".into(),
-                reference: format!("invoice {n}"),
+                reference: reference(n),
             })
             .collect();
         let channel = format!("channel{}", self.steps.len() % 4096);

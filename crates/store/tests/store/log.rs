@@ -212,6 +212,33 @@ fn no_flipped_bit_passes_for_the_end_of_the_log() {
 }
 
 #[test]
+fn zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write() {
+    for format in Format::ALL {
+        let mut ledger = Ledger::in_format(format, 1, 4, 1000);
+        ledger.pay_for(0, 3, |_| "\0".repeat(1024));
+        let entries = ledger.entries();
+        let whole = written(format, 0, &entries);
+        let (name, length) = whole.list(LEDGER).unwrap().remove(0);
+        let start = length - entries.last().unwrap().encoded_len() as u64;
+        for byte in start..length {
+            let disk = whole.backup();
+            disk.flip_bit(&name, byte * 8 + byte % 8).unwrap();
+            let hits_what_marks_a_reference = (disk.read(&name, byte + 1..byte + 15).unwrap())
+                .windows(2)
+                .any(|pair| pair == [0, 4]);
+            assert!(
+                tail(&disk).damage.is_some() || hits_what_marks_a_reference,
+                "{byte}"
+            );
+        }
+        let disk = whole.backup();
+        let last_sector = (length as usize - 1) / 512 * 512;
+        (disk.tamper(&name, |file| file[last_sector - 512..].fill(0))).unwrap();
+        assert!(tail(&disk).torn.is_some());
+    }
+}
+
+#[test]
 fn a_hole_or_a_missing_file_in_mid_log_is_damage() {
     for format in Format::ALL {
         let whole = written(format, 0, &ledger(format).entries());
