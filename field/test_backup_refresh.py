@@ -73,6 +73,31 @@ def test_the_only_copy_of_lost_payments_is_kept(site, how, paid_since):
     assert refresh(service, site.dir / "new").ok
 
 
+@pytest.mark.parametrize("how", ["loss", "rollback"])
+def test_a_replica_that_lacks_the_segment_to_compare_costs_the_backup_nothing(site, how):
+    service, backup, data = site.service(), site.dir / "backup", site.dir / "under a budget"
+    service.pay(5)
+    images = take_images(service, site.dir / "images")
+    service.pay(2400, "only-here")
+    require(within(LONG, lambda: service.status("replica1")["snapshot_seqno"]), "no snapshot")
+    require(refresh(service, backup).ok, "no backup")
+    before = {content for path, content in files(backup).items() if path.name != "reach"}
+
+    go_back(service, images, how)
+    service.pay(5300)
+    require(within(LONG, lambda: (service.status("replica1")["snapshot_seqno"] or 0) > 5000), "none")
+    service.stop()
+    shutil.copytree(service.data("replica1"), data)
+    for segment in sorted(data.glob("ledger/*"))[:4]:
+        segment.unlink()
+    for snapshot in sorted(data.glob("snapshots/*.snapshot"))[:-1]:
+        snapshot.unlink()
+    done = kedge("backup", "--data", data, "--to", backup)
+    expect(done.ok == (how == "rollback"), "a refusal if a link shows the loss", done)
+    expect(before <= set(files(backup).values()), "every file to stay", "fewer")
+    assert not done.ok or done.names("history_incomplete")
+
+
 @pytest.mark.parametrize("what", ["archive", "backup with a damaged note"])
 def test_another_ledgers_folder_is_refused(site, what):
     archive, backup = site.dir / "archive", site.dir / "backup"

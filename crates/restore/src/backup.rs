@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use kedge_ledger::{Window, place, prefetch};
 use kedge_store::{
-    Disk, FileSource, HighWaterMark, InFile, LEDGER, Sealed, SegmentFile, SegmentName, Tail,
-    Unsealed, remove_partial_files, write_atomic,
+    Ancestry, Disk, FileSource, Head, HighWaterMark, InFile, LEDGER, Sealed, SegmentFile,
+    SegmentName, Tail, Unsealed, remove_partial_files, write_atomic,
 };
 use kedge_trust::{Code, Epoch, Fingerprint, Seqno};
 use serde::Serialize;
@@ -70,7 +70,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         let (snapshots, tail) = (copy.pieces()?, read_log()?);
         // One that was sealed since would lead beyond the log, and leave the copy with no end.
         copy.sealed_segments(tail.head().first(), progress)?;
-        let unbroken = unbroken_from(&names_on(to)?, &tail);
+        let unbroken = unbroken_by_roots(to, &tail)?;
         if unbroken.0 <= 1 || snapshots.iter().any(|it| it.cut().next() >= unbroken) {
             break (snapshots, tail, unbroken);
         }
@@ -94,7 +94,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
     };
     mark.write_with_start(to, unbroken)
         .map_err(|error| Error::storage(to, error))?;
-    copy.snapshots(&snapshots)?;
+    copy.snapshots(&snapshots, unbroken)?;
     copy.remove_outdated(&tail)?;
     if let Some((_, damage)) = copy.damaged.pop_first() {
         return Err(damage);
@@ -150,6 +150,14 @@ fn sound_log(from: &dyn FileSource) -> Result<Tail, Error> {
         })?;
     }
     Ok(tail)
+}
+
+/// The first seqno from which the backup's segments lead to `tail`. A lost branch's fill no gap.
+fn unbroken_by_roots(backup: &dyn FileSource, tail: &Tail) -> Result<Seqno, Error> {
+    let ancestry = Ancestry::list(backup).map_err(|error| Error::storage(backup, error))?;
+    let before = |head: &Head| Some(ancestry.before(head)?.head().clone());
+    let heads = std::iter::successors(Some(tail.head().clone()), before);
+    Ok(heads.last().map_or(Seqno(0), |head| head.first()))
 }
 
 /// The first seqno from which the backup's segments lead to `tail`, as far as their names show.

@@ -13,7 +13,7 @@ use kedge_store::{
     Ancestry, FileSource, HighWaterMark, InFile, Marker, SegmentName, Tail, block_ends, keep_copy,
     snapshot,
 };
-use kedge_trust::{Code, Seqno};
+use kedge_trust::{Code, Epoch, Link, Seqno};
 
 use super::{Copier, newest_log};
 use crate::identities::{Identity, identities, names_on};
@@ -85,7 +85,11 @@ impl Held {
         let ends = block_ends(other, held.entries());
         let committed = ends[ends.partition_point(|end| end.seqno <= commit).max(1) - 1];
         let ancestry = Ancestry::list(from).map_err(|error| Error::storage(from, error))?;
-        if ancestry.holds(tail, committed) == Some(false) {
+        let holds = match ancestry.holds(tail, committed) {
+            Some(holds) => holds,
+            None => !has_lost_since(from, (other.epoch, committed.seqno))?,
+        };
+        if !holds {
             return Err(Error::BackupRefused(format!(
                 "{to} holds transactions that were committed, up to seqno {}, and {source} has gone \
                  on without some of them, as after a loss or a rollback. It may be their only copy, \
@@ -95,6 +99,20 @@ impl Held {
         }
         Ok(())
     }
+}
+
+/// Whether a recovery that `from` knows of may have dropped what an epoch had committed. A replica
+/// under a disk budget lacks the segment to compare.
+fn has_lost_since(
+    from: &dyn FileSource,
+    (epoch, committed): (Epoch, Seqno),
+) -> Result<bool, Error> {
+    let drops = |link: &Link| {
+        let claims = link.claims();
+        claims.epoch > epoch && claims.lost_after().unwrap_or(claims.last) < committed
+    };
+    let has_lost = |it: &Identity| it.link.as_ref().is_some_and(drops) && it.has_opened(from);
+    Ok(identities(from)?.iter().any(has_lost))
 }
 
 fn is_drill(log: &Tail) -> bool {

@@ -81,8 +81,9 @@ impl Copier<'_> {
 
     /// Writes the snapshots and their sidecars, and removes the others unless none would be left.
     /// One that the operator has pinned in the backup, by giving it a name, stays. So does one that
-    /// the replica has not thinned, since its own copy may have rotted.
-    pub(super) fn snapshots(&mut self, ready: &[Ready]) -> Result<(), Error> {
+    /// the replica has not thinned, since its own copy may have rotted. So does one from before the
+    /// backup's history is `unbroken`: nothing else gives that state, which may be a lost branch's.
+    pub(super) fn snapshots(&mut self, ready: &[Ready], unbroken: Seqno) -> Result<(), Error> {
         let mut kept = HashSet::new();
         for Ready { name, file, .. } in ready {
             self.write_if_new(name, &file.encode())?;
@@ -107,7 +108,8 @@ impl Copier<'_> {
         let unthinned = listing(self.from, SNAPSHOTS)?;
         for other in held.iter().filter(|other| !kept.contains(&other.name)) {
             let is_thinned = !unthinned.iter().any(|(name, _)| *name == other.name);
-            if is_thinned && other.name == snapshot::name(other.seqno) {
+            let is_linked = other.seqno.next() >= unbroken;
+            if is_thinned && is_linked && other.name == snapshot::name(other.seqno) {
                 unwanted.extend([snapshot::sidecar_name(&other.name), other.name.clone()]);
                 continue;
             }
