@@ -1,11 +1,12 @@
 """A recovery keeps more than it can show to be committed, and the nodes that joined meanwhile."""
 
+import shutil
 import signal
 import threading
 
 import pytest
 from operators import APPROVALS, kept, killed_recovery, loss_after, planned, seats, settle
-from rig import LONG, expect, kedge, known_issue, open_segment, require, within
+from rig import LONG, expect, kedge, open_segment, require, within
 
 REPLICAS = ("replica1", "replica2", "replica3")
 SPARES = ("spare1", "spare2", "spare3")
@@ -58,20 +59,24 @@ def needs_mirror(dry_run):
     return any(search["merged"] for search in dry_run.json["searches"])
 
 
-BARE = known_issue("`kedge lost --after` alone also lists what a recovery kept beyond that seqno")
-
-
-@pytest.mark.parametrize("has_note", [True, pytest.param(False, marks=BARE)])
-def test_lost_lists_only_what_was_lost(site, has_note):
+def test_lost_lists_only_what_was_lost(site):
     service = spares_miss_the_last_commit(site)
     recovery = service.recover("--approved", planned(service, "--accept-loss")[1])
     require(recovery.ok, recovery)
-    flags = ["--after", loss_after(recovery)]
-    flags += ["--recovery", *service.office.glob("service.recovery-*.json")] if has_note else []
-    lost = kedge("lost", "--data", service.data("replica1"), *flags)
-    require(lost.ok, lost)
-    listed = lost.text.count("KEPT")
-    expect(listed == 150 - kept(service), "only lost payments", f"{listed} listed")
+    data, due = service.data("replica1"), 150 - kept(service)
+    copy = shutil.copytree(data, site.dir / "returned")
+    note = next(service.office.glob("service.recovery-*.json"))
+
+    def lost(data, *flags):
+        done = kedge("lost", "--data", data, "--after", loss_after(recovery), *flags)
+        rows = done.json["transactions"]
+        return done, [row.get("verdict", "lost") for row in rows if row.get("reference") == "KEPT"]
+
+    for words in [data], [copy, "--recovery", note], [copy, "--recovery", service.office]:
+        done, verdicts = lost(*words)
+        expect(done.ok and verdicts == ["lost"] * due, "only lost payments", (verdicts, done))
+    done, verdicts = lost(copy)
+    expect(not done.ok and verdicts == ["may_be_kept"] * 50, "no verdict without the note", done)
 
 
 def test_replica_that_joined_since_the_backup_is_seated(site):

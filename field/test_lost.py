@@ -31,6 +31,11 @@ def keep_disk(site, service):
     return shutil.copytree(service.data("replica2"), site.dir / "returned")
 
 
+def lost_after(data, seqno, *flags):
+    """For a loss that no recovery has noted."""
+    return lost(data, "--after", seqno, "--nothing-kept", *flags)
+
+
 @pytest.mark.parametrize("recoveries", [1, 2])
 def test_payments_under_identities_that_the_operators_went_back_behind(site, recoveries):
     service = site.service()
@@ -44,7 +49,7 @@ def test_payments_under_identities_that_the_operators_went_back_behind(site, rec
         service.pay(20)
     data = service.data("replica2")
     require(within(LONG, lambda: len(sealed_ends(data)) == recoveries), "not sealed")
-    done, listed = lost(keep_disk(site, service), "--after", after)
+    done, listed = lost_after(keep_disk(site, service), after)
     expect(done.ok and listed == 10 + 20 * recoveries, "every payment", f"{listed}, {done}")
     assert {each["identity"] for each in done.json["transactions"]} == identities
 
@@ -62,7 +67,7 @@ def test_a_dangling_identity_does_not_hide_the_log_that_served(site):
     require(service.opens(LONG), "a replica lags")
     service.kill()
     for name in service.names:
-        done, listed = lost(service.data(name), "--after", after)
+        done, listed = lost_after(service.data(name), after)
         expect(done.ok and listed == 50, "50 payments", f"{listed}, {done}")
 
 
@@ -84,7 +89,7 @@ def test_a_log_that_cannot_be_read_to_its_end_is_a_failure(site, harm):
     if harm == "deleted":
         segment.unlink()
     for seqno, readable in (after, 9 * (harm != "deleted")), (after + 25, 0):
-        done, listed = lost(backup, "--after", seqno)
+        done, listed = lost_after(backup, seqno)
         expect(not done.ok and listed == readable, "what it can read, and a failure", done)
 
 
@@ -98,7 +103,7 @@ def test_the_living_ledger_is_not_listed_as_lost(site):
     disk, after = keep_disk(site, service), recovery.json["completeness"]["loss_accepted"]["after"]
     done, listed = lost(disk, "--after", after)
     expect(not done.ok and listed == 0 and done.names("--abandoned"), "a question", done)
-    done, listed = lost(disk, "--after", after, "--abandoned", recovery.json["fingerprint"])
+    done, listed = lost_after(disk, after, "--abandoned", recovery.json["fingerprint"])
     assert (done.ok, listed) == (True, 20)
 
 

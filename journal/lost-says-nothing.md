@@ -19,7 +19,7 @@ data directory, and asks them. One that returns with a damaged log after an acce
 
 A model that attacked this found that sealed segments with no log after them, as in an archive or a cut copy, still passed for nothing.
 They are now named too. Another found that the note of an abandoned recovery made lost payments pass for kept, so `--recovery` refuses
-a note that does not accept the loss named (`field/test_lost_notes.py`). A mirror's log is still read only up to its first gap, with exit 1.
+a note that does not accept the loss named (`field/test_lost_notes.py`).
 
 It does not go on to the intact frames behind damage: without the blocks between, nothing shows which log they belong to.
 

@@ -98,7 +98,8 @@ fn mends_and_sets_aside(sample: &Sample, shared: Arc<MemoryDisk>) {
     }
     drop(lost::note_beyond(disk, sample.chain.links()));
     let began = sample.chain.links().last().map(|link| link.claims().last);
-    let listing = lost::Listing::beyond(shared, began.unwrap_or_default().next(), &[]);
+    let kept = lost::Kept::AtLeast(began.unwrap_or_default().next());
+    let listing = lost::Listing::beyond(shared, &kept, &[]);
     for log in listing.unwrap_or_default().logs {
         drop(log.read(|_, _| Ok::<_, kedge_store::Error>(())));
     }

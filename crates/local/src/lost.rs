@@ -14,7 +14,7 @@ use kedge_store::{
 };
 use kedge_trust::{Checkpoint, Epoch, Fingerprint, Link, Seqno};
 
-pub use self::listing::{Listing, Log};
+pub use self::listing::{Kept, Listing, Log, goes_on_from};
 
 /// An ended identity's log on this disk, as it compares with the ledger.
 pub(crate) struct EndedLog {
@@ -115,7 +115,7 @@ fn compare_one(
     // The branch began in segments that this disk no longer has.
     let after = shared.unwrap_or(vouched.min(Seqno(head_now.start.size().saturating_sub(1))));
     // Whatever shares the root at which the link ends shares all before it.
-    is_exact |= end.is_some() && shared == Some(next.last);
+    is_exact |= shared == Some(next.last);
     let committed = committed(disk, log);
     let fate = ended::fate(after, (committed, log.last_seqno()), accepted);
     Ok(EndedLog {

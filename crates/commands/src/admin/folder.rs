@@ -45,6 +45,14 @@ impl Folder {
         std::path::absolute(path).map(Self)
     }
 
+    /// The one in which `data` is a node's data directory, if there is one.
+    pub fn holding(data: &Path) -> io::Result<Option<Self>> {
+        let data = std::path::absolute(data)?;
+        let is_its = |folder: &Self| data.starts_with(folder.0.join("nodes"));
+        let folder = data.ancestors().nth(3).map(|path| Self(path.into()));
+        Ok(folder.filter(|folder| is_its(folder) && folder.config().exists()))
+    }
+
     pub fn path(&self) -> &Path {
         &self.0
     }

@@ -1,5 +1,7 @@
 //! `kedge lost`: what a node held beyond the point from which a recovery went on.
 
+mod notes;
+
 use std::collections::HashMap;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
@@ -8,10 +10,9 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kedge_books::{Transaction, changes_bank, parties};
-use kedge_local::lost::{Listing, Log};
-use kedge_recovery::Publication;
-use kedge_store::{LEDGER, LocalDisk, LostBranch, SET_ASIDE};
-use kedge_trust::{BlockHeader, Code, Fingerprint, Link, Seqno};
+use kedge_local::lost::{Kept, Listing, Log};
+use kedge_store::{LEDGER, LocalDisk, SET_ASIDE};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use serde::Serialize;
 use serde_json::json;
 
@@ -21,7 +22,7 @@ use crate::client::rows::{csv_writer, make_inert};
 use crate::client::table::{layout, word};
 use crate::output::{Output, Refusal};
 
-const COLUMNS: [&str; 15] = [
+const COLUMNS: [&str; 16] = [
     "seqno",
     "time",
     "kind",
@@ -37,6 +38,7 @@ const COLUMNS: [&str; 15] = [
     "reference",
     "committed",
     "identity",
+    "verdict",
 ];
 
 #[derive(clap::Args)]
@@ -53,9 +55,12 @@ pub struct Arguments {
     /// With --after: an identity that began at that same loss, and was given up in its turn
     #[arg(long, value_name = "FINGERPRINT", requires = "after")]
     abandoned: Vec<Fingerprint>,
-    /// With --after: the recovery's `service.recovery-….json`, to leave out what it kept beyond that
-    #[arg(long, value_name = "FILE", requires = "after")]
+    /// With --after: the operator's folder, or the `service.recovery-….json` in it, which shows what the recovery kept beyond that [default: the folder that --data lies in]
+    #[arg(long, value_name = "PATH", requires = "after")]
     recovery: Option<PathBuf>,
+    /// With --after, where no recovery left a note: your word that the ledger has nothing of this log beyond that
+    #[arg(long, requires = "after", conflicts_with = "recovery")]
+    nothing_kept: bool,
     /// Save them in this file
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
@@ -69,6 +74,15 @@ struct Lost {
     committed: bool,
     /// The identity that recorded it. Its seqno has been used again since.
     identity: Fingerprint,
+    verdict: Verdict,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    Lost,
+    /// Nothing at hand shows that the ledger lacks it.
+    MayBeKept,
 }
 
 impl Arguments {
@@ -84,29 +98,12 @@ impl Arguments {
         let disk = Arc::new(LocalDisk::new(&self.data));
         let (mut found, mut branches, mut text) = (Found::default(), Vec::new(), String::new());
         let Listing {
-            mut logs,
+            logs,
             unread: mut doubts,
         } = match self.after {
-            Some(after) => Listing::beyond(disk, Seqno(after), &self.abandoned)?,
+            Some(after) => Listing::beyond(disk, &self.kept(Seqno(after))?, &self.abandoned)?,
             None => Listing::noted(disk)?,
         };
-        if let Some(path) = &self.recovery {
-            let note: Publication = serde_json::from_slice(&folder::read(path)?)
-                .with_context(|| format!("{} is no recovery's note", path.display()))?;
-            let link = (note.link).with_context(|| format!("{} has no link", path.display()))?;
-            let (lost, last) = (link.claims().lost_after(), link.claims().last);
-            let is_its_loss =
-                |after| lost.is_some_and(|lost| (lost..=last).contains(&Seqno(after)));
-            ensure!(
-                self.after.is_none_or(is_its_loss),
-                "{} is the note of a recovery that accepted no loss after that seqno; take the one \
-                 of the identity that `kedge recoveries` lists",
-                path.display()
-            );
-            logs.iter_mut()
-                .try_for_each(|log| leave_out_kept(log, &link))?;
-            logs.retain(|log| log.branch.last > log.branch.after);
-        }
         for log in &logs {
             let (branch, held) = (&log.branch, self.read(log, &mut found)?);
             let unread = (branch.last.0.saturating_sub(branch.after.0)).saturating_sub(held);
@@ -116,7 +113,7 @@ impl Arguments {
                     branch.identity
                 ));
             }
-            writeln!(text, "{}", describe(branch))?;
+            writeln!(text, "{}", describe(log))?;
             branches.push(json!({
                 "identity": branch.identity,
                 "epoch": branch.epoch,
@@ -124,7 +121,7 @@ impl Arguments {
                 "committed": branch.committed,
                 "last": branch.last,
                 "accepted": branch.is_accepted,
-                "exact": branch.is_exact,
+                "exact": log.doubtful <= branch.after,
                 "unread": unread,
             }));
         }
@@ -151,19 +148,42 @@ impl Arguments {
             None => text += "None of it concerns that bank.",
         }
         let report = json!({"branches": branches, "count": count, "transactions": transactions});
-        if doubts.is_empty() {
+        let (mut code, mut messages) = (Code::NotChecked, Vec::new());
+        let is_unsure = |lost: &&Lost| lost.verdict == Verdict::MayBeKept;
+        if let unsure @ 1.. = transactions.iter().filter(is_unsure).count() {
+            let how = match self.after.is_some() && self.recovery.is_none() {
+                true => "Add --recovery with the operator's folder, or look",
+                false => "Look",
+            };
+            messages.push(format!(
+                "the ledger may have kept {unsure} of these, which are marked may_be_kept. {how} \
+                 each up in the ledger before a bank pays it again"
+            ));
+        }
+        if !doubts.is_empty() {
+            code = Code::LedgerDamaged;
+            messages.push(format!(
+                "this list may not be all: {}. Keep this disk, and ask the other nodes",
+                doubts.join("; ")
+            ));
+        }
+        if messages.is_empty() {
             return out.print(&report, text);
         }
-        let message = format!(
-            "this list may not be all: {}. Keep this disk, and ask the other nodes",
-            doubts.join("; ")
-        );
+        let message = messages.join(". Also, ");
         let text = format!("{}\nINCOMPLETE: {message}.", text.trim_end());
-        out.print_failing(
-            &report,
-            text.trim_start(),
-            Refusal::new(Code::LedgerDamaged, message),
-        )
+        out.print_failing(&report, text.trim_start(), Refusal::new(code, message))
+    }
+
+    fn kept(&self, after: Seqno) -> anyhow::Result<Kept> {
+        Ok(match &self.recovery {
+            Some(path) => Kept::By(Box::new(notes::named(path, after)?)),
+            None => match notes::around(&self.data, after)? {
+                Some(link) => Kept::By(Box::new(link)),
+                None if self.nothing_kept => Kept::Exactly(after),
+                None => Kept::AtLeast(after),
+            },
+        })
     }
 
     /// Adds the wanted transactions of `branch`, and counts all of it that the disk has.
@@ -175,12 +195,17 @@ impl Arguments {
                 held += 1;
                 if self.bank.as_ref().is_none_or(|bank| concerns(&leaf, bank)) {
                     let committed = transaction.seqno <= branch.committed;
+                    let verdict = match transaction.seqno <= log.doubtful {
+                        true => Verdict::MayBeKept,
+                        false => Verdict::Lost,
+                    };
                     found.add(
                         leaf,
                         Lost {
                             transaction,
                             committed,
                             identity,
+                            verdict,
                         },
                     );
                 }
@@ -189,24 +214,6 @@ impl Arguments {
         })?;
         Ok(held)
     }
-}
-
-/// Begins the loss in `log` where `link` ended the identity, if the log has that very root there.
-///
-/// A recovery keeps a block that it cannot show to be committed, and dates its loss before it. A bank
-/// that is given that block as lost pays it again.
-fn leave_out_kept(log: &mut Log, link: &Link) -> anyhow::Result<()> {
-    let (end, mut is_shared) = (link.claims(), false);
-    log.read(|identity, block| {
-        let header = BlockHeader::peek(&block.signature)?;
-        is_shared |= identity == end.previous.fingerprint()
-            && (header.size, header.root) == (end.last, end.root);
-        anyhow::Ok(())
-    })?;
-    if is_shared {
-        (log.branch.after, log.branch.is_exact) = (end.last.max(log.branch.after), true);
-    }
-    Ok(())
 }
 
 /// Each transaction once, though several logs may hold it.
@@ -230,23 +237,22 @@ fn concerns(leaf: &[u8], bank: &str) -> bool {
     parties(leaf).is_some_and(|parties| parties.include(bank)) || changes_bank(leaf, bank)
 }
 
-fn describe(branch: &LostBranch) -> String {
+fn describe(
+    Log {
+        branch, doubtful, ..
+    }: &Log,
+) -> String {
     let (first, last, identity): (Seqno, _, _) =
         (branch.after.next(), branch.last, branch.identity);
     let how = match branch.is_accepted {
         true => "The operators accepted their loss.",
         false => "NO RECOVERY ADMITS THEIR LOSS.",
     };
-    let are = if branch.is_exact { "are" } else { "may be" };
-    let mut text = format!("Seqnos {first} to {last} of identity {identity} {are} lost. {how}");
-    if !branch.is_exact {
-        text += " This node has not read the new ledger, which MAY HAVE KEPT some of them: add \
-                 --recovery to --after, and look each up there before it is paid again.";
-    }
-    text
+    let are = if *doubtful < first { "are" } else { "may be" };
+    format!("Seqnos {first} to {last} of identity {identity} {are} lost. {how}")
 }
 
-fn save(file: &Path, rows: impl Iterator<Item = [String; 15]>) -> anyhow::Result<()> {
+fn save(file: &Path, rows: impl Iterator<Item = [String; 16]>) -> anyhow::Result<()> {
     let mut csv = csv_writer(Vec::new())?;
     csv.write_record(COLUMNS)?;
     for mut row in rows {

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use kedge_books::Block;
 use kedge_restore::identities;
 use kedge_store::{
-    Ancestry, Entry, Error, FileSource, Head, HighWaterMark, LostBranch, LostLogs, MovedLog,
-    Result, Sealed, SegmentFile, SegmentName, Tail,
+    Ancestry, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
+    MovedLog, Result, Sealed, SegmentFile, SegmentName, Tail,
 };
-use kedge_trust::{Fingerprint, Link, Seqno};
+use kedge_trust::{BlockHeader, Fingerprint, Link, Seqno};
 
 use super::committed;
 
@@ -27,8 +27,31 @@ pub struct Listing {
 /// A lost branch, and where it is read.
 pub struct Log {
     pub branch: LostBranch,
+    /// Up to this seqno the ledger may have kept the branch after all.
+    pub doubtful: Seqno,
     source: Arc<dyn FileSource>,
     tail: Tail,
+}
+
+/// What is known of the ledger that went on, on a node that has not compared its logs with it.
+///
+/// A recovery keeps a block that it cannot show to be committed, and dates its loss before it. That
+/// block is listed as lost, and its bank pays it again. So a seqno alone shows nothing to be lost.
+pub enum Kept {
+    /// What this recovery's link says.
+    By(Box<Link>),
+    /// On the operator's word, all up to this seqno and nothing beyond.
+    Exactly(Seqno),
+    AtLeast(Seqno),
+}
+
+/// Whether `after` is a seqno that the operator may have been given for `link`'s recovery.
+pub fn goes_on_from(link: &Link, after: Seqno) -> bool {
+    (surely_kept(link)..=link.claims().last).contains(&after)
+}
+
+fn surely_kept(link: &Link) -> Seqno {
+    link.claims().lost_after().unwrap_or(link.claims().last)
 }
 
 impl Listing {
@@ -39,6 +62,11 @@ impl Listing {
         for branch in LostBranch::list(&*disk)? {
             match listing.read(&*source, &branch.identity)? {
                 Some(tail) => listing.logs.push(Log {
+                    doubtful: if branch.is_exact {
+                        branch.after
+                    } else {
+                        branch.last
+                    },
                     branch,
                     source: source.clone(),
                     tail,
@@ -60,24 +88,25 @@ impl Listing {
         Ok(listing)
     }
 
-    /// What every log holds `after` a seqno, on the operator's word that the ledger went on from
-    /// there and the node has not run since. Blocks.
+    /// What every log holds beyond what was `kept`, if the node has not run since. Blocks.
     ///
     /// A log that descends from a recovery which accepted that very loss is likely the living
     /// ledger's. It is listed only if its identity is among the `abandoned`.
     pub fn beyond(
         disk: Arc<dyn FileSource>,
-        after: Seqno,
+        kept: &Kept,
         abandoned: &[Fingerprint],
     ) -> Result<Self> {
+        let (after, link) = match kept {
+            Kept::By(link) => (surely_kept(link), Some(&**link)),
+            Kept::Exactly(after) | Kept::AtLeast(after) => (*after, None),
+        };
         let mut listing = Self::default();
         let mark = HighWaterMark::read(&*disk)?;
         let (mut reached, mut furthest) = (None, after);
         for source in with_moved_logs(&disk)? {
-            for identity in listing.identities_on(&*source)? {
-                let Some(tail) = listing.read(&*source, &identity)? else {
-                    continue;
-                };
+            for tail in listing.stretches_on(&*source, after)? {
+                let identity = tail.head().key.fingerprint();
                 if mark.is_some_and(|mark| mark.identity == identity) {
                     reached = reached.max(Some(tail.last_seqno()));
                 }
@@ -85,10 +114,16 @@ impl Listing {
                     continue;
                 }
                 furthest = furthest.max(tail.last_seqno());
-                if !abandoned.contains(&identity) && follows_loss(&*disk, tail.head(), after) {
+                let links = links_before(&*disk, tail.head())?;
+                let is_living = links
+                    .iter()
+                    .any(|own| Some(own.signer()) == link.map(Link::signer));
+                let is_its_loss =
+                    |own: &Link| own.claims().lost_after().is_some() && goes_on_from(own, after);
+                if !abandoned.contains(&identity) && (is_living || links.iter().any(is_its_loss)) {
                     listing.unread.push(format!(
-                        "the log of identity {identity} goes on from a recovery that accepted the \
-                         loss after seqno {after}. If `kedge recoveries` lists that identity, this \
+                        "the log of identity {identity} goes on from a recovery after seqno \
+                         {after}. If `kedge recoveries` lists that identity, this \
                          node has run since: leave out --after. If not, add --abandoned {identity}"
                     ));
                     continue;
@@ -102,12 +137,20 @@ impl Listing {
                     is_accepted: true,
                     is_exact: false,
                 };
-                let source = source.clone();
-                listing.logs.push(Log {
+                let mut log = Log {
+                    doubtful: branch.last,
                     branch,
-                    source,
+                    source: source.clone(),
                     tail,
-                });
+                };
+                match kept {
+                    Kept::By(link) if !is_living => log.leave_out_kept(link)?,
+                    Kept::Exactly(_) => log.doubtful = after,
+                    Kept::By(_) | Kept::AtLeast(_) => {}
+                }
+                if log.branch.last > log.branch.after {
+                    listing.logs.push(log);
+                }
             }
         }
         if let Some(mark) = mark.filter(|it| it.seqno > after && Some(it.seqno) > reached) {
@@ -121,6 +164,25 @@ impl Listing {
             (listing.unread).push(format!("no log here goes on from {}", file.name));
         }
         Ok(listing)
+    }
+
+    /// Each unbroken stretch of every log on `source`. A mirror that began afresh from a snapshot has
+    /// several. A break is no harm if all that is missing lies up to `after`.
+    fn stretches_on(&mut self, source: &dyn FileSource, after: Seqno) -> Result<Vec<Tail>> {
+        let mut stretches = Vec::new();
+        for identity in self.identities_on(source)? {
+            let mut next = Tail::read(source, &identity).transpose();
+            while let Some(mut read) = next.take() {
+                if let Ok(tail) = &mut read {
+                    next = tail.beyond_damage(source).transpose();
+                    if matches!(&next, Some(Ok(next)) if next.head().start.seqno() <= after) {
+                        tail.damage = None;
+                    }
+                }
+                stretches.extend(self.note_damage(source, read)?);
+            }
+        }
+        Ok(stretches)
     }
 
     /// Those with an open segment on `source`.
@@ -165,19 +227,36 @@ fn with_moved_logs(disk: &Arc<dyn FileSource>) -> Result<Vec<Arc<dyn FileSource>
     Ok([disk.clone()].into_iter().chain(moved).collect())
 }
 
-/// Whether the identity of `head`, or an ancestor that `disk` knows, began with the loss `after` that.
-fn follows_loss(disk: &dyn FileSource, head: &Head, after: Seqno) -> bool {
-    let known = identities(disk).unwrap_or_default().into_iter();
-    let links = BTreeMap::from_iter(known.map(|it| (it.fingerprint(), it.link)));
+/// The link of `head`'s identity, and those of its ancestors that `disk` knows.
+fn links_before(disk: &dyn FileSource, head: &Head) -> Result<Vec<Link>> {
+    let known = identities(disk).map_err(|error| Error::Io {
+        file: LEDGER.into(),
+        source: std::io::Error::other(error),
+    })?;
+    let links = BTreeMap::from_iter(known.into_iter().map(|it| (it.fingerprint(), it.link)));
     let earlier = |link: &&Link| links.get(&link.claims().previous.fingerprint())?.as_ref();
-    let accepts = |link: &Link| {
-        let claims = link.claims();
-        (claims.lost_after()).is_some_and(|lost| (lost..=claims.last).contains(&after))
-    };
-    (successors(head.link.as_ref(), earlier).take(links.len() + 1)).any(accepts)
+    let line = successors(head.link.as_ref(), earlier).take(links.len() + 1);
+    Ok(line.cloned().collect())
 }
 
 impl Log {
+    /// Begins the branch where `link` ended the identity, if the log has that very root there.
+    fn leave_out_kept(&mut self, link: &Link) -> Result<()> {
+        let (end, mut is_shared) = (link.claims(), false);
+        if end.last > self.branch.after {
+            self.read(|_, block| {
+                let header = BlockHeader::peek(&block.signature);
+                is_shared |= header.is_ok_and(|it| (it.size, it.root) == (end.last, end.root));
+                Ok::<_, Error>(())
+            })?;
+        }
+        self.doubtful = end.last;
+        if is_shared {
+            self.branch.after = end.last;
+        }
+        Ok(())
+    }
+
     /// Gives `each` the branch's blocks, in order, with the identity that recorded them. It begins
     /// later than it should if the disk no longer has the first. Blocks.
     pub fn read<E: From<Error>>(

@@ -144,7 +144,10 @@ fn a_banks_list_has_the_lost_payments_to_it_and_no_other_banks() {
     run("change-accounts B --credit-limit 20").unwrap();
     node.kill();
     let amounts = |bank: &str| {
-        let listed = lost(&node, &format!("--bank {bank} --after {after}"));
+        let listed = lost(
+            &node,
+            &format!("--bank {bank} --after {after} --nothing-kept"),
+        );
         let transactions = listed["transactions"].as_array().unwrap().iter();
         Value::from_iter(transactions.map(|it| it.get("amount").unwrap_or(&it["kind"]).clone()))
     };
