@@ -223,7 +223,7 @@ fn zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write() {
         for byte in start..length {
             let disk = whole.backup();
             disk.flip_bit(&name, byte * 8 + byte % 8).unwrap();
-            let hits_what_marks_a_reference = (disk.read(&name, byte + 1..byte + 15).unwrap())
+            let hits_what_marks_a_reference = (whole.read(&name, byte - 1..byte + 13).unwrap())
                 .windows(2)
                 .any(|pair| pair == [0, 4]);
             assert!(
