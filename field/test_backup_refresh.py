@@ -85,7 +85,9 @@ def test_a_replica_that_lacks_the_segment_to_compare_costs_the_backup_nothing(si
 
     go_back(service, images, how)
     service.pay(5300)
-    require(within(LONG, lambda: (service.status("replica1")["snapshot_seqno"] or 0) > 5000), "none")
+    require(
+        within(LONG, lambda: (service.status("replica1")["snapshot_seqno"] or 0) > 5000), "none"
+    )
     service.stop()
     shutil.copytree(service.data("replica1"), data)
     for segment in sorted(data.glob("ledger/*"))[:4]:
