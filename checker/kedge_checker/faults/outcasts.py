@@ -87,8 +87,11 @@ class Outcasts:
         if plan:
             planned = json.loads(plan.read_text())
             self.note("the operators of the plan", sorted(planned["holders"]), due[0])
-            onto = planned["plan"]["recovery"]["onto"]
-            self.note("the seats of the plan", sorted(map(str, onto)), sorted(map(str, seats)))
+            found_seats, due_seats = (
+                sorted((seat["name"], seat["url"], seat["key"]) for seat in each)
+                for each in (seats, planned["plan"]["recovery"]["onto"])
+            )
+            self.note("the seats, beside those of the plan", found_seats, due_seats)
         seated = {seat["name"] for seat in seats}
         self.note("the seats of removed machines", seated & set(names(cluster.former)), set())
         if machines := cluster.on_this_machine():
