@@ -64,7 +64,11 @@ class Link:
                 on_the_way.put((time.monotonic() + self.delay, chunk))
         on_the_way.put(None)
         delivery.join()
-        for end in (source, sink):
+        self.hang_up(source, sink)
+
+    @staticmethod
+    def hang_up(*ends):
+        for end in ends:
             with suppress(OSError):
                 end.shutdown(socket.SHUT_RDWR)
 

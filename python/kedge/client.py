@@ -305,8 +305,10 @@ class Client:
                         continue
                     raise _given_up(_refusal(response), in_doubt)
                 if response.is_definite:
-                    is_about_caller = response.status in (401, 403, 405, 408)
-                    if in_doubt and data is not None and is_about_caller:
+                    # These say nothing about the earlier attempt, which may have caused them.
+                    is_new = response.status in (401, 403, 405, 408)
+                    is_new |= response.code == "change_refused"
+                    if in_doubt and data is not None and is_new:
                         raise OutcomeUnknown(str(_refusal(response)))
                     raise _refusal(response)
                 in_doubt |= response.leaves_doubt

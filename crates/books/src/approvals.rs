@@ -162,9 +162,13 @@ impl Directory {
     }
 
     /// Whether one operator could spend as a bank, read every payment, or take over the service, by this change.
+    /// The repeat of one that needed no approval needs none.
     fn guards(&self, change: &Change) -> bool {
         match change {
-            Change::RevokeKey { key } => self.principal(key) != Some(Principal::Auditor),
+            Change::RevokeKey { key } => {
+                !matches!(self.principal(key), None | Some(Principal::Auditor))
+            }
+            Change::OperatorsNeeded(needed) => *needed != self.threshold().needed,
             Change::AddBank { .. }
             | Change::AddOperator { .. }
             | Change::AddAuditor { .. }
@@ -176,7 +180,6 @@ impl Directory {
             | Change::Site { .. }
             | Change::SitesNeeded(_)
             | Change::BanksFollow(_)
-            | Change::OperatorsNeeded(_)
             | Change::Approved(_) => true,
             Change::RemoveMirror { .. }
             | Change::SnapshotEvery(_)

@@ -114,11 +114,12 @@ impl Client {
                 }
                 Failure::Answered { .. }
                     if !is_definite(&failure) && !self.route.are_all_mirrors() => {}
-                // This no says nothing about the earlier attempt.
-                Failure::Answered {
-                    status: 401 | 403 | 405 | 408,
-                    problem,
-                } if in_doubt => {
+                // This no says nothing about the earlier attempt, which may even have caused it.
+                Failure::Answered { status, problem }
+                    if in_doubt
+                        && (matches!(status, 401 | 403 | 405 | 408)
+                            || failure.code() == Some(Code::ChangeRefused)) =>
+                {
                     return Err(Error::OutcomeUnknown {
                         last: problem.message,
                     });
