@@ -35,6 +35,7 @@ BODIES = {
         "sequence": 1,
         "payments": [Payment(PAYER, to, 1, "EUR").to_json() for to in (PAYEE, "new", "x")],
     },
+    "/v1/payments/search": {"payments": [Payment(PAYER, PAYEE, 1, "EUR").to_json()]},
 }
 
 

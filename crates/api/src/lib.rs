@@ -26,6 +26,7 @@ mod parameters;
 pub mod query;
 mod reads;
 mod routes;
+mod search;
 pub mod service;
 mod shares;
 mod strangers;

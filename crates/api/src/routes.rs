@@ -20,7 +20,7 @@ use utoipa::{Modify, OpenApi};
 use super::caller::Inquirer;
 use super::error::ApiError;
 use super::parameters::Described;
-use super::{Api, body, health, metrics, pages, reads, writes};
+use super::{Api, body, health, metrics, pages, reads, search, writes};
 
 const PAYMENTS: &str = "/v1/payments";
 
@@ -38,6 +38,7 @@ pub(super) async fn route(api: &Arc<Api>, router: &Router, request: Request) -> 
 pub(super) fn router(api: Arc<Api>) -> Router {
     Router::new()
         .route(PAYMENTS, post(writes::pay))
+        .route("/v1/payments/search", post(search::search))
         .route(
             "/v1/accounts",
             get(reads::accounts).post(writes::open_accounts),
@@ -151,6 +152,7 @@ pub fn openapi() -> Value {
     info(title = "Kedge", description = "A replicated payments ledger. Callers are known by their TLS client keys."),
     paths(
         writes::pay,
+        search::search,
         writes::open_accounts,
         writes::change_directory,
         writes::change_accounts,

@@ -40,7 +40,7 @@ pub(super) struct GivenPrecondition(pub(super) Result<Precondition, &'static str
 
 /// Who may make a kind of write.
 #[derive(Clone, Copy)]
-enum Writer {
+pub(super) enum Writer {
     Bank,
     Operator,
 }
@@ -181,7 +181,7 @@ async fn write(
 }
 
 /// The caller and the body, if this is a write that the caller may make.
-async fn receive(
+pub(super) async fn receive(
     api: &Arc<Api>,
     http: extract::Request,
     writer: Writer,

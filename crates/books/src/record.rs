@@ -272,6 +272,13 @@ pub enum Mention<'a> {
         to: &'a [u8],
         moved: i64,
         reference: &'a [u8],
+        amount: u64,
+        currency: &'a [u8],
+        /// The bank that sent it, and the one that it paid, which is empty if it was rejected.
+        sender: &'a [u8],
+        payee: &'a [u8],
+        channel: &'a [u8],
+        sequence: u64,
     },
     Opening(&'a [u8]),
     Change(RecordedAccountChange),
@@ -282,9 +289,15 @@ pub enum Mention<'a> {
 pub fn mention(leaf: &[u8]) -> Option<Mention<'_>> {
     match open(leaf).ok()? {
         (Kind::Payment, body) => {
-            let PaymentRecord { outcome, order, .. } =
-                PaymentRecord::read_fields(&mut Reader::new(body)).ok()?;
+            let record = PaymentRecord::read_fields(&mut Reader::new(body)).ok()?;
+            let (outcome, origin, order) = (record.outcome, record.origin, record.order);
             Some(Mention::Payment {
+                amount: order.amount.unsigned_abs(),
+                currency: order.currency,
+                sender: origin.bank,
+                payee: record.payee_bank,
+                channel: origin.channel,
+                sequence: origin.sequence,
                 from: order.from,
                 to: order.to,
                 reference: order.reference,

@@ -9,8 +9,8 @@ use kedge_trust::{Epoch, Seqno};
 use kedge_wire::{
     Account, AccountChangeResult, AccountChangesRequest, AccountParameters, AccountResult,
     Accounts, AccountsParameters, AccountsRequest, ChangesRequest, ChannelPosition, Channels,
-    Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult, Recoveries,
-    Recovery, Results, Status,
+    Found, Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult,
+    Recoveries, Recovery, Results, SearchRequest, Status,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
@@ -169,6 +169,11 @@ impl Client {
         Ok(kedge_wire::from_json(
             &self.call_held(&path, None, hold).await?,
         )?)
+    }
+
+    /// A page of the payments that this bank has sent and that match. Only a replica answers.
+    pub async fn search(&self, which: &SearchRequest) -> Result<Found, Error> {
+        self.post("/v1/payments/search", json(which)).await
     }
 
     pub async fn transaction(&self, seqno: Seqno) -> Result<Transaction, Error> {

@@ -1,4 +1,4 @@
-//! Where in the ledger each account, and each reference, occurs.
+//! Where in the ledger each account occurs, and each bank's references and payments.
 //!
 //! The ledger is divided into *runs* of tiles, and runs into a tree of fixed fan-out. Each whole
 //! node has a file that says, for a hash of an account's id, which of its children mention it. So
@@ -14,6 +14,7 @@
 mod build;
 mod file;
 mod search;
+mod sought;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -29,13 +30,15 @@ use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::xxh3_64_with_secret;
 
 pub(crate) use search::Search;
+pub use sought::{FILE_CHANNELS, Sought, compared};
 
+use self::sought::Name;
 use crate::Worker;
 
 /// Enough for 10^11 transactions under one node. A longer ledger has several.
 const LEVELS: u8 = 6;
-/// References do not repeat as accounts do, so above 33 million transactions they would fill a node.
-const REFERENCE_LEVELS: u8 = 3;
+/// Texts do not repeat as accounts do, so above 33 million transactions they would fill a node.
+const TEXT_LEVELS: u8 = 3;
 const ROOTS_KEPT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 /// The size of the tree's nodes, as powers of two.
@@ -64,6 +67,8 @@ pub struct AccountIndex(Arc<Shared>);
 struct Shared {
     /// Keys the buckets' codes.
     secret: [u8; 32],
+    /// The same for the files of release 0.3.0, which serve until they are made again.
+    former_secret: [u8; 32],
     /// Keys the hashes of what is looked for.
     hash_secret: [u8; 192],
     /// The ledger's root after so many tiles.
@@ -94,7 +99,7 @@ struct Recent {
     postings: Vec<Posting>,
 }
 
-/// A hash of what is looked for. Two that collide cost a wasted read. It is odd for a reference.
+/// A hash of what is looked for. Two that collide cost a wasted read. It is odd for a text.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key(u32);
 
@@ -108,8 +113,16 @@ pub(crate) enum Topic {
     Payments,
     /// Opens it, or changes its limit.
     Terms,
-    /// Not of an account: the text that a payment carries.
-    References,
+    /// Not of an account: a [`Name`] of a payment, or in a former file its bare reference.
+    Texts,
+}
+
+/// One thing that a search looks for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Wanted {
+    key: Key,
+    /// What stands for it in a file of release 0.3.0, if anything does.
+    former: Option<Key>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,7 +139,8 @@ impl AccountIndex {
         let mut hasher = blake3::Hasher::new_derive_key("kedge account index 2 keys");
         hasher.update(&secret).finalize_xof().fill(&mut hash_secret);
         Self(Arc::new(Shared {
-            secret: blake3::derive_key("kedge account index 2", &secret),
+            secret: blake3::derive_key("kedge account index 3", &secret),
+            former_secret: blake3::derive_key("kedge account index 2", &secret),
             hash_secret,
             roots: Mutex::new(LruCache::new(ROOTS_KEPT)),
             write_failure: Mutex::default(),
@@ -170,6 +184,34 @@ impl AccountIndex {
     pub fn worker(&self, disk: Arc<dyn Disk>, disk_budget: Option<u64>) -> Box<dyn Worker> {
         Box::new(build::Builder::new(self.0.clone(), disk, disk_budget))
     }
+
+    pub(crate) fn account(&self, id: &str, topics: &[Topic]) -> Vec<Wanted> {
+        let keys = topics.iter().map(|topic| self.0.key(*topic, id.as_bytes()));
+        keys.map(|key| Wanted {
+            key,
+            former: Some(key),
+        })
+        .collect()
+    }
+
+    pub(crate) fn reference(&self, text: &str, banks: &[String]) -> Vec<Wanted> {
+        let (name, mut bytes) = (Name::Reference(text.as_bytes()), Vec::new());
+        let former = Some(self.0.key(Topic::Texts, text.as_bytes()));
+        let key = |bank: &String| {
+            self.0
+                .key(Topic::Texts, name.bytes(bank.as_bytes(), &mut bytes))
+        };
+        banks
+            .iter()
+            .map(key)
+            .map(|key| Wanted { key, former })
+            .collect()
+    }
+
+    pub(crate) fn sought(&self, sought: &Sought) -> Vec<Wanted> {
+        let keys = sought.names.iter().map(|it| self.0.key(Topic::Texts, it));
+        keys.map(|key| Wanted { key, former: None }).collect()
+    }
 }
 
 impl Shared {
@@ -179,20 +221,30 @@ impl Shared {
         Key(match topic {
             Topic::Payments => hash as u32 & !1,
             Topic::Terms => (hash >> 32) as u32 & !1,
-            Topic::References => hash as u32 | 1,
+            Topic::Texts => hash as u32 | 1,
         })
     }
 
-    fn each_key(&self, leaf: &[u8], mut found: impl FnMut(Key)) {
+    fn each_key(&self, leaf: &[u8], scratch: &mut Vec<u8>, mut found: impl FnMut(Key)) {
         match mention(leaf) {
-            Some(Mention::Payment {
-                from,
-                to,
-                reference,
-                ..
-            }) => {
-                if !reference.is_empty() {
-                    found(self.key(Topic::References, reference));
+            Some(
+                ref payment @ Mention::Payment {
+                    from,
+                    to,
+                    reference,
+                    sender,
+                    payee,
+                    ..
+                },
+            ) => {
+                for name in Name::senders(payment) {
+                    found(self.key(Topic::Texts, name.bytes(sender, scratch)));
+                }
+                if !reference.is_empty() && !payee.is_empty() && payee != sender {
+                    found(self.key(
+                        Topic::Texts,
+                        Name::Reference(reference).bytes(payee, scratch),
+                    ));
                 }
                 found(self.key(Topic::Payments, from));
                 found(self.key(Topic::Payments, to));
@@ -207,11 +259,7 @@ impl Shared {
 impl Key {
     /// The nodes below this level hold it.
     fn levels(self) -> u8 {
-        if self.0 & 1 == 1 {
-            REFERENCE_LEVELS
-        } else {
-            LEVELS
-        }
+        if self.0 & 1 == 1 { TEXT_LEVELS } else { LEVELS }
     }
 }
 

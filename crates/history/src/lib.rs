@@ -9,7 +9,7 @@ mod maintenance;
 mod seqnos;
 mod view;
 
-pub use index::{AccountIndex, Shape};
+pub use index::{AccountIndex, FILE_CHANNELS, Shape, Sought, compared};
 pub use kedge_ledger::Error;
 pub use maintenance::{
     Arrival, Coverage, FORMER_ARCHIVE, Holdings, Maintenance, MaintenanceStatus, Pace, Peer,

@@ -11,6 +11,7 @@ mod consistency;
 mod page;
 mod past;
 mod select;
+mod sent;
 mod slices;
 mod statement;
 mod times;

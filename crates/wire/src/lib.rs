@@ -10,6 +10,7 @@ mod parameters;
 mod payments;
 mod replies;
 mod requests;
+mod search;
 mod status;
 pub mod tcp;
 
@@ -21,6 +22,7 @@ pub use parameters::*;
 pub use payments::PaymentResults;
 pub use replies::*;
 pub use requests::*;
+pub use search::*;
 pub use status::*;
 
 /// Keeps a late attempt at a change from undoing a later change. See [`kedge_books::Precondition`].

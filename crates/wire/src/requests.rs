@@ -57,9 +57,19 @@ where
     D: Deserializer<'de>,
     T: Deserialize<'de> + Clone,
 {
-    deserializer
-        .deserialize_seq(Items(PhantomData))
-        .map(Cow::Owned)
+    match some_items(deserializer)? {
+        none if none.is_empty() => Err(D::Error::invalid_length(0, &Items::<T>(PhantomData))),
+        items => Ok(Cow::Owned(items)),
+    }
+}
+
+/// The same for a list that may be empty.
+pub(crate) fn some_items<'de, D, T>(deserializer: D) -> Result<Vec<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    deserializer.deserialize_seq(Items(PhantomData))
 }
 
 struct Items<T>(PhantomData<T>);
@@ -81,9 +91,6 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Items<T> {
             }
             items.push(item);
         }
-        match items.is_empty() {
-            true => Err(A::Error::invalid_length(0, &self)),
-            false => Ok(items),
-        }
+        Ok(items)
     }
 }

@@ -75,6 +75,10 @@ impl Ledger {
             HistoryQuery::Recoveries | HistoryQuery::Checkpoint(_) => unreachable!("it is urgent"),
             HistoryQuery::Page(page) => return self.page(reader?, &page, None),
             HistoryQuery::Referenced(page, text) => return self.page(reader?, &page, Some(&text)),
+            HistoryQuery::Sent(page, asked) => {
+                let bank = reader?.ok_or_else(|| forbidden(caller, "banks"))?;
+                return self.sent(bank, &page, &asked);
+            }
             HistoryQuery::News(_) if reader.clone()?.is_some() => {
                 return Err(forbidden(caller, "nodes"));
             }
@@ -128,23 +132,29 @@ impl Ledger {
         let transactions = page.leaves.iter().map(|leaf| Transaction::decode(leaf));
         let next = page.next.unwrap_or(end);
         let is_over = page.next.is_none() && end < ledger_end;
+        let place = self.place(next);
+        let body = json(&Page {
+            transactions: transactions.collect::<Result<_, _>>().map_err(unreadable)?,
+            next: page.next,
+            cursor: place.to_string(),
+            losses,
+        });
+        Ok(Answer::Checkpointed {
+            body,
+            checkpoint: self.checkpoint_to_keep(),
+            nothing_yet: (page.leaves.is_empty() && !is_over).then_some(place.cursor),
+        })
+    }
+
+    /// Where a reader stands who has read all before `next`.
+    pub(super) fn place(&self, next: Seqno) -> Place {
         let cursor = self.lineage(self.chain.links()).cursor(next);
         let root = self.checkpoint_to_keep().and_then(|now| match cursor.seen {
             seen if seen == now.seqno => Some(now.root),
             // Without a root a cursor only errs early, which is no reason to refuse the page.
             seen => self.history.root_at(seen).ok().flatten(),
         });
-        let body = json(&Page {
-            transactions: transactions.collect::<Result<_, _>>().map_err(unreadable)?,
-            next: page.next,
-            cursor: Place { cursor, root }.to_string(),
-            losses,
-        });
-        Ok(Answer::Checkpointed {
-            body,
-            checkpoint: self.checkpoint_to_keep(),
-            nothing_yet: (page.leaves.is_empty() && !is_over).then_some(cursor),
-        })
+        Place { cursor, root }
     }
 
     fn select(
@@ -159,7 +169,13 @@ impl Ledger {
                 Some(Kinds::Settled) => Subject::Movements(&account.id, origin.number),
                 _ => Subject::Account(&account.id),
             });
-        let subject = reference.map(Subject::Reference).or(account);
+        let own = reader.map(|bank| [bank.to_owned()]);
+        let banks = own
+            .as_ref()
+            .map_or(self.committed.directory.banks(), |own| own);
+        let subject = reference
+            .map(|text| Subject::Reference(text, banks))
+            .or(account);
         let usual = if reader.is_none() && subject.is_none() {
             Kinds::All
         } else {
@@ -234,7 +250,11 @@ impl Ledger {
     }
 
     /// The first seqno to consider, unless the reader may have read transactions that are gone.
-    fn start(&self, reader: Option<&str>, start: Start) -> Result<Result<Seqno, Loss>, Refusal> {
+    pub(super) fn start(
+        &self,
+        reader: Option<&str>,
+        start: Start,
+    ) -> Result<Result<Seqno, Loss>, Refusal> {
         Ok(match (start, reader) {
             (Start::Cursor(cursor), _) => {
                 let links = self.links_back_to(cursor.epoch())?;

@@ -9,6 +9,7 @@ mod checkpoint;
 mod cursor;
 mod history;
 mod news;
+mod sent;
 mod state;
 mod times;
 mod urgent;
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use kedge_books::Principal;
 use kedge_protocol::Refusal;
 use kedge_trust::{Checkpoint, Code, Seqno, Time};
-use kedge_wire::Kinds;
+use kedge_wire::{Kinds, SearchRequest};
 use serde::{Deserialize, Serialize};
 
 pub use self::cursor::{Cursor, Loss, Place};
@@ -57,12 +58,14 @@ pub enum HistoryQuery {
     Referenced(PageQuery, String),
     /// What all after this seqno touched.
     News(Seqno),
+    /// A page of the payments that a bank sent and seeks. It never leaves the node that was asked.
+    Sent(PageQuery, Box<SearchRequest>),
 }
 
 impl HistoryQuery {
     pub fn page(&self) -> Option<&PageQuery> {
         match self {
-            Self::Page(page) | Self::Referenced(page, _) => Some(page),
+            Self::Page(page) | Self::Referenced(page, _) | Self::Sent(page, _) => Some(page),
             _ => None,
         }
     }

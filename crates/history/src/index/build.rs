@@ -24,7 +24,7 @@ const FIRST_DELAY: Duration = Duration::from_secs(10);
 /// How long to leave a part of the ledger that could not be read, or a disk that took no file.
 const RETRY_GAP: Duration = Duration::from_secs(30);
 /// What the budget must have for each run's file that is kept: eight times the largest.
-const BUDGET_PER_RUN: u64 = 12 << 20;
+const BUDGET_PER_RUN: u64 = 24 << 20;
 
 pub(super) struct Builder {
     shared: Arc<Shared>,
@@ -164,10 +164,11 @@ impl Builder {
         first: u64,
         tiles: Range<u64>,
     ) -> Result<Vec<Posting>, Error> {
-        let mut postings = Vec::new();
+        let (mut postings, mut scratch) = (Vec::new(), Vec::new());
         history.select(seqnos_of(tiles), |seqno, leaf| {
             let tile = (tile_of(seqno) - first) as u16;
-            self.shared.each_key(leaf, |key| postings.push((key, tile)));
+            self.shared
+                .each_key(leaf, &mut scratch, |key| postings.push((key, tile)));
             false
         })?;
         Ok(postings)

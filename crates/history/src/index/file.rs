@@ -30,6 +30,7 @@ pub(super) struct NodeFile<'a> {
     node: Node,
     /// The ledger's, where the node ends.
     root: Hash,
+    secret: &'a [u8; 32],
     ends: Vec<u64>,
 }
 
@@ -62,6 +63,7 @@ impl<'a> NodeFile<'a> {
             shared,
             node,
             root,
+            secret: &shared.secret,
             ends: Vec::new(),
         })
     }
@@ -77,6 +79,12 @@ impl<'a> NodeFile<'a> {
             ends: ends.collect(),
             ..Self::new(shared, history, node).ok()?
         })
+    }
+
+    /// The same file, if release 0.3.0 wrote it.
+    pub fn former(self) -> Self {
+        let secret = &self.shared.former_secret;
+        Self { secret, ..self }
     }
 
     /// `None` unless they are what this node wrote there.
@@ -141,7 +149,7 @@ impl<'a> NodeFile<'a> {
 
     fn code(&self, bucket: usize, packed: &[u8]) -> [u8; CODE_BYTES] {
         let (shape, node) = (self.shared.shape, self.node);
-        let mut hasher = blake3::Hasher::new_keyed(&self.shared.secret);
+        let mut hasher = blake3::Hasher::new_keyed(self.secret);
         hasher
             .update(&self.root.0)
             .update(&[shape.run_bits, shape.fan_bits, node.level])

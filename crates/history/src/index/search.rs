@@ -1,4 +1,4 @@
-//! From an account or a reference to the stretches of the ledger that may mention it.
+//! From accounts or texts to the stretches of the ledger that may mention it.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -8,8 +8,9 @@ use kedge_books::TILE;
 use kedge_trust::Seqno;
 
 use super::file::NodeFile;
-use super::{AccountIndex, Key, LEVELS, Node, Posting, Shared, Topic, seqnos_of, tile_of};
+use super::{AccountIndex, Key, LEVELS, Node, Posting, Shared, Wanted, seqnos_of, tile_of};
 use crate::History;
+use crate::budget::give_way;
 
 /// The most tiles in one stretch.
 const STRETCH: u64 = 32;
@@ -17,13 +18,16 @@ const MOST_MISSED: usize = 64;
 /// A reader that has had to read this many runs blind has the index made at once.
 const BLIND_RUNS: u64 = 2;
 
-/// The children of a node that may mention the account. `None` if the index cannot say.
-type Children = Option<BTreeSet<u16>>;
+/// The children of a node, each with what it may mention, in order. `None` if the index cannot say.
+type Children = Option<Vec<(u16, Wanted)>>;
 
 pub(crate) struct Search<'a> {
     shared: &'a Shared,
     history: &'a History,
-    keys: Vec<Key>,
+    /// In order. All are accounts, or all are texts.
+    wanted: Vec<Wanted>,
+    /// The nodes below this level hold them.
+    levels: u8,
     /// The tiles that the unfinished run covers, and those of them that mention the account.
     recent: (Range<u64>, BTreeSet<u16>),
     /// The node last read at each level.
@@ -39,25 +43,24 @@ impl<'a> Search<'a> {
     pub fn new(
         index: &'a AccountIndex,
         history: &'a History,
-        (text, topics): (&str, &[Topic]),
+        mut wanted: Vec<Wanted>,
         from: Seqno,
     ) -> Self {
         let shared = &*index.0;
-        let keys = Vec::from_iter(
-            topics
-                .iter()
-                .map(|topic| shared.key(*topic, text.as_bytes())),
-        );
+        wanted.sort_unstable();
         let recent = shared.recent.read();
         let is_earlier =
             |(_, tile): &Posting| recent.tiles.start + u64::from(*tile) < tile_of(from);
         let later = &recent.postings[recent.postings.partition_point(is_earlier)..];
-        let found = later.iter().filter(|(key, _)| keys.contains(key));
+        let found = later
+            .iter()
+            .filter(|(key, _)| wanted.binary_search_by_key(key, |it| it.key).is_ok());
         Self {
             recent: (recent.tiles.clone(), found.map(|(_, tile)| *tile).collect()),
             shared,
             history,
-            keys,
+            levels: wanted.first().map_or(0, |it| it.key.levels()),
+            wanted,
             read: Default::default(),
             missed: Vec::new(),
             blind: 0,
@@ -67,6 +70,7 @@ impl<'a> Search<'a> {
     /// The first stretch of `seqnos` that may mention the account. Nothing before it does.
     pub fn first_in(&mut self, seqnos: RangeInclusive<Seqno>) -> Option<RangeInclusive<Seqno>> {
         let (from, last) = seqnos.into_inner();
+        self.wanted.first()?;
         let end = last.0.div_ceil(TILE);
         let start = self
             .first_tile(tile_of(from), end)
@@ -79,11 +83,20 @@ impl<'a> Search<'a> {
         Some(first.max(from)..=stop.min(last))
     }
 
+    /// The last seqno that can be ruled out with no more of the index than `seqno` needs.
+    pub fn reach(&self, seqno: Seqno) -> Seqno {
+        let (shape, top) = (self.shared.shape, self.levels.checked_sub(1));
+        let node = top.map(|top| shape.node_over(tile_of(seqno), top));
+        node.map_or(Seqno(u64::MAX), |node| *seqnos_of(shape.tiles(node)).end())
+    }
+
     /// Whether the index can say something of every part of `seqnos`.
     pub fn covers(&mut self, seqnos: RangeInclusive<Seqno>) -> bool {
         let (mut tile, shape) = (tile_of(*seqnos.start()), self.shared.shape);
         while tile * TILE < seqnos.end().0 {
-            let mut nodes = (0..LEVELS).rev().map(|level| shape.node_over(tile, level));
+            let mut nodes = (0..self.levels)
+                .rev()
+                .map(|level| shape.node_over(tile, level));
             tile = match nodes.find(|node| self.children(*node).is_some()) {
                 Some(node) => shape.tiles(node).end,
                 None if self.recent.0.contains(&tile) => self.recent.0.end,
@@ -115,7 +128,7 @@ impl<'a> Search<'a> {
             return next.map_or(covered.end, |next| covered.start + u64::from(*next));
         }
         let (shape, mut is_blind) = (self.shared.shape, true);
-        for level in (0..self.keys[0].levels()).rev() {
+        for level in (0..self.levels).rev() {
             let node = shape.node_over(tile, level);
             let (tiles, bits) = (
                 shape.tiles(node),
@@ -125,9 +138,9 @@ impl<'a> Search<'a> {
                 continue;
             };
             let own = ((tile - tiles.start) >> bits) as u16;
-            match children.range(own..).next() {
-                Some(&next) if next == own => is_blind = level > 0,
-                Some(&next) => return tiles.start + (u64::from(next) << bits),
+            match children.get(children.partition_point(|it| it.0 < own)) {
+                Some(&(next, _)) if next == own => is_blind = level > 0,
+                Some(&(next, _)) => return tiles.start + (u64::from(next) << bits),
                 None => return tiles.end,
             }
         }
@@ -148,19 +161,57 @@ impl<'a> Search<'a> {
         if *seqnos_of(shared.shape.tiles(node)).end() > history.seqno() {
             return None;
         }
-        let (file, mut children) = (NodeFile::open(shared, history, node), BTreeSet::new());
-        for key in &self.keys {
-            let postings = file
-                .as_ref()
-                .and_then(|file| file.postings(&**history.disk(), key.bucket()));
-            let Some(postings) = postings else {
-                self.missed.push((node, key.bucket()));
-                return None;
-            };
-            let own = postings.into_iter().filter(|(found, _)| found == key);
-            children.extend(own.map(|(_, child)| child));
+        let wanted = self.wanted_in(node);
+        let mut failed = wanted.first().map_or(0, |it| it.key.bucket());
+        if let Some(file) = NodeFile::open(shared, history, node) {
+            match self.read_file(&file, wanted.iter().map(|it| (it.key, *it))) {
+                Ok(children) => return Some(children),
+                Err(bucket) => failed = bucket,
+            }
+            let keys = wanted.iter().map(|it| Some((it.former?, *it)));
+            if let Some(keys) = keys.collect::<Option<Vec<_>>>()
+                && let Ok(children) = self.read_file(&file.former(), keys.into_iter())
+            {
+                return Some(children);
+            }
         }
-        Some(children)
+        self.missed.push((node, failed));
+        None
+    }
+
+    /// What the node's parent has not ruled out there.
+    fn wanted_in(&self, node: Node) -> Vec<Wanted> {
+        let bits = self.shared.shape.fan_bits;
+        match self.read.get(usize::from(node.level) + 1) {
+            Some(Some((parent, Some(children)))) if parent.position == node.position >> bits => {
+                let own = (node.position % (1 << bits)) as u16;
+                let here = children.iter().filter(|(child, _)| *child == own);
+                here.map(|(_, wanted)| *wanted).collect()
+            }
+            _ => self.wanted.clone(),
+        }
+    }
+
+    /// Fails with a bucket that does not verify.
+    fn read_file(
+        &self,
+        file: &NodeFile,
+        keys: impl Iterator<Item = (Key, Wanted)>,
+    ) -> Result<Vec<(u16, Wanted)>, usize> {
+        let (keys, mut children) = (Vec::from_iter(keys), Vec::new());
+        for keys in keys.chunk_by(|one, next| one.0.bucket() == next.0.bucket()) {
+            let bucket = keys[0].0.bucket();
+            let postings = file.postings(&**self.history.disk(), bucket);
+            let postings = postings.ok_or(bucket)?;
+            for (key, wanted) in keys {
+                let later = &postings[postings.partition_point(|it| it.0 < *key)..];
+                let own = later.iter().take_while(|it| it.0 == *key);
+                children.extend(own.map(|(_, child)| (*child, *wanted)));
+            }
+            give_way();
+        }
+        children.sort_unstable();
+        Ok(children)
     }
 }
 

@@ -226,7 +226,7 @@ impl<'a> Reckoning<'a> {
         Search::new(
             self.index,
             self.history,
-            (self.present.id, &[topic]),
+            self.index.account(self.present.id, &[topic]),
             Seqno(1),
         )
     }

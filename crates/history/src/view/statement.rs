@@ -10,7 +10,7 @@ use kedge_trust::{Seqno, leaf};
 use super::page::Room;
 use super::{History, Page};
 use crate::index::{Search, Topic};
-use crate::{AccountIndex, Error};
+use crate::{AccountIndex, Error, Sought};
 
 /// The most transactions in one read.
 pub(super) const STRETCH: u64 = 8192;
@@ -32,7 +32,9 @@ pub enum Subject<'a> {
     Account(&'a str),
     /// The settled payments of the account with this id and number. Deltas can find those too.
     Movements(&'a str, usize),
-    Reference(&'a str),
+    /// Among the payments that any of those banks may read.
+    Reference(&'a str, &'a [String]),
+    Sent(&'a Sought),
 }
 
 impl Subject<'_> {
@@ -49,9 +51,10 @@ impl Subject<'_> {
             ) => moved != 0 && [from, to].contains(&id.as_bytes()),
             (Self::Account(id), Some(Mention::Opening(opened))) => opened == id.as_bytes(),
             (Self::Account(id), Some(Mention::Change(change))) => change.id == id,
-            (Self::Reference(text), Some(Mention::Payment { reference, .. })) => {
+            (Self::Reference(text, _), Some(Mention::Payment { reference, .. })) => {
                 reference == text.as_bytes()
             }
+            (Self::Sent(sought), _) => sought.is_in(leaf),
             _ => false,
         }
     }
@@ -69,6 +72,7 @@ impl History {
     ) -> Result<Page, Error> {
         let finder = Finder::new(self, subject, *seqnos.start(), None);
         self.search_by(finder, seqnos, limit, subject, wanted)
+            .map_err(|(_, error)| error)
     }
 
     /// The same for a bank, whose page must not show what else the index found.
@@ -82,19 +86,21 @@ impl History {
         subject: Option<(&AccountIndex, Subject)>,
         wanted: impl Fn(&[u8]) -> bool + Sync,
     ) -> Result<Page, Error> {
-        let deadline = subject.map(|_| Instant::now() + PRIVATE_TIME);
-        let finder = Finder::new(self, subject, *seqnos.start(), deadline);
+        let time = subject.map(|_| PRIVATE_TIME);
+        let finder = Finder::new(self, subject, *seqnos.start(), time);
         self.search_by(finder, seqnos, limit, subject, wanted)
+            .map_err(|(_, error)| error)
     }
 
-    fn search_by(
+    /// Fails with the stretch that could not be read.
+    pub(super) fn search_by(
         &self,
         mut finder: Finder,
         seqnos: RangeInclusive<Seqno>,
         limit: usize,
         subject: Option<(&AccountIndex, Subject)>,
         wanted: impl Fn(&[u8]) -> bool + Sync,
-    ) -> Result<Page, Error> {
+    ) -> Result<Page, (RangeInclusive<Seqno>, Error)> {
         let (mut next, last) = (*seqnos.start(), self.seqno().min(*seqnos.end()));
         let is_taken =
             |leaf: &[u8]| subject.is_none_or(|(_, subject)| subject.is_in(leaf)) && wanted(leaf);
@@ -103,6 +109,9 @@ impl History {
             let mut stretches = Vec::new();
             while next <= last && stretches.len() < reads && finder.work < EMPTY_PAGE_WORK {
                 stretches.extend(finder.take(&mut next, last));
+                if finder.is_late() {
+                    break;
+                }
             }
             let room_before = room;
             let read = |stretch| {
@@ -111,10 +120,13 @@ impl History {
                     room.is_left() && is_taken(leaf) && room.take(leaf)
                 })
             };
-            self.read_each(&stretches, read, |found| {
+            let mut done = 0;
+            let taken = self.read_each(&stretches, read, |found| {
                 leaves.extend(found.into_iter().take_while(|leaf| room.take(leaf)));
+                done += 1;
                 room.is_left()
-            })?;
+            });
+            taken.map_err(|error| (stretches[done].clone(), error))?;
             if !room.is_left() {
                 let given = leaves.last().and_then(|leaf| leaf::seqno(leaf));
                 next = given.map_or(*seqnos.start(), Seqno::next);
@@ -162,7 +174,7 @@ impl History {
 }
 
 /// Says which stretches may hold a subject.
-struct Finder<'a> {
+pub(super) struct Finder<'a> {
     history: &'a History,
     search: Option<Search<'a>>,
     /// The number of the account whose movements are sought.
@@ -175,19 +187,20 @@ struct Finder<'a> {
 }
 
 impl<'a> Finder<'a> {
-    fn new(
+    pub(super) fn new(
         history: &'a History,
         subject: Option<(&'a AccountIndex, Subject)>,
         from: Seqno,
-        deadline: Option<Instant>,
+        time: Option<Duration>,
     ) -> Self {
         let search = subject.map(|(index, subject)| {
-            let sought: (_, &[_]) = match subject {
-                Subject::Account(id) => (id, &[Topic::Payments, Topic::Terms]),
-                Subject::Movements(id, _) => (id, &[Topic::Payments]),
-                Subject::Reference(text) => (text, &[Topic::References]),
+            let wanted = match subject {
+                Subject::Account(id) => index.account(id, &[Topic::Payments, Topic::Terms]),
+                Subject::Movements(id, _) => index.account(id, &[Topic::Payments]),
+                Subject::Reference(text, banks) => index.reference(text, banks),
+                Subject::Sent(sought) => index.sought(sought),
             };
-            Search::new(index, history, sought, from)
+            Search::new(index, history, wanted, from)
         });
         let moved = match subject {
             Some((_, Subject::Movements(_, number))) => Some(number),
@@ -199,7 +212,7 @@ impl<'a> Finder<'a> {
             moved,
             asked: Seqno(0),
             work: 0,
-            deadline,
+            deadline: time.map(|time| Instant::now() + time),
         }
     }
 
@@ -208,7 +221,11 @@ impl<'a> Finder<'a> {
             true => EMPTY_PAGE_WORK,
             false => PAGE_WORK,
         };
-        self.work >= most || self.deadline.is_some_and(|end| Instant::now() >= end)
+        self.work >= most || self.is_late()
+    }
+
+    fn is_late(&self) -> bool {
+        self.deadline.is_some_and(|end| Instant::now() >= end)
     }
 
     /// Moves `next` on, and gives the stretch that it passed if that must be read.
@@ -228,6 +245,9 @@ impl<'a> Finder<'a> {
         }
         if *next <= self.asked {
             last = last.min(self.asked);
+        }
+        if let Some(search) = &self.search {
+            last = last.min(search.reach(*next));
         }
         let stretch = match &mut self.search {
             Some(search) => search.first_in(*next..=last),

@@ -267,9 +267,18 @@ fn a_reference_is_found_with_no_index_and_cheaply_with_one() {
             .is_some_and(|paid| paid.reference == text)
     };
     let due = Vec::from_iter(LEDGER.leaves.iter().filter(carries_it).cloned());
+    let sender = |leaf: &Bytes| {
+        Transaction::decode(leaf)
+            .unwrap()
+            .payment()
+            .unwrap()
+            .bank
+            .clone()
+    };
+    let banks = Vec::from_iter(due.iter().map(sender));
     let cost = || {
         indexed.disk.take_bytes_read();
-        let subject = Some((&indexed.index, Subject::Reference(&text)));
+        let subject = Some((&indexed.index, Subject::Reference(&text, &banks)));
         let all = Seqno(1)..=indexed.history.seqno();
         let page = indexed
             .history

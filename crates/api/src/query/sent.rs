@@ -1,0 +1,53 @@
+//! The answer to a bank that asks which of some payments it has sent.
+
+use kedge_books::Transaction;
+use kedge_history::Sought;
+use kedge_protocol::Refusal;
+use kedge_trust::{Code, Seqno, Time};
+use kedge_wire::{Found, SearchRequest, Unread};
+
+use super::history::unreadable;
+use super::{Answer, Ledger, PageQuery, json};
+
+impl Ledger {
+    pub(super) fn sent(
+        &self,
+        bank: &str,
+        page: &PageQuery,
+        asked: &SearchRequest,
+    ) -> Result<Answer, Refusal> {
+        let (history, since) = (&self.history, page.filter.since);
+        let from = match self.start(Some(bank), page.start)? {
+            Ok(from) => since.map_or(from, |since| self.no_later_than(since, from)),
+            Err(loss) => return Ok(Answer::HistoryLost(loss)),
+        };
+        let request = asked.request.as_ref().map(|it| (&*it.channel, it.sequence));
+        let sought = Sought::new(bank, &asked.payments, &asked.references, request);
+        let (found, unread) =
+            (history.sent(&self.index, &sought, from, page.limit)).map_err(unreadable)?;
+        let unread = unread.map(|seqnos| Unread {
+            first: *seqnos.start(),
+            last: *seqnos.end(),
+            until: history.time_of(seqnos.end().next()).ok().flatten(),
+        });
+        let transactions = found.leaves.iter().map(|leaf| Transaction::decode(leaf));
+        let next = found.next.unwrap_or(history.seqno().next());
+        Ok(self.answer_with(json(&Found {
+            transactions: transactions.collect::<Result<_, _>>().map_err(unreadable)?,
+            is_last: found.next.is_none(),
+            cursor: self.place(next).to_string(),
+            time: history.time_of(history.seqno()).map_err(unreadable)?,
+            unread,
+        })))
+    }
+
+    /// Where a search that must miss nothing of `time` or later begins.
+    fn no_later_than(&self, time: Time, from: Seqno) -> Seqno {
+        match self.first_at(time, from) {
+            Ok(first) => first,
+            // What has no time, or a false one, may be a minute old.
+            Err(refusal) if refusal.is(Code::BadRequest) => from,
+            Err(_) => self.history.safely_before(time, from),
+        }
+    }
+}
