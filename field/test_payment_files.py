@@ -2,7 +2,7 @@
 
 import re
 
-from rig import expect
+from rig import expect, known_issue
 
 HEADER = "from,to,amount,currency,reference"
 
@@ -27,3 +27,21 @@ def test_bad_row_in_a_file_with_windows_line_ends(site):
     file.write_bytes("\r\n".join([HEADER, *rows, ""]).encode())
     refusal = service.as_bank("pay", "--file", file)
     expect(re.search(r"(line|row) 37\b", refusal.text), "a refusal that names line 37", refusal)
+
+
+def test_a_file_that_is_cut_off_in_an_amount(site):
+    service, file = site.service(), site.dir / "run.csv"
+    file.write_text("from,to,currency,amount\nA,B,EUR,1250\n"[:-3])
+    refusal = service.as_bank("pay", "--file", file)
+    expect(refusal.names("end its last line"), "a refusal that says what to do", refusal)
+    file.write_text(f"{HEADER}\nA,B,1250,EUR,saved with no last line end")
+    expect(service.as_bank("pay", "--file", file).ok, "the usual order to be read", "a refusal")
+    expect(service.balance() == 1250, "1250 to be paid", service.balance())
+
+
+@known_issue("it has the bytes of a whole file that was saved with no last line end")
+def test_a_file_that_is_cut_off_in_a_reference(site):
+    service, file = site.service(), site.dir / "run.csv"
+    file.write_text(f"{HEADER}\nA,B,1,EUR,invoice 1250\n"[:-3])
+    service.as_bank("pay", "--file", file)
+    expect(service.balance() == 0, "nothing to be paid", service.balance())

@@ -1,5 +1,6 @@
 """The file that `kedge statement --csv` leaves."""
 
+import csv
 import os
 import re
 import shutil
@@ -21,3 +22,21 @@ def test_a_statement_is_synced_before_it_is_named(site):
     draft = re.findall(r'"([^"]+)"', before)[-1]
     expect(f"<{draft}>" in before and f"<{site.dir}>" in after, "two syncs", before + after)
     expect(done.returncode == 0, "exit 0", done.stderr)
+
+
+def test_no_reference_runs_as_a_formula_whichever_separator_is_expected(site):
+    service, file = site.service(), site.dir / "statement.csv"
+    references = ["=1", "'=1", "x;=1", 'x;"=1', "x\t@1", "x\r\n+1", "x,-1", "plain; it's"]
+    for reference in references:
+        service.pay(1, reference)
+    require(service.as_bank("statement", "B", "--csv", file).ok, "no statement")
+
+    def rows(separator):
+        with file.open(encoding="utf-8-sig", newline="") as text:
+            return list(csv.reader(text, delimiter=separator))
+
+    cells = (cell for separator in ",;\t" for row in rows(separator) for cell in row)
+    live = [cell for cell in cells if cell.lstrip(' "').startswith(tuple("=+-@"))]
+    expect(not live, "no formula", live)
+    undone = [re.sub(r"(^|[;\t\r\n])'", r"\1", row[-1]) for row in rows(",")[2:-1]]
+    expect(undone == references, "every reference to be told from the others", undone)

@@ -24,6 +24,9 @@ const QUOTED_CHARS: usize = 80;
 pub trait Row: DeserializeOwned {
     /// The API's field names. A file has them in any order, and may leave out those with defaults.
     const COLUMNS: &[(&str, Cell)];
+    /// Those in which the beginning of a cell, taken for all of it, moves the wrong money, or freezes the
+    /// wrong account.
+    const NEVER_CUT: &[&str] = &[];
 
     fn check(&self) -> anyhow::Result<()> {
         Ok(())
@@ -45,6 +48,7 @@ impl Row for Payment {
         ("currency", Cell::Text),
         ("reference", Cell::Text),
     ];
+    const NEVER_CUT: &[&str] = &["from", "to", "amount"];
 
     fn check(&self) -> anyhow::Result<()> {
         Ok(self.borrowed().check()?)
@@ -80,6 +84,7 @@ impl Row for AccountChange {
         ("credit_limit", Cell::Amount),
         ("frozen", Cell::YesOrNo),
     ];
+    const NEVER_CUT: &[&str] = &["id"];
 
     fn check(&self) -> anyhow::Result<()> {
         Ok(AccountChange::check(self)?)
@@ -162,9 +167,23 @@ pub fn csv_writer<W: Write>(mut to: W) -> io::Result<csv::Writer<W>> {
 }
 
 /// Another bank writes the reference, and a spreadsheet would run one that looks like a formula.
+///
+/// One that expects semicolons or tabs heeds no quote in the middle of a line, so a cell may also
+/// begin after either, or after a line end. Dropping one `'` at each of those places undoes it.
 pub fn make_inert(text: &mut String) {
-    if text.trim_start().starts_with(['=', '+', '-', '@']) {
-        text.insert(0, '\'');
+    let is_live = |cell: &str| {
+        let bare = cell.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
+        cell.starts_with('\'') || bare.starts_with(['=', '+', '-', '@'])
+    };
+    let later = text
+        .match_indices([';', '\t', '\r', '\n'])
+        .map(|(at, _)| at + 1);
+    let mut places = Vec::from_iter(later.filter(|&at| is_live(&text[at..])));
+    if is_live(text) || text.starts_with(['\t', '\r']) {
+        places.insert(0, 0);
+    }
+    for at in places.into_iter().rev() {
+        text.insert(at, '\'');
     }
 }
 
@@ -234,6 +253,7 @@ fn csv_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
         let read = match &columns {
             None => header::<T>(&record).map(|found| columns = Some(found)),
             Some(columns) => check_holds_no_rows(&record, separator.into(), columns.len())
+                .and_then(|()| check_is_ended::<T>(columns, &record, raw))
                 .and_then(|()| row(columns, &record))
                 .map(|row| rows.push(Numbered { line, row })),
         };
@@ -271,6 +291,26 @@ fn check_quotes(record: &StringRecord, raw: &str, separator: char) -> anyhow::Re
             )
         })?;
         rest = after.strip_prefix(separator).unwrap_or(after);
+    }
+    Ok(())
+}
+
+/// A file is cut off inside its last cell, `1250`. It now has the bytes of one that was saved with no
+/// last line end, and pays 12.
+fn check_is_ended<T: Row>(
+    columns: &[Column],
+    record: &StringRecord,
+    raw: &str,
+) -> anyhow::Result<()> {
+    if let (Some(Some((name, _))), Some(cell)) = (columns.last(), record.get(columns.len() - 1)) {
+        ensure!(
+            !T::NEVER_CUT.contains(name)
+                || raw.ends_with(['\r', '\n'])
+                || raw.trim_end().ends_with('"'),
+            "the file stops in the column {name}, at {}, so it may have been cut short. If it is \
+             whole, end its last line, as by pressing Enter there",
+            quoted(cell)
+        );
     }
     Ok(())
 }
@@ -418,6 +458,22 @@ mod tests {
     }
 
     #[test]
+    fn an_amount_or_an_account_is_never_read_in_part() {
+        for file in [
+            "from,to,currency,amount\r\nA,B,EUR,1250\r\n",
+            "amount,currency,from,to\n1,EUR,A,B12\n",
+            "amount;currency;to;from\r1;EUR;\"B\";A12\r",
+        ] {
+            let whole = payments(file).unwrap();
+            for end in 0..file.len() {
+                let read = payments(&file[..end]).unwrap_or_default();
+                assert!(read.is_empty() || read == whole, "{:?}", &file[..end]);
+            }
+        }
+        assert!(payments("from,to,currency,amount\nA,B,EUR,\"12\"").is_ok());
+    }
+
+    #[test]
     fn a_quoted_file_that_is_cut_short_never_gives_another_row() {
         let file = "from,to,reference,currency,amount\n\"A\" ,B,\"é \"\"x\"\"\",\"EUR\",\"1250\"\n";
         let whole = payments(file).unwrap();
@@ -442,6 +498,22 @@ mod tests {
                 let read = parse::<Payment>(path, &payments_file(path, &rows).unwrap()).unwrap();
                 assert_eq!(read[0].row, rows[0]);
             }
+        }
+    }
+
+    #[test]
+    fn text_is_changed_only_where_it_could_run_as_a_formula() {
+        for (text, inert) in [
+            ("DE44-5001; it's, =1", "DE44-5001; it's, =1"),
+            ("=1+1", "'=1+1"),
+            ("'=1+1", "''=1+1"),
+            ("\tx", "'\tx"),
+            ("x;=1;'y; \"@z", "x;'=1;''y;' \"@z"),
+            ("x\n+1\t-1", "x\n'+1\t'-1"),
+        ] {
+            let mut text = text.to_owned();
+            make_inert(&mut text);
+            assert_eq!(text, inert);
         }
     }
 

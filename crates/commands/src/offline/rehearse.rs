@@ -1,6 +1,5 @@
 //! `kedge rehearse`: a recovery's own restore, with nothing installed.
 
-use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -10,6 +9,7 @@ use kedge_restore::{Backup, Options, drill};
 
 use super::{Ledger, gauge};
 use crate::admin::folder::read_receipts;
+use crate::client::rows::make_inert;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -58,28 +58,10 @@ impl Arguments {
 fn write_balances(path: &Path, state: &State) -> csv::Result<()> {
     let mut csv = csv::Writer::from_path(path)?;
     csv.write_record(["account", "balance"])?;
-    state
-        .balances()
-        .try_for_each(|(id, balance)| csv.serialize((as_text(id), balance)))?;
+    state.balances().try_for_each(|(id, balance)| {
+        let mut id = id.into_owned();
+        make_inert(&mut id);
+        csv.serialize((id, balance))
+    })?;
     Ok(csv.flush()?)
-}
-
-/// Keeps a spreadsheet from running an id as a formula. Dropping one leading `'` undoes it.
-fn as_text(id: Cow<'_, str>) -> Cow<'_, str> {
-    if id.starts_with(['=', '+', '-', '@', '\t', '\r', '\'']) {
-        return format!("'{id}").into();
-    }
-    id
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_id_is_changed_only_if_it_could_run_as_a_formula() {
-        assert_eq!(as_text("=1+1".into()), "'=1+1");
-        assert_eq!(as_text("'=1+1".into()), "''=1+1");
-        assert_eq!(as_text("DE44-5001".into()), "DE44-5001");
-    }
 }

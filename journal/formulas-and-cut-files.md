@@ -1,0 +1,26 @@
+# A formula after a semicolon, and a file that is cut off
+
+Both were found by a model, testing the clients.
+
+## Formulas
+
+A statement's CSV guarded only the start of a cell. A spreadsheet that expects semicolons takes the whole line for one cell, up to the
+`;` in the reference `x;=1`, and runs the rest. Quotes do not help, since they are then in the middle of a cell. The references `=1` and
+`'=1` also came out alike, and `--balances` had a guard of its own.
+
+There is now one guard. It also looks after each semicolon, tab and line end, and doubles a `'` there, so it can be undone. Quoting every
+cell was no fix, for the same reason. It costs a `'` in text such as `a; -5`. The test is
+`test_no_reference_runs_as_a_formula_whichever_separator_is_expected`.
+
+## A file that is cut off in its last, unquoted cell
+
+`from,to,currency,amount⏎A,B,EUR,12` is both what is left of a file that paid 1250, and a whole file that pays 12, saved with no last line
+end. RFC 4180 allows that, and so do editors and any program that joins its lines. The bytes are the same, so a reader must refuse
+both or neither.
+
+A file of payments now refuses both if that cell is an amount or an account, and says to end the last line. The cost falls only on
+files whose columns are not in the manual's order. The test is `test_a_file_that_is_cut_off_in_an_amount`.
+
+Demanding every last line end would refuse ordinary files as people save them. So a file that is cut off in a reference still
+reads as whole, and pays the right money under a shorter text; `test_a_file_that_is_cut_off_in_a_reference` is marked as a known issue. A cut
+currency is refused or rejected. A cut at a line end, which only leaves rows out, cannot be seen by any rule; JSON shows every cut.
