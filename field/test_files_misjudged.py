@@ -13,7 +13,7 @@ import pytest
 from desk import ONE, REQUEST, Desk, advice, code, invoices, ledger, payment_file
 from link import Link, spawn
 from network import CLONE_NEWNET, call, private_network
-from rig import LONG, expect, kedge, known_issue, release, require, within
+from rig import LONG, expect, kedge, release, require, within
 from test_times import clocks_off_by
 
 
@@ -42,13 +42,7 @@ def a_week_later(service):
         yield
 
 
-@pytest.mark.parametrize(
-    "tail",
-    [
-        pytest.param(["mon"], id="longer"),
-        pytest.param([], id="even", marks=known_issue("it is taken for the rest of Monday's file")),
-    ],
-)
+@pytest.mark.parametrize("tail", [["mon"], []], ids=["longer", "even"])
 def test_a_daily_file_whose_first_request_never_changes(site, service, desk, tail):
     standing = invoices(REQUEST, "standing order")
     require(desk.pay("--file", payment_file(site.dir / "mon.csv", standing + tail)).ok, "Monday")
@@ -114,14 +108,13 @@ def test_last_weeks_file_after_one_that_began_alike(site, service, desk, is_alik
     new = ("--file", payment_file(site.dir / "new.csv", rows), "--again")
     require(desk.pay(*old).ok, "last week's file")
     with a_week_later(service):
-        require(desk.pay(*new).ok or desk.pay(*new, "--sequence", 3).ok, "this week's file")
+        require(desk.pay(*new).ok, "this week's file")
         before = service.balance()
         done = desk.pay(*old)
         moved = service.balance() - before
     expect(moved == 0, "the same file to be refused", f"{moved} moved, and {done}")
 
 
-@known_issue("an old file is paid again if saving it dropped the spaces after its references")
 def test_last_weeks_file_with_padded_references(site, service, desk):
     row = {"from": "A", "to": "B", "amount": 1, "currency": "EUR", "reference": "rent  "}
     (site.dir / "day.json").write_text(json.dumps([row]))
@@ -184,14 +177,7 @@ def repeating(work, pause):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network of its own needs root")
-@pytest.mark.parametrize(
-    "must_pay",
-    [
-        pytest.param(False, id="ends"),
-        pytest.param(True, id="pays", marks=known_issue("the busy desk takes every number")),
-    ],
-)
-def test_a_distant_desks_file_beside_a_busy_desk(site, service, desk, must_pay):
+def test_a_distant_desks_file_beside_a_busy_desk(site, service, desk):
     far = Desk(site, service, "far")
 
     def pay_small(number):
@@ -205,7 +191,7 @@ def test_a_distant_desks_file_beside_a_busy_desk(site, service, desk, must_pay):
         except subprocess.TimeoutExpired:
             run.process.kill()
     done = run.outcome()
-    expect(done.ok if must_pay else done.json, "the command to end", done)
+    expect(done.ok, "the file to be paid", done)
     require(code(far.pay("--file", payroll)) in (None, "already_sent"), "the rerun")
     paid = [it["reference"] for it in ledger(service) if it["reference"].startswith("invoice")]
     expect(paid == invoices(3), "each row to be paid once", paid)

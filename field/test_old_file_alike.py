@@ -17,7 +17,7 @@ def test_an_old_file_after_an_old_one_that_began_alike(site, is_alike):
     rows = (standing if is_alike else []) + invoices(5, "tue")
     tue = ("--file", payment_file(site.dir / "tue.csv", rows), "--again")
     require(desk.pay(*mon).ok, "Monday's file")
-    require(desk.pay(*tue).ok or desk.pay(*tue, "--sequence", 3).ok, "Tuesday's file")
+    require(desk.pay(*tue).ok, "Tuesday's file")
     with a_week_later(service):
         before = service.balance()
         done = desk.pay(*mon)

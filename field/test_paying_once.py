@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from desk import HEADER, ONE, REQUEST, Desk, advice, code, invoices, ledger, payment_file
-from rig import LONG, expect, kedge, known_issue, program, release, require, within
+from rig import LONG, expect, kedge, program, release, require, within
 from test_times import clocks_off_by
 
 LONG_FILE = invoices(2 * REQUEST + 5)
@@ -35,12 +35,13 @@ def expect_paid(service, amount):
     expect(service.balance() == amount, f"{amount} to have moved", service.balance())
 
 
-def test_a_long_file_finished_with_the_number_of_any_of_its_requests(service, desk, file):
-    desk.cut_short(*file(LONG_FILE), at=2)
-    for number in (2, 1, 3):
+def test_a_long_file_finished_with_any_number_that_was_printed(service, desk, file):
+    _, run = desk.cut_short(*file(LONG_FILE), at=2)
+    for number in (2, run, 1, 3):
         done = desk.pay(*file(LONG_FILE), "--sequence", number)
         expect_paid(service, len(LONG_FILE))
-        expect(done.ok and len(done.json["results"]) == len(LONG_FILE), "every result", done)
+        expect(code(done) == (None if number in (2, run) else "already_sent"), "its end", done)
+        expect(len(done.json["results"]) == len(LONG_FILE), "every result", done)
 
 
 def test_a_long_file_repeated_after_its_rest_was_paid(service, desk, file):
@@ -152,21 +153,12 @@ def test_a_rerun_after_an_equal_payment(service, desk, flags):
     require(desk.pay(*ONE, *flags).ok, "the next payment")
     rerun = desk.pay(*ONE, *flags, *printed)
     seqnos = [each["seqno"] for each in rerun.json.get("results", [])]
-    expect(seqnos == [ledger(service)[0]["seqno"]], "the first payment's result", rerun)
+    first = next(each["seqno"] for each in ledger(service) if each["status"] == "settled")
+    expect(seqnos == [first], "the first payment's result", rerun)
 
     printed = desk.cut_short(*ONE, *flags)
     require(desk.pay(*ONE, *flags).ok, "the next payment")
     expect_paid(service, 3 + desk.pay(*ONE, *flags, *printed).ok)
-
-
-@known_issue("equal requests from two desks under one number are taken for one")
-@pytest.mark.parametrize("way", ["--again", "--channel"])
-def test_two_desks_that_ask_for_equal_requests_on_one_channel(site, service, desk, file, way):
-    words = (*file(["standing order"]), way) if way == "--again" else (*ONE, way, "shared")
-    require(desk.pay(*words).ok, "the first payment")
-    printed = desk.cut_short(*words)
-    require(Desk(site, service, "other").pay(*words).ok, "the other desk's payment")
-    expect_paid(service, 2 + desk.pay(*words, *printed).ok)
 
 
 def test_machines_that_never_come_back_do_not_use_up_the_channels(site, service):

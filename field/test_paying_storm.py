@@ -4,6 +4,7 @@ Set KEDGE_SEEDS to a list such as 7,8,9 for other seeds.
 """
 
 import csv
+import json
 import os
 import random
 import re
@@ -14,9 +15,29 @@ import pytest
 from desk import ONE, REQUEST, Desk, advice, code, invoices, ledger, payment_file
 from rig import LONG, expect, require
 
+SEEDS = os.environ.get("KEDGE_SEEDS", "1,2,3").split(",")
 FAULTS = ("none", "held", "unanswered", "killed", "outage", "loss")
 # Those after which a command has said all that it will.
 FINAL = (None, "payment_rejected", "already_sent")
+
+
+def windows_file(path, rows):
+    text = payment_file(path, rows, "\r\n").read_bytes()
+    path.write_bytes("\ufeff".encode() + text.replace(b",", b";"))
+
+
+def padded_file(path, rows):
+    row = {"from": "A", "amount": 1, "currency": "EUR"}
+    rows = [
+        row | {"to": "X" if it.endswith("typo") else "B", "reference": f"{it}  "} for it in rows
+    ]
+    path.write_text(json.dumps(rows))
+
+
+def saved_references(path):
+    text = path.read_text(encoding="utf-8-sig")
+    rows = json.loads(text) if text.startswith("[") else csv.DictReader(text.splitlines(True))
+    return [row["reference"].strip() for row in rows]
 
 
 class Storm:
@@ -25,11 +46,13 @@ class Storm:
         self.service = site.service(snapshot_every=200_000)
         self.desks = [Desk(site, self.service, name) for name in ("north", "south")]
         self.traps, self.files, self.start = [], 0, 1
+        # A desk that has never called cannot follow a recovery.
+        require(all(it.start("balance", "B").outcome().ok for it in self.desks), "no answer")
 
     def settled(self):
         """How often each reference of this round has settled."""
         paid = (each for each in ledger(self.service, self.start) if each["status"] == "settled")
-        return Counter(each["reference"].replace("\r\n", "\n") for each in paid)
+        return Counter(each["reference"].replace("\r\n", "\n").strip() for each in paid)
 
     def begin_round(self):
         self.service.pay(1, "a gateway's")
@@ -71,7 +94,7 @@ class Storm:
         corrected = [row.replace("typo", "corrected") for row in rows]
         rows = self.random.choice([rows, rows, rows, rows[::-1], corrected, rows[:cut], rows[cut:]])
         path = self.site.dir / f"{self.files}.csv"
-        payment_file(path, rows, self.random.choice(["\n", "\r\n"]))
+        self.random.choice([payment_file, windows_file, padded_file])(path, rows)
         channel = self.random.choice([(), (), ("--channel", "one"), ("--channel", "two")])
         return rows, ("--file", path, "--rejected", path.with_suffix(".rejected"), *channel)
 
@@ -83,8 +106,7 @@ class Storm:
         expect(not (done.ok and unpaid), "every row to have settled", f"{unpaid[:3]}: {words}")
         expect(code(done) != "unavailable" or unpaid == rows, "nothing applied", done)
         if code(done) == "payment_rejected":
-            with words[3].open(encoding="utf-8-sig") as file:
-                saved = [row["reference"] for row in csv.DictReader(file)]
+            saved = saved_references(words[3])
             expect(saved == unpaid, f"{unpaid[:3]} to be saved", saved[:3])
 
     def finish(self, desk, words, done):
@@ -122,39 +144,60 @@ class Storm:
             self.check(mine, words, self.finish(desk, words, done))
 
     def again_round(self, name, fault, size):
+        """Each of the two desks pays the file once more."""
         self.begin_round()
-        desk, rows = self.random.choice(self.desks), invoices(size, name)
+        (desk, other), rows = self.random.sample(self.desks, 2), invoices(size, name)
         words = ("--file", payment_file(self.site.dir / f"{name}.csv", rows), "--again")
         require(desk.pay(*words).ok, "the first day")
+        backup = fault == "loss" and self.service.back_up(self.site.dir / name)
         done = self.suffer(desk, words, fault, size // REQUEST + 1)
+        if backup:
+            self.lose(backup)
         if self.random.random() < 0.5:
             self.service.as_bank("pay", "--file", payment_file(self.site.dir / "x.csv", [name]))
-        done = self.finish(desk, words, done)
+        theirs = other.pay(*words)
+        if anew := re.search(r"--again with the number (\d+)", theirs.text):
+            theirs = other.pay(*words, "--sequence", anew[1])
+        done = self.finish(desk, words, desk.pay(*words, *advice(done.text)))
         self.release()
-        expect(done.ok, "the second day to be paid", done)
-        self.check(rows, words, done, most=2)
+        expect(done.ok and theirs.ok, "both to be paid", (done, theirs))
+        self.check(rows, words, done, most=3)
 
-    def singles_round(self, faults):
+    def singles_round(self, faults, *flags):
         """Each is an equal payment, and is due."""
         self.begin_round()
-        desks = [self.random.choice(self.desks) for _ in faults]
-        runs = [(it, self.suffer(it, ONE, fault)) for it, fault in zip(desks, faults, strict=True)]
+        words, desks = (*ONE, *flags), [self.random.choice(self.desks) for _ in faults]
+        backup = "loss" in faults and self.service.back_up(self.site.dir / "singles")
+        runs = [(it, self.suffer(it, words, what)) for it, what in zip(desks, faults, strict=True)]
+        if backup:
+            self.lose(backup)
         told = set()
         for desk, done in self.random.sample(runs, len(runs)):
-            done = desk.pay(*ONE) if code(done) == "unavailable" else self.finish(desk, ONE, done)
-            told.add(done.json["results"][0]["seqno"])
+            if code(done) == "unavailable" or (backup and done.ok):
+                done = desk.pay(*words, *advice(done.text) * done.ok)
+            told.add(self.finish(desk, words, done).json["results"][0]["seqno"])
             self.release()
         counts = len(told), self.settled()[""]
         expect(counts == (len(faults),) * 2, f"{len(faults)} told and paid", counts)
 
 
-@pytest.mark.parametrize("seed", os.environ.get("KEDGE_SEEDS", "1,2,3").split(","))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_every_payment_is_made_once(site, seed):
     storm = Storm(site, int(seed))
     choices, mild = storm.random.choices, FAULTS[:4]
     for day, fault in enumerate(storm.random.sample(FAULTS, len(FAULTS))):
         size = REQUEST + 40 if day % 3 == 0 else storm.random.randint(3, 40)
         storm.files_round(f"day {day}", [*choices(mild), fault, *choices(mild)], size)
-        storm.again_round(f"standing {day}", *choices(mild), size if day == 0 else 5)
-    storm.singles_round(storm.random.sample([*mild, *mild, "outage"], 9))
+    require(storm.service.opens(LONG), "the service did not open again")
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_equal_payment_that_is_due_is_made(site, seed):
+    storm = Storm(site, int(seed))
+    mixed, mild = storm.random.sample, FAULTS[:4]
+    for day, fault in enumerate(mixed(FAULTS, len(FAULTS))):
+        storm.again_round(f"standing {day}", fault, REQUEST + 40 if day % 3 == 0 else 5)
+    storm.singles_round(mixed([*mild, *mild, "outage"], 9))
+    storm.singles_round(mixed([*mild, "outage"], 5), "--channel", "both")
+    storm.singles_round(mixed([*mild, "loss"], 5))
     require(storm.service.opens(LONG), "the service did not open again")

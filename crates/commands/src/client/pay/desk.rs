@@ -3,9 +3,9 @@
 //! The service takes two equal requests with one channel and number for one. Two clerks each pay 100
 //! to one account, and both read 7 for the last number. Both hear "settled", and 100 moves.
 //!
-//! So a single payment goes on a *lane*: a channel whose next number no other command can hold. It
-//! is one that this command named at random, or won by a request that nobody else could send, or was
-//! left by the command that had the answer to its last request. A killed command leaves nothing.
+//! So a single payment takes a number that no other command can hold. It is the first of a *lane*, a
+//! channel that this command named at random; or it follows a request that nobody else could send;
+//! or the command that had the answer to the one before left it. A killed command leaves nothing.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use kedge_books::limits::MAX_CHANNELS;
-use kedge_client::wire::files::{self, Readers};
+use kedge_client::wire::files;
 use kedge_client::{Client, Error, Payment, Settings};
 use kedge_trust::{Code, Hash};
 use rand::seq::IndexedRandom;
@@ -62,7 +62,7 @@ impl Ticket {
 pub struct Desk {
     /// Beside the client's state if that can be written. Losing it costs only a lane.
     folder: Option<PathBuf>,
-    /// Begins the name of each free lane's file. No copy of the folder or the machine has the same.
+    /// Begins the name of each free number's file. No copy of the folder or the machine has the same.
     mark: Option<String>,
     pub patience: Duration,
 }
@@ -99,7 +99,7 @@ impl Desk {
 
     /// A number that no other command has, or will have.
     pub async fn ticket(&self, client: &Client) -> Result<Ticket, Error> {
-        while let Some(free) = self.take_free() {
+        while let Some(free) = self.take(LANE_PREFIX).and_then(Ticket::parse) {
             if client.sequence(&free.channel()).await? + 1 == free.sequence() {
                 return Ok(free);
             }
@@ -124,21 +124,35 @@ impl Desk {
         }
     }
 
+    /// Leaves the lane to the next command, once the ticket's request is answered.
+    pub fn leave(&self, used: Ticket) {
+        self.put(LANE_PREFIX, used.0 + 1);
+    }
+
+    /// The number that an earlier command left on a named channel. None outlasts a recovery, after
+    /// which another desk may come by the same.
+    pub fn take_on(&self, client: &Client, channel: &str) -> Option<u64> {
+        self.take(&named(client, channel))
+    }
+
+    pub fn leave_on(&self, client: &Client, channel: &str, next: u64) {
+        self.put(&named(client, channel), next);
+    }
+
     /// Only one command can remove a file.
-    fn take_free(&self) -> Option<Ticket> {
+    fn take(&self, kind: &str) -> Option<u64> {
         let (folder, mark) = self.folder.as_ref().zip(self.mark.as_ref())?;
         fs::read_dir(folder).ok()?.flatten().find_map(|file| {
             let name = file.file_name();
-            let number = name.to_str()?.strip_prefix(mark)?.strip_prefix('-')?;
+            let number = name.to_str()?.strip_prefix(&format!("{mark}-{kind}"))?;
             fs::remove_file(file.path()).ok()?;
-            Ticket::parse(number.parse().ok()?)
+            number.parse().ok()
         })
     }
 
-    /// Leaves the lane to the next command, once the ticket's request is answered.
-    pub fn leave(&self, used: Ticket) {
+    fn put(&self, kind: &str, number: u64) {
         if let Some((folder, mark)) = self.folder.as_ref().zip(self.mark.as_ref()) {
-            let _ = File::create(folder.join(format!("{mark}-{}", used.0 + 1)));
+            let _ = File::create(folder.join(format!("{mark}-{kind}{number}")));
         }
     }
 
@@ -162,35 +176,10 @@ impl Desk {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     }
+}
 
-    /// Notes that this very request is about to be sent. False if an earlier command has noted it,
-    /// and `None` if this machine keeps no notes.
-    pub fn begin(
-        &self,
-        channel: &str,
-        sequence: u64,
-        payment: &Payment,
-    ) -> anyhow::Result<Option<bool>> {
-        let Some(note) = self.note(channel, sequence, payment) else {
-            return Ok(None);
-        };
-        match files::create(&note, &[], Readers::Owner) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Some(false)),
-            made => made
-                .map(|()| Some(true))
-                .with_context(|| format!("cannot write {}", note.display())),
-        }
-    }
-
-    /// Forgets a request whose number has been taken.
-    pub fn end(&self, channel: &str, sequence: u64, payment: &Payment) {
-        let _ = self.note(channel, sequence, payment).map(fs::remove_file);
-    }
-
-    fn note(&self, channel: &str, sequence: u64, payment: &Payment) -> Option<PathBuf> {
-        let name = short_hash(json!([channel, sequence, payment]));
-        Some(self.folder.as_ref()?.join(format!("sent-{name}")))
-    }
+fn named(client: &Client, channel: &str) -> String {
+    short_hash(json!([client.anchor().fingerprint(), channel])) + "-"
 }
 
 /// Uses up a number with a request that equals no other and is always rejected, so that none which

@@ -1,17 +1,20 @@
 //! A file of any length: read the ledger, [plan](super::plan), send, and on a conflict begin again.
 
-use std::time::Instant;
+use std::time::Duration;
 
 use anyhow::bail;
-use kedge_client::wire::{MAX_BODY_BYTES, MAX_ITEMS};
-use kedge_client::{Client, Payment};
-use kedge_trust::{Code, Hash, Seqno};
+use kedge_client::wire::{MAX_BODY_BYTES, MAX_ITEMS, PaymentResult};
+use kedge_client::{Client, Error, Payment};
+use kedge_history::FILE_CHANNELS;
+use kedge_trust::{Code, Seqno};
 use serde_json::json;
 
 use super::desk::{self, Desk};
+use super::label::{Labels, hash_of};
 use super::plan::{Asked, Channel, FORMER, Plan, SHARED, Step, plan, runs};
 use super::record::Reader;
 use super::results::Results;
+use super::turn::Turn;
 use crate::output::{Output, Refusal};
 
 /// 0.3.0 takes a channel that begins with `file-` for a file's, and so heeds what settles here.
@@ -19,15 +22,17 @@ const SHARED_CHANNEL: &str = "file-shared";
 /// Room in a request for all but its payments.
 const ENVELOPE_BYTES: usize = 1024;
 const LINES_NAMED: usize = 10;
+const SLOW_SEARCH: Duration = Duration::from_secs(5);
 
 pub async fn pay(
     (client, desk): (&Client, &Desk),
     named: Option<&str>,
-    mut asked: Asked,
+    (again, number): (bool, Option<u64>),
     results: &mut Results<'_>,
     out: Output,
 ) -> anyhow::Result<()> {
-    let (payments, own) = (results.payments, own_channel(results.payments));
+    // Where 0.3.0 and earlier releases sent this file, unless they were given a channel.
+    let own = format!("file-{}", hash_of(results.payments.iter().cloned()));
     let named = named.filter(|name| ![SHARED_CHANNEL, &own].contains(name));
     let names = [Some(SHARED_CHANNEL), named, Some(&own)];
     let channels = names.into_iter().flatten().map(|name| Channel {
@@ -35,67 +40,155 @@ pub async fn pay(
         last: 0,
         is_own: name == own,
     });
-    let requests = requests(payments);
-    let mut reader = Reader::new(client, payments, &requests, channels.collect(), out);
-    // Two runs of `--again` at once would take the same numbers, and count as one.
-    let _turn = match asked.again {
+    let requests = &requests(results.payments);
+    let labels = &Labels::new(requests);
+    let asked = Asked::new(again, number, number.is_some_and(|it| labels.is_run(it)));
+    let reader = Reader::new(client, requests, labels, channels.collect());
+    // The second of two long runs at once would be refused, since the first is unfinished.
+    let _alone = match again {
         true => Some(desk.turn(client, &own).await?),
         false => None,
     };
-    // Since when other files have taken every number that this one tried.
-    let mut overtaken: Option<Instant> = None;
-    'planning: loop {
-        reader.read(asked).await?;
-        let (parts, record) = (&reader.parts, &reader.record);
-        if let Some((name, number)) = &results.request {
-            // A request that met a conflict may have been applied before it, with its reply lost.
-            let is_begun = runs(parts, record).iter().any(|run| {
-                record.channels[run[0].channel].name == *name && run[0].sequence == *number
-            });
-            asked.sequence = is_begun.then_some(*number);
-        }
-        let Plan { run, step } = plan(parts, record, asked);
-        let rows = run.iter().flat_map(|request| &request.rows);
-        let answers = Vec::from_iter(rows.map(|(_, result)| *result));
-        if results.answers.is_empty() && run.len() < parts.len() {
-            results.sent_before = answers.len();
-        }
-        (results.answers, results.in_doubt) = (answers, false);
-        let begun = run.first().map(|it| (it.channel, it.sequence));
-        results.request = begun.map(|(at, number)| (record.channels[at].name.clone(), number));
-        let channel = match step {
-            Step::Send(channel) => &record.channels[channel],
-            Step::VoidFormer => {
-                let former = &record.channels[FORMER];
-                results.in_doubt = true;
-                desk::void(client, &former.name, former.last + 1).await?;
-                continue;
+    let mut sender = Sender {
+        client,
+        requests,
+        labels,
+        turn: Turn::new(client, desk.patience),
+        out,
+    };
+    let sent = sender.send(reader, asked, results).await;
+    if !sent.as_ref().is_err_and(anyhow::Error::is::<Error>) {
+        sender.turn.give_back().await;
+    }
+    sent
+}
+
+struct Sender<'a> {
+    client: &'a Client,
+    requests: &'a [&'a [Payment]],
+    labels: &'a Labels,
+    turn: Turn<'a>,
+    out: Output,
+}
+
+impl Sender<'_> {
+    async fn send(
+        &mut self,
+        mut reader: Reader<'_>,
+        mut asked: Asked,
+        results: &mut Results<'_>,
+    ) -> anyhow::Result<()> {
+        let mut may_try = true;
+        loop {
+            let notice = async {
+                tokio::time::sleep(SLOW_SEARCH).await;
+                self.out
+                    .say("Still looking for these payments in the ledger.");
+                std::future::pending().await
+            };
+            tokio::select! {
+                read = reader.read(asked) => read?,
+                () = notice => {}
             }
-            refused => bail!(refusal(refused, results, record.channels[SHARED].last + 1)),
-        };
-        let (name, next) = (&channel.name, channel.last + 1);
-        if run.len() < parts.len() && overtaken.is_some_and(|it| it.elapsed() > desk.patience) {
-            bail!(crowded_out(name, results));
-        }
-        let first = results.request.get_or_insert((name.clone(), next)).1;
-        for (number, request) in (next..).zip(&requests[run.len()..]) {
-            out.say(format_args!(
-                "Sending request {number} on the channel {name}. If this is cut short, run the \
-                 same command with --sequence {first}."
-            ));
+            let (parts, record) = (&reader.parts, &reader.record);
+            if let Some((name, number)) = &results.request {
+                // A request that met a conflict may have been applied before it, with its reply lost.
+                let is_begun = runs(parts, record).iter().any(|run| {
+                    let first = run.requests[0];
+                    record.channels[first.channel].name == *name && first.sequence == *number
+                });
+                asked.run = Some(*number).filter(|it| self.labels.is_run(*it));
+                asked.sequence = is_begun.then_some(*number);
+            }
+            let Plan { run, step } = plan(parts, record, asked);
+            let rows = run.requests.iter().flat_map(|request| &request.rows);
+            let (answers, sent) = (Vec::from_iter(rows.map(|it| it.1)), run.requests.len());
+            if results.answers.is_empty() && sent < parts.len() {
+                results.sent_before = answers.len();
+            }
+            (results.answers, results.in_doubt) = (answers, false);
+            results.request = run.requests.first().map(|first| {
+                let name = record.channels[first.channel].name.clone();
+                (name, run.number.unwrap_or(first.sequence))
+            });
+            let (channel, run) = match step {
+                Step::Send(channel) => (&record.channels[channel], None),
+                Step::SendLabelled => {
+                    let run = run.number.unwrap_or_else(|| self.labels.new_run());
+                    (&record.channels[SHARED], Some(run))
+                }
+                Step::VoidFormer => {
+                    let former = &record.channels[FORMER];
+                    results.in_doubt = true;
+                    desk::void(self.client, &former.name, former.last + 1).await?;
+                    continue;
+                }
+                refused => bail!(refusal(refused, results, self.labels.new_run())),
+            };
+            if sent < parts.len() && !may_try {
+                bail!(crowded_out(&channel.name, results));
+            }
             // Whatever this attempt meets, an earlier run's may be on its way under that number.
             results.in_doubt = true;
-            match client.pay(name, number, request).await {
-                Err(error) if error.code() == Code::SequenceConflict => {
-                    overtaken.get_or_insert_with(Instant::now);
-                    continue 'planning;
-                }
-                answers => results.answers.extend(answers?),
+            if self.send_rest(channel, run, sent, results).await? {
+                results.in_doubt = false;
+                return Ok(());
             }
-            overtaken = None;
+            may_try = self.turn.note_overtaken().await?;
         }
-        results.in_doubt = false;
-        return Ok(());
+    }
+
+    /// Sends all but the first `sent` requests. False if another had one of their numbers first.
+    async fn send_rest(
+        &mut self,
+        Channel { name, last, .. }: &Channel,
+        run: Option<u64>,
+        sent: usize,
+        results: &mut Results<'_>,
+    ) -> Result<bool, Error> {
+        let mut next = last + 1;
+        let first = (results.request)
+            .get_or_insert((name.clone(), run.unwrap_or(next)))
+            .1;
+        for (part, request) in self.requests.iter().enumerate().skip(sent) {
+            self.turn.wait().await?;
+            if let Some(run) = run {
+                let label = [self.labels.write(run, part)];
+                if self.offer(name, next, &label).await?.is_none() {
+                    return Ok(false);
+                }
+                next += 1;
+            }
+            let which = match (run, self.requests.len()) {
+                (None, _) => next.to_string(),
+                (Some(run), 1) => run.to_string(),
+                (Some(_), count) => format!("{} of {count}", part + 1),
+            };
+            self.out.say(format_args!(
+                "Sending request {which} on the channel {name}. If this is cut short, run the same \
+                 command with --sequence {first}."
+            ));
+            let Some(answers) = self.offer(name, next, request).await? else {
+                return Ok(false);
+            };
+            results.answers.extend(answers);
+            self.turn.note_answer();
+            next += 1;
+        }
+        Ok(true)
+    }
+
+    /// `None` if another request has the number.
+    async fn offer(
+        &self,
+        channel: &str,
+        sequence: u64,
+        payments: &[Payment],
+    ) -> Result<Option<Vec<PaymentResult>>, Error> {
+        match self.client.pay(channel, sequence, payments).await {
+            Err(error) if error.code() == Code::SequenceConflict => Ok(None),
+            answers => answers.map(Some),
+        }
     }
 }
 
@@ -114,7 +207,7 @@ fn crowded_out(channel: &str, results: &Results<'_>) -> Refusal {
     Refusal::new(Code::SequenceConflict, message)
 }
 
-fn refusal(step: Step, results: &Results<'_>, next: u64) -> Refusal {
+fn refusal(step: Step, results: &Results<'_>, new_run: u64) -> Refusal {
     let (channel, first) = results.request.clone().unwrap_or_default();
     let message = match step {
         Step::Sent => format!(
@@ -123,23 +216,38 @@ fn refusal(step: Step, results: &Results<'_>, next: u64) -> Refusal {
              --again and no number"
         ),
         Step::Unfinished => format!(
-            "the first {} of these payments were sent before, by a run of this file that was cut \
-             short or by another file that began alike, so nothing was paid now. --sequence {first} \
-             {}sends the rest. Only if all are due once more, give --again with the number {next}",
+            "the first {} of these payments were sent by a run that has not finished, so nothing was \
+             paid now. {}--sequence {first} {}sends the rest. Only if all are due once more, give \
+             --again with the number {new_run}",
             results.answers.len(),
-            if channel == SHARED_CHANNEL {
-                ""
-            } else {
-                "without --again "
+            match channel.starts_with(FILE_CHANNELS) {
+                true => "",
+                false => "It may be another file's, which began alike. If it is this one's, ",
+            },
+            match &*channel {
+                SHARED_CHANNEL => "",
+                _ => "without --again ",
             },
         ),
         Step::Settled(rows) => settled(&rows, results),
-        Step::NumberGone => {
-            let message = "the ledger has no run of this file under that number, and the number \
-                cannot be taken now. Run the same command without --sequence";
-            return Refusal::new(Code::SequenceConflict, message);
+        Step::Unread(seqnos) => {
+            let message = format!(
+                "the service cannot read the seqnos from {} to {}, which may hold some of these \
+                 payments, so nothing was paid now. Try again later, or ask the operator to put that \
+                 history back. Only if you know that all {} are due, pay them with --again and no \
+                 number",
+                seqnos.start(),
+                seqnos.end(),
+                match results.answers.len() {
+                    0 => "of them".into(),
+                    sent => format!("after the first {sent}, as a file of their own,"),
+                }
+            );
+            return Refusal::new(Code::HistoryUnread, message);
         }
-        Step::Send(_) | Step::VoidFormer => unreachable!("those steps refuse nothing"),
+        Step::Send(_) | Step::SendLabelled | Step::VoidFormer => {
+            unreachable!("those steps refuse nothing")
+        }
     };
     Refusal::new(Code::AlreadySent, message)
 }
@@ -160,26 +268,11 @@ fn settled(rows: &[(usize, Seqno)], results: &Results<'_>) -> String {
     };
     format!(
         "{} of these {} payments equal ones that have settled already ({}), so {unpaid}. Take them \
-         out of the file. Only if they are due once more, pay them with --again",
+         out of the file. Only if they are due once more, pay them with --again and no number",
         rows.len(),
         lines.len(),
         named.join(", "),
     )
-}
-
-/// Where 0.3.0 and earlier releases sent this file, unless they were given a channel.
-fn own_channel(payments: &[Payment]) -> String {
-    let fields = payments.iter().map(|each| {
-        (
-            &each.from,
-            &each.to,
-            each.amount,
-            &each.currency,
-            &each.reference,
-        )
-    });
-    let text = serde_json::to_vec(&Vec::from_iter(fields)).expect("payments are plain data");
-    format!("file-{}", hex::encode(&Hash::sha256(&text).0[..16]))
 }
 
 /// Divides payments into the fewest requests, in order. A run is known by its requests, so another

@@ -6,18 +6,19 @@
 
 mod desk;
 mod file;
+mod label;
 mod plan;
 mod record;
 mod results;
 mod search;
 mod single;
+mod turn;
 
 use std::path::PathBuf;
 
 use kedge_client::{Client, Payment};
 
 use self::desk::Desk;
-use self::plan::Asked;
 use self::results::Results;
 use self::single::Single;
 use super::connection::Connection;
@@ -49,8 +50,8 @@ pub struct Pay {
     /// Pay a file once more, although it or some of its rows have been paid before
     #[arg(long, requires = "file")]
     again: bool,
-    /// A channel for single payments that only this desk uses [default: one that is free]. Files
-    /// go on the bank's shared channel, and are looked for on this one too
+    /// The channel for a single payment [default: one that is free]. Files go on the bank's shared
+    /// channel, and are looked for on this one too
     #[arg(long)]
     channel: Option<String>,
     /// The number that an earlier run printed, to finish that run or learn what became of it
@@ -87,9 +88,8 @@ impl Pay {
             out,
         };
         let sent = match (&self.file, self.sequence) {
-            (Some(_), sequence) => {
-                let again = self.again;
-                let asked = Asked { again, sequence };
+            (Some(_), number) => {
+                let asked = (self.again, number);
                 file::pay((&client, &desk), channel, asked, &mut results, out).await
             }
             (None, Some(number)) => single.repeat(channel, number, &mut results).await,

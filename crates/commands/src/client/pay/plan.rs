@@ -3,17 +3,21 @@
 //! The ledger is the record, and one rule covers every way in which a file comes back:
 //!
 //! - A row is skipped only if the ledger has its whole request, in its place in a *run*: the file's
-//!   requests, in order, on one channel.
+//!   requests, in order, on one channel. Unless one request is the whole of a file that is paid for
+//!   the first time, each follows a [label](super::label) that names its run.
 //! - Any other row that equals a settled payment refuses the file. So does being unable to tell.
 //! - The next request takes the number after the last that was read on the [`SHARED`] channel.
 //!
 //! Without the last: two desks each find nothing of a file and its sorted copy, and both pay. Now
 //! they take one number, the service refuses the second, and that desk reads again.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 
 use kedge_client::wire::{PaymentResult, PaymentStatus};
 use kedge_trust::{Seqno, Time};
+
+use super::label::Label;
 
 /// The place in [`Record::channels`] of the channel that all of a bank's files go on.
 pub const SHARED: usize = 0;
@@ -30,6 +34,10 @@ pub struct Record {
     pub channels: Vec<Channel>,
     /// Their requests that hold any of its rows, oldest first.
     pub requests: Vec<Request>,
+    /// The labels of any of its requests' rows, by their numbers on the shared channel.
+    pub labels: BTreeMap<u64, (Label, PaymentResult)>,
+    /// What could not be read, and may hold something of the above.
+    pub unread: Vec<RangeInclusive<Seqno>>,
     /// The last payment of each value that settled on another channel.
     pub elsewhere: HashMap<Value, PaymentResult>,
     /// Five days before the ledger's time.
@@ -51,18 +59,34 @@ pub struct Request {
     pub rows: Vec<(Value, PaymentResult)>,
     /// Whether it has no other rows than those.
     pub is_whole: bool,
+    /// Its run, of whichever file, if it has one and it matters.
+    pub run: Option<u64>,
 }
 
 /// The command's flags.
 #[derive(Clone, Copy, Default)]
 pub struct Asked {
+    /// Whether the file is due once more. With a request's number, 0.3.0 knew no such flag.
     pub again: bool,
+    /// Whether the flag was given all the same, so that the number can only be 0.3.0's.
+    pub is_former: bool,
+    /// The number, if it is one that a labelled run of this file may have.
+    pub run: Option<u64>,
+    /// Any other: that of a request.
     pub sequence: Option<u64>,
 }
 
+/// What the ledger has of one sending of the file.
+#[derive(Default)]
+pub struct Run<'a> {
+    /// As its labels give it.
+    pub number: Option<u64>,
+    pub requests: Vec<&'a Request>,
+}
+
 pub struct Plan<'a> {
-    /// The requests of the run in question that the ledger has.
-    pub run: Vec<&'a Request>,
+    /// The run in question.
+    pub run: Run<'a>,
     pub step: Step,
 }
 
@@ -70,120 +94,152 @@ pub struct Plan<'a> {
 pub enum Step {
     /// Send whatever the run lacks, as the next requests on that channel.
     Send(usize),
+    /// The same on the shared channel, with a label before each.
+    SendLabelled,
     /// Use up the next number on the [`FORMER`] channel, where a request may still be on its way.
     VoidFormer,
     /// The whole file was sent.
     Sent,
-    /// The run may be this file's, cut short, or that of another which began alike.
+    /// The run was cut short, and may not be the one that this command means.
     Unfinished,
     /// These rows, by their places in the file, equal those settled payments.
     Settled(Vec<(usize, Seqno)>),
-    /// No run of this file has the number that was given, and none can take it now.
-    NumberGone,
+    /// Those transactions cannot be read, and may hold some of the rows.
+    Unread(RangeInclusive<Seqno>),
 }
 
 /// `parts` are the file's rows, divided into requests.
 pub fn plan<'a>(parts: &[Vec<Value>], record: &'a Record, asked: Asked) -> Plan<'a> {
-    let mut runs = runs(parts, record);
+    let Plan { run, step } = plan_by_what_was_read(parts, record, asked);
+    let is_sending = matches!(step, Step::Send(_) | Step::SendLabelled);
+    if !is_sending || run.requests.len() == parts.len() || (asked.again && !asked.has_number()) {
+        return Plan { run, step };
+    }
+    // What came before a run began was weighed then.
+    let mut labels = record.labels.values();
+    let first = labels.find(|(label, _)| Some(label.run) == run.number && label.part == Some(0));
+    let begun = match run.requests.first() {
+        Some(request) => Some(request.seqno()),
+        None => first
+            .filter(|_| asked.again)
+            .map(|(_, result)| result.seqno),
+    };
+    let unread = record.unread.iter().find(|it| Some(*it.end()) > begun);
+    let step = unread.cloned().map_or(step, Step::Unread);
+    Plan { run, step }
+}
+
+fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: Asked) -> Plan<'a> {
+    let (mut runs, number) = (runs(parts, record), asked.run);
     let is_next = |channel: usize| asked.sequence == Some(record.channels[channel].last + 1);
-    let is_anew = asked.again && is_next(SHARED);
-    let is_finished = |run: &[&Request]| run.len() == parts.len();
-    let go_on = |run: Vec<&'a Request>, repeated: &[&Request]| {
-        let start = run[0].seqno();
-        let step = settled(parts, run.len(), record, |request, result| match request {
-            Some(request) if run.iter().chain(repeated).any(|own| own.is(request)) => false,
-            _ if asked.again => request.is_some() && result.seqno > start,
-            _ => result.seqno > start || record.is_recent(result),
+    let is_finished = |run: &Run| run.requests.len() == parts.len();
+    let go_on = |run: Run<'a>, repeated: &[&Request]| {
+        let (sent, first) = (&run.requests, run.requests[0]);
+        let step = settled(parts, sent.len(), record, |request, result| match request {
+            Some(request) if sent.iter().chain(repeated).any(|own| own.is(request)) => false,
+            Some(request) if asked.again => {
+                let label = record.label_of(parts, request);
+                result.seqno > first.seqno() && label.is_none_or(|it| it.part.is_none())
+            }
+            None if asked.again => false,
+            _ => result.seqno > first.seqno() || record.is_recent(result),
         });
-        let step = step.unwrap_or(Step::Send(run[0].channel));
+        let send = (run.number).map_or(Step::Send(first.channel), |_| Step::SendLabelled);
+        let step = step.unwrap_or(send);
         Plan { run, step }
     };
 
     let numbered = (0..runs.len())
-        .filter(|&at| {
-            runs[at]
-                .iter()
-                .any(|it| Some(it.sequence) == asked.sequence)
+        .filter(|&at| match runs[at].number {
+            Some(own) => number == Some(own),
+            None if asked.is_former && runs[at].requests[0].channel == SHARED => false,
+            None => (runs[at].requests.iter()).any(|it| Some(it.sequence) == asked.sequence),
         })
-        // 0.3.0 refused `--again` with a number. Its run under that one is last month's rent.
-        .filter(|&at| runs[at][0].channel == SHARED || !asked.again)
-        .min_by_key(|&at| runs[at][0].channel);
+        .min_by_key(|&at| runs[at].requests[0].channel);
     if let Some(at) = numbered {
         // Only `--again` can have begun a run after a finished one.
         let earlier = runs[..at].iter().filter(|run| is_finished(run));
-        let repeated = Vec::from_iter(earlier.flatten().copied());
+        let repeated = Vec::from_iter(earlier.flat_map(|run| &run.requests).copied());
         return go_on(runs.swap_remove(at), &repeated);
     }
 
-    let is_paid = |run: &[&Request]| is_finished(run) && run.iter().any(|it| it.moved_money());
-    // 0.3.0 had a run of `--again` repeated with `--sequence` alone.
-    let is_former_repeat = !asked.again
-        && is_next(FORMER)
-        && (runs.last()).is_some_and(|run| is_paid(run) && run[0].channel == FORMER);
-    // Last week's file stays paid, although this week's began alike.
-    let run = match runs.iter().rposition(|run| !asked.again && is_paid(run)) {
-        Some(at) => runs.swap_remove(at),
-        None => runs.pop().unwrap_or_default(),
+    let anew = |step| Plan {
+        run: Run {
+            number,
+            requests: Vec::new(),
+        },
+        step,
     };
-    let refusal = match run.last() {
-        Some(last) if !is_finished(&run) => {
-            let channel = &record.channels[last.channel];
-            // A daily file whose first 8,192 rows never change looks like yesterday's, cut short.
-            // Whatever follows the run on its channel may be the rest of yesterday's.
-            let may_be_another = !channel.is_own && last.sequence != channel.last;
-            let is_in_reach = match asked.again {
-                true => last.channel == SHARED && !may_be_another,
-                false => channel.is_own || record.is_recent(&run[0].rows[0].1),
-            };
-            if is_in_reach {
-                let mut plan = go_on(run, &[]);
-                if may_be_another && matches!(plan.step, Step::Send(_)) {
-                    plan.step = Step::Unfinished;
-                }
-                return plan;
-            }
-            (!is_anew).then_some(Step::Unfinished)
-        }
-        Some(_) if !asked.again && !is_former_repeat => is_paid(&run).then_some(Step::Sent),
-        Some(last) if asked.again && asked.sequence.is_some_and(|it| it < last.sequence) => {
-            (!is_anew && last.channel == SHARED).then_some(Step::Sent)
-        }
-        _ => None,
-    };
-    if let Some(step) = refusal {
-        return Plan { run, step };
+    if asked.again {
+        return match runs.pop().filter(|run| !is_finished(run)) {
+            // It may be yesterday's, or another desk's. Finishing it would not pay this one.
+            Some(run) if number.is_none() => Plan {
+                run,
+                step: Step::Unfinished,
+            },
+            _ => anew(Step::SendLabelled),
+        };
     }
 
-    let refusal = match asked.again {
-        true => (asked.sequence.is_some() && !is_anew).then_some(Step::NumberGone),
-        false if is_former_repeat => None,
-        false => settled(parts, 0, record, |_, result| record.is_recent(result)),
-    };
-    let step = refusal.unwrap_or(if asked.again || !is_next(FORMER) {
-        Step::Send(SHARED)
-    } else if !is_next(SHARED) && record.channels[FORMER].last > 0 {
-        Step::Send(FORMER)
-    } else {
+    let is_paid = |run: &Run| is_finished(run) && run.requests.iter().any(|it| it.moved_money());
+    // 0.3.0 had a run of `--again` repeated with `--sequence` alone.
+    let is_former_repeat = is_next(FORMER)
+        && (runs.last()).is_some_and(|run| is_paid(run) && run.requests[0].channel == FORMER);
+    if !is_former_repeat && let Some(at) = runs.iter().rposition(is_paid) {
+        let (run, step) = (runs.swap_remove(at), Step::Sent);
+        return Plan { run, step };
+    }
+    if let Some(run) = runs.pop().filter(|run| !is_finished(run)) {
+        let first = run.requests[0];
+        // Last week's equal file is another. So may be one that 0.3.0 sent on a named channel.
+        let is_this_one = record.channels[first.channel].is_own
+            || (run.number.is_some() && record.is_recent(&first.rows[0].1));
+        let mut plan = go_on(run, &[]);
+        if !is_this_one && !matches!(plan.step, Step::Settled(_)) {
+            plan.step = Step::Unfinished;
+        }
+        return plan;
+    }
+
+    let is_recent = |_: Option<&Request>, result: &PaymentResult| record.is_recent(result);
+    let refusal = settled(parts, 0, record, is_recent).filter(|_| !is_former_repeat);
+    let follows_label = record.labels.contains_key(&record.channels[SHARED].last);
+    anew(refusal.unwrap_or(match is_next(FORMER) {
+        false if parts.len() > 1 || follows_label => Step::SendLabelled,
+        false => Step::Send(SHARED),
+        true if !is_next(SHARED) && record.channels[FORMER].last > 0 => Step::Send(FORMER),
         // Either release may have printed this number, each for its own channel.
-        Step::VoidFormer
-    });
-    let run = Vec::new();
-    Plan { run, step }
+        true => Step::VoidFormer,
+    }))
 }
 
 /// Oldest first. Other files' requests may lie between those of a run.
-pub fn runs<'a>(parts: &[Vec<Value>], record: &'a Record) -> Vec<Vec<&'a Request>> {
-    let mut runs: Vec<Vec<&Request>> = Vec::new();
+pub fn runs<'a>(parts: &[Vec<Value>], record: &'a Record) -> Vec<Run<'a>> {
+    let mut runs: Vec<Run> = Vec::new();
     for request in record.taken() {
-        let open = runs
-            .iter_mut()
-            .rfind(|run| run[0].channel == request.channel);
-        match open.filter(|run| parts.get(run.len()).is_some_and(|it| request.equals(it))) {
-            Some(run) => run.push(request),
-            None if request.equals(&parts[0]) => runs.push(vec![request]),
-            None => {}
+        let label = record.label_of(parts, request);
+        let number = label.map(|it| it.run);
+        let is_part = |at: usize| match label {
+            Some(label) => label.part == Some(at),
+            None => parts.get(at).is_some_and(|it| request.equals(it)),
+        };
+        let is_its =
+            |run: &&mut Run| (run.number, run.requests[0].channel) == (number, request.channel);
+        match runs.iter_mut().rfind(is_its) {
+            Some(run) if is_part(run.requests.len()) => run.requests.push(request),
+            _ if is_part(0) => runs.push(Run {
+                number,
+                requests: vec![request],
+            }),
+            _ => {}
         }
     }
+    // With no label, a request on the shared channel was a whole file, and is no other's beginning.
+    runs.retain(|run| {
+        run.number.is_some()
+            || run.requests[0].channel != SHARED
+            || run.requests.len() == parts.len()
+    });
     runs
 }
 
@@ -199,8 +255,9 @@ fn settled(
         settled: Option<Seqno>,
         /// Of two equal rows one settled and one was rejected. That one is still due.
         due: usize,
-        /// The first seqno of the last request that had such a row.
+        /// Where the last run that had such a row first had one, and its number.
         due_since: Seqno,
+        run: Option<u64>,
     }
     let mut past = HashMap::<Value, Past>::new();
     for request in record.taken() {
@@ -210,8 +267,9 @@ fn settled(
             .filter(|it| counts(Some(request), &it.1));
         for (value, result) in counted {
             let past = past.entry(*value).or_default();
-            if past.due_since != request.seqno() {
-                (past.due, past.due_since) = (0, request.seqno());
+            let is_same_run = request.run.is_some() && request.run == past.run;
+            if past.due_since != request.seqno() && !is_same_run {
+                (past.due, past.due_since, past.run) = (0, request.seqno(), request.run);
             }
             match result.status {
                 PaymentStatus::Settled => past.settled = Some(result.seqno),
@@ -239,7 +297,37 @@ fn settled(
     (!found.is_empty()).then_some(Step::Settled(found))
 }
 
+impl Channel {
+    /// Whether a run of 0.3.0 on it would be known after five days.
+    pub fn may_have_old_run(&self, asked: Asked) -> bool {
+        self.last > 0 && (self.is_own || asked.sequence.is_some())
+    }
+}
+
+impl Asked {
+    /// `is_run` says whether a labelled run of this file may have the number. With any other, such
+    /// as one that is mistyped, nothing is paid once more unless 0.3.0 had begun to.
+    pub fn new(again: bool, number: Option<u64>, is_run: bool) -> Self {
+        let sequence = number.filter(|_| !is_run);
+        Self {
+            again: again && sequence.is_none(),
+            is_former: again && sequence.is_some(),
+            run: number.filter(|_| is_run),
+            sequence,
+        }
+    }
+
+    pub fn has_number(self) -> bool {
+        self.run.or(self.sequence).is_some()
+    }
+}
+
 impl Record {
+    fn label_of(&self, parts: &[Vec<Value>], request: &Request) -> Option<Label> {
+        let (label, _) = self.labels.get(&(request.sequence - 1))?;
+        (request.channel == SHARED && request.equals(&parts[label.rows])).then_some(*label)
+    }
+
     /// A request after a channel's `last` may be read only in part. It also has the number that the
     /// plan will take, so the service will say whether it is this file's.
     fn taken(&self) -> impl Iterator<Item = &Request> {

@@ -1,49 +1,45 @@
 //! Reading a file's [`Record`] from the ledger, and keeping it current.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use kedge_books::{Detail, Outcome, RecordedPayment};
-use kedge_client::wire::{AccountsParameters, PageParameters, PaymentResult};
+use kedge_client::wire::{PaymentResult, PaymentStatus, SearchRequest, Unread};
 use kedge_client::{Client, Error, Payment};
 use kedge_trust::{Code, Seqno, Time};
-use parking_lot::Mutex;
 
-use super::plan::{self, Asked, Channel, Record, Request, SHARED, Value};
-use super::search::{self, compared};
-use crate::output::Output;
+use super::label::{self, Labels};
+use super::plan::{self, Asked, Channel, Record, Request, SHARED, Step, Value};
+use super::search::{self, Span, compared};
 
 /// The start of 2027. No release had a shared channel before then.
 const SHARED_SINCE: u64 = 1_798_761_600_000;
+/// How many of its rows lead to a file that is older than five days, and has no labels.
+const PROBES: usize = 8;
 
 pub struct Reader<'a> {
     client: &'a Client,
-    payments: &'a [Payment],
+    requests: &'a [&'a [Payment]],
+    labels: &'a Labels,
     values: HashMap<Payment, Value>,
     /// The values of each request's rows.
     pub parts: Vec<Vec<Value>>,
     pub record: Record,
-    /// The caller's, unless it has no account. Other banks' payments to it have channels too.
-    bank: Option<String>,
-    seen: Mutex<Seen>,
-    /// All that has not been read, once anything has.
-    unread: Option<PageParameters>,
-    out: Output,
-}
-
-#[derive(Default)]
-struct Seen {
-    /// By channel and sequence.
-    requests: BTreeMap<(usize, u64), BTreeMap<Seqno, (Value, PaymentResult)>>,
-    elsewhere: HashMap<Value, PaymentResult>,
+    /// The rows that were found of each request, by its channel and sequence.
+    rows: BTreeMap<(usize, u64), BTreeMap<Seqno, (Value, PaymentResult)>>,
+    /// The first seqnos of those that are known to have no others.
+    whole: BTreeSet<Seqno>,
+    /// The runs of those on the shared channel that had to be looked up.
+    runs: BTreeMap<u64, Option<u64>>,
+    /// All that is new, once anything has been read.
+    news: Option<Span>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(
         client: &'a Client,
-        payments: &'a [Payment],
-        requests: &[&[Payment]],
+        requests: &'a [&'a [Payment]],
+        labels: &'a Labels,
         channels: Vec<Channel>,
-        out: Output,
     ) -> Self {
         let mut values = HashMap::new();
         let mut value = |row: &Payment| {
@@ -56,16 +52,17 @@ impl<'a> Reader<'a> {
         Self {
             parts: parts.collect(),
             client,
-            payments,
+            requests,
+            labels,
             values,
             record: Record {
                 channels,
                 ..Record::default()
             },
-            bank: None,
-            seen: Mutex::default(),
-            unread: None,
-            out,
+            rows: BTreeMap::new(),
+            whole: BTreeSet::new(),
+            runs: BTreeMap::new(),
+            news: None,
         }
     }
 
@@ -75,82 +72,130 @@ impl<'a> Reader<'a> {
             channel.last = self.client.sequence(&channel.name).await?;
         }
         let end = search::end(self.client).await?;
-        if let Some(unread) = self.unread.replace(end.beyond) {
-            return self.take_in(&unread).await;
+        if let Some(news) = self.news.replace(end.beyond) {
+            return self.take_in(&news, asked).await;
         }
-        let first = AccountsParameters {
-            after: None,
-            limit: Some(1),
-        };
-        let account = self.client.accounts(&first).await?.accounts.pop();
-        (self.bank, self.record.since) = (account.map(|it| it.bank), end.lately);
-        let is_new_run = asked.again && asked.sequence.is_none();
-        if is_new_run && self.parts.len() == 1 {
-            return Ok(());
+        self.record.since = end.lately;
+        if !asked.again {
+            self.take_in(&Span::Since(end.lately), asked).await?;
+            let step = plan::plan(&self.parts, &self.record, asked).step;
+            if !asked.has_number() && matches!(step, Step::Sent | Step::Settled(_)) {
+                return Ok(());
+            }
         }
-        self.take_in(&search::since(end.lately)).await?;
-        let runs = plan::runs(&self.parts, &self.record);
-        let is_known = runs.iter().any(|run| {
-            asked.again
-                || run.len() == self.parts.len()
-                || run.iter().any(|it| Some(it.sequence) == asked.sequence)
-        });
-        // Any beginning, recent or old, may be another file's.
-        let is_oldest = !runs.is_empty() || self.parts.len() > 1;
-        if !is_new_run
-            && !is_known
-            && let Some(begun) = self.older_run(asked, is_oldest).await?
+        if let Some(begun) = self.beginning(asked).await?
+            && (asked.again || begun < end.lately)
         {
-            self.take_in(&search::since(begun)).await?;
+            self.take_in(&Span::Since(begun), asked).await?;
         }
         Ok(())
     }
 
-    async fn take_in(&mut self, span: &PageParameters) -> anyhow::Result<()> {
-        let note = |sent: &RecordedPayment, result| self.note(sent, result);
-        search::find(self.client, self.payments, span, &note, self.out).await?;
-        let seen = self.seen.get_mut();
-        self.record.elsewhere.clone_from(&seen.elsewhere);
-        let requests = seen.requests.iter().map(|(place, rows)| Request {
+    async fn take_in(&mut self, span: &Span, asked: Asked) -> anyhow::Result<()> {
+        let (client, labels) = (self.client, self.labels);
+        let parts = self.requests.iter().zip(&labels.references);
+        let sought = parts.map(sought);
+        let mut note = |sent: &RecordedPayment, result| self.note(sent, result);
+        let unread = search::find(client, sought, span, &mut note).await?;
+        self.note_unread(unread, asked).await?;
+        let requests = self.rows.iter().map(|(place, rows)| Request {
             channel: place.0,
             sequence: place.1,
             rows: rows.values().copied().collect(),
             is_whole: true,
+            run: None,
         });
         let mut requests = Vec::from_iter(requests);
         requests.sort_by_key(Request::seqno);
         for request in &mut requests {
             let is_part = self.parts.iter().any(|part| request.equals(part));
-            request.is_whole = is_part && self.is_whole(request).await?;
+            let is_known = self.whole.contains(&request.seqno());
+            request.is_whole = is_part && (is_known || self.is_whole(request).await?);
+            self.whole.extend(request.is_whole.then(|| request.seqno()));
         }
+        self.note_runs(&mut requests).await?;
         self.record.requests = requests;
         Ok(())
     }
 
-    fn note(&self, sent: &RecordedPayment, result: PaymentResult) {
+    /// Equal rows that one run had rejected in several requests are all still due, but those that
+    /// two runs had rejected may be the same. That matters only if one has settled.
+    async fn note_runs(&mut self, requests: &mut [Request]) -> Result<(), Error> {
+        let mut settled = HashSet::<Value>::from_iter(self.record.elsewhere.keys().copied());
+        let mut rejected = HashSet::new();
+        for (value, result) in requests.iter().flat_map(|it| &it.rows) {
+            match result.status {
+                PaymentStatus::Settled => settled.insert(*value),
+                PaymentStatus::Rejected => rejected.insert(*value),
+            };
+        }
+        let is_mixed = |value| settled.contains(&value) && rejected.contains(&value);
+        let span = Span::Since(self.record.since);
+        let (client, name) = (self.client, &*self.record.channels[SHARED].name);
+        for request in requests.iter_mut().filter(|it| it.channel == SHARED) {
+            let sequence = request.sequence;
+            if request.rows.iter().any(|it| is_mixed(it.0)) && !self.runs.contains_key(&sequence) {
+                let before = search::request(client, (name, sequence - 1), &span, true).await?;
+                let rows = search::request(client, (name, sequence), &span, false).await?;
+                let (label, rows) = (before.into_values().next(), rows.into_values().collect());
+                let run = label.and_then(|label| label::run_of(&label, rows));
+                self.runs.insert(sequence, run);
+            }
+            request.run = self.runs.get(&sequence).copied().flatten();
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, sent: &RecordedPayment, result: PaymentResult) {
+        self.note_label(sent, result);
         let Some(value) = self.value(sent) else {
             return;
         };
-        let mut seen = self.seen.lock();
         if let Some(channel) = self.channel(sent) {
-            let rows = seen.requests.entry((channel, sent.sequence)).or_default();
+            let rows = self.rows.entry((channel, sent.sequence)).or_default();
             rows.insert(result.seqno, (value, result));
         } else if sent.outcome == Outcome::Settled
-            && (seen.elsewhere.get(&value)).is_none_or(|last| last.seqno < result.seqno)
+            && (self.record.elsewhere.get(&value)).is_none_or(|last| last.seqno < result.seqno)
         {
-            seen.elsewhere.insert(value, result);
+            self.record.elsewhere.insert(value, result);
         }
+    }
+
+    fn note_label(&mut self, sent: &RecordedPayment, result: PaymentResult) {
+        if self.channel(sent) == Some(SHARED)
+            && let Some(label) = self.labels.read(sent)
+        {
+            self.record.labels.insert(sent.sequence, (label, result));
+        }
+    }
+
+    /// Keeps those that matter. After five days only a run of this very file does.
+    async fn note_unread(&mut self, unread: Vec<Unread>, asked: Asked) -> Result<(), Error> {
+        let (record, all) = (
+            &mut self.record,
+            Span::Since(Time::from_millis(SHARED_SINCE)),
+        );
+        let (shared, others) = record.channels.split_first().expect("it is the first");
+        let holes = BTreeMap::from_iter(unread.into_iter().map(|it| ((it.first, it.last), it)));
+        for hole in holes.into_values() {
+            let channel = (&*shared.name, shared.last);
+            if hole.until.is_none_or(|until| until >= record.since)
+                || others.iter().any(|it| it.may_have_old_run(asked))
+                || !search::has_none_in(self.client, channel, &all, hole).await?
+            {
+                record.unread.push(hole.first..=hole.last);
+            }
+        }
+        Ok(())
     }
 
     fn value(&self, sent: &RecordedPayment) -> Option<Value> {
         self.values.get(&compared(sent.payment())).copied()
     }
 
-    /// Which of the record's channels the caller sent it on.
     fn channel(&self, sent: &RecordedPayment) -> Option<usize> {
-        let is_callers = sent.outcome != Outcome::Settled || self.bank.as_ref() == Some(&sent.bank);
         let mut channels = self.record.channels.iter();
-        channels.position(|it| is_callers && it.name == sent.channel)
+        channels.position(|it| it.name == sent.channel)
     }
 
     /// A request's payments have consecutive seqnos, so its neighbours tell.
@@ -159,72 +204,87 @@ impl<'a> Reader<'a> {
         if request.rows[request.rows.len() - 1].1.seqno.0 != first + count - 1 {
             return Ok(false);
         }
-        for neighbour in [first - 1, first + count] {
-            let detail = match self.client.transaction(Seqno(neighbour)).await {
+        let mut sender = None;
+        for seqno in [first, first - 1, first + count] {
+            let detail = match self.client.transaction(Seqno(seqno)).await {
                 Err(error) if error.code() == Code::NotFound => continue,
                 found => found?.detail,
             };
-            if let Detail::Payment(sent) = detail
-                && (self.channel(&sent), sent.sequence) == (Some(request.channel), request.sequence)
-            {
-                return Ok(false);
+            if let Detail::Payment(sent) = detail {
+                let origin = (sent.bank, sent.channel, sent.sequence);
+                if sender.as_ref() == Some(&origin) {
+                    return Ok(false);
+                }
+                sender.get_or_insert(origin);
             }
         }
         Ok(true)
     }
 
-    /// When this file's first request was last sent before `since`, or first. One row leads to it.
-    async fn older_run(&self, asked: Asked, is_oldest: bool) -> Result<Option<Time>, Error> {
-        let channels = &self.record.channels;
-        let is_searched = |at: usize| {
-            channels[at].last > 0
-                && (at == SHARED || channels[at].is_own || asked.sequence.is_some())
+    /// When the first of the runs began that may be in question. Labels or a few rows lead to it.
+    async fn beginning(&mut self, asked: Asked) -> Result<Option<Time>, Error> {
+        let (client, channels) = (self.client, self.record.channels.clone());
+        let is_searched = |at: usize| match at {
+            SHARED => channels[at].last > 0,
+            _ => channels[at].may_have_old_run(asked),
         };
+        let is_new_run = asked.again && !asked.has_number();
         let since = match (0..channels.len()).rfind(|&at| is_searched(at)) {
-            Some(SHARED) => Time::from_millis(SHARED_SINCE),
-            Some(_) => Time::UNSET,
             None => return Ok(None),
+            Some(_) if is_new_run && self.parts.len() == 1 => return Ok(None),
+            Some(_) if is_new_run => self.record.since,
+            Some(at) if at == SHARED || asked.again => Time::from_millis(SHARED_SINCE),
+            Some(_) => Time::UNSET,
         };
-        if since >= self.record.since {
-            return Ok(None);
-        }
-        let part = &self.parts[0];
-        let rows = self.payments.iter().zip(part);
-        let rarest = rows.max_by_key(|(row, _)| (search::can_look_up(row), row.reference.len()));
-        let (row, value) = rarest.expect("a request has rows");
-        let found = Mutex::new(BTreeSet::new());
-        let note = |sent: &RecordedPayment, result: PaymentResult| {
+        let rows = self.requests[0];
+        let wanted = if asked.again && !is_new_run {
+            0
+        } else {
+            PROBES
+        };
+        let places =
+            BTreeSet::from_iter((0..wanted).map(|at| at * (rows.len() - 1) / (PROBES - 1)));
+        let probes = BTreeSet::from_iter(places.iter().map(|&at| self.parts[0][at]));
+        let which = SearchRequest {
+            payments: places.iter().map(|&at| rows[at].clone()).collect(),
+            references: self.labels.references.clone(),
+            ..SearchRequest::default()
+        };
+        let mut alike = BTreeMap::<_, (Option<Time>, BTreeSet<Value>)>::new();
+        let mut note = |sent: &RecordedPayment, result: PaymentResult| {
+            self.note_label(sent, result);
             if let Some(channel) = self.channel(sent).filter(|&at| is_searched(at))
-                && self.value(sent) == Some(*value)
-                && result.time < Some(self.record.since)
+                && let Some(value) = self.value(sent).filter(|it| probes.contains(it))
             {
-                found.lock().insert((result.time, channel, sent.sequence));
+                let request = alike.entry((channel, sent.sequence)).or_default();
+                request.0 = result.time;
+                request.1.insert(value);
             }
         };
-        search::find_one(self.client, row, &search::since(since), &note).await?;
-        let mut found = Vec::from_iter(found.into_inner());
-        if !is_oldest {
-            found.reverse();
-        }
-        for (time, channel, sequence) in found {
-            let Some(time) = time else {
-                return Ok(Some(Time::UNSET));
-            };
-            let values = Mutex::new(Vec::new());
-            let note = |sent: &RecordedPayment, _| {
-                if (self.channel(sent), sent.sequence) == (Some(channel), sequence) {
-                    values.lock().push(self.value(sent));
-                }
-            };
-            let moment = PageParameters {
-                until: Some(Time::from_millis(time.millis() + 1)),
-                ..search::since(time)
-            };
-            search::read(self.client, moment, &note).await?;
-            if (values.into_inner().into_iter()).eq(part.iter().copied().map(Some)) {
-                return Ok(Some(time));
-            }
-        }
-        Ok(None)
+        let unread = search::find(client, [which], &Span::Since(since), &mut note).await?;
+        self.note_unread(unread, asked).await?;
+        let labels = &self.record.labels;
+        let is_labelled = |(channel, sequence): (usize, u64)| {
+            let label = labels.get(&(sequence - 1)).filter(|_| channel == SHARED);
+            label.is_some_and(|(label, _)| label.rows == 0)
+        };
+        let bare = alike
+            .iter()
+            .filter(|(place, (_, found))| *found == probes && !is_labelled(**place));
+        let run = asked.run.filter(|_| asked.again);
+        let own = labels
+            .values()
+            .filter(|(label, _)| label.part.is_some() && run.is_none_or(|run| run == label.run));
+        let times = bare.map(|(_, it)| it.0).chain(own.map(|it| it.1.time));
+        Ok(times.map(|time| time.unwrap_or(Time::UNSET)).min())
+    }
+}
+
+/// A request's rows and its labels.
+fn sought((rows, label): (&&[Payment], &String)) -> SearchRequest {
+    SearchRequest {
+        payments: rows.to_vec(),
+        references: vec![label.clone()],
+        ..SearchRequest::default()
     }
 }

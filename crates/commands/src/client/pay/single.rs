@@ -2,17 +2,17 @@
 //! says that it is the same.
 
 use std::slice;
+use std::time::Instant;
 
 use anyhow::bail;
 use kedge_books::RecordedPayment;
-use kedge_client::wire::PaymentResult;
+use kedge_client::wire::{PaymentResult, SearchRequest};
 use kedge_client::{Client, Error, Payment};
 use kedge_trust::{Code, Time};
-use parking_lot::Mutex;
 
 use super::desk::{self, Desk, Ticket};
 use super::results::Results;
-use super::search;
+use super::search::{self, Span};
 use crate::output::{Output, Refusal};
 
 /// The channel of a number that is no ticket, such as those that 0.3.0 printed.
@@ -64,20 +64,25 @@ impl Single<'_> {
             }
         };
         let _turn = self.desk.turn(self.client, channel).await?;
-        let mut won = None;
-        while results.answers.is_empty() {
-            let next = self.client.sequence(channel).await? + 1;
-            // Without notes, only the number after this command's own void is known to be free.
-            let is_free = self.desk.begin(channel, next, self.payment)?;
-            if is_free.unwrap_or(won == Some(next)) {
-                self.send(&Place::on(channel, next), true, results).await?;
-            } else {
-                // A killed command may have this number. Its rerun would take this payment for its own.
-                won = (desk::void(self.client, channel, next).await?).then_some(next + 1);
+        let (next, started) = (self.client.sequence(channel).await? + 1, Instant::now());
+        let mut own = (self.desk.take_on(self.client, channel)).filter(|own| *own == next);
+        loop {
+            let next = match own.take() {
+                Some(next) => next,
+                None if started.elapsed() > self.desk.patience => bail!(crowded_out(channel)),
+                // Another desk, or a killed command, may hold the next number for an equal payment.
+                None => {
+                    let next = self.client.sequence(channel).await? + 1;
+                    own = (desk::void(self.client, channel, next).await?).then_some(next + 1);
+                    continue;
+                }
+            };
+            if self.send(&Place::on(channel, next), true, results).await? {
+                self.desk.leave_on(self.client, channel, next + 1);
+                return Ok(());
             }
-            self.desk.end(channel, next, self.payment);
+            results.request = None;
         }
-        Ok(())
     }
 
     /// Learns what became of an earlier run's request, and sends it if its number is still free.
@@ -103,7 +108,6 @@ impl Single<'_> {
             );
             bail!(Refusal::new(Code::SequenceConflict, message));
         }
-        self.desk.end(&place.channel, place.sequence, self.payment);
         Ok(())
     }
 
@@ -194,15 +198,35 @@ impl Single<'_> {
         since: Time,
         is_it: impl Fn(&RecordedPayment) -> bool + Sync,
     ) -> Result<Option<(RecordedPayment, PaymentResult)>, Error> {
-        let found = Mutex::new(None);
-        let note = |sent: &RecordedPayment, result| {
+        let mut found = None;
+        let mut note = |sent: &RecordedPayment, result| {
             if is_it(sent) && sent.payment() == *self.payment {
-                *found.lock() = Some((sent.clone(), result));
+                found = Some((sent.clone(), result));
             }
         };
-        search::find_one(self.client, self.payment, &search::since(since), &note).await?;
-        Ok(found.into_inner())
+        let which = SearchRequest {
+            payments: vec![self.payment.clone()],
+            ..SearchRequest::default()
+        };
+        let unread = search::find(self.client, [which], &Span::Since(since), &mut note).await?;
+        match unread.first() {
+            Some(hole) if found.is_none() => Err(Error::OutcomeUnknown {
+                last: format!(
+                    "the service cannot read the seqnos from {} to {}, which may hold this payment",
+                    hole.first, hole.last
+                ),
+            }),
+            _ => Ok(found),
+        }
     }
+}
+
+fn crowded_out(channel: &str) -> Refusal {
+    let message = format!(
+        "others took every number on the channel {channel} until the timeout, so nothing was paid. \
+         Run the same command without --channel"
+    );
+    Refusal::new(Code::SequenceConflict, message)
 }
 
 fn may_be_applied(error: &Error) -> bool {

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use super::{Service, account, ok, payment, request};
+use serde_json::json;
+
+use super::{Service, account, ok, request};
 use crate::harness::Kedge;
 
 pub(super) fn pay(service: &Service, name: &str, text: &str) -> Kedge {
@@ -107,7 +109,10 @@ fn the_same_file_pays_twice_only_when_asked_to() {
         assert_eq!(repeat().refused().code, "already_sent");
         let number = format!("--sequence {}", paid["sequence"]);
         assert_eq!(repeat().words(&number).ok(), paid);
-        assert_eq!(repeat().words("--again").ok()["sequence"], 3 + 2 * round);
+        let again = repeat().words("--again").ok();
+        assert_ne!(again["results"], paid["results"]);
+        let number = format!("--again --sequence {}", again["sequence"]);
+        assert_eq!(repeat().words(&number).ok(), again);
         assert_eq!(repeat().refused().code, "already_sent");
         let balance = service.command("balance b").ok()["balance"].take();
         assert_eq!(balance, 2 * (round + 1));
@@ -123,16 +128,28 @@ fn a_long_file_is_paid_once_even_if_its_first_run_was_cut_short() {
     let paid = pay(&service, "long.csv", &rows).ok();
     assert_eq!(paid["results"].as_array().unwrap().len(), ROWS);
 
-    // A second run, asked for, dies after two of its three requests.
-    let (bank, channel) = (
+    // A second run, asked for, dies after two of its three requests. Each follows its label.
+    let (bank, run) = (
         service.cluster.bank("bank01"),
-        paid["channel"].as_str().unwrap(),
+        paid["sequence"].as_u64().unwrap() + 1_000_003,
     );
-    for sequence in [4, 5] {
-        let part = request(channel, sequence, &vec![payment("deep", "b", 1); 8192]);
-        ok(service.post(&bank, "/v1/payments", &part));
+    for (part, sequence) in [(0, 7), (1, 9)] {
+        let label = paid["results"][part * 8192]["seqno"].as_u64().unwrap() - 1;
+        let label = ok(service.get(&bank, &format!("/v1/transactions/{label}")));
+        let label = json!({"from": label["from"], "to": label["to"], "amount": run,
+            "currency": label["currency"], "reference": label["reference"]});
+        let rows = vec![super::payment("deep", "b", 1); 8192];
+        for part in [
+            request("file-shared", sequence, &[label]),
+            request("file-shared", sequence + 1, &rows),
+        ] {
+            ok(service.post(&bank, "/v1/payments", &part));
+        }
     }
-    let rest = pay(&service, "long.csv", &rows).words("--again").ok();
+    let again = || pay(&service, "long.csv", &rows).words("--again");
+    let advice = format!("--sequence {run}");
+    assert!(again().refused().message.contains(&advice));
+    let rest = again().words(&advice).ok();
     assert_eq!(rest["sent_before"], 2 * 8192);
     assert_eq!(rest["results"].as_array().unwrap().len(), ROWS);
     assert_eq!(

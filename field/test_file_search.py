@@ -1,0 +1,158 @@
+"""The search by which `kedge pay --file` learns what a bank has sent: its cost, and its gaps."""
+
+import re
+import time
+from pathlib import Path
+
+import pytest
+from desk import Desk, code, invoices, payment_file
+from rig import LONG, expect, release, require, sealed_ends, within
+from test_files_misjudged import a_week_later
+from test_history_reads import ONE, is_indexed, payment, post, with_another_bank
+from test_times import clocks_off_by
+
+# More than two of the index's smallest nodes cover.
+BUSY = 34
+
+
+def be_busy(service, reference="", caller="banks/bank", accounts="AB"):
+    for _ in range(BUSY):
+        post(service, [payment(*accounts, reference)] * 8000, caller)
+
+
+def await_index(service):
+    """Until the files are there, `index_complete` may be the word of an earlier pass."""
+    last = service.data("replica1") / "index/0-0/1.accounts"
+    require(within(LONG, last.exists) and is_indexed(service), "no index")
+
+
+def bytes_read(service, work):
+    """By the node, from its disk. It also reads for its own upkeep now and then."""
+    counters = Path(f"/proc/{service.processes['replica1'].pid}/io")
+    total = lambda: int(re.search(r"rchar: (\d+)", counters.read_text())[1])  # noqa: E731
+    before = total()
+    work()
+    return total() - before
+
+
+def test_a_file_costs_no_more_for_a_busy_payer(site):
+    """Its rows have the reference of all the payer's payments, or none."""
+    service = site.service(names=ONE, snapshot_every=20_000)
+    desk, file, amounts = Desk(site, service), site.dir / "day.csv", iter(range(2, 10**6))
+    be_busy(service, "card")
+    await_index(service)
+
+    def pay():
+        rows = f"A,B,{next(amounts)},EUR,card\nA,B,{next(amounts)},EUR,\n"
+        file.write_text("from,to,amount,currency,reference\n" + rows)
+        require(desk.pay("--file", file).ok, "a new file")
+
+    expect(within(LONG, lambda: bytes_read(service, pay) < 2 << 20), "under 2 MiB read", "more")
+    file.write_text("from,to,amount,currency,reference\nA,B,2,EUR,card\n")
+    expect(code(desk.pay("--file", file)) == "already_sent", "an equal row to be found", "none")
+
+
+def test_a_search_reads_nothing_for_a_reference_that_only_others_used(site):
+    service = with_another_bank(site)
+    be_busy(service, "used")
+    await_index(service)
+
+    def search(caller="other"):
+        path = "/v1/transactions?reference=used&limit=5"
+        return len(service.ask(path, caller=caller, seconds=LONG)[1]["transactions"])
+
+    expect(within(LONG, lambda: bytes_read(service, search) < 1 << 18), "only the index", "more")
+    post(service, [payment("A", "C", "used")])
+    be_busy(service, "other", "other", "CD")
+    third = service.data("replica1") / "index/0-0/3.accounts"
+    require(within(LONG, third.exists) and is_indexed(service), "no index")
+    found = [search(caller) for caller in ("other", "banks/bank", "operator")]
+    expect(found == [1, 5, 5], "the payee, the payer and the operator to find it", found)
+
+
+def test_the_index_of_0_3_0_hides_nothing(site):
+    with release("0.3.0"):
+        service = site.service(names=ONE, snapshot_every=20_000)
+        post(service, [payment("A", "B", " rent ")])
+        be_busy(service)
+        await_index(service)
+    desk, rent = Desk(site, service), ("--file", payment_file(site.dir / "rent.csv", ["rent"]))
+
+    def check():
+        expect(code(desk.pay(*rent)) == "already_sent", "an equal row to be found", "none")
+        page = service.ask("/v1/transactions?reference=%20rent%20", seconds=LONG)[1]
+        expect(len(page["transactions"]) == 1, "its reference to be found", page)
+
+    check()
+    service.stop()
+    service.start()
+    check()
+    require(is_indexed(service), "no index")
+    check()
+
+
+@pytest.mark.parametrize("lost", ["a gateway's", "a file's", "a recent"])
+def test_a_lost_segment_stops_only_the_files_that_it_may_hold(site, lost):
+    service = site.service(names=ONE)
+    desk, cards = Desk(site, service), [payment("A", "B")] * 1000
+    files = [("--file", payment_file(site.dir / f"{it}.csv", invoices(3, it))) for it in "abcd"]
+    ends = {}
+    for name, words in zip(("first", "a file's", "last"), files, strict=False):
+        require(desk.pay(*words).ok, "an old file")
+        ends[name], ends["a gateway's"] = post(service, cards), post(service, cards)
+        ends.setdefault("a recent", ends["a gateway's"])
+    ends["a gateway's"] = ends["a recent"]
+    post(service, cards)
+    data = service.data("replica1")
+    require(within(LONG, lambda: max(sealed_ends(data)) > ends["last"]), "not sealed")
+
+    def check():
+        service.stop()
+        next(data.glob(f"ledger/*-{ends[lost]:020}-*")).unlink()
+        service.start()
+        before, new = service.balance(), desk.pay(*files[3])
+        if lost != "a gateway's":
+            expect(code(new) == "history_unread" and new.names("--again"), "the way on", new)
+            new = desk.pay(*files[3], "--again")
+        expect(new.ok, "a new file to be paid", new)
+        codes = [code(desk.pay(*words)) for words in files]
+        due = ["already_sent"] * 4
+        due[1] = "history_unread" if lost == "a file's" else due[1]
+        expect(codes == due and service.balance() == before + 3, due, codes)
+
+    if lost == "a recent":
+        check()
+    else:
+        with a_week_later(service):
+            check()
+
+
+def test_a_bank_finds_only_what_it_sent(site):
+    service = with_another_bank(site)
+    row = payment("A", "C", "invoice\r\n7 ")
+    post(service, [row])
+    asked = {"payments": [payment("A", "C", "invoice\n7")], "references": [row["reference"]]}
+
+    def search(body, caller="banks/bank"):
+        status, found = service.ask("/v1/payments/search", {"payments": []} | body, caller, LONG)
+        return len(found["transactions"]) if status == 200 else status
+
+    found = [search({name: items}) for name, items in asked.items()]
+    found += [search(asked, "other"), search(asked, "operator"), search({"references": [""]})]
+    found += [search({"payments": [row] * 8193}), search({"cursor": "x"}), search({"limit": 0})]
+    expect(found == [1, 1, 0, 403, 400, 400, 400, 400], "its own, and refusals", found)
+
+
+def test_a_file_is_paid_while_the_replicas_cannot_agree_that_a_time_has_passed(site):
+    """Of the two that are left, one is slow. The desk's minute ago is after the last payment."""
+    service = site.service()
+    service.stop("replica3")
+    with clocks_off_by("-100"):
+        service.start("replica3")
+    require(service.opens(LONG), "not open")
+    service.kill("replica1")
+    service.pay(1)
+    time.sleep(4)
+    with clocks_off_by("+58"):
+        done = Desk(site, service).pay("--file", payment_file(site.dir / "day.csv", ["day"]))
+    expect(done.ok, "a payment", done)

@@ -1,0 +1,164 @@
+"""Requests that are equal, but are those of two files or two desks."""
+
+import re
+
+import pytest
+from desk import HEADER, ONE, REQUEST, Desk, advice, code, invoices, ledger, payment_file
+from rig import expect, known_issue, release, require
+from test_files_misjudged import a_week_later
+from test_paying_storm import Storm
+
+STANDING = invoices(REQUEST, "standing order")
+
+
+@pytest.fixture
+def service(site):
+    return site.service(snapshot_every=200_000)
+
+
+@pytest.fixture
+def desk(site, service):
+    return Desk(site, service)
+
+
+def file(site, name, rows):
+    return "--file", payment_file(site.dir / f"{name}.csv", rows)
+
+
+def expect_paid(service, amount):
+    expect(service.balance() == amount, f"{amount} to have moved", service.balance())
+
+
+@pytest.mark.parametrize("flags", [(), ("--again",)], ids=["plain", "again"])
+def test_a_file_that_begins_like_one_that_was_cut_short(site, service, desk, flags):
+    monday, tuesday = file(site, "mon", [*STANDING, "mon"]), file(site, "tue", [*STANDING, "tue"])
+    printed = desk.cut_short(*monday, at=2)
+    done = desk.pay(*tuesday, *flags)
+    expect(done.ok == bool(flags), "a refusal, unless it is due again", done)
+    expect(not desk.pay(*tuesday, *flags, *printed).ok, "Monday's number to be refused", printed)
+    expect(desk.pay(*monday).ok, "Monday's file to be finished", "a refusal")
+    expect_paid(service, (REQUEST + 1) * (1 + done.ok))
+
+
+def test_a_file_that_is_the_request_which_a_killed_run_was_about_to_send(site, service, desk):
+    whole = (*file(site, "whole", [*STANDING, "last"]), "--again")
+    printed = desk.cut_short(*whole)
+    require(desk.pay(*file(site, "standing", STANDING)).ok, "the shorter file")
+    expect(desk.pay(*whole, *printed).ok, "the advice to work", printed)
+    expect_paid(service, 2 * REQUEST + 1)
+
+
+@pytest.mark.parametrize("way", ["--again", "--channel"])
+def test_equal_requests_from_two_desks_are_both_paid(site, service, desk, way):
+    words = (*file(site, "rent", ["rent"]), way) if way == "--again" else (*ONE, way, "shared")
+    require(desk.pay(*words).ok, "the first payment")
+    printed = desk.cut_short(*words)
+    require(Desk(site, service, "other").pay(*words).ok, "the other desk's payment")
+    done = desk.pay(*words, *printed)
+    done = desk.pay(*words) if code(done) == "sequence_conflict" else done
+    expect(done.ok, "the advice to work", done)
+    expect_paid(service, 3)
+
+
+@pytest.mark.parametrize("way", ["--again", "--channel"])
+def test_an_equal_request_that_is_held_on_its_way(site, service, desk, way):
+    """It is the very first, and the desks are as good as on two machines."""
+    words = (*file(site, "rent", ["rent"]), way) if way == "--again" else (*ONE, way, "shared")
+    trap = desk.trapped(*words)
+    printed = advice(trap.run.kill().text)
+    other = Desk(site, service, "other").pay(*words)
+    trap.release()
+    told = [it.json["results"][0]["seqno"] for it in (other, desk.pay(*words, *printed)) if it.ok]
+    expect(len(set(told)) == len(told) == service.balance(), "a payment for each who is told", told)
+
+
+def test_again_does_not_finish_a_run_of_another_day(site, service, desk):
+    words = (*file(site, "daily", [*STANDING, "last"]), "--again")
+    printed = desk.cut_short(*words, at=2)
+    refusal = desk.pay(*words)
+    expect(code(refusal) == "already_sent" and advice(refusal.text) == printed, printed, refusal)
+    anew = ("--sequence", re.search(r"with the number (\d+)", refusal.text)[1])
+    for flags in (anew, printed, anew):
+        expect(desk.pay(*words, *flags).ok, "the advice to work", flags)
+    expect_paid(service, 2 * (REQUEST + 1))
+
+
+def test_a_mistyped_number_begins_no_run(site, service, desk):
+    words = (*file(site, "rent", ["rent"]), "--again")
+    number = desk.pay(*words).json["sequence"]
+    for wrong in (number + 1, number + 10**9, number // 10):
+        expect(not desk.pay(*words, "--sequence", wrong).ok, "a refusal", wrong)
+    expect_paid(service, 1)
+
+
+def test_last_weeks_run_that_was_cut_short(site, service, desk):
+    words = file(site, "weekly", [*STANDING, "last"])
+    printed = desk.cut_short(*words, at=2)
+    with a_week_later(service):
+        before = service.balance()
+        expect(code(desk.pay(*words)) == "already_sent", "a refusal", "none")
+        expect(desk.pay(*words, *printed).ok, "its number to finish it", printed)
+        expect_paid(service, before + 1)
+
+
+def test_an_ordinary_file_leaves_nothing_but_its_rows(site, service, desk):
+    for day in ("mon", "tue"):
+        require(desk.pay(*file(site, day, [day])).ok, day)
+    listed = [it["reference"] for it in ledger(service)]
+    expect(listed == ["mon", "tue"], "two payments", listed)
+
+
+def test_equal_rows_that_were_rejected_in_two_requests(site, service, desk):
+    """P has the money for one of the three. However often the others are rejected, two are due."""
+    service.operate("open-accounts", "--bank", "bank", "--currency", "EUR", "P")
+    fund = lambda amount: desk.pay("--from", "A", "--to", "P", "--amount", amount, *ONE[6:]).ok  # noqa: E731
+    day, saved = site.dir / "day.csv", site.dir / "rejected.csv"
+    fee, others = "P,B,1,EUR,fee\n", "".join(f"A,B,1,EUR,{it}\n" for it in STANDING)
+    day.write_text(f"{HEADER}\n{fee * 2}{others}{fee}")
+    require(fund(1) and not desk.pay("--file", day, "--rejected", saved).ok, "two are rejected")
+    expect(code(desk.pay("--file", saved)) == "payment_rejected", "them to be sent", "a refusal")
+    require(fund(5), "the funds")
+    day.write_text(f"{HEADER}\n{fee * 3}")
+    expect(code(desk.pay("--file", day)) == "already_sent", "three to be refused", "no refusal")
+    expect(desk.pay("--file", saved).ok, "two to be paid", "a refusal")
+    expect_paid(service, REQUEST + 3)
+
+
+@known_issue("the lost payment's number is given out again, and its rerun reports the new one")
+def test_an_equal_payment_on_a_named_channel_after_an_accepted_loss(site):
+    storm, words = Storm(site, 0), (*ONE, "--channel", "desk")
+    desk, backup = storm.desks[0], storm.service.back_up(site.dir / "backup")
+    lost = desk.pay(*words)
+    storm.lose(backup)
+    require(lost.ok and desk.pay(*words).ok, "a payment before the loss, and one after")
+    expect_paid(storm.service, 1 + desk.pay(*words, *advice(lost.text)).ok)
+
+
+def test_runs_of_again_that_a_loss_took_are_each_sent_again(site):
+    """Another file takes their place on the channel first."""
+    storm, rent = Storm(site, 0), (*file(site, "rent", ["rent"]), "--again")
+    desk, backup = storm.desks[0], storm.service.back_up(site.dir / "backup")
+    printed = [advice(desk.pay(*rent).text) for _ in range(2)]
+    storm.lose(backup)
+    require(desk.pay(*file(site, "other", ["other"])).ok, "another file")
+    for flags in printed * 2:
+        done = desk.pay(*rent, *flags)
+        done = desk.pay(*rent) if code(done) == "sequence_conflict" else done
+        expect(done.ok, "the advice to work", done)
+    expect_paid(storm.service, 3)
+
+
+@pytest.mark.parametrize("paid", [2, None], ids=["arrived", "lost"])
+@pytest.mark.parametrize("others", [0, 1, 2])
+def test_again_with_the_number_that_0_3_0_printed(site, service, desk, paid, others):
+    rent = (*file(site, "rent", ["rent"]), "--again")
+    with release("0.3.0"):
+        require(desk.pay(*rent).ok, "last month's rent")
+        printed = desk.cut_short(*rent, paid=paid)
+    for name in range(others):
+        require(desk.pay(*file(site, name, [f"other {name}"])).ok, "another file")
+    done = desk.pay(*rent, *printed)
+    if not done.ok:
+        expect(not paid, "the run to be reported", done)
+        require(desk.pay(*rent).ok, "the advice")
+    expect_paid(service, 2 + others)
