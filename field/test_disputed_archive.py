@@ -1,24 +1,31 @@
 """A clone has written to the real archive."""
 
+import re
 import shutil
 
+import pytest
 from network import private_network
-from operators import await_archive, kept, settle
+from operators import await_archive, kept, loss_after, settle
 from outages import lose_disks, repeat_until_done
-from rig import LONG, THREE, expect, kedge, known_issue, require, within
+from rig import LONG, THREE, expect, kedge, require, within
 
 
-def after_a_clone(site, payments):
+def after_a_clone(site, payments, real_payments=0):
+    """The backup `first` is from when the clone was made."""
     store = site.dir / "store"
     store.mkdir()
     service = site.service(archive=store)
     service.pay(1500)
     settle(service)
     await_archive(service)
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", site.dir / "first")
     service.kill()
     copy = shutil.copytree(service.office, site.dir / "clone")
     service.start()
     settle(service)
+    service.pay(real_payments)
+    settle(service)
+    await_archive(service)
     clone = site.machines(copy, THREE)
     clone.ports, clone.requests = service.ports, 100
     with private_network():
@@ -42,7 +49,6 @@ def test_the_real_archive_is_not_passed_over_for_an_older_backup(isolated_site):
     expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)
 
 
-@known_issue("after `archive init`, a clone's payments become real if the service has been idle")
 def test_a_clones_payments_stay_out_after_the_documented_remedy(isolated_site):
     service, store = after_a_clone(isolated_site, 200), isolated_site.dir / "store"
     done = kedge("archive", "init", "--archive", store, "--identity", service.identity)
@@ -51,3 +57,39 @@ def test_a_clones_payments_stay_out_after_the_documented_remedy(isolated_site):
     lose_disks(service, *THREE[1:])
     recovery = service.recover_as_advised()
     expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)
+
+
+def test_an_idle_clones_note_does_not_make_a_backup_beat_the_archive(isolated_site):
+    service = after_a_clone(isolated_site, 0, real_payments=300)
+    service.restore(isolated_site.dir / "first")
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)
+
+
+def test_with_all_else_lost_the_loss_begins_before_a_clones_payments_and_a_floor_drops_them(
+    isolated_site,
+):
+    service = after_a_clone(isolated_site, 200)
+    real_end = max(service.status(name)["commit"] for name in THREE)
+    lose_disks(service, *THREE)
+    offer = service.recover("--dry-run")
+    last = offer.json["error"].get("last")
+    expect(last and service.seqno <= last <= real_end, f"a loss after seqno {real_end}", offer.text)
+    floor = re.search(rf"--floor ({last}:\w+)", offer.text)
+    expect(floor, "the floor of the other side", offer.text)
+    recovery = service.recover_as_advised("--floor", floor[1])
+    expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)
+    assert loss_after(recovery) == last
+    service.pay(1)
+
+
+@pytest.mark.parametrize("way_on", ["archive init", "--without-archive"])
+def test_disks_that_all_count_lose_nothing_once_the_clone_is_disowned(isolated_site, way_on):
+    service, store = after_a_clone(isolated_site, 200), isolated_site.dir / "store"
+    offer = service.recover("--dry-run")
+    expect(not offer.ok and offer.names("--without-archive"), "a refusal", offer)
+    if way_on == "archive init":
+        require(kedge("archive", "init", "--archive", store, "--identity", service.identity).ok, "")
+    recovery = service.recover(*[way_on] * way_on.startswith("--"))
+    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    assert kept(service) == service.paid

@@ -15,7 +15,7 @@ from operators import (
     settle,
     warnings,
 )
-from rig import LONG, SAMPLE, empty, expect, kedge, known_issue, require
+from rig import LONG, SAMPLE, empty, expect, kedge, require
 
 
 def backed_up(site, **settings):
@@ -81,7 +81,6 @@ def test_new_plan_after_a_killed_run_says_truly_whether_banks_follow(site):
     expect(said == found, said, found)
 
 
-@known_issue("an opening with a segment over 64 MiB is not handed in by itself")
 def test_opening_with_a_large_segment_is_handed_in(site):
     service = backed_up(site, snapshot_every=200000)
     for _ in range(9):

@@ -52,7 +52,6 @@ def test_an_idle_banks_lost_payments_are_not_called_found(isolated_site):
     expect(True not in verdicts(dry_run), "no word that its payments are found", verdicts(dry_run))
 
 
-@known_issue("a clean stop in the middle of an election makes a recovery record a loss of nothing")
 def test_disks_that_stopped_cleanly_during_an_election_lose_nothing(site):
     service = site.service(names=replicas(7), proxied=True)
     lose(service, *leader_first(service)[4:])

@@ -13,7 +13,7 @@ use kedge_rules::histories::SignedEnd;
 use kedge_store::{Entry, EntryId, ReplicaId};
 use kedge_trust::{
     Anchor, Checkpoint, Completeness, Fingerprint, Hash, Lineage, Pins, Policy, Route, Seqno,
-    Signature, Signed, Term,
+    Signature, Signed, Term, Time,
 };
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,8 @@ pub struct Search {
     pub merge: Option<Merge>,
     /// The first seqno of a gap that no restore can cross. What begins beyond it is left out.
     pub gap: Trailing<Seqno>,
+    /// The machines whose disks have served the identity, and so can speak against the archive.
+    pub servers: Trailing<Vec<Fingerprint>>,
 }
 
 /// Further sources for a [`Search`].
@@ -95,6 +97,8 @@ pub struct Searched {
     /// How far its archive leads, or why that could not be read, if it was asked to read it.
     pub archived: Option<Result<Seqno, String>>,
     pub cost: Cost,
+    /// Whether replicas have noted a rival's runs in the archive, and an operator has seen to that.
+    pub knows_rival: Trailing<bool>,
 }
 
 /// What a search took. Requests and bytes are those to the archive, mirrors and other machines.
@@ -280,6 +284,8 @@ pub struct Install {
     pub ballot: Ballot,
     pub minted: Minted,
     pub minter: Member,
+    /// No transaction of the new identity may be dated before this.
+    pub time_floor: Trailing<Time>,
 }
 
 /// Answered once the successor is durable, on a replica that has not restarted since its fence.
@@ -328,12 +334,15 @@ pub struct AwaitLineage(pub Fingerprint);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct EndDrill;
 
-/// Hands a machine that has no log of the identity a segment that was kept beside its certificate.
+/// Hands a machine that has no log of the identity a part of a segment that was kept beside its
+/// certificate. The parts come in order.
 /// It replaces no file, and is trusted no more than any other.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct KeepFile {
     pub name: String,
+    pub offset: u64,
     pub bytes: Bytes,
+    pub is_last: bool,
 }
 
 /// The operator's say in how the state is restored.
@@ -430,6 +439,12 @@ pub struct DiskDetails {
     pub is_import: bool,
     /// Whether it waits for a fence, and opens nothing until then.
     pub is_held: bool,
+    /// Whether this data directory has served the identity, as a backup has not.
+    pub is_own: bool,
+    /// The commit point that it has noted beside its key, unless it has been cleared since it started.
+    pub marked: Option<Checkpoint>,
+    /// The latest time for which it knows a read to have been answered.
+    pub time_floor: Option<Time>,
 }
 
 impl DiskReport {
@@ -565,9 +580,11 @@ impl RecoveryStep {
         }
     }
 
-    /// Whether the step includes a restore, or may be queued behind one.
-    pub fn may_restore(&self) -> bool {
-        use RecoveryStep::{Install, Open, Prepare, Rehearse};
+    /// Whether the step includes a restore or may be queued behind one, or may fetch a whole state.
+    pub fn may_take_long(&self) -> bool {
+        use RecoveryStep::{Install, Open, Prepare, Rehearse, Search};
+        let reads_mirrors = |merge: &Merge| !merge.mirrors.is_empty();
         matches!(self, Rehearse(_) | Prepare(_) | Install(_) | Open(_))
+            || matches!(self, Search(step) if step.merge.as_ref().is_some_and(reads_mirrors))
     }
 }

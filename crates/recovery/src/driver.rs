@@ -216,7 +216,7 @@ impl Attempt {
                     // On a connection of its own, since a late reply would end that of the steps.
                     self.watch(Connection::new(self.network.clone(), to), *identity);
                 }
-                if step.may_restore() {
+                if step.may_take_long() {
                     RESTORE_LIMIT
                 } else {
                     STEP_LIMIT

@@ -16,6 +16,7 @@
 //! No step waits for more nodes than it needs. If one that it needs falls silent while others could
 //! stand in, the machine begins a new attempt, exactly as a second run would.
 
+mod archives;
 mod choose;
 mod conclude;
 mod directory;

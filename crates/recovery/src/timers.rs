@@ -37,6 +37,8 @@ pub enum Timer {
     Unheard,
     /// With enough reports, for live machines.
     SlowLooks,
+    /// With enough disks, for the archive to say whether it knows of more.
+    ArchiveRead,
     /// Before a rerun fences a successor that its first run has published, for that one to open.
     Opening,
     /// With enough fences, for the machines that were looked at.
@@ -65,7 +67,7 @@ impl Timer {
             Self::Unheard => (run / 2).min(millis(250)),
             Self::SlowLooks | Self::SlowFences | Self::Aftermath => millis(250),
             Self::Signatures | Self::Lineage => millis(2_000),
-            Self::Archive => millis(5_000),
+            Self::Archive | Self::ArchiveRead => millis(5_000),
             Self::Opening | Self::Growth => millis(1_000),
             Self::HandOver => QUIET_AFTER,
             Self::SlowOpenings => (run / 8).clamp(millis(250), millis(1_000)),

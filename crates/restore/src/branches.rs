@@ -9,6 +9,7 @@ use std::iter::successors;
 
 use kedge_ledger::Reader;
 use kedge_rules::histories;
+use kedge_rules::quorum::Quorum;
 use kedge_store::{FileSource, HighWaterMark, Tail};
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link};
 
@@ -70,20 +71,35 @@ impl Trunk<'_> {
             let mark = HighWaterMark::read(source).ok().flatten();
             mark.is_some_and(|mark| mark.identity == self.anchor.fingerprint())
         };
+        let endorsed = Checkpoint {
+            seqno: theirs.last,
+            root: theirs.root,
+        };
+        let place = later.file(source);
+        let voters = (self.tail.membership()).map(|(_, all)| Quorum::of(&all).voters().len());
+        if own.is_none()
+            && histories::is_import(theirs.completeness, voters.unwrap_or_default())
+            && trunk.holds(endorsed).is_ok_and(|it| it)
+        {
+            let message = format!(
+                "{place} belongs to identity {}, which took over a copy of this ledger with \
+                 --import. That ends no service, so it is passed over; find out who put it there",
+                later.fingerprint()
+            );
+            return Some(Abandoned {
+                message,
+                fork: None,
+            });
+        }
         let links = (own.map(|own| own.completeness), theirs.completeness);
         let is_abandoned = histories::is_abandoned(links, ran_last, outlived);
         if !(is_superseded || (is_abandoned && self.tail.has_opened())) {
             return None;
         }
-        let endorsed = Checkpoint {
-            seqno: theirs.last,
-            root: theirs.root,
-        };
         let after = match trunk.holds(endorsed) {
             Ok(true) => endorsed.seqno,
             _ => trunk.shared_with(&branch),
         };
-        let place = later.file(source);
         let message = format!(
             "{place} belongs to identity {} (epoch {}), on a branch that parts from this history \
              after seqno {after} and was left behind; its transactions are not in this ledger",

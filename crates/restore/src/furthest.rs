@@ -10,6 +10,7 @@
 
 mod ahead;
 mod choose;
+mod disputed;
 mod known;
 mod mirror;
 mod mirror_snapshot;
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use self::ahead::{Expected, ReadAhead};
 pub use self::choose::signed_end;
 use self::choose::{Chosen, choose, logs_in};
+pub use self::disputed::Disputed;
 use self::known::Known;
 pub use self::mirror_snapshot::MirrorSnapshot;
 use self::scan::Scan;

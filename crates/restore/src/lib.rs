@@ -54,7 +54,7 @@ pub use divided::{ReplayStatus, Threads, Workers};
 pub use error::Error;
 pub use finished::{Finished, Installed};
 pub use furthest::{
-    Expected, Fork, Furthest, MirrorSnapshot, ReadAhead, Search, Unread, drill, furthest,
+    Disputed, Expected, Fork, Furthest, MirrorSnapshot, ReadAhead, Search, Unread, drill, furthest,
     furthest_with, signed_end,
 };
 pub use history::holds;

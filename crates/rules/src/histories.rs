@@ -92,6 +92,15 @@ pub fn is_abandoned(
     (is_abandoned && DeadBranchesArePassedOver.is_kept()) || !SuccessorsAreHeeded.is_kept()
 }
 
+/// Whether a link that ends a history of so many `voters` on `grounds` can only be an import's. That
+/// counts one disk of one, needs no key of the service or its operators, and fences nothing.
+///
+/// A stranger imports a backup, and puts the result in the archive. Taken for a successor, it blocks
+/// the next recovery, or has every bank undo all since the backup.
+pub fn is_import(grounds: Completeness, voters: usize) -> bool {
+    grounds == Completeness::Quorum { disks: 1, of: 1 } && voters > 1
+}
+
 #[cfg(test)]
 mod tests {
     use kedge_trust::{Hash, Seqno};

@@ -11,6 +11,7 @@ use kedge_books::Member;
 use kedge_node::replica::files_over;
 use kedge_peer::Network;
 use kedge_protocol::Connection;
+use kedge_protocol::files::CHUNK;
 use kedge_protocol::steps::KeepFile;
 use kedge_protocol::{AnchorFile, AnchorPath};
 use kedge_recovery::Publication;
@@ -147,8 +148,8 @@ impl Published {
         Ok(())
     }
 
-    /// The files that were kept beside the certificate for `identity`, its log last. There are none if
-    /// they are another identity's.
+    /// The files that were kept beside the certificate for `identity`, in parts that fit a call, its log
+    /// last. There are none if they are another identity's.
     pub fn opening_of(&self, identity: &Fingerprint) -> std::io::Result<Vec<KeepFile>> {
         let folder = LocalDisk::new(opening_beside(self.path()));
         let mut files = folder.list(LEDGER)?;
@@ -157,11 +158,18 @@ impl Published {
         let has_log = files.iter().any(|(name, _)| is_log(name));
         files.retain(|(name, _)| has_log && SegmentName::parse(name).is_some());
         files.sort_by_key(|(name, _)| is_log(name));
-        let read = |(name, length): (String, u64)| {
-            let bytes = folder.read(&name, 0..length)?;
-            Ok(KeepFile { name, bytes })
-        };
-        files.into_iter().map(read).collect()
+        let mut parts = Vec::new();
+        for (name, length) in files {
+            for offset in (0..length).step_by(CHUNK as usize) {
+                parts.push(KeepFile {
+                    bytes: folder.read(&name, offset..length.min(offset + CHUNK))?,
+                    name: name.clone(),
+                    offset,
+                    is_last: offset + CHUNK >= length,
+                });
+            }
+        }
+        Ok(parts)
     }
 
     /// Keeps beside the certificate what it needs to open an earlier backup, from one of `replicas`.

@@ -70,7 +70,8 @@ pub struct Flags {
     /// the same. The plan names that seqno
     #[arg(long, requires = "plan", conflicts_with_all = ["accept_loss_after", "approved"])]
     pub accept_loss: bool,
-    /// Go on although a configured archive cannot be read or has no marker
+    /// Go on although a configured archive cannot be read or has no marker; with enough disks, take
+    /// their word against it
     #[arg(long)]
     pub without_archive: bool,
     /// Abandon this earlier successor of the identity, or the earlier plan with this hash

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use kedge_store::{
     Conflict, Entry, FileSource, Prefix, UNSEALED, Unsealed, UnsealedName, encode_note, read_note,
 };
-use kedge_trust::Seqno;
 use kedge_trust::merkle::Frontier;
+use kedge_trust::{Checkpoint, Seqno};
 
 use super::recognise::GuardedArchive;
 use crate::{Error, History};
@@ -78,7 +78,7 @@ impl Rivals {
                 break;
             };
             if is_rival {
-                note_conflict(archive, &suspect.name)?;
+                note_conflict(archive, &suspect.name, history)?;
             }
             self.suspects.pop();
         }
@@ -157,21 +157,38 @@ fn read_conflict(archive: &GuardedArchive) -> Result<Conflict, Error> {
     }
 }
 
-fn note_conflict(archive: &GuardedArchive, run: &UnsealedName) -> Result<(), Error> {
+fn note_conflict(
+    archive: &GuardedArchive,
+    run: &UnsealedName,
+    history: &History,
+) -> Result<(), Error> {
     archive.state().archive().has_rival = true;
-    let Conflict { mut runs, .. } = read_conflict(archive)?;
-    runs.insert(0, run.to_string());
-    runs.truncate(RUNS_NOTED);
+    let mut note = read_conflict(archive)?;
     let generation = archive
         .state()
         .inventory
         .archive
         .generation()
         .unwrap_or_default();
+    let identity = identity_of(history);
+    let is_dispute = |noted: &String| {
+        UnsealedName::parse(noted).is_some_and(|it| it.identity == identity)
+            && !note.foreign.contains(noted)
+    };
+    let goes_on = note.runs.iter().any(is_dispute);
+    note.own_end.take_if(|_| note.generation < generation);
+    if run.identity == identity {
+        let own_end = Checkpoint::of(&history.open().frontier());
+        note.own_end = note.own_end.filter(|_| goes_on).or(Some(own_end));
+    } else {
+        note.foreign.push(run.to_string());
+    }
+    note.generation = generation;
+    note.runs.insert(0, run.to_string());
+    note.runs.truncate(RUNS_NOTED);
+    note.foreign.retain(|run| note.runs.contains(run));
     archive.confirm()?;
     // Other replicas write it too, so it need not read back.
-    let put = archive
-        .archive
-        .put(NOTE, encode_note(&Conflict { generation, runs }));
+    let put = archive.archive.put(NOTE, encode_note(&note));
     put.map_err(|error| archive.failed(NOTE, error))
 }

@@ -9,8 +9,8 @@ use arc_swap::ArcSwap;
 use kedge_protocol::Refusal;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::roll_call::VotersMark;
-use kedge_store::EntryId;
-use kedge_trust::Fingerprint;
+use kedge_store::{EntryId, ReplicaId};
+use kedge_trust::{Checkpoint, Fingerprint};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,12 @@ pub struct MarksNote {
     voters: Option<(Fingerprint, VotersMark)>,
     fenced: BTreeSet<Fingerprint>,
     reached: Option<(Fingerprint, EntryId)>,
+    /// The ledger at about that entry. Disks that forgot a term use its ids again, but not its roots.
+    #[serde(default)]
+    committed: Option<Checkpoint>,
+    /// The run that last left a token as it stopped, and the leader that took it.
+    #[serde(default)]
+    token: Option<(u64, ReplicaId)>,
 }
 
 pub struct Marks {
@@ -64,9 +70,29 @@ impl Marks {
         (under == *identity).then_some(entry)
     }
 
+    pub fn committed(&self, identity: &Fingerprint) -> Option<Checkpoint> {
+        let note = self.note.load();
+        let (under, _) = note.reached?;
+        note.committed.filter(|_| under == *identity)
+    }
+
     /// Blocks.
-    pub fn note_reached(&self, identity: Fingerprint, committed: EntryId) -> Result<(), Refusal> {
-        self.update(|note| note.reached = Some((identity, committed)))
+    pub fn note_reached(
+        &self,
+        identity: Fingerprint,
+        (entry, committed): (EntryId, Option<Checkpoint>),
+    ) -> Result<(), Refusal> {
+        self.update(|note| (note.reached, note.committed) = (Some((identity, entry)), committed))
+    }
+
+    pub fn token_holder(&self, run: u64) -> Option<ReplicaId> {
+        let (left_by, holder) = self.note.load().token?;
+        (left_by == run).then_some(holder)
+    }
+
+    /// Blocks.
+    pub fn note_token(&self, run: u64, holder: ReplicaId) -> Result<(), Refusal> {
+        self.update(|note| note.token = Some((run, holder)))
     }
 
     pub fn is_fenced(&self, identity: &Fingerprint) -> bool {

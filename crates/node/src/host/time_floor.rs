@@ -15,6 +15,7 @@ const FILE: &str = "time-floor";
 pub struct TimeFloor {
     disk: Arc<dyn Disk>,
     times: Mutex<Times>,
+    storing: Mutex<()>,
 }
 
 struct Times {
@@ -33,7 +34,11 @@ impl TimeFloor {
             durable: time,
             is_writing: false,
         });
-        Arc::new(Self { disk, times })
+        Arc::new(Self {
+            disk,
+            times,
+            storing: Mutex::default(),
+        })
     }
 
     pub fn get(&self) -> Time {
@@ -51,18 +56,28 @@ impl TimeFloor {
         times.known = times.known.max(time);
         if times.known > times.durable && !std::mem::replace(&mut times.is_writing, true) {
             let floor = self.clone();
-            tokio::spawn(offload(move || floor.store()));
+            tokio::spawn(offload(move || {
+                (floor.store()).unwrap_or_else(|error| tracing::warn!("{error}"));
+                floor.times.lock().is_writing = false;
+            }));
         }
     }
 
-    fn store(&self) {
-        let time = self.get();
-        let written = write_note(&*self.disk, FILE, &time);
+    /// Blocks.
+    pub fn raise_durably(&self, time: Time) -> kedge_store::Result<()> {
         let mut times = self.times.lock();
-        times.is_writing = false;
-        match written {
-            Ok(()) => times.durable = time,
-            Err(error) => tracing::warn!("{error}"),
+        times.known = times.known.max(time);
+        drop(times);
+        self.store()
+    }
+
+    fn store(&self) -> kedge_store::Result<()> {
+        let _one_at_a_time = self.storing.lock();
+        let time = self.get();
+        if time > self.durable() {
+            write_note(&*self.disk, FILE, &time)?;
+            self.times.lock().durable = time;
         }
+        Ok(())
     }
 }

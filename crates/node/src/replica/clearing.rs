@@ -110,8 +110,8 @@ impl Clearing<'_> {
         }
     }
 
-    /// Keeps a recent commit point beside the key. It only ever holds a roll call back, so payments
-    /// never wait for it.
+    /// Keeps a recent commit point beside the key. It only ever holds a roll call or a recovery back,
+    /// so payments never wait for it.
     async fn mark_progress(&self) {
         let identity = self.identity;
         loop {
@@ -120,8 +120,10 @@ impl Clearing<'_> {
                 self.replica.host.clone(),
                 self.engine.core.applied.borrow().entry,
             );
+            let committed = self.engine.commit_checkpoint();
             if let Some(entry) = applied.filter(|_| applied > host.marks.reached(&identity))
-                && let Err(why) = offload(move || host.marks.note_reached(identity, entry)).await
+                && let Err(why) =
+                    offload(move || host.marks.note_reached(identity, (entry, committed))).await
             {
                 tracing::warn!("cannot mark the commit point: {why}");
             }
@@ -134,12 +136,13 @@ impl Clearing<'_> {
         let peers = self.engine.follow_directory();
         self.replica.host.peers.lock().recovery_is_over();
         let (core, identity) = (self.engine.core.clone(), self.identity);
+        let committed = self.engine.commit_checkpoint();
         offload(move || {
             // Every disk was put back on purpose. The old history's mark may have a later term than
             // the new one reaches for long, and would hold up every roll call until then.
             let applied = core.applied.borrow().entry;
             if let Some(entry) = applied.filter(|_| applied < core.host.marks.reached(&identity)) {
-                core.host.marks.note_reached(identity, entry)?;
+                core.host.marks.note_reached(identity, (entry, committed))?;
             }
             // A drill retires nothing: the identity that it copied serves on.
             let links =

@@ -5,7 +5,7 @@ use kedge_local::Summary;
 use kedge_protocol::steps::{DiskDetails, Outlook, Settings};
 use kedge_protocol::{DiskReport, Refusal, Trailing};
 use kedge_restore::{intact_log, own_log, signed_end};
-use kedge_rules::clearance::Candidacy;
+use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::histories::SignedEnd;
@@ -88,6 +88,10 @@ impl Replica {
                 || operators.is_overruled(),
             is_held: self.is_held(),
             is_import: self.import.lock().is_some(),
+            is_own: durable_state.opened == Some(identity),
+            marked: (self.host.marks.committed(&identity))
+                .filter(|_| self.host.clearance(&identity) != Clearance::Cleared),
+            time_floor: Some(self.host.time_floor.get()),
             ..DiskDetails::default()
         };
         if report.replaced_by.is_some() {
@@ -105,12 +109,14 @@ impl Replica {
         match summary {
             Ok(summary) => {
                 let (log, members, replicas) = self.describe(&identity, &summary);
-                // If a later vote has replaced the one for that leader, the holder is no known replica.
+                // Release 0.3.0 noted no holder. If a later vote has replaced the one for that leader,
+                // the holder is then no known replica.
                 let is_leaders =
                     |vote: &Candidacy| summary.last.is_some_and(|last| last.term == vote.term);
                 let leader = vote.map(|(_, vote)| vote).filter(is_leaders);
-                report.token_holder = (durable_state.planned_stop.and(vote))
-                    .map(|_| leader.map_or(ReplicaId(0), |vote| vote.replica));
+                let inferred = leader.map_or(ReplicaId(0), |vote| vote.replica);
+                report.token_holder = (vote.and(durable_state.planned_stop))
+                    .map(|run| self.host.marks.token_holder(run).unwrap_or(inferred));
                 (report.log_summary, report.root) = (Some(log), summary.root);
                 (report.members, report.replicas) = (members, replicas);
                 if let Some((open, applied)) = loaded.zip(summary.directory.as_deref()) {

@@ -1,5 +1,7 @@
 //! Replicas read each other's segments and snapshots as just another source.
 
+mod pace;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use self::pace::Pace;
 use crate::host::Host;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,21 +40,22 @@ pub fn of_peer(host: &Host, peer: &Member, cancelled: &CancellationToken) -> Arc
 
 /// The files of the node at the other end of `connection`.
 pub fn files_over(connection: Connection, cancelled: &CancellationToken) -> Arc<dyn FileSource> {
-    impatient_files(connection, cancelled, READ_TIMEOUT)
+    Arc::new(PeerSource::new(connection, cancelled))
 }
 
-/// The same, given up on once nothing has moved for `idle_timeout`.
-pub fn impatient_files(
-    connection: Connection,
+/// A mirror's files. It is given up on once nothing has moved for `idle_timeout`, or if it drips.
+pub fn of_mirror(
+    host: &Host,
+    mirror: &Member,
     cancelled: &CancellationToken,
     idle_timeout: Duration,
 ) -> Arc<dyn FileSource> {
+    let overdue = cancelled.child_token();
+    let pace = Pace::watch(host.setup.network.clone(), overdue.clone());
     Arc::new(PeerSource {
-        connection,
         idle_timeout,
-        runtime: Handle::current(),
-        cancelled: cancelled.clone(),
-        silent_since: Mutex::default(),
+        pace: Some(pace.clone()),
+        ..PeerSource::new(Connection::new(pace, mirror.clone()), &overdue)
     })
 }
 
@@ -61,9 +65,21 @@ struct PeerSource {
     runtime: Handle,
     cancelled: CancellationToken,
     silent_since: Mutex<Option<Instant>>,
+    pace: Option<Arc<Pace>>,
 }
 
 impl PeerSource {
+    fn new(connection: Connection, cancelled: &CancellationToken) -> Self {
+        Self {
+            connection,
+            idle_timeout: READ_TIMEOUT,
+            runtime: Handle::current(),
+            cancelled: cancelled.clone(),
+            silent_since: Mutex::default(),
+            pace: None,
+        }
+    }
+
     fn ask<R: Request<Family = FileCall>>(&self, request: R) -> io::Result<R::Reply> {
         // Reads come from threads of their own, and a simulation's clock is its runtime's.
         let _clock = self.runtime.enter();
@@ -78,6 +94,7 @@ impl PeerSource {
             )));
         }
         let call = TypedCall::for_files(request);
+        let _waiting = self.pace.as_ref().map(|pace| pace.wait());
         let asking = || {
             let asking = self.connection.ask(&call, self.idle_timeout);
             self.runtime

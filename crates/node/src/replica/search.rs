@@ -16,12 +16,10 @@ use kedge_protocol::steps::{
 };
 use kedge_protocol::{Connection, Refusal, Request, Trailing};
 use kedge_restore::{
-    Expected, Fork, Furthest, MirrorSnapshot, ReadAhead, Sources, Warning, furthest_with, holds,
+    Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, furthest_with, holds,
     last_gap, restore, verify_blocks,
 };
-use kedge_store::{
-    Conflict, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, Tail, Unsealed, block_ends,
-};
+use kedge_store::{Entry, FileSource, Head, LostLogs, Payload, ReplicaId, SegmentName, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
@@ -33,9 +31,6 @@ use super::{Replica, files};
 const KEPT: usize = 3;
 /// A part of a history ends with the entry that takes it past this.
 const PART_BYTES: usize = 8 << 20;
-/// A mirror that drips its bytes holds up a merge no longer than this. An honest one keeps a
-/// gigabyte at most.
-const MIRROR_LIMIT: Duration = Duration::from_secs(20);
 /// One of several mirrors is passed over once it has stalled for this long.
 const MIRROR_IDLE: Duration = Duration::from_secs(1);
 /// The best mirror is read alone for this long, so that the others need send only their ends.
@@ -56,6 +51,8 @@ pub(super) struct Searches {
     pub rehearsed: Mutex<Option<(Head, Arc<Directory>)>>,
     /// The holder that the last dry run named.
     pub fetched_from: Mutex<Option<ReplicaId>>,
+    /// The segment that an operator is handing in, as far as it has come.
+    pub handed_in: Arc<Mutex<Option<(SegmentName, Vec<u8>)>>>,
     /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
     /// so that a second one waits for it.
     fetched: tokio::sync::Mutex<Option<(Fingerprint, Checkpoint, Tail)>>,
@@ -90,6 +87,7 @@ impl Searches {
         self.expected.lock().take();
         self.rehearsed.lock().take();
         self.fetched_from.lock().take();
+        self.handed_in.lock().take();
         self.forget_fetched();
         self.found.lock().clear();
         self.snapshot.lock().take();
@@ -147,57 +145,6 @@ fn beginning(log: &Tail, count: usize) -> Hash {
     Hash::sha256(&bytes)
 }
 
-/// Where the rival runs that replicas have noted end, as far as they can be read, if the history that
-/// was `found` in `archive` may be theirs.
-///
-/// A clone once uploads one payment, and the real service thousands more. Every disk is lost. The
-/// archive is passed over for last night's backup.
-fn disputed_at(
-    found: &Furthest,
-    archive: &Arc<dyn FileSource>,
-    identity: &Fingerprint,
-) -> Option<Vec<Checkpoint>> {
-    let noted = Conflict::open_runs(&**archive, identity).ok()?;
-    let runs = noted
-        .iter()
-        .filter_map(|name| Unsealed::read(&**archive, name).ok());
-    let ends =
-        Vec::from_iter(runs.filter_map(|run| block_ends(&run.head, run.entries.iter()).pop()));
-    let sources = Sources::one(archive.clone());
-    let is_lacking = |end: &Checkpoint| matches!(holds(&sources, &found.tail, *end), Ok(false));
-    (!noted.is_empty() && !ends.iter().any(is_lacking)).then_some(ends)
-}
-
-/// Makes the `archived` history a fork of the one that the `others` hold, if they hold any.
-///
-/// A clone pays a million as a test while the real service is idle, and uploads that. By its roots it
-/// merely goes on from the real disk's end. Only the replicas' note says that they did not write it.
-fn pass_over_disputed(archived: &mut Furthest, others: Option<Furthest>) {
-    let (place, end) = (archived.place.clone(), archived.signed.end);
-    if let Some(mut others) = others {
-        // The archive has won against them, so it holds at least what they know to be committed.
-        let partings = archived.forks.iter().map(|fork| fork.after);
-        let after = partings.fold(others.signed.committed.seqno.min(end.seqno), Ord::min);
-        let fork = Fork {
-            place: place.clone(),
-            after,
-            end,
-        };
-        others
-            .forks
-            .extend((others.signed.end != end).then_some(fork));
-        others.ends = std::mem::take(&mut archived.ends);
-        others.unread.append(&mut archived.unread);
-        *archived = others;
-    }
-    let message = format!(
-        "replicas have noted that another history was written to {place}, so what it holds up to \
-         seqno {} may be a clone's",
-        end.seqno
-    );
-    (archived.warnings).push(Warning::new(Code::HistoryDiverged, message));
-}
-
 impl Replica {
     /// Opens the other nodes' files that `step` names.
     pub(super) fn sources_of(&self, step: &Search) -> Merged {
@@ -207,21 +154,14 @@ impl Replica {
             false => files::of_peer(&self.host, node, &self.stopping),
         };
         let merge = step.merge.as_ref()?;
-        let overdue = self.stopping.child_token();
         let idle_timeout = if merge.mirrors.len() > 1 {
             MIRROR_IDLE
         } else {
             FETCH_TIMEOUT
         };
-        let of_mirror = |mirror: &Member| {
-            let connection = Connection::new(self.host.setup.network.clone(), mirror.clone());
-            files::impatient_files(connection, &overdue, idle_timeout)
-        };
+        let of_mirror =
+            |mirror: &Member| files::of_mirror(&self.host, mirror, &self.stopping, idle_timeout);
         let sources = merge.mirrors.iter().map(of_mirror).collect();
-        tokio::spawn(async move {
-            tokio::time::sleep(MIRROR_LIMIT).await;
-            overdue.cancel();
-        });
         Some((merge.disks.iter().map(open).collect(), Sources { sources }))
     }
 
@@ -243,6 +183,7 @@ impl Replica {
         if !step.skips_disk && disks.iter().all(|one| one.label() != disk.label()) {
             disks.push(disk.clone());
         }
+        let machines = Vec::from_iter(step.merge.iter().flat_map(|it| it.disks.clone()));
         let wanted = kedge_restore::Search {
             mirrors,
             head_start: MIRROR_HEAD_START,
@@ -253,34 +194,44 @@ impl Replica {
             own_disk: Some(disk.clone()),
         };
         let set_aside: Arc<dyn FileSource> = Arc::new(LostLogs(self.host.setup.disk.clone()));
-        let search = |disks: Vec<_>| {
+        let search = |disks: Vec<_>, wanted: &kedge_restore::Search| {
             let sources = disks.into_iter().chain(archive.clone());
             let sources = sources.chain([set_aside.clone()]).collect();
-            furthest_with(&Sources { sources }, &anchor, &wanted)
+            furthest_with(&Sources { sources }, &anchor, wanted)
         };
-        let mut found = search(disks.clone());
+        let mut found = search(disks.clone(), &wanted);
+        let dispute = (archive.as_ref()).and_then(|archive| Disputed::read(archive, &anchor));
         // What is wrong with the archive is judged against all of this disk's files.
         let is_clean = |found: &Furthest| found.warnings.len() == found.unread.len();
-        let rival_ends = |found: &Furthest| {
-            let holder = archive.as_ref().filter(|it| found.place == it.label())?;
-            disputed_at(found, holder, &identity)
-        };
-        let is_plain = |found: &Furthest| is_clean(found) && rival_ends(found).is_none();
-        if step.skips_disk && archive.is_some() && !found.as_ref().is_ok_and(is_plain) {
-            found = search(vec![disk.clone()]);
+        let is_plain = dispute.is_none() && found.as_ref().is_ok_and(is_clean);
+        if step.skips_disk && archive.is_some() && !is_plain {
+            if disks.iter().all(|one| one.label() != disk.label()) {
+                disks.push(disk.clone());
+            }
+            found = search(disks.clone(), &wanted);
         }
-        if let Ok(found) = &mut found
-            && let Some(rivals) = rival_ends(found)
-        {
-            disks.extend(step.skips_disk.then(|| disk.clone()));
-            let others = furthest_with(&Sources { sources: disks }, &anchor, &wanted);
-            // A disk that has gone on past the rival, as the archive has, bears the archive out.
-            let bears_out = |others: &Furthest| {
-                let last = rivals.iter().map(|end| end.seqno).max();
-                found.forks.is_empty() && last.is_some_and(|last| others.signed.end.seqno > last)
+        if let (Ok(found), Some(dispute)) = (&mut found, &dispute) {
+            let has_served = |one: &Arc<dyn FileSource>| {
+                let own = (one.label() == disk.label()).then_some(self.host.setup.key);
+                let named = || machines.iter().find(|it| it.name == one.label());
+                let key = own.or_else(|| Some(named()?.key));
+                (step.servers.0.as_ref()).is_none_or(|all| key.is_some_and(|it| all.contains(&it)))
             };
-            let others = others.ok().filter(|others| !bears_out(others));
-            pass_over_disputed(found, others);
+            let sources = disks
+                .iter()
+                .filter(|one| has_served(one))
+                .cloned()
+                .collect();
+            let served = || furthest_with(&Sources { sources }, &anchor, &wanted).ok();
+            let up_to = |last| {
+                let gap = Some(wanted.gap.map_or(last, |gap| gap.min(last)));
+                let wanted = kedge_restore::Search {
+                    gap,
+                    ..wanted.clone()
+                };
+                search(disks.clone(), &wanted).ok()
+            };
+            dispute.judge(found, wanted.floor, served, up_to);
         }
         if let Some(ahead) = ahead {
             *self.searches.expected.lock() = Some(ahead.expected());
@@ -316,6 +267,7 @@ impl Replica {
             on_disk,
             archived,
             cost,
+            knows_rival: Trailing(Some(dispute.is_some_and(|it| !it.is_open()))),
         })
     }
 

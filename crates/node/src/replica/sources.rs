@@ -28,6 +28,7 @@ impl Replica {
             self.host.setup.disk.clone(),
             self.host.durable_state.get().is_fenced(&identity),
         );
+        let handed_in = self.searches.handed_in.clone();
         let keep = move || {
             let has_log =
                 (SegmentName::list_open(&*disk)?.iter()).any(|it| it.is_open_under(&identity));
@@ -38,10 +39,19 @@ impl Replica {
             let name = name.filter(|_| !has_log && !is_fenced).ok_or_else(|| {
                 Refusal::new(Code::BadRequest, format!("it has no use for {}", file.name))
             })?;
-            match disk.read_end(&name.to_string(), 0) {
-                Ok(_) => Ok(()),
-                Err(_) => Ok(write_atomic(&*disk, &name.to_string(), &file.bytes)?),
+            let mut handed_in = handed_in.lock();
+            let mut bytes = match handed_in.take() {
+                _ if file.offset == 0 => Vec::new(),
+                Some((begun, bytes)) if (begun, bytes.len() as u64) == (name, file.offset) => bytes,
+                _ => return Err(Refusal::new(Code::Interrupted, "it lacks the part before")),
+            };
+            bytes.extend_from_slice(&file.bytes);
+            if !file.is_last {
+                *handed_in = Some((name, bytes));
+            } else if disk.read_end(&name.to_string(), 0).is_err() {
+                write_atomic(&*disk, &name.to_string(), &bytes)?;
             }
+            Ok(())
         };
         offload(move || KeepFile::reply(keep())).boxed()
     }

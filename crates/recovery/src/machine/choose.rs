@@ -1,8 +1,8 @@
 //! From the machines' reports to the history that is recovered, and the grounds for going ahead.
 //!
 //! This is the one judgement: a dry run prints it, and a run makes it before and behind its fence.
-//! The decisions are those of [`kedge_rules::choice`]. The archive is waited for only when the disks
-//! do not settle it, so one that hangs costs a recovery that has its disks nothing.
+//! The decisions are those of [`kedge_rules::choice`]. A recovery that has its disks waits for the
+//! archive only briefly, and before its fence.
 
 use std::collections::BTreeMap;
 
@@ -190,6 +190,7 @@ impl Machine {
         let mut chosen = whole.map_or_else(|| self.search(is_fenced), Ok)?;
         self.check_not_succeeded(&fate, is_whole)?;
         chosen.warnings.extend(self.unvouched_successor(&fate));
+        (chosen.warnings).extend(self.unheard_archive().filter(|_| is_whole));
         self.learn_directory(&chosen, is_fenced)?;
         if plan.drill {
             let ((disks, of), after) = (choice::tally(&logs, &chosen.log), chosen.log.seqno);
@@ -210,14 +211,22 @@ impl Machine {
 
     /// Whether nothing shows that `best`, which enough disks vouch for, lacks an acknowledged payment.
     fn is_whole(&mut self, best: &Choice, fate: &Fate, is_fenced: bool) -> Step<bool> {
-        if matches!(fate, Fate::Lost(_)) || !self.is_borne_out(best, is_fenced)? {
+        if matches!(fate, Fate::Lost(_)) {
+            return Ok(false);
+        }
+        if !is_fenced {
+            self.await_archives()?;
+        }
+        if !self.is_borne_out(best, is_fenced)? {
             return Ok(false);
         }
         self.check_not_succeeded(fate, true)?;
         if !self.partings_of_successors(fate).is_empty() {
             return Ok(false);
         }
-        Ok(!self.suspects_successor(fate) || self.search(is_fenced)?.forks.is_empty())
+        self.check_no_successor_is_archived()?;
+        let is_in_doubt = self.suspects_successor(fate) || self.has_archived_fork();
+        Ok(!is_in_doubt || self.search(is_fenced)?.forks.is_empty())
     }
 
     /// The seqno up to which `found` is known to be all that any bank was told.

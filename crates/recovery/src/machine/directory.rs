@@ -40,6 +40,7 @@ impl Machine {
         let is_needed = self.is_dry_run
             || choice.is_in_files
             || self.plan.approval.is_some()
+            || reports.values().any(|it| it.named_by_root.is_some())
             || (has_absent && self.plan.replicas.is_none());
         let is_due = !self.plan.choices.receipts.is_empty() || (loaded.is_none() && is_needed);
         self.recovered = loaded.or(self.recovered.take());

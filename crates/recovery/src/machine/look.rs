@@ -40,6 +40,8 @@ impl Machine {
         // The searches run while the dark machines are waited for.
         if is_short && (expects_loss || self.has_waited_for_disks()) {
             self.start_searches();
+        } else if !is_short && self.has_waited_for_disks() {
+            self.ask_archives();
         }
         let is_hurried = self.await_looks()?;
         match self.judge() {

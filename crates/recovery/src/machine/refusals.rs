@@ -98,7 +98,7 @@ impl Machine {
     }
 
     /// Why each archive that some machine is set to use was read by none.
-    fn unread_archives(&self, is_fenced: bool) -> Vec<String> {
+    pub(super) fn unread_archives(&self, is_fenced: bool) -> Vec<String> {
         let mut archives = BTreeMap::<&str, Result<(), String>>::new();
         for (id, report) in &self.reports(is_fenced).answers {
             let Some(archive) = &report.archive else {
@@ -341,7 +341,8 @@ impl Machine {
                          several were rolled back, or a successor took them."
                             .into(),
                     ];
-                    format!("Reopen from the furthest history with {accept}")
+                    let or_ignore = self.way_past_the_archive();
+                    format!("{or_ignore}Reopen from the furthest history with {accept}")
                 }
                 (None, Some((best, _)))
                     if !with_tokens_out(reports, &logs, &logs[&best]).is_empty() =>
@@ -497,7 +498,7 @@ impl Machine {
     }
 
     /// What the searches passed over, each thing once, and those that failed.
-    pub(super) fn search_warnings(&self, best: &Found) -> Vec<Warning> {
+    pub(super) fn search_warnings(&self, best: &Found, is_fenced: bool) -> Vec<Warning> {
         let rounds = self
             .rounds
             .merges
@@ -513,19 +514,19 @@ impl Machine {
         let failed = self
             .search_failures()
             .filter(|why| !Obstacle::Empty.is(why));
-        let unread = self.sources.tips.iter().filter_map(|(id, tip)| {
-            let point = tip
-                .committed
-                .filter(|it| self.holds(best.signed.end, *it) == Some(false))?;
+        let tips = (self.sources.tips.iter()).filter_map(|(id, tip)| Some((id, tip.committed?)));
+        let unheld = (tips.chain(self.marked(is_fenced)))
+            .filter(|(_, point)| self.holds(best.signed.end, *point) == Some(false));
+        let unread = unheld.max_by_key(|(_, point)| *point).map(|(id, point)| {
             let message = format!(
                 "{} shows that seqno {} was committed, in a history that no source can supply",
                 self.plan.name(id),
                 point.seqno
             );
-            Some(Warning::new(Code::SourceUnread, message))
+            Warning::new(Code::SourceUnread, message)
         });
         (named.chain(failed.map(|why| Warning::new(why.code, why.message))))
-            .chain(unread.take(1))
+            .chain(unread)
             .chain(
                 self.gap
                     .map(Self::beyond_gap)

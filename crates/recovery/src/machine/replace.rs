@@ -249,7 +249,12 @@ impl Machine {
         let mints = &self.rounds.mints;
         self.await_enough((mints, "mint a key"), &fenced, |ids| !ids.is_empty())?;
         tracing::info!("restored the state, and minted a new identity");
+        // A statement is given up to 18:00, and the service moves to machines whose clocks read 17:00.
+        let is_listed = |id: &ReplicaId| fenced.choice.members.iter().any(|it| id_of(it) == *id);
+        let reports = (fenced.reports.iter()).filter(|(id, _)| is_listed(id));
+        let floors = reports.filter_map(|(_, report)| report.details()?.time_floor);
         let step = Install {
+            time_floor: Trailing(floors.max()),
             ballot: fenced.ballot,
             minted: mints.answers[&minter].clone(),
             minter: self.plan.machine(&minter).expect("it was asked").clone(),

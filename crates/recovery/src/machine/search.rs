@@ -148,10 +148,12 @@ impl Machine {
                 .warnings
                 .iter()
                 .any(|it| it.code == Code::HistoryDiverged)
-            && offers
-                .iter()
-                .any(|(id, one)| one.is_on_disk && *id != holder);
-        if !holds_all || lacks_floor || is_disputed {
+            && (!self.sources.tips.is_empty()
+                || (offers.iter()).any(|(id, one)| one.is_on_disk && *id != holder));
+        // The floor names a history that the best one may merely go on from.
+        let wants_fork = self.sources.best_merge.is_none()
+            && (best.forks.iter()).any(|fork| Some(fork.end) == self.plan.floor);
+        if !holds_all || lacks_floor || is_disputed || wants_fork {
             self.merge(Some(holder), &offers, is_fenced)?;
         }
 
@@ -171,7 +173,7 @@ impl Machine {
             .flat_map(|(_, one)| &one.forks);
         forks.extend(of_held.filter(|fork| !best.forks.contains(fork)).cloned());
         forks.dedup_by_key(|fork| fork.end);
-        let warnings = self.search_warnings(&best);
+        let warnings = self.search_warnings(&best, is_fenced);
         if self.is_dry_run && !best.is_in_memory {
             self.prefetch(holder, best.signed.end)?;
         }
@@ -270,7 +272,8 @@ impl Machine {
             return Ok(false);
         }
         let claims = self.claims(is_fenced).into_values().take(MOST_CLAIMS);
-        let wanted = points.iter().copied().chain(claims);
+        let marked = self.marked(is_fenced).map(|(_, point)| point);
+        let wanted = points.iter().copied().chain(claims).chain(marked);
         let is_unknown = |point: &Checkpoint| self.holds(end, *point).is_none();
         let unknown = Vec::from_iter(BTreeSet::from_iter(wanted.filter(is_unknown)));
         if !unknown.is_empty() {

@@ -37,7 +37,7 @@ impl Machine {
     /// A further machine for each archive that none has read or is reading. It is the one that read
     /// it for an earlier command, which knows what to ask and has its connections, or else the one
     /// with the longest log, which has least to read.
-    fn archive_readers(&self, has_waited: bool) -> Ids {
+    pub(super) fn archive_readers(&self, has_waited: bool) -> Ids {
         let (looks, searches) = (&self.rounds.looks, &self.rounds.searches);
         let has_tried = |id: &ReplicaId| self.sources.archive_readers.contains(id);
         let will_do = |id: &ReplicaId| match searches.answers.get(id) {
@@ -83,7 +83,7 @@ impl Machine {
         }
     }
 
-    fn ask_to_search(&mut self, id: ReplicaId) {
+    pub(super) fn ask_to_search(&mut self, id: ReplicaId) {
         let skips_disk = self.skips_disk(&id);
         match skips_disk {
             true => self.sources.skipped.insert(id),
@@ -106,6 +106,12 @@ impl Machine {
     }
 
     pub(super) fn search_step(&self, merge: Option<Merge>) -> Search {
+        let has_served = |report: &DiskReport| match report.details() {
+            Some(details) => details.is_own,
+            None => report.log_summary.iter().any(|log| log.counts),
+        };
+        let served = (self.rounds.looks.answers.iter()).filter(|(_, report)| has_served(report));
+        let servers = served.filter_map(|(id, _)| self.plan.machine(id));
         Search {
             anchor: self.plan.anchor.pem().into(),
             supersedes: self.plan.supersedes.iter().copied().collect(),
@@ -114,6 +120,7 @@ impl Machine {
             reads_archive: true,
             merge,
             gap: Trailing(self.gap.map(|gap| gap.first)),
+            servers: Trailing(Some(servers.map(|member| member.key).collect())),
         }
     }
 }

@@ -34,7 +34,14 @@ impl Machine {
             None => report.details()?.committed,
         });
         let on_mirrors = self.sources.tips.values().flat_map(|tip| tip.points());
-        on_nodes.chain(on_mirrors).collect()
+        let marked = self.marked(is_fenced).map(|(_, point)| point);
+        on_nodes.chain(on_mirrors).chain(marked).collect()
+    }
+
+    /// The commit points that machines have noted beside their keys, which outlast their disks.
+    pub(super) fn marked(&self, is_fenced: bool) -> impl Iterator<Item = (&ReplicaId, Checkpoint)> {
+        let reports = self.reports(is_fenced).answers.iter();
+        reports.filter_map(|(id, report)| Some((id, report.details()?.marked?)))
     }
 
     /// Whether `best`, a disk's own log, holds every commit point and the operator's floor.
@@ -49,7 +56,7 @@ impl Machine {
         };
         let is_growing = reports.values().any(is_growing);
         let mut points = self.witnessed(is_fenced);
-        points.extend(self.plan.floor);
+        points.extend(self.plan.floor.into_iter().chain(self.archived_ends()));
         if !is_growing && points.iter().any(|point| point.seqno > seqno) {
             return Ok(false);
         }

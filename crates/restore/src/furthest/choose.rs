@@ -85,7 +85,7 @@ fn grounded(scans: &mut [Scan], reader: &Reader, anchor: &Anchor) -> Vec<Ranked>
     let offers = scans.iter().flat_map(|scan| &scan.offers);
     let joined = offers.filter(|offer| !offer.is_on_snapshot());
     let logs = Vec::from_iter(joined.filter_map(|offer| offer.log().cloned()));
-    let commits = Vec::from_iter(scans.iter().filter_map(|scan| scan.committed));
+    let commits = Vec::from_iter(scans.iter().flat_map(|scan| scan.committed.clone()));
     let mut ranked = Vec::new();
     for (place, scan) in scans.iter_mut().enumerate() {
         for mut offer in std::mem::take(&mut scan.offers) {

@@ -21,6 +21,8 @@ const PAGE: usize = 1000;
 pub(super) const FIRST_PAGE: usize = 64;
 /// The most pages that are read, whatever has been put in the folder.
 const MOST_PAGES: usize = 256;
+/// The most runs that are tried on the way back from one that a replica has noted.
+const MOST_STEPS: usize = 64;
 
 /// What the folder of runs shows.
 #[derive(Default)]
@@ -122,6 +124,44 @@ pub(super) fn assemble(
         });
     }
     found
+}
+
+/// The segment up to the end of `last`, through the runs that its uploader built on. Another
+/// history's may lie among them, and lead further.
+pub(super) fn leading_to(
+    source: &dyn FileSource,
+    anchor: &Anchor,
+    last: &UnsealedName,
+) -> Option<OpenSegment> {
+    let (mut read, mut chains) = (HashMap::new(), vec![vec![last.clone()]]);
+    for _ in 0..MOST_STEPS {
+        let chain = chains.pop()?;
+        for name in &chain {
+            let failed = |error| Error::reading(source, name.first, error);
+            (read.entry(name.clone()))
+                .or_insert_with(|| Unsealed::read(source, name).map_err(failed));
+        }
+        match join(source, anchor, &chain, &mut read) {
+            Ok(None) => {}
+            Ok(whole) => return whole,
+            Err(_) => continue,
+        }
+        let end = chain[0].indexes.start;
+        let ending = |indexes| UnsealedName {
+            indexes,
+            ..last.clone()
+        };
+        // Names count down, and of those with one end the longest run is first.
+        let after = ending(u64::MAX..end.checked_add(1)?).to_string();
+        let names = source.list_after(UNSEALED, &after, FIRST_PAGE).ok()?;
+        let before = (names
+            .iter()
+            .rev()
+            .filter_map(|name| UnsealedName::parse(name)))
+        .filter(|name| !name.indexes.is_empty() && *name == ending(name.indexes.start..end));
+        chains.extend(before.map(|name| [&[name], &chain[..]].concat()));
+    }
+    None
 }
 
 fn cure_of(run: &UnsealedName) -> Cure {

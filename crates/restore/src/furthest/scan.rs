@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use kedge_ledger::{Reader, Tree, place, read_all, segment_names};
 use kedge_store::snapshot::{self, Listed};
 use kedge_store::{
-    FileSource, Head, HighWaterMark, InFile, LEDGER, Sealed, SegmentName, Tail, UnsealedName,
+    Conflict, FileSource, Head, HighWaterMark, InFile, LEDGER, Sealed, SegmentName, Tail,
+    UnsealedName, block_ends,
 };
 use kedge_trust::{Anchor, BlockHeader, Checkpoint, Code, Seqno};
 
@@ -52,8 +53,8 @@ pub(super) struct Scan<'a> {
     /// The note and the snapshots are read before the log, which a running node only lengthens.
     pub mark: Option<HighWaterMark>,
     pub snapshots: Vec<Listed>,
-    /// A mirror's signed commit point.
-    pub committed: Option<Checkpoint>,
+    /// A mirror's signed commit point, or the ends of an archive's rival runs.
+    pub committed: Vec<Checkpoint>,
     pub is_mirror: bool,
     /// Whether an offer failed, and older names that were not listed may give another.
     pub needs_listing: bool,
@@ -90,7 +91,7 @@ impl<'a> Scan<'a> {
         Scan {
             offers: found.offers,
             warnings: found.problems.into_iter().take(1).map(warn).collect(),
-            committed: found.committed,
+            committed: Vec::from_iter(found.committed),
             is_mirror: true,
             ..Scan::empty(mirror)
         }
@@ -99,7 +100,7 @@ impl<'a> Scan<'a> {
     fn empty(source: &'a dyn FileSource) -> Self {
         Scan {
             source,
-            committed: None,
+            committed: Vec::new(),
             is_mirror: false,
             offers: Vec::new(),
             faults: Vec::new(),
@@ -164,7 +165,42 @@ impl<'a> Scan<'a> {
         {
             self.fault(error, Cure::Reaching(mark.seqno));
         }
+        if source.is_archive() || source.is_object_store() {
+            self.rival_runs(anchor);
+        }
         Ok(())
+    }
+
+    /// Offers the runs that replicas have noted as another history's.
+    ///
+    /// Every disk is rolled back, and the service then writes more than it lost. The archive's newest
+    /// runs agree with the disks, and a loss is recorded long after the payments that are gone.
+    fn rival_runs(&mut self, anchor: &Anchor) {
+        let dispute = Conflict::about(self.source, &anchor.fingerprint())
+            .ok()
+            .flatten();
+        for last in dispute
+            .filter(|it| it.is_open)
+            .iter()
+            .flat_map(|it| &it.runs)
+        {
+            let is_offered = |end: &Checkpoint| {
+                let mut logs = self.offers.iter().filter_map(Offer::log);
+                logs.any(|log| block_ends(log.head(), log.entries()).contains(end))
+            };
+            let Some(segment) = runs::leading_to(self.source, anchor, last) else {
+                continue;
+            };
+            let end = block_ends(&segment.head, segment.entries.iter()).pop();
+            if let Some(end) = end.filter(|end| !is_offered(end)) {
+                // Only what is committed is uploaded, so no election explains a conflict with it.
+                self.committed.push(end);
+                self.offers.push(Offer {
+                    origin: Origin::Runs(Tail::new(segment.head, segment.entries)),
+                    file: place(self.source, last),
+                });
+            }
+        }
     }
 
     /// Where the anchor's log begins, if the source's note says that its node ran that log last.

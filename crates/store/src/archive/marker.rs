@@ -1,6 +1,6 @@
 //! The file by which an archive is known, so that a bare mount point is never taken for it.
 
-use kedge_trust::{Fingerprint, LedgerId};
+use kedge_trust::{Checkpoint, Fingerprint, LedgerId};
 use serde::{Deserialize, Serialize};
 
 use super::Archive;
@@ -26,25 +26,39 @@ pub struct Conflict {
     pub generation: u64,
     /// Runs that raise no alarm again.
     pub runs: Vec<String>,
+    /// Those of them that a replica of another identity noted, which says nothing against them.
+    #[serde(default)]
+    pub foreign: Vec<String>,
+    /// Where the ledger of the first replica to note one under this generation ended.
+    #[serde(default)]
+    pub own_end: Option<Checkpoint>,
+}
+
+/// What a [`Conflict`] says of one identity. The real service and its clone note each other alike.
+pub struct Dispute {
+    pub runs: Vec<UnsealedName>,
+    pub own_end: Option<Checkpoint>,
+    /// Until an operator has seen to it.
+    pub is_open: bool,
 }
 
 impl Conflict {
     pub const FILE: &str = "kedge-archive-conflict";
 
-    /// The runs of `identity` that such a note in `archive` names, unless an operator has seen to it.
-    pub fn open_runs(
-        archive: &dyn FileSource,
-        identity: &Fingerprint,
-    ) -> Result<Vec<UnsealedName>> {
+    /// `None` unless such a note in `archive` names runs of `identity`.
+    pub fn about(archive: &dyn FileSource, identity: &Fingerprint) -> Result<Option<Dispute>> {
         let Some(conflict) = read_note::<Self>(archive, Self::FILE)? else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         let marker = read_note::<Marker>(archive, Marker::FILE)?;
-        let is_open = marker.is_none_or(|marker| conflict.generation >= marker.generation);
-        let runs = (conflict.runs.iter()).filter_map(|run| UnsealedName::parse(run));
-        Ok(runs
-            .filter(|run| is_open && run.identity == Prefix::from(identity))
-            .collect())
+        let runs = (conflict.runs.iter()).filter(|run| !conflict.foreign.contains(run));
+        let runs = runs.filter_map(|run| UnsealedName::parse(run));
+        let runs = Vec::from_iter(runs.filter(|run| run.identity == Prefix::from(identity)));
+        Ok((!runs.is_empty()).then(|| Dispute {
+            runs,
+            own_end: conflict.own_end,
+            is_open: marker.is_none_or(|marker| conflict.generation >= marker.generation),
+        }))
     }
 }
 

@@ -80,6 +80,7 @@ impl Command<'_> {
         };
         let minted = self.ask(&self.nodes[0], mint);
         let install = Install {
+            time_floor: kedge_protocol::Trailing(None),
             ballot,
             minted: minted.clone(),
             minter: members[0].clone(),

@@ -1,14 +1,13 @@
-"""Known issues: a second history, true or planted, misleads a recovery."""
+"""A second history, true or planted, does not mislead a recovery."""
 
 import re
 import shutil
-import time
 
 import pytest
 from network import private_network
 from operators import add_clean_machines, await_archive, kept, loss_after, settle, take_images
-from outages import WATCH, lose_disks, repeat_until_done
-from rig import LONG, THREE, empty, expect, kedge, known_issue, open_segment, within
+from outages import lose_disks, repeat_until_done
+from rig import LONG, THREE, empty, expect, kedge, open_segment, within
 
 
 def archived_service(site, payments):
@@ -41,7 +40,6 @@ def test_a_clones_payment_does_not_become_real(isolated_site):
     expect(is_told and kept(service) == service.paid, "the real ledger, and a warning", recovery)
 
 
-@known_issue("a rival history in the archive goes unseen if it is shorter than a disk's")
 def test_a_shorter_rival_in_the_archive_dates_the_loss(site):
     service = archived_service(site, 100)
     shared = service.seqno
@@ -49,23 +47,26 @@ def test_a_shorter_rival_in_the_archive_dates_the_loss(site):
     put_back = take_images(service, *THREE)
     service.start()
     service.pay(300, "first")
+    first = service.seqno
     settle(service)
     await_archive(service)
     service.kill()
     put_back()
     service.start()
-    if not all(service.try_to_pay(100, "second", WATCH) for _ in range(5)):
-        return  # They have noticed the rollback, so there is no second history.
-    time.sleep(10)  # Their uploads make the rival the shorter of two in the archive.
+    for _ in range(10):
+        service.pay(50, "second")
+    settle(service)
+    await_archive(service)
 
     service.kill(*THREE[1:])
     add_clean_machines(service)
     recovery = service.recover_as_advised()
     after = loss_after(recovery)
     expect(after and after <= shared, f"a loss after seqno {shared}", f"{recovery}, after {after}")
+    expect(recovery.names(f"--floor {first}:"), "the floor of the rival", recovery.text)
+    assert kept(service) == 600
 
 
-@known_issue("a successor that a stranger puts in the archive blocks a recovery, or dates its loss")
 @pytest.mark.parametrize("paid_since", [0, 300])
 def test_a_planted_successor_is_ignored(site, paid_since):
     service, backup = archived_service(site, 1500), site.dir / "backup"

@@ -1,0 +1,105 @@
+//! What the archive has to say against a recovery that has enough disks.
+//!
+//! The replicas are off while the service moves on and takes payments. The new machines are lost, and
+//! the old ones return, with last month's copy of the operator's folder. Every disk counts, and only
+//! the archive knows that to reopen them loses all that came since.
+
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::{Found, Searched};
+use kedge_restore::Warning;
+use kedge_trust::{Checkpoint, Code};
+
+use super::{Machine, Step};
+use crate::Timer;
+use crate::round::Obstacle;
+
+impl Machine {
+    fn heeds_archives(&self) -> bool {
+        !(self.plan.without_archive || self.plan.drill || self.plan.import.is_some())
+    }
+
+    /// Has one machine read each archive, or another if that one has failed.
+    pub(super) fn ask_archives(&mut self) {
+        if self.heeds_archives() {
+            for id in self.archive_readers(true) {
+                self.sources.archive_readers.insert(id);
+                self.ask_to_search(id);
+            }
+        }
+    }
+
+    /// An archive that hangs must not keep the service closed, so the wait has a limit.
+    pub(super) fn await_archives(&mut self) -> Step<()> {
+        self.ask_archives();
+        let (readers, searches) = (&self.sources.archive_readers, &self.rounds.searches);
+        let is_reading = |id| searches.pending.contains(id) && self.is_live(id);
+        let is_due = readers.is_empty() || readers.iter().any(is_reading);
+        self.linger(
+            Timer::ArchiveRead,
+            is_due && self.unheard_archive().is_some(),
+        )
+    }
+
+    pub(super) fn unheard_archive(&self) -> Option<Warning> {
+        let unread = self.unread_archives(false);
+        let message = format!(
+            "enough disks count, but the archive was not compared with them: {}",
+            unread.join("; ")
+        );
+        (self.heeds_archives() && !unread.is_empty())
+            .then(|| Warning::new(Code::ArchiveUnread, message))
+    }
+
+    fn archive_searches(&self) -> impl Iterator<Item = &Searched> {
+        let searches = self.rounds.searches.answers.values();
+        searches.filter(|it| self.heeds_archives() && it.archived.is_some())
+    }
+
+    /// What was found where the operator has not already disowned a rival's runs.
+    fn archived(&self) -> impl Iterator<Item = &Found> {
+        let undisputed = (self.archive_searches()).filter(|it| it.knows_rival.0 != Some(true));
+        undisputed.filter_map(|it| it.found.as_ref().ok())
+    }
+
+    /// Only what is committed is uploaded.
+    pub(super) fn archived_ends(&self) -> impl Iterator<Item = Checkpoint> {
+        let reports = || self.rounds.looks.answers.values();
+        let is_archived =
+            move |found: &&Found| reports().any(|it| it.archive.as_ref() == Some(&found.place));
+        (self.archived().filter(is_archived)).map(|found| found.signed.end)
+    }
+
+    pub(super) fn has_archived_fork(&self) -> bool {
+        self.archived().any(|found| !found.forks.is_empty())
+    }
+
+    pub(super) fn check_no_successor_is_archived(&self) -> Result<(), Refusal> {
+        self.archived_successor().map_or(Ok(()), |why| {
+            let message = format!("{}{}", self.way_past_the_archive(), why.message);
+            Err(Self::superseding_hint(Refusal::new(why.code, message)))
+        })
+    }
+
+    fn archived_successor(&self) -> Option<&Refusal> {
+        let mut failures = (self.archive_searches()).filter_map(|it| it.found.as_ref().err());
+        failures.find(|why| Obstacle::Replaced.is(why))
+    }
+
+    /// A line for a refusal that enough disks would not have met but for the archive.
+    pub(super) fn way_past_the_archive(&self) -> &'static str {
+        let logs = self.rounds.looks.answers.values();
+        let last = logs
+            .filter_map(|it| Some(it.log_summary.as_ref()?.seqno))
+            .max();
+        let objects = self.archived_successor().is_some()
+            || self.has_archived_fork()
+            || self.archived_ends().any(|end| Some(end.seqno) > last);
+        match objects {
+            true => {
+                "The archive contradicts the disks. If a clone or a stranger wrote that, add \
+                 --without-archive.\n"
+            }
+            false => "",
+        }
+    }
+}

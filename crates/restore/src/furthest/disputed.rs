@@ -1,0 +1,164 @@
+//! An archive in which replicas have noted another history's runs.
+//!
+//! A clone pays a million as a test while the real service is idle, and uploads that. By its roots it
+//! merely goes on from the real end. But an idle clone notes the real service's runs in just the same
+//! way, so the note alone never says which side is which. Only a disk or a mirror that served can.
+
+use std::sync::Arc;
+
+use kedge_ledger::place;
+use kedge_store::{Conflict, Dispute, FileSource, Unsealed, block_ends};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Code, Seqno};
+
+use super::{Fork, Furthest, signed_end};
+use crate::{Sources, Warning, holds};
+
+pub struct Disputed {
+    archive: Arc<dyn FileSource>,
+    note: Dispute,
+    rivals: Vec<Rival>,
+}
+
+/// A noted run that the anchor signed.
+struct Rival {
+    file: String,
+    /// Where its segment begins and each of its blocks ends, in order.
+    points: Vec<Checkpoint>,
+    end: Checkpoint,
+}
+
+impl Disputed {
+    pub fn read(archive: &Arc<dyn FileSource>, anchor: &Anchor) -> Option<Self> {
+        let note = Conflict::about(&**archive, &anchor.fingerprint()).ok()??;
+        let rivals = note.runs.iter().filter_map(|name| {
+            let run = Unsealed::read(&**archive, name).ok()?;
+            let last = run.entries.iter().rev().find_map(|entry| entry.block())?;
+            let BlockHeader { size, root, .. } =
+                BlockHeader::verify(&last.signature, &anchor.key()).ok()?;
+            Some(Rival {
+                file: place(&**archive, name),
+                points: block_ends(&run.head, run.entries.iter()),
+                end: Checkpoint { seqno: size, root },
+            })
+        });
+        Some(Self {
+            rivals: rivals.collect(),
+            archive: archive.clone(),
+            note,
+        })
+    }
+
+    /// Until an operator has seen to it.
+    pub fn is_open(&self) -> bool {
+        self.note.is_open
+    }
+
+    /// Corrects what was `found` with the archive. `served` searches only the mirrors and the disks
+    /// that served, and `up_to` leaves out the segments that begin after a seqno.
+    pub fn judge(
+        &self,
+        found: &mut Furthest,
+        floor: Option<Checkpoint>,
+        served: impl FnOnce() -> Option<Furthest>,
+        up_to: impl FnOnce(Seqno) -> Option<Furthest>,
+    ) {
+        let (place, end) = (self.archive.label(), found.signed.end);
+        if found.place != place || self.lacking(found).next().is_some() {
+            let forks = Vec::from_iter(self.lacking(found).filter_map(|it| self.fork(found, it)));
+            found.warnings.extend(forks.iter().map(Fork::warning));
+            return found.forks.extend(forks);
+        }
+        let last_rival = self.rivals.iter().map(|it| it.end.seqno).max();
+        match served() {
+            // A disk that has gone on past the rival, as the archive has, bears the archive out.
+            Some(served)
+                if found.forks.is_empty()
+                    && last_rival.is_some_and(|last| served.signed.end.seqno >= last) =>
+            {
+                return;
+            }
+            Some(served) => pass_over(found, served),
+            None => self.name_the_other_side(found, floor, up_to),
+        }
+        let message = format!(
+            "replicas have noted that another history was written to {place}, so what it holds up to \
+             seqno {} may be a clone's",
+            end.seqno
+        );
+        (found.warnings).push(Warning::new(Code::HistoryDiverged, message));
+    }
+
+    fn holds(&self, found: &Furthest, point: Checkpoint) -> Option<bool> {
+        holds(&Sources::one(self.archive.clone()), &found.tail, point).ok()
+    }
+
+    fn lacking(&self, found: &Furthest) -> impl Iterator<Item = &Rival> {
+        let lacks = |rival: &&Rival| self.holds(found, rival.end) == Some(false);
+        Vec::from_iter(self.rivals.iter().filter(lacks)).into_iter()
+    }
+
+    /// For a rival that the search could not put together, since a run before it was overwritten.
+    fn fork(&self, found: &Furthest, rival: &Rival) -> Option<Fork> {
+        let is_new = self.is_open()
+            && found
+                .forks
+                .iter()
+                .all(|fork| fork.end.seqno < rival.end.seqno);
+        let shared = (rival.points.iter()).rfind(|it| self.holds(found, **it) == Some(true));
+        let inherited = found.tail.head().link.as_ref().map(|it| it.claims().last);
+        is_new.then(|| Fork {
+            place: rival.file.clone(),
+            after: (shared.map(|it| it.seqno).or(inherited)).unwrap_or_default(),
+            end: rival.end,
+        })
+    }
+
+    /// With nothing to tell the sides apart, all is kept, the loss begins where the side that made the
+    /// note ended, and a floor there takes that side.
+    fn name_the_other_side(
+        &self,
+        found: &mut Furthest,
+        floor: Option<Checkpoint>,
+        up_to: impl FnOnce(Seqno) -> Option<Furthest>,
+    ) {
+        let is_exceeded = |own: &Checkpoint| {
+            own.seqno < found.signed.end.seqno && self.holds(found, *own) == Some(true)
+        };
+        let Some(own) = (self.note.own_end).filter(|own| self.is_open() && is_exceeded(own)) else {
+            return;
+        };
+        let shorter = (floor == Some(own)).then(|| cut(up_to(own.seqno)?, own));
+        match shorter.flatten() {
+            Some(shorter) => pass_over(found, shorter),
+            None => found.forks.push(Fork {
+                place: place(&*self.archive, Conflict::FILE),
+                after: own.seqno,
+                end: own,
+            }),
+        }
+    }
+}
+
+/// `found` as far as `end`, if a block of its log ends there.
+fn cut(mut found: Furthest, end: Checkpoint) -> Option<Furthest> {
+    let ends_there =
+        |entry: &&kedge_store::Entry| entry.block().is_some_and(|it| it.last() == end.seqno);
+    let last = found.tail.entries().find(ends_there)?.id;
+    found.tail.truncate_after(last);
+    found.signed = signed_end(&found.tail).filter(|signed| signed.end == end)?;
+    // The replica that noted it had committed it.
+    found.signed.committed = end;
+    Some(found)
+}
+
+/// Makes the `archived` history a fork of the `other`, which takes its place.
+fn pass_over(archived: &mut Furthest, mut other: Furthest) {
+    let (place, end) = (archived.place.clone(), archived.signed.end);
+    // The archive has won against it, so it holds at least what that knows to be committed.
+    let partings = archived.forks.iter().map(|fork| fork.after);
+    let after = partings.fold(other.signed.committed.seqno.min(end.seqno), Ord::min);
+    (other.forks).extend((other.signed.end != end).then_some(Fork { place, after, end }));
+    other.ends = std::mem::take(&mut archived.ends);
+    other.unread.append(&mut archived.unread);
+    *archived = other;
+}
