@@ -48,10 +48,14 @@ impl Replica {
             bytes.extend_from_slice(&file.bytes);
             if !file.is_last {
                 *handed_in = Some((name, bytes));
-            } else if disk.read_end(&name.to_string(), 0).is_err() {
-                write_atomic(&*disk, &name.to_string(), &bytes)?;
+                return Ok(());
             }
-            Ok(())
+            match disk.read_end(&name.to_string(), 0) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                    Ok(write_atomic(&*disk, &name.to_string(), &bytes)?)
+                }
+                read => Ok(read.map(drop)?),
+            }
         };
         offload(move || KeepFile::reply(keep())).boxed()
     }

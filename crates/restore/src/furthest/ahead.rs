@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use bytes::Bytes;
-use kedge_store::{FileSource, HighWaterMark, LONGEST_NOTE, Marker, SNAPSHOTS, UNSEALED};
+use kedge_store::{Conflict, FileSource, HighWaterMark, LONGEST_NOTE, Marker, SNAPSHOTS, UNSEALED};
 use parking_lot::Mutex;
 
 use super::runs::FIRST_PAGE;
@@ -54,6 +54,7 @@ impl Default for Expected {
         let note = |name: &str| Request::Read(name.into(), 0, LONGEST_NOTE);
         Self(vec![
             note(Marker::FILE),
+            note(Conflict::FILE),
             note(HighWaterMark::FILE),
             Request::List(SNAPSHOTS.into()),
             Request::Page(UNSEALED.into(), String::new(), FIRST_PAGE),

@@ -342,6 +342,10 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
         }
     };
     put_back(&early, 3);
+    // Whole machines go back, or their marks would show the loss.
+    for node in &nodes {
+        let _if_any = fs::remove_file(node.data.with_file_name("marks"));
+    }
     early.1.restore(&cluster.dir().join("store"));
     let mut report = cluster.command("recover").ok();
     let (successor, parting) = (report["fingerprint"].take(), report["seqno"].take());

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use kedge_node::host::{MarksNote, Vault};
 use kedge_recovery::Plan;
 use kedge_rules::safeguards::Safeguard;
 use kedge_store::MemoryDisk;
@@ -77,6 +78,10 @@ fn gone_back(seed: u64) -> (World, Seqno, Seqno) {
     world.commit_changes(&ALL, 5, 1000);
     let late = world.images();
 
+    // Whole machines go back, or their marks would show the loss.
+    for machine in &world.machines {
+        machine.vault.put_marks(&MarksNote::default()).unwrap();
+    }
     world.start_on(&early);
     let dead = [0, 2].map(|mark| {
         world.recover(|_| {}).unwrap();
