@@ -52,11 +52,13 @@ pub(super) struct Searches {
     /// The holder that the last dry run named.
     pub fetched_from: Mutex<Option<ReplicaId>>,
     /// The segment that an operator is handing in, as far as it has come.
-    pub handed_in: Arc<Mutex<Option<(SegmentName, Vec<u8>)>>>,
+    pub handed_in: Arc<Mutex<Option<PartOfFile>>>,
     /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
     /// so that a second one waits for it.
     fetched: tokio::sync::Mutex<Option<(Fingerprint, Checkpoint, Tail)>>,
 }
+
+type PartOfFile = (SegmentName, Vec<u8>);
 
 /// The disks to search in place of this one's alone, and the mirrors.
 type Merged = Option<(Vec<Arc<dyn FileSource>>, Sources)>;
