@@ -1,9 +1,11 @@
 """Too few sites work, and the operators lower `sites_needed`."""
 
+import pytest
+from bank_programs import APPROVALS
 from disks import hang_disks, use_faulty_disks
 from operators import approve
-from outages import WATCH, leader_first, lose, replicas, takes_payments
-from rig import LONG, SAMPLE, expect, kedge, known_issue, within
+from outages import leader_first, lose, replicas, takes_payments
+from rig import LONG, SAMPLE, expect, kedge, within
 
 WEST, SOUTH = ("replica6", "replica7"), ("spare1", "spare2", "spare3")
 
@@ -47,10 +49,10 @@ def test_sites_needed_is_lowered_twice_with_approvals(site):
     expect_two_sites_to_do(service)
 
 
-@known_issue("replicas that restart with too few sites do not open, so `sites_needed` stays")
-def test_sites_needed_is_lowered_after_a_restart(site):
-    service = site.service(names=SAMPLE, sites_needed=3)
+@pytest.mark.parametrize("settings", [{}, APPROVALS], ids=["alone", "approved"])
+def test_sites_needed_is_lowered_after_a_restart(site, settings):
+    service = site.service(names=SAMPLE, sites_needed=3, **settings)
     service.kill(*WEST, *SOUTH)
     service.stop(*replicas(5))
     service.start(*replicas(5))
-    expect_two_sites_to_do(service, WATCH)
+    expect_two_sites_to_do(service)

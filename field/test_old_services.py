@@ -5,8 +5,7 @@ import signal
 import time
 
 import pytest
-from bank_programs import APPROVALS, recover_approved
-from rig import LONG, THREE, expect, known_issue, require, within
+from rig import LONG, THREE, expect, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
 # A roll call that may be held at all is over in about a second.
@@ -126,13 +125,8 @@ def test_a_lone_site_that_is_rolled_back_does_not_forget_its_fence(site, whole_m
     expect(not paid, "no payment under the ended identity", f"seqno {service.seqno}")
 
 
-UNHEARD = known_issue(
-    "five that have all restarted reopen after two rollbacks, unheard by the rest"
-)
-
-
-@pytest.mark.parametrize("crashes", [2, pytest.param(3, marks=UNHEARD)])
-def test_two_rollbacks_behind_a_cut_lose_nothing_while_some_keep_running(isolated_site, crashes):
+@pytest.mark.parametrize("crashes", [2, 3])
+def test_two_rollbacks_behind_a_cut_lose_nothing(isolated_site, crashes):
     names = [f"replica{n}" for n in range(1, 8)]
     service, network = isolated_site.service(names=names), isolated_site.network
     names.sort(key=service.leader().__ne__)
@@ -177,66 +171,6 @@ def test_a_founder_that_is_rolled_back_is_no_proof_that_a_recovery_loses_nothing
     assert service.balance() == 100
 
 
-GOES_ON = known_issue("a good disk that returns after a recovery does not stop the service")
-
-
-@pytest.mark.parametrize("must_stop", [False, pytest.param(True, marks=GOES_ON)])
-def test_a_good_disk_that_returns_after_a_recovery_alarms_the_service(site, must_stop):
-    names = [f"replica{n}" for n in range(1, 6)]
-    service, rolled = site.service(names=names), names[:4]
-    put_back = [image(service, name, service.data(name)) for name in rolled]
-    fork = service.status("replica1")["commit"]
-    service.pay(100)
-    service.pay(1)
-    require(service.opens(LONG), "some replica is behind")
-    service.kill()
-    for one in put_back:
-        one()
-    service.start(*rolled)
-    require(service.recover().ok, "no recovery")
-
-    def alarms():
-        return [alarm for name in rolled for alarm in service.status(name).get("alarms", [])]
-
-    service.start("replica5")
-    told = within(LONG, lambda: [alarm for alarm in alarms() if "replica5" in alarm])
-    expect(told, "an alarm under the new certificate", alarms())
-    assert told[0].startswith("committed transactions are lost")
-    assert f"from seqno {fork} " in told[0]
-    if must_stop:
-        has_stopped = within(WATCH, lambda: not service.try_to_pay())
-        expect(has_stopped, "no payment until the loss is accepted", f"seqno {service.seqno}")
-
-
-UNPROVED = known_issue(
-    "lost replicas reopen if no listed node went on, and banks follow no approval"
-)
-
-
-@pytest.mark.parametrize("is_approved", [True, pytest.param(False, marks=UNPROVED)])
-def test_lost_replicas_stay_shut_after_a_recovery_from_the_archive_alone(site, is_approved):
-    archive = site.dir / "archive"
-    archive.mkdir()
-    service = site.service(archive=archive, **(APPROVALS if is_approved else {}))
-    service.pay(100)
-    require(within(LONG, service.is_archived), "nothing is archived")
-    old = shutil.copy(service.identity, site.dir / "old.pem")
-    service.kill()
-    service.prepare(*SPARES)
-    service.start(*SPARES)
-    onto = ("--onto", ",".join(SPARES))
-    if is_approved:
-        recover_approved(service, "--accept-loss", *onto)
-    else:
-        require(service.recover_as_advised(*onto).ok, "no recovery")
-    require(within(LONG, lambda: service.status("spare1").get("opening_archived")), "no opening")
-
-    service.identity = old
-    service.start(*THREE)
-    stale = any_answers(service, THREE)
-    expect(not stale, "no answer under the ended identity", stale)
-
-
 def test_a_roll_call_does_not_pass_over_the_only_holder_that_answers(isolated_site):
     names = [f"replica{n}" for n in range(1, 8)]
     service, network = isolated_site.service(names=names), isolated_site.network
@@ -277,6 +211,7 @@ def test_marks_of_a_history_that_every_disk_left_hold_up_no_later_roll_call(site
         one()
     service.start()
     require(service.opens(LONG), "closed")
+    assert any("disks were rolled back" in alarm for alarm in service.alarms())
 
     service.kill(*THREE[:2])
     service.start(*THREE[:2])

@@ -13,9 +13,8 @@ A mirror's word, or a later epoch in the archive, ends nothing unless it proves 
 a healthy service from reopening. For the same reason only a candidate or a replica that commits asks. Any other may have an old
 list, with a machine on it that has since been removed.
 
-**What remains.** If the service went on with machines that the old one never listed, no listed node runs under it, and banks follow
-no approvals, then the old replicas have nothing that they could tell from a forgery, and reopen. A lone node that every payment needs can have no witness,
-and is still taken at its word.
+**What remained** is in the entries on [the notice](notice-of-a-recovery.md) and on [restarts](restarts-that-closed-the-service.md). A lone node
+that every payment needs can have no witness, and is still taken at its word.
 
 **Cost.** A roll call waits up to a second for a listed node that is dark, or an archive that hangs, and a few more if the archive names a later epoch. A lone node that restarts while another site is down
 stays out, and payments stop, until that site returns or `sites_needed` is lowered. A fenced replica no longer rejoins when its

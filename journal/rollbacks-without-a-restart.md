@@ -17,9 +17,7 @@ calls; a replica now lowers it when it is cleared.
 We weighed having such a roll call bear three rollbacks by counting alone. That takes all seven replicas, so four crashes beside
 one dead replica would close the service, which the promises forbid.
 
-**What remains.** Five replicas that have all restarted are a total restart as far as they can tell, even if two others run behind a
-cut. They then reopen whatever the marks say, as they must when an operator has put back every disk on purpose, and the good disks
-stop the service when they return. The mark is up to a second old, and an image of the whole machine takes it back too.
+**What remained** is in [the next entry](pledges.md).
 
 **Cost.** One small synced file a second on each busy node. No payment waits for it.
 

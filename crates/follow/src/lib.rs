@@ -198,6 +198,21 @@ impl Search {
         None
     }
 
+    /// Whether the successor's history holds `seen`, if any of its replicas says.
+    pub async fn holds(&self, successor: &Successor, seen: Checkpoint) -> Option<bool> {
+        let replicas = members(successor.followed.roster());
+        let ask = async |replica: &Member| {
+            let inquiry = Inquiry::of_holder(self.network.clone(), replica.clone());
+            lacks(&inquiry, successor.followed.anchor(), Some(seen)).await
+        };
+        let (mut turns, mut race) = (self.in_turn(&replicas), Race::new(HEAD_START));
+        loop {
+            if let Ok(lacks) = race.next(|| turns.next().map(ask)).await? {
+                return Some(!lacks);
+            }
+        }
+    }
+
     /// The links that lead from an `earlier` identity to the one that is held, if any node has them.
     pub async fn links_since(&self, nodes: &[Member], earlier: Fingerprint) -> Option<Vec<Link>> {
         let ask = async |node: &Member| {

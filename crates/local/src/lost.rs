@@ -4,6 +4,7 @@
 
 mod listing;
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use kedge_rules::discard;
@@ -206,7 +207,41 @@ impl EndedLog {
 /// Sets aside what `disk` holds beyond `links`, on a node that cannot read the ledger which they led
 /// to. Gives any new alarms. The logs stay where they are. Blocks.
 pub fn note_beyond(disk: &dyn Disk, links: &[Link]) -> Result<Vec<String>> {
-    let logs = compare(disk, links, &|_| None)?;
+    note_beyond_given(disk, links, &[])
+}
+
+/// Whether the ledger that went on holds each of some checkpoints.
+pub type Answers = Vec<(Checkpoint, bool)>;
+
+fn answer(answers: &[(Checkpoint, bool)], own: Checkpoint) -> Option<bool> {
+    let found = answers.iter().find(|(asked, _)| *asked == own);
+    found.map(|(_, is_held)| *is_held)
+}
+
+/// The next checkpoint on `disk` that it would help to have an answer for. Blocks.
+pub fn next_to_compare(
+    disk: &dyn FileSource,
+    links: &[Link],
+    answers: &[(Checkpoint, bool)],
+) -> Result<Option<Checkpoint>> {
+    let next = OnceCell::new();
+    compare(disk, links, &|own| {
+        let known = answer(answers, own);
+        if known.is_none() {
+            next.get_or_init(|| own);
+        }
+        known
+    })?;
+    Ok(next.into_inner())
+}
+
+/// [`note_beyond`], on a node that has had some `answers` from those who can. Blocks.
+pub fn note_beyond_given(
+    disk: &dyn Disk,
+    links: &[Link],
+    answers: &[(Checkpoint, bool)],
+) -> Result<Vec<String>> {
+    let logs = compare(disk, links, &|own| answer(answers, own))?;
     let alarms = logs.iter().map(|log| log.set_aside(disk).transpose());
     alarms.flatten().collect()
 }

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use kedge_books::Member;
 use kedge_rules::admission::OperatorsView;
 use kedge_rules::discard::Loss;
+use kedge_rules::marks::Pledge;
 use kedge_rules::roll_call::Presence;
 use kedge_store::EntryId;
 use kedge_trust::{Fingerprint, Seqno};
@@ -213,6 +214,7 @@ pub struct Roll {
     pub members: Vec<Member>,
     /// An entry that it has known to be committed, whatever its disk holds now.
     pub reached: Trailing<EntryId>,
+    pub pledge: Trailing<Pledge>,
 }
 
 impl Roll {

@@ -172,6 +172,8 @@ impl ServiceCall {
             self,
             Self::Vouch(_)
                 | Self::Compare(_)
+                | Self::LeaveToken(_)
+                | Self::Redeem(_)
                 | Self::Confirm(_)
                 | Self::Certify(_)
                 | Self::SignEvidence(_)

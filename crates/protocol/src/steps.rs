@@ -10,6 +10,7 @@ use kedge_rules::admission::OperatorsAt;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
 use kedge_rules::histories::SignedEnd;
+use kedge_rules::notice::Served;
 use kedge_store::{Entry, EntryId, ReplicaId};
 use kedge_trust::{
     Anchor, Checkpoint, Completeness, Fingerprint, Hash, Lineage, Pins, Policy, Route, Seqno,
@@ -315,6 +316,8 @@ pub struct Open {
     pub first: bool,
     /// For a replica that was too slow for the delivery.
     pub lineage: Option<Lineage>,
+    /// For the archive, where replicas that the recovery did not reach will find it.
+    pub notice: Trailing<Served>,
 }
 
 /// Answered once the replica has applied a committed entry of this identity. Changes nothing.

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use kedge_books::{Change, Member, Proposal};
 use kedge_protocol::Refusal;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link, OwnKey};
 
 pub use detector::Health;
 pub use driver::{dry_run, end_drill, hand_in, recover};
@@ -46,6 +46,8 @@ pub struct Plan {
     pub removed: Vec<Member>,
     /// The key that runs the command.
     pub operator: Option<Fingerprint>,
+    /// Its private half, which signs the notice of the recovery.
+    pub own_key: Option<Arc<OwnKey>>,
     /// The successors of the identity that were published to the operator, each with its link if
     /// that was kept.
     pub published: BTreeMap<Fingerprint, Option<Link>>,
@@ -112,6 +114,7 @@ impl Plan {
             mirrors: Vec::new(),
             removed: Vec::new(),
             operator: None,
+            own_key: None,
             published: BTreeMap::new(),
             unreported: None,
             opening: None,

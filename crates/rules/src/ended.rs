@@ -5,7 +5,8 @@
 //! copies of 500 acknowledged payments.
 //!
 //! So a log is compared with the ledger that went on, by roots, before any of it is given up. The
-//! finding stops nothing, since a retired key's signature alone authenticates nothing.
+//! finding stops the service only on the word of one of its replicas, about the log that this one
+//! wrote itself. A retired key's signature alone authenticates nothing.
 
 use kedge_trust::{Checkpoint, Seqno};
 
@@ -42,4 +43,11 @@ pub fn fate(shared: Seqno, (committed, last): (Seqno, Seqno), accepted: Option<S
         None if shared >= committed => Fate::Uncommitted,
         _ => Fate::Hidden,
     }
+}
+
+/// Whether no link since an identity records the loss of what followed `shared` in it. `accepted`
+/// has what each of those links does record, and is empty if the identity is no ancestor.
+pub fn is_unrecorded(shared: Seqno, accepted: impl Iterator<Item = Option<Seqno>>) -> bool {
+    let mut accepted = accepted.peekable();
+    accepted.peek().is_some() && accepted.flatten().all(|after| after > shared)
 }

@@ -14,6 +14,8 @@ pub mod ended;
 pub mod fence;
 pub mod histories;
 pub mod history;
+pub mod marks;
+pub mod notice;
 pub mod planned_stop;
 pub mod quorum;
 pub mod removal;

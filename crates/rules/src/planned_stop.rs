@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use kedge_store::{EntryId, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use super::clearance::Candidacy;
+use super::clearance::{Candidacy, Clearance};
 use super::quorum::Quorum;
 use super::roll_call::Presence;
 
-/// What a cleared replica's disk held when it stopped.
+/// What a node's disk held when it stopped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Token {
     /// The run that stopped. It stores this only once the leader has the token, so a token that
@@ -21,6 +21,15 @@ pub struct Token {
     pub run: u64,
     pub vote: Candidacy,
     pub last: Option<EntryId>,
+}
+
+/// Whether a node that stops with this `clearance` may leave a token with the leader that it has
+/// given its `vote`. One that this leader has vouched for gets no more back than it had.
+pub fn may_leave(clearance: Clearance, vote: Candidacy) -> bool {
+    match clearance {
+        Clearance::Vouched(barrier) => barrier.term == vote.term,
+        _ => clearance == Clearance::Cleared,
+    }
 }
 
 /// The token that a leader keeps for one replica, in memory only.

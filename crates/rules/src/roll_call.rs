@@ -151,24 +151,6 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
     }
 }
 
-/// Whether the `candidate`'s log lacks an entry that one of `answers` has `reached`, while some
-/// replica has kept running. The extra disk makes up for one rollback, and is for total restarts.
-///
-/// Three replicas are cut off, and two of them crash. Two of the four that went on are rolled back,
-/// and come up on their side. Those five have a roll call, and none of the last payments.
-pub fn lacks_a_commit(
-    answers: &BTreeMap<ReplicaId, Presence>,
-    candidate: ReplicaId,
-    reached: Option<EntryId>,
-) -> bool {
-    let log = answers
-        .get(&candidate)
-        .and_then(|it| it.log_summary.as_ref());
-    answers.values().any(Presence::is_cleared)
-        && log.and_then(|log| log.last) < reached
-        && Safeguard::ProgressIsMarked.is_kept()
-}
-
 /// The end of the best log among `answers`, whether or not its disk counts.
 pub fn furthest(answers: &BTreeMap<ReplicaId, Presence>) -> Option<EntryId> {
     let logs = answers.values().filter_map(|it| it.log_summary.as_ref());

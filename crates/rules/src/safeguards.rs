@@ -26,7 +26,9 @@ pub enum Safeguard {
     HistoryIsHandedOver,
     /// A listed node's word of a successor ends an identity, even if that cannot be followed.
     WitnessesAreHeeded,
-    /// Beside a replica that has kept running, no roll call goes ahead without a marked commit.
+    /// An operator's notice in the archive ends an identity.
+    NoticesAreHeeded,
+    /// No roll call goes ahead without what the notes beside the replicas' keys tell of.
     ProgressIsMarked,
 }
 

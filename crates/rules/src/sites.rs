@@ -95,6 +95,19 @@ impl Sites {
         };
         self.suffice(is_witness) || self.mates(returning).is_none_or(has_word)
     }
+
+    /// Whether `node` is a site by itself, and so can have no witness there. The token of a planned
+    /// stop then stands in for one: a fence voids it.
+    pub fn is_lone(&self, node: ReplicaId) -> bool {
+        self.mates(node).is_some_and(|site| site.len() == 1)
+    }
+
+    /// Whether payments would wait for a token of `stopping`, given who has answered since its stop.
+    pub fn need_token(&self, stopping: ReplicaId, answers: impl Fn(&ReplicaId) -> bool) -> bool {
+        self.is_lone(stopping)
+            && !self.may_vouch(stopping, &answers)
+            && self.suffice(|id| *id == stopping || answers(id))
+    }
 }
 
 /// How far each node has synced one leader's log, by its answers in that leader's term.

@@ -13,7 +13,7 @@ use kedge_peer::tls::{NodeKey, TlsNetwork};
 use kedge_peer::{DrillNetwork, Network};
 use kedge_recovery::{self as recovery, Attestation, Choices, Milestone, Outcome, Plan, Refused};
 use kedge_restore::Warning;
-use kedge_trust::{Checkpoint, Code, Fingerprint, Seqno};
+use kedge_trust::{Checkpoint, Code, Fingerprint, OwnKey, Seqno};
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::certificate::{Published, keep_note, opening_beside, read_note};
@@ -158,6 +158,7 @@ impl Recovery {
         let note = read_note(&certificate, &identity)?.unwrap_or_default();
         let mut plan = Plan {
             operator: Some(key.fingerprint()),
+            own_key: Some(OwnKey::from_pem(&folder::read(&operator.key)?)?.into()),
             published: published.successors_of(&anchor)?,
             unreported: note.unreported,
             opening: note.opening,

@@ -9,6 +9,7 @@ use std::{io, mem};
 use kedge_local::{OpenLedger, OwnSegment, Window, Write, Writer};
 use kedge_protocol::Vote;
 use kedge_rules::clearance::Candidacy;
+use kedge_rules::marks::Pledge;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 use kedge_tasks::{offload, watch};
@@ -218,8 +219,11 @@ impl RaftLogStorage<Types> for RaftLog {
     async fn save_vote(&mut self, vote: &RaftVote) -> io::Result<()> {
         let vote = types::vote(*vote);
         if vote.candidacy != self.vote().candidacy {
-            let (host, cast) = (self.host.clone(), Some((self.identity, vote.candidacy)));
-            let note = move || host.durable_state.update(|state| state.vote = cast);
+            let (host, identity, cast) = (self.host.clone(), self.identity, vote.candidacy);
+            let note = move || {
+                (host.durable_state).update(|state| state.vote = Some((identity, cast)))?;
+                (host.pledged).change(identity, |it| it.term = it.term.max(cast.term))
+            };
             let began = Instant::now();
             *self.last_vote.lock() = Some((began, None));
             self.writer.write(Write::Note(Box::new(note))).await?;
@@ -245,17 +249,27 @@ impl RaftLogStorage<Types> for RaftLog {
             self.writer.queue(mem::replace(&mut write, mark), || {})?;
         }
         self.writer.queue(write, move || {
-            if let Some(EntryId { term, .. }) = last {
-                log.note_synced(term, log.host.id, last);
+            if let Some(entry) = last {
+                let raise = |it: &mut Pledge| it.last = it.last.max(entry);
+                if let Err(cause) = log.host.pledged.change(log.identity, raise) {
+                    durable.io_completed(Err(io::Error::other(cause.to_string())));
+                    return log.host.fail(cause);
+                }
+                log.note_synced(entry.term, log.host.id, last);
             }
             durable.io_completed(Ok(()));
         })
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let kept = last.map_or(Pledge::NONE.last, types::entry_id);
+        let (host, identity) = (self.host.clone(), self.identity);
+        // A leader lacks what follows, so it never committed.
+        let lower = move || host.pledged.change(identity, |it| it.last = kept);
         let last = last.map(|id| Index(id.index));
         self.window.write().truncate_after(last);
-        self.writer.write(Write::TruncateAfter(last)).await
+        self.writer.write(Write::TruncateAfter(last)).await?;
+        self.writer.write(Write::Note(Box::new(lower))).await
     }
 
     /// The log is the ledger, so no file is touched: Raft only stops asking for those entries.

@@ -44,7 +44,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use kedge_api::feed::Subscriber;
-use kedge_books::{Directory, Member, Signer, View};
+use kedge_books::{Directory, Member, Request, Signer, View};
 use kedge_history::Holdings;
 use kedge_local::{Applied, OpenLedger, SealProgress, Write, machine};
 use kedge_protocol::Refusal;
@@ -179,6 +179,8 @@ pub struct Engine {
     pub seal_progress: watch::Receiver<SealProgress>,
     /// The tokens of replicas that stopped while this one led.
     pub deposits: Mutex<BTreeMap<ReplicaId, Deposit>>,
+    /// Whether this replica has shown a leader its own.
+    pub has_shown_token: AtomicBool,
     /// What this replica would answer if it were asked for its holdings.
     pub own_holdings: OnceLock<Box<dyn Fn() -> Option<Holdings> + Send + Sync>>,
     raft: Raft,
@@ -274,6 +276,11 @@ impl Engine {
         };
         metrics.state == ServerState::Leader
             && (metrics.last_quorum_acked.as_ref().is_some_and(is_recent) || is_alone())
+    }
+
+    /// Whether `node` has synced any entry of the term that this replica leads.
+    pub fn has_taken_entries(&self, node: ReplicaId) -> bool {
+        self.core.log.release.synced(node).is_some()
     }
 
     /// Whether a leader has been at work within `span`.
@@ -379,6 +386,11 @@ impl Engine {
             .shortfall()
             .filter(|_| self.is_leading())?;
         Some(Refusal::new(Code::NoLeader, why))
+    }
+
+    /// Whether this replica leads a majority, and can release nothing without a change like `request`.
+    pub fn is_held_up_for(&self, request: &Request) -> bool {
+        sequencer::may_end_shortfall(request) && self.shortfall().is_some() && self.has_majority()
     }
 
     /// The directory at the end of the log, while this replica leads and can release nothing.

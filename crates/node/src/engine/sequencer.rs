@@ -178,7 +178,7 @@ impl Batch {
     }
 }
 
-fn may_end_shortfall(request: &Request) -> bool {
+pub fn may_end_shortfall(request: &Request) -> bool {
     matches!(request, Request::Changes(changes) if changes.iter().any(Change::moves_sites))
 }
 

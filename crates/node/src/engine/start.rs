@@ -112,6 +112,7 @@ impl Engine {
                 seal_progress: core.ledger.seal_progress.clone(),
                 core,
                 deposits: Default::default(),
+                has_shown_token: false.into(),
                 raft,
                 guard: Default::default(),
                 may_stand: false.into(),

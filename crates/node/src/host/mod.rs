@@ -8,6 +8,7 @@ mod marks;
 mod operators;
 mod owner;
 mod peers;
+mod pledge;
 mod setup;
 mod time_floor;
 mod vault;
@@ -32,6 +33,7 @@ pub use chosen::ChosenNote;
 pub use marks::MarksNote;
 pub use operators::OperatorsNote;
 pub(crate) use peers::StoredPeers;
+pub use pledge::PledgeNote;
 pub use setup::{DrillFolder, DrillRole, Setup};
 pub use vault::{KeyFolder, NO_IDENTITY, Vault};
 
@@ -40,6 +42,7 @@ pub use durable_state::DurableStateFile;
 use marks::Marks;
 use operators::Operators;
 use peers::Peers;
+use pledge::Pledged;
 use time_floor::TimeFloor;
 
 pub(crate) struct Host {
@@ -50,6 +53,9 @@ pub(crate) struct Host {
     pub operators: Operators,
     pub chosen: Chosen,
     pub marks: Marks,
+    pub pledged: Pledged,
+    /// Held while the archive is read for a notice.
+    pub notice_reader: Arc<tokio::sync::Mutex<()>>,
     pub time_floor: Arc<TimeFloor>,
     pub far_reads: Arc<FarReads>,
     pub addresses: Arc<AddressBook>,
@@ -72,13 +78,16 @@ impl Host {
         setup.peers.extend(noted);
         let addresses = AddressBook::new(setup.network, setup.peers.clone());
         setup.network = addresses.clone();
+        let marks = Marks::read(setup.vault.clone())?;
         let host = Self {
             id: ReplicaId::of(&setup.key),
             start: Start(setup.start),
             durable_state: DurableStateFile::read(setup.disk.clone(), setup.key)?,
             operators: Operators::read(setup.vault.clone(), setup.operator)?,
             chosen: Chosen::read(setup.vault.clone())?,
-            marks: Marks::read(setup.vault.clone())?,
+            pledged: Pledged::read(setup.vault.clone(), |it| marks.voters(it).is_some()),
+            marks,
+            notice_reader: Arc::default(),
             time_floor: TimeFloor::read(setup.disk.clone()),
             far_reads: Arc::default(),
             addresses,

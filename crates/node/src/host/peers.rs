@@ -144,7 +144,7 @@ impl Peers {
         signed
     }
 
-    fn note_addresses(&mut self, members: &[Member]) {
+    pub fn note_addresses(&mut self, members: &[Member]) {
         self.members
             .extend(members.iter().map(|member| (member.key, member.clone())));
     }

@@ -2,16 +2,17 @@
 //! the data directory.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_store::{LocalDisk, read_note, write_note};
+use kedge_store::{LocalDisk, encode_note, read_note, write_note};
 use kedge_trust::{Code, Fingerprint, ServiceKey};
 use kedge_wire::files::{self, DRAFT, Readers};
 
-use super::{ChosenNote, MarksNote, OperatorsNote};
+use super::{ChosenNote, MarksNote, OperatorsNote, PledgeNote};
 
 /// To keep only this one's key is to keep none.
 pub const NO_IDENTITY: Fingerprint = Fingerprint([0; 32]);
@@ -49,6 +50,12 @@ pub trait Vault: Send + Sync {
     /// Stores the note durably.
     fn put_marks(&self, note: &MarksNote) -> Result<(), Refusal>;
 
+    /// A power loss may have torn it, so damage reads as none.
+    fn pledge(&self) -> Option<PledgeNote>;
+
+    /// Stores the note so that it outlasts the process.
+    fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal>;
+
     /// The run whose planned stop no fence has followed, unless that is not known.
     fn planned_stop(&self) -> Option<u64>;
 
@@ -67,6 +74,7 @@ const PREFIX: &str = "service-";
 const OPERATORS: &str = "operators";
 const CHOSEN: &str = "chosen";
 const MARKS: &str = "marks";
+const PLEDGE: &str = "pledge";
 const CONTACTS: &str = "contacts";
 const PLANNED_STOP: &str = "planned-stop";
 
@@ -159,6 +167,18 @@ impl Vault for KeyFolder {
 
     fn put_marks(&self, note: &MarksNote) -> Result<(), Refusal> {
         Ok(write_note(&LocalDisk::new(&self.0), MARKS, note)?)
+    }
+
+    fn pledge(&self) -> Option<PledgeNote> {
+        read_note(&LocalDisk::new(&self.0), PLEDGE).ok()?
+    }
+
+    fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal> {
+        let (path, mut options) = (self.0.join(PLEDGE), File::options());
+        let file = options.write(true).create(true).mode(0o600).open(&path);
+        (file.and_then(|mut file| file.write_all(&encode_note(note)))).map_err(|error| {
+            Refusal::new(Code::StorageFailed, format!("{}: {error}", path.display()))
+        })
     }
 
     fn contacts(&self) -> Vec<Member> {

@@ -256,6 +256,9 @@ impl Attempt {
                 host.durable_state
                     .update(|state| state.note_lineage(lineage))?;
             }
+            if let Some(served) = &step.notice.0 {
+                super::notice::keep(&host, served)?;
+            }
             super::approvals::choose(&host, new.fingerprint())?;
             file.replace(&parents, &new)
         })

@@ -146,15 +146,18 @@ impl Replica {
         files::answer(reader, &*self.searches.shared(self.offered()), call)
     }
 
-    /// A loss under any other identity stops nothing: a retired key's signature authenticates nothing.
-    fn hear_of_loss(&self, _: Peer, identity: Fingerprint, ReportLoss(loss): ReportLoss) -> Work {
-        if identity != self.anchor.load().fingerprint() {
-            loss::hear_of_hidden(self, identity, &loss);
-            return done(Err(self.not_serving()));
-        }
-        let host = self.host.clone();
+    fn hear_of_loss(
+        self: &Arc<Self>,
+        peer: Peer,
+        identity: Fingerprint,
+        ReportLoss(loss): ReportLoss,
+    ) -> Work {
+        let replica = self.clone();
         async move {
-            host.note_loss(identity, loss).await;
+            match identity == replica.anchor.load().fingerprint() {
+                true => replica.host.note_loss(identity, loss).await,
+                false => loss::hear_of_hidden(&replica, peer.key(), identity, loss).await,
+            }
             ReportLoss::reply(Ok(()))
         }
         .boxed()

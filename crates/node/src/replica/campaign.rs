@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kedge_protocol::{Permit, Promise, Request, TypedCall};
 use kedge_rules::clearance::Candidacy;
+use kedge_rules::marks::Marks;
 use kedge_rules::roll_call;
 use kedge_store::ReplicaId;
 use kedge_tasks::gather;
@@ -39,7 +40,7 @@ impl Deferred {
     }
 }
 
-pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls) {
+pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls, marks: &Marks) {
     let (host, identity) = (&engine.core.host, engine.core.identity);
     let before = Term(candidacy.term.0 - 1);
     if engine.step_into(before).await != Ok(true) {
@@ -54,7 +55,9 @@ pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls) {
     };
     let enough = |others: &BTreeMap<ReplicaId, ()>| {
         let promised = others.keys().copied().chain([host.id]).collect();
-        own.counts && roll_call::may_stand(&own.quorum, &promised)
+        own.counts
+            && roll_call::may_stand(&own.quorum, &promised)
+            && marks.admit(&own, |id| promised.contains(id))
     };
     let promises = rolls.iter().map(|(id, (_, roll))| {
         let (last, start) = (own.last, roll.start);

@@ -10,10 +10,11 @@ use kedge_protocol::Refusal;
 use kedge_protocol::{CallRoll, Request, Roll, Vouch};
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard::{self, Finding};
+use kedge_rules::marks::{Marks, is_total_restart};
 use kedge_rules::roll_call::{self, Verdict};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_tasks::offload;
-use kedge_trust::Fingerprint;
+use kedge_trust::{Fingerprint, Seqno};
 use tokio::time::{Instant, sleep};
 
 use super::campaign::Deferred;
@@ -265,7 +266,7 @@ impl Clearing<'_> {
         let own = self.replica.answer_roll(&self.identity);
         let answers = roll::presences(rolls, (host.id, own.presence.clone()));
         let everyone = || rolls.values().map(|(_, roll)| roll).chain([&own]);
-        let reached = everyone().filter_map(|roll| roll.reached.0).max();
+        let marks = roll::marks(rolls, (host.id, &own));
         let is_behind_mark = !self.engine.may_promise(roll_call::furthest(&answers));
         let is_under_way =
             everyone().any(|roll| roll.promised_ago.is_some_and(|ago| ago < ROLL_CALL_TIME));
@@ -280,6 +281,15 @@ impl Clearing<'_> {
                 _ => break,
             }
         }
+        let log_of = |id: &ReplicaId| answers.get(id)?.log_summary.as_ref();
+        let chosen = match verdict {
+            Verdict::Call { candidacy, .. } => log_of(&candidacy.replica),
+            _ => None,
+        };
+        let lacking = chosen.filter(|log| {
+            let helps = |id: &_| log_of(id).is_some_and(|it| it.counts && it.last <= log.last);
+            !marks.admit(log, helps)
+        });
         let reason = match verdict {
             Verdict::Fenced => fenced(&self.identity),
             _ if is_behind_mark => Refusal::catching_up(
@@ -287,9 +297,7 @@ impl Clearing<'_> {
                  answers has that change. Start today's replicas, and check that this one can reach \
                  them; if their disks are lost, run a recovery",
             ),
-            Verdict::Call { candidacy, .. }
-                if roll_call::lacks_a_commit(&answers, candidacy.replica, reached) =>
-            {
+            _ if lacking.is_some_and(|log| !is_total_restart(log, &answers)) => {
                 Refusal::catching_up(format!(
                     "disks were rolled back, and no replica that could lead has all that was committed. \
                  This one waits for the others. {WAY_ON}"
@@ -309,9 +317,13 @@ impl Clearing<'_> {
                 if is_due && (is_new || !self.replica.is_succeeded().await) {
                     let own = Candidacy {
                         replica: host.id,
-                        ..candidacy
+                        ..marks.raise(candidacy)
                     };
-                    campaign::run(self.engine, own, rolls).await;
+                    let heeded = match lacking {
+                        Some(log) => self.go_on_without_marks(log.seqno),
+                        None => marks,
+                    };
+                    campaign::run(self.engine, own, rolls, &heeded).await;
                 }
                 return is_due;
             }
@@ -327,13 +339,20 @@ impl Clearing<'_> {
         false
     }
 
+    fn go_on_without_marks(&self, last: Seqno) -> Marks {
+        self.replica.host.alarm(format!(
+            "the replicas' disks were rolled back, and the service goes on from seqno {last} without \
+             what they had acknowledged since. Have the banks reconcile from there"
+        ));
+        Marks::default()
+    }
+
     /// A leader is at work, and the entry that will clear this replica has yet to be applied.
     fn waiting_for_release(&self) -> Refusal {
         Refusal::catching_up(match self.engine.shortfall() {
             Some(_) => {
                 "this replica leads, but too few sites answer it for anything to be applied. \
-                 After a restart that also keeps the number from being lowered. Bring another site \
-                 back, or run a recovery with --sites-needed"
+                 Bring another site back, or lower the number with `kedge policy --sites-needed`"
             }
             None => CATCHING_UP,
         })
@@ -411,13 +430,20 @@ impl Clearing<'_> {
         }
     }
 
-    /// Returns whether the leader has vouched for this replica on the strength of a planned stop.
+    /// Returns whether the leader knows this replica's planned stop. It has then vouched for it, or
+    /// said what it waits for.
     async fn resume(&self, leader: &Member, roll: &Roll) -> bool {
         if self.clearance() != Clearance::Suspect || roll.presence.term != self.engine.term() {
             return false;
         }
-        let word = planned_stop::redeem(self.engine, leader).await;
-        word.map(|entry| self.take_word(entry)).is_some()
+        match planned_stop::redeem(self.engine, leader).await {
+            Some(Ok(entry)) => self.take_word(entry),
+            Some(Err(why)) if why.message == planned_stop::NO_WITNESS => {
+                self.replica.wait_because(why);
+            }
+            _ => return false,
+        }
+        true
     }
 
     fn take_word(&self, barrier: EntryId) {

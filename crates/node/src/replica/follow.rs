@@ -16,6 +16,7 @@ use kedge_books::{Change, Member};
 use kedge_follow::{
     AFTER_SLEEP, Proof, Search, Successor, members, read_parent, testimony, write_parent,
 };
+use kedge_local::lost::{self, Answers};
 use kedge_protocol::Refusal;
 use kedge_rules::discard;
 use kedge_rules::safeguards::Safeguard;
@@ -34,6 +35,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const WHILE_COMMITTING: u64 = 5;
 /// Mirrors asked at a time. They tell each other.
 const MIRRORS_ASKED: usize = 8;
+/// The checkpoints of its own log that a replica asks a successor about: one for each segment that
+/// is lost, and a few more.
+const MOST_COMPARED: usize = 500;
 
 impl Replica {
     /// Looks for a successor of `anchor`, for as long as that is the anchor.
@@ -69,9 +73,13 @@ impl Replica {
             let mut trouble = None;
             if let Some(found) = found {
                 trouble = self.adopt(anchor, &search, &found).await.err();
-                let stays = trouble.is_some() || search.halt().is_some();
-                if stays && !std::mem::replace(&mut has_compared, true) {
-                    self.set_aside_beyond(found.lineage.links).await;
+                if !has_compared && (trouble.is_some() || search.halt().is_some()) {
+                    let (held, is_whole) = match trouble {
+                        Some(_) => (Vec::new(), true),
+                        None => self.compare_with(&search, &found).await,
+                    };
+                    has_compared = is_whole;
+                    self.set_aside_beyond(found.lineage.links, held).await;
                 }
             }
             // It was given the new certificate by hand, and may have no place under it.
@@ -84,7 +92,7 @@ impl Replica {
                     .await
             {
                 has_compared = true;
-                self.set_aside_beyond(links).await;
+                self.set_aside_beyond(links, Vec::new()).await;
             }
             (search.alarm().into_iter()).for_each(|alarm| self.host.alarm(alarm));
             let trouble = trouble.map(|why| why.message);
@@ -118,17 +126,21 @@ impl Replica {
         }
     }
 
-    /// Fences this replica if a listed node runs under a successor. Says whether it did.
+    /// Fences this replica if a listed node runs under a successor, or an operator has given notice
+    /// of one. Says whether it did.
     async fn heed_witnesses(&self, anchor: &Anchor) -> bool {
-        let word = testimony(&self.host.setup.network, anchor, &self.witnesses()).await;
-        let Some(word) = word.filter(|_| Safeguard::WitnessesAreHeeded.is_kept()) else {
+        let listed = self.witnesses();
+        let (word, noticed) = tokio::join!(
+            testimony(&self.host.setup.network, anchor, &listed),
+            self.noticed_successor(anchor.fingerprint())
+        );
+        let word = (word.filter(|_| Safeguard::WitnessesAreHeeded.is_kept()))
+            .map(|word| (word.witness, word.successor.fingerprint()));
+        let noticed = noticed.map(|it| ("an operator's notice in the archive".into(), it));
+        let Some((witness, successor)) = word.or(noticed) else {
             return false;
         };
-        tracing::warn!(
-            "{} says that the service has gone on as identity {}",
-            word.witness,
-            word.successor.fingerprint()
-        );
+        tracing::warn!("{witness} says that the service has gone on as identity {successor}");
         let fenced = self.fence_for(anchor, None).await;
         fenced.unwrap_or_else(|cause| self.host.fail(cause));
         true
@@ -139,11 +151,31 @@ impl Replica {
         [nodes, offload(move || host.noted_mirrors()).await].concat()
     }
 
+    /// Asks the successor's replicas which of this log's checkpoints their history holds, until it is
+    /// clear where the two part. Says whether that became clear.
+    ///
+    /// Rolled-back disks pay more than they lost, and are then recovered. The link ends beyond the
+    /// good disk's log, and shows nothing of what that holds.
+    async fn compare_with(&self, search: &Search, found: &Successor) -> (Answers, bool) {
+        let mut answers = Answers::new();
+        while answers.len() < MOST_COMPARED {
+            let (host, links) = (self.host.clone(), found.lineage.links.clone());
+            let known = answers.clone();
+            let next = offload(move || lost::next_to_compare(&*host.setup.disk, &links, &known));
+            let Ok(Some(own)) = next.await else { break };
+            match search.holds(found, own).await {
+                Some(is_held) => answers.push((own, is_held)),
+                None => return (answers, false),
+            }
+        }
+        (answers, true)
+    }
+
     /// A replica that does not follow never loads the new ledger, which would do this.
     ///
     /// The fence calls off this very task. The note is written all the same, and is no news to the
     /// next turn. So the alarm is raised where the note is written.
-    async fn set_aside_beyond(&self, links: Vec<Link>) {
+    async fn set_aside_beyond(&self, links: Vec<Link>, answers: Answers) {
         let host = self.host.clone();
         let failed = |error| {
             vec![format!(
@@ -151,7 +183,7 @@ impl Replica {
             )]
         };
         offload(move || {
-            let noted = kedge_local::lost::note_beyond(&*host.setup.disk, &links);
+            let noted = lost::note_beyond_given(&*host.setup.disk, &links, &answers);
             (noted.unwrap_or_else(failed).into_iter()).for_each(|alarm| host.alarm(alarm));
         })
         .await;
@@ -162,7 +194,7 @@ impl Replica {
         Search::new(setup.network.clone(), anchor.clone(), &setup.key)
     }
 
-    async fn pins(&self, anchor: &Anchor) -> Pins {
+    pub(super) async fn pins(&self, anchor: &Anchor) -> Pins {
         let (disk, identity) = (self.host.setup.disk.clone(), anchor.fingerprint());
         let own = self
             .lineage_from(identity)

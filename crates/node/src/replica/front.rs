@@ -9,7 +9,6 @@ use kedge_api::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, S
 use kedge_books::{Directory, Precondition, Principal, Request, View};
 use kedge_follow as follow;
 use kedge_peer::{self as peer, Stream};
-use kedge_protocol as protocol;
 use kedge_protocol::Refusal;
 use kedge_restore::Phase;
 use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
@@ -233,10 +232,11 @@ impl Service for Replica {
         request: Request,
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
-        self.serving()?
-            .engine
-            .submit_with(key, request, precondition)
-            .await
+        // After a restart with too few sites nothing is applied, so nobody is cleared, until this is.
+        let ends_shortfall = |running: &Arc<Running>| running.engine.is_held_up_for(&request);
+        let running =
+            (self.serving()).or_else(|why| self.running().filter(ends_shortfall).ok_or(why));
+        (running?.engine.submit_with(key, request, precondition)).await
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
@@ -316,7 +316,8 @@ impl Service for Replica {
                 tracing::debug!("a peer's connection ended: {error}");
             }
         } else {
-            peer::turn_away(stream, &protocol::Reply::Err(self.stranger(&key))).await;
+            let meeting = replica.meet_stranger(key, stream);
+            self.stopping.run_until_cancelled(meeting).await;
         }
     }
 }

@@ -40,7 +40,10 @@ impl Replica {
         }
         let noted = durable_state.lineages.get(&identity);
         let engine = self.engine(&identity);
-        let directory = self.known_directory();
+        // A leader that has restarted with too few sites has applied nothing, but its log is committed.
+        let held_up = engine.as_ref().filter(|_| self.open().is_err());
+        let directory =
+            (held_up.and_then(|it| it.unreleased_directory())).or(self.known_directory());
         let links = match &engine {
             Some(engine) => engine.core.chain.links(),
             None => noted.map_or(&[][..], |noted| &noted.links),

@@ -10,6 +10,7 @@ use kedge_protocol::Refusal;
 use kedge_protocol::{Checkpoint, Compare, ReportLoss, Request};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::discard::{self, Finding, Loss};
+use kedge_rules::ended;
 use kedge_store::{LostBranch, ReplicaId};
 use kedge_tasks::offload;
 use kedge_trust::{BlockHeader, Fingerprint, Link, Seqno, Term};
@@ -151,7 +152,17 @@ pub async fn compare_ended(replica: &Replica, running: &Running) {
             let _ = changes.changed().await;
         }
         let mut wait = RETRY;
-        while !ledger.compare_ended(running.maintenance.history()).await {
+        loop {
+            let is_exact = ledger.compare_ended(running.maintenance.history()).await;
+            for ended in (running.counted_for.iter()).filter(|_| is_exact || wait > HISTORY_TIMEOUT)
+            {
+                if let Some(loss) = hidden_loss(replica, *ended).await {
+                    hear_of_hidden(replica, replica.host.setup.key, *ended, loss).await;
+                }
+            }
+            if is_exact {
+                break;
+            }
             sleep(wait).await;
             wait = LONGEST_RETRY.min(wait * 2);
         }
@@ -174,50 +185,63 @@ pub async fn spread(replica: &Replica, identity: Fingerprint, loss: &Loss) {
     std::future::pending().await
 }
 
+/// What this disk's log of `ended` has been found to hold, and no link admits.
+async fn hidden_loss(replica: &Replica, ended: Fingerprint) -> Option<Loss> {
+    let host = replica.host.clone();
+    let noted = offload(move || LostBranch::read(&*host.setup.disk, &ended)).await;
+    let branch = noted.ok()?.filter(|branch| !branch.is_accepted)?;
+    Some(Loss {
+        after: branch.after,
+        is_exact: branch.is_exact,
+        through: branch.committed,
+        witness: replica.host.setup.name.clone(),
+    })
+}
+
 /// Tells the replicas that went on from `ended` of a loss that no link admits, once this replica has
 /// found one. It stays under the old certificate, where no operator would see its alarm. Never returns.
 pub async fn spread_hidden(replica: &Replica, ended: Fingerprint) {
     loop {
         sleep(LOOK_INTERVAL).await;
-        let (host, state) = (replica.host.clone(), replica.host.durable_state.get());
-        let has_successor = (state.lineages.values()).any(|it| descends(it, &ended));
-        if !has_successor || !state.counts_for.contains(&ended) {
-            continue;
-        }
-        let noted = offload(move || LostBranch::read(&*host.setup.disk, &ended)).await;
-        if let Some(branch) = noted.ok().flatten().filter(|branch| !branch.is_accepted) {
-            let loss = Loss {
-                after: branch.after,
-                is_exact: branch.is_exact,
-                through: branch.committed,
-                witness: replica.host.setup.name.clone(),
-            };
+        let state = replica.host.durable_state.get();
+        if (state.lineages.values()).any(|it| descends(it, &ended))
+            && state.counts_for.contains(&ended)
+            && let Some(loss) = hidden_loss(replica, ended).await
+        {
             return spread(replica, ended, &loss).await;
         }
     }
 }
 
-/// Raises an alarm for a peer's `loss` under an `ended` identity, unless a later link has accepted it.
-pub fn hear_of_hidden(replica: &Replica, ended: Fingerprint, loss: &Loss) {
-    let Some(running) = replica.running() else {
+/// Takes up the `loss` that `witness` has found under an `ended` identity. One that no link records
+/// stops this replica if the witness is a listed replica. A spare's word only raises an alarm.
+pub async fn hear_of_hidden(
+    replica: &Replica,
+    witness: Fingerprint,
+    ended: Fingerprint,
+    loss: Loss,
+) {
+    // Only an open replica is sure to know who is listed.
+    let Ok(running) = replica.open() else {
         return;
     };
-    let links = running.engine.core.chain.links().iter().map(Link::claims);
-    let since = Vec::from_iter(links.skip_while(|link| link.previous.fingerprint() != ended));
-    let is_accepted = |after| after <= loss.after;
+    let core = &running.engine.core;
+    let links = core.chain.links().iter().map(Link::claims);
+    let since = links.skip_while(|link| link.previous.fingerprint() != ended);
+    if !ended::is_unrecorded(loss.after, since.map(|link| link.lost_after())) {
+        return;
+    }
+    let is_replica = core.directory.load().replicas().any(|it| it.key == witness);
+    if is_replica && !core.chain.is_drill() {
+        return replica.host.note_loss(core.identity, loss).await;
+    }
     let alarm = format!(
         "committed transactions are lost: {} holds a ledger of identity {ended} that was committed \
          up to seqno {}, and the service went on from seqno {} without the rest. No recovery admits \
          that. `kedge lost --data DIR` on {0} lists them for the banks",
         loss.witness, loss.through, loss.after
     );
-    if !since.is_empty()
-        && !since
-            .iter()
-            .filter_map(|it| it.lost_after())
-            .any(is_accepted)
-        && !replica.host.alarms().contains(&alarm)
-    {
+    if !replica.host.alarms().contains(&alarm) {
         replica.host.alarm(alarm);
     }
 }

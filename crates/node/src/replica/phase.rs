@@ -1,5 +1,6 @@
 //! Where a replica is in its life. Only the supervisor's own task moves it on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kedge_protocol::Refusal;
@@ -13,6 +14,8 @@ use crate::engine::Engine;
 pub struct Running {
     pub engine: Arc<Engine>,
     pub maintenance: MaintenanceHandle,
+    /// The identities for which the disk counted as the engine started. Their logs are its own work.
+    pub counted_for: BTreeSet<Fingerprint>,
 }
 
 /// What a replica's own log says, while its state is being restored.

@@ -3,7 +3,8 @@
 //! [`kedge_rules::planned_stop`] has the rules. Every step may fail or be cut short, and the stop
 //! is then no worse than a crash.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kedge_books::Member;
@@ -13,6 +14,7 @@ use kedge_rules::clearance::Clearance;
 use kedge_rules::planned_stop::{self, Token};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_tasks::offload;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Replica;
@@ -22,7 +24,13 @@ use crate::host::Host;
 
 /// The replicas that are at work answer a heartbeat within this time.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
+/// Those that are at work commit within this time.
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub const NO_WITNESS: &str = "too few sites are at work without this node, and no other node of its \
+    site says that no recovery has fenced it. Start another node of its site, bring another site \
+    back, or lower the number with `kedge policy --sites-needed`";
 
 /// If this replica leads, has another take over, since a leader's tokens end with its process.
 pub async fn hand_over(replica: &Replica, engine: &Engine) {
@@ -59,13 +67,16 @@ pub async fn leave(engine: &Engine) -> Option<()> {
     let host = engine.core.host.clone();
     let (token, identity) = (token(engine, host.start.0), engine.core.identity);
     let leader = engine.membership().members.remove(&token.vote.replica)?;
-    if engine.core.clearance() != Clearance::Cleared
-        || host.has_failed()
-        || !engine.log_summary().quorum.contains(&host.id)
-        || token.vote.replica == host.id
-    {
+    if host.has_failed() || !engine.is_member(&host.setup.key) || token.vote.replica == host.id {
         return None;
     }
+    let was_shown = engine.has_shown_token.load(Relaxed);
+    let mut clearance = engine.core.clearance();
+    // The leader may have taken the last token back, in a call that this stop cut short.
+    if clearance == Clearance::Suspect && was_shown {
+        clearance = clearance.vouch(redeem(engine, &leader).await?.ok()?);
+    }
+    planned_stop::may_leave(clearance, token.vote).then_some(())?;
     let call = LeaveToken(token).under(identity);
     host.connection(&leader)
         .ask(&call, SYNC_TIMEOUT)
@@ -85,18 +96,44 @@ pub async fn leave(engine: &Engine) -> Option<()> {
     .await
 }
 
+/// Whether payments would wait for `stopping` when it is back.
+async fn is_needed(engine: &Engine, stopping: ReplicaId) -> bool {
+    let (quorum, sites) = (engine.log_summary().quorum, engine.sites().await);
+    let ask_the_others = async || {
+        let answered = Mutex::new(BTreeSet::new());
+        let everyone = Vec::from_iter(engine.membership().members.into_keys());
+        let others_do = engine.until_answered(|_, has| {
+            let others = |id: &ReplicaId| *id != stopping && has(id);
+            answered
+                .lock()
+                .extend(everyone.iter().copied().filter(others));
+            quorum.may_commit(others)
+                && (!sites.is_lone(stopping) || sites.may_vouch(stopping, others))
+        });
+        let _not_with_three_down = timeout(ANSWER_TIMEOUT, others_do).await;
+        let answered = answered.into_inner();
+        move |id: &ReplicaId| answered.contains(id)
+    };
+    let answers = ask_the_others().await;
+    if !quorum.may_commit(&answers) {
+        return planned_stop::is_needed(&quorum, stopping, answers);
+    }
+    if sites.need_token(stopping, answers) {
+        return true;
+    }
+    // A replica whose disk hangs answers heartbeats too.
+    if let Ok(Ok(_)) = timeout(COMMIT_TIMEOUT, engine.barrier()).await {
+        return false;
+    }
+    let answers = ask_the_others().await;
+    quorum.may_commit(|id| *id == stopping || answers(id))
+}
+
 /// A leader's answer to a replica that is leaving its token.
 pub async fn keep(engine: &Engine, stopping: ReplicaId, token: Token) -> Result<(), Refusal> {
-    let quorum = engine.log_summary().quorum;
-    let would_help = AtomicBool::new(false);
-    let others_commit = engine.until_answered(|_, has| {
-        would_help.store(planned_stop::is_needed(&quorum, stopping, has), Relaxed);
-        quorum.may_commit(|id| *id != stopping && has(id))
-    });
-    let _not_with_three_down = timeout(ANSWER_TIMEOUT, others_commit).await;
-    if !would_help.into_inner() {
+    if !is_needed(engine, stopping).await {
         return Err(Refusal::catching_up(
-            "no majority depends on that replica alone",
+            "no payment depends on that node alone",
         ));
     }
     let deposit = engine
@@ -117,10 +154,13 @@ pub async fn check_site(
     let is_it = |node: &Member| ReplicaId::of(&node.key) == returning;
     let is_listed = engine.core.directory.load().log_holders().any(is_it);
     let is_new = !is_listed || !engine.committed_replicas().0.is_own();
-    let sites = engine.sites().await;
-    if is_new && sites.mates(returning).is_some_and(|site| site.len() == 1) {
+    // A leader that has restarted has applied less than was released, until it is cleared.
+    let has_applied_all = engine.core.clearance() == Clearance::Cleared
+        || replica.host.durable_state.get().opened != Some(engine.core.identity);
+    if is_new && has_applied_all {
         return Ok(());
     }
+    let sites = engine.sites().await;
     let may_vouch = |rolls: &Rolls| {
         let is_unfenced =
             |id: &ReplicaId| rolls.get(id).is_some_and(|(_, roll)| !roll.presence.fenced);
@@ -129,13 +169,7 @@ pub async fn check_site(
     let asking = RollWatch::new(replica, engine.core.identity);
     (may_vouch(&Rolls::new()) || may_vouch(&asking.once(may_vouch).await))
         .then_some(())
-        .ok_or_else(|| {
-            Refusal::catching_up(
-                "too few sites are at work without this node, and no other node of its site says \
-                 that no recovery has fenced it. Bring another site back, or lower the number with \
-                 `kedge policy --sites-needed`",
-            )
-        })
+        .ok_or_else(|| Refusal::catching_up(NO_WITNESS))
 }
 
 /// Makes any token useless, outside the data directory, before a fence is raised. Blocks.
@@ -151,7 +185,7 @@ pub fn void(host: &Host) -> Result<(), Refusal> {
 }
 
 /// Shows the leader this disk's token, if it has one. Gives the entry that will clear the replica.
-pub async fn redeem(engine: &Engine, leader: &Member) -> Option<EntryId> {
+pub async fn redeem(engine: &Engine, leader: &Member) -> Option<Result<EntryId, Refusal>> {
     let host = &engine.core.host;
     let run = host
         .durable_state
@@ -167,7 +201,8 @@ pub async fn redeem(engine: &Engine, leader: &Member) -> Option<EntryId> {
         start: host.start,
     }
     .under(engine.core.identity);
-    host.connection(leader).ask(&call, SYNC_TIMEOUT).await.ok()
+    engine.has_shown_token.store(true, Relaxed);
+    Some(host.connection(leader).ask(&call, SYNC_TIMEOUT).await)
 }
 
 /// A leader's answer to a token.
@@ -194,7 +229,9 @@ pub async fn honour(
     {
         return Err(void());
     }
-    check_site(replica, engine, returning).await?;
+    if !engine.sites().await.is_lone(returning) {
+        check_site(replica, engine, returning).await?;
+    }
     let mut deposits = engine.deposits.lock();
     let deposit = redeemed(deposits.get(&returning)).ok_or_else(void)?;
     deposits.insert(returning, deposit);

@@ -14,6 +14,7 @@ use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_protocol::{CallRoll, Request, Roll, Trailing};
 use kedge_rules::disks::LogSummary;
+use kedge_rules::marks::{Marks, Pledge};
 use kedge_rules::roll_call::Presence;
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Fingerprint, Term};
@@ -129,6 +130,12 @@ pub fn presences(rolls: &Rolls, own: (ReplicaId, Presence)) -> BTreeMap<ReplicaI
     others.chain([own]).collect()
 }
 
+pub fn marks(rolls: &Rolls, own: (ReplicaId, &Roll)) -> Marks {
+    let everyone = rolls.iter().map(|(id, (_, roll))| (*id, roll)).chain([own]);
+    let pledge = |roll: &Roll| roll.pledge.0.unwrap_or(Pledge::NONE);
+    Marks::of(everyone.map(|(id, roll)| (id, roll.reached.0, pledge(roll))))
+}
+
 impl Replica {
     /// Whether the others turn this replica away now, and no leader knows it.
     ///
@@ -213,6 +220,7 @@ impl Replica {
             grant,
             members,
             reached: Trailing(self.host.marks.reached(identity)),
+            pledge: Trailing(Some(self.host.pledged.under(identity))),
         }
     }
 }

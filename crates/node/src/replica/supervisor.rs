@@ -16,7 +16,7 @@ use super::attempt::Attempt;
 use super::job::{Handover, Order, SupervisorJob};
 use super::load::Loader;
 use super::maintenance::MaintenanceHandle;
-use super::{Phase, Replica, Running, clearing, loss, planned_stop};
+use super::{Phase, Replica, Running, clearing, introduction, loss, notice, planned_stop};
 use crate::engine::{Ending, Engine};
 
 /// How often the anchor file is read, and how long a failed start waits before the next.
@@ -223,6 +223,7 @@ impl Replica {
         let running = Arc::new(Running {
             engine: engine.clone(),
             maintenance: MaintenanceHandle::start(self, &engine),
+            counted_for: self.host.durable_state.get().counts_for.clone(),
         });
         let upkeep = running.maintenance.upkeep().clone();
         (engine.own_holdings).get_or_init(|| Box::new(move || upkeep.holdings()));
@@ -236,6 +237,8 @@ impl Replica {
             () = clearing::run(self, &running, handover.first) => None,
             () = self.tend_key(&engine, job) => None,
             () = loss::compare_ended(self, &running) => None,
+            () = notice::post(&engine) => None,
+            () = introduction::offer(self, &engine) => None,
             () = self.follow_operators(&engine) => None,
         };
         self.note_operators(&engine).await;

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::host::Host;
 
 /// How long an archive that hangs holds up a roll call.
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
 const NAMES_LISTED: usize = 1000;
 const MOST_NODES: usize = 8;
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard::{self, Finding};
+use kedge_rules::marks::{Marks, Pledge};
 use kedge_rules::roll_call::{self, Presence, Verdict};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
@@ -159,7 +160,13 @@ impl Protocol {
                 && self.serves(&world.replicas[candidate], identity),
         )?;
         let term = match self.verdict(world, identity, present) {
+            Verdict::Call { candidacy, .. } if self.keeps(VotesArePledged) => {
+                let answering = world.everyone().filter(|at| present >> at & 1 == 1);
+                let noted = answering.map(|at| (id(at), None, world.replicas[at].pledge));
+                Marks::of(noted).raise(candidacy).term
+            }
             Verdict::Call { candidacy, .. } => candidacy.term,
+            Verdict::NotNeeded if !self.keeps(SilenceIsNoRestart) => Term(own.vote.term.0 + 2),
             Verdict::WaitFor(_) if !self.keeps(RollCallNeedsMargin) => Term(own.vote.term.0 + 2),
             _ => return None,
         };
@@ -167,11 +174,10 @@ impl Protocol {
         cast(world, candidate, unvoted(Term(term.0 - 1)));
         self.note_promise(&mut world.replicas[candidate]);
         world.replicas[candidate].role = Role::Calling(candidacy);
-        for voter in world
-            .everyone()
-            .filter(|&at| at != candidate && present >> at & 1 == 1)
-        {
-            world.replicas[voter].heard[name].answered = true;
+        for voter in world.everyone().filter(|&at| present >> at & 1 == 1) {
+            let Replica { heard, pledge, .. } = &mut world.replicas[voter];
+            heard[name].answered = voter != candidate;
+            heard[name].pledged = (*pledge != Pledge::NONE).then_some(pledge.last);
         }
         Some(())
     }
@@ -202,6 +208,15 @@ impl Protocol {
             .expect("a candidate has a name");
         let mut promised = world.those(|replica| replica.heard[name].promised);
         promised.insert(id(candidate));
+        let pledges = world.everyone().filter_map(|at| {
+            let (term, last) = (Term(0), world.replicas[at].heard[name].pledged?);
+            Some((id(at), None, Pledge { term, last }))
+        });
+        let own = world.log_summary(world.replicas[candidate].store(), false);
+        let is_admitted = |own| Marks::of(pledges).admit(&own, |id| promised.contains(id));
+        if self.keeps(EntriesArePledged) && !own.is_some_and(is_admitted) {
+            return false;
+        }
         match self.keeps(RollCallNeedsMargin) {
             true => roll_call::may_stand(&world.quorum_at(candidate), &promised),
             false => world
@@ -305,6 +320,7 @@ impl Protocol {
         cast(world, follower, candidacy);
         let replica = &mut world.replicas[follower];
         replica.store_mut().log = log;
+        replica.pledge.last = Pledge::NONE.last;
         replica.heard[name].matched = log.len() as u8;
         if let Some(committed) = commit(world, leader, candidacy) {
             hold(world, leader, committed);

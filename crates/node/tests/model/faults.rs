@@ -54,6 +54,11 @@ impl Protocol {
                 identity,
                 entries,
             } => {
+                if world.keeps_pledges && self.keeps(PledgeOutlivesTheDisk) {
+                    let Replica { pledge, disk, .. } = &mut world.replicas[replica];
+                    pledge.term = pledge.term.max(disk[0].vote.term);
+                    pledge.last = pledge.last.max(disk[0].log.last()?);
+                }
                 roll_back(world, replica, identity, entries)?;
                 self.restart(world, replica);
             }

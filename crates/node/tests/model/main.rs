@@ -12,6 +12,7 @@ mod faults;
 mod goals;
 mod healing;
 mod log;
+mod lone_sites;
 mod model;
 mod outsiders;
 mod planned_stop;
@@ -382,5 +383,95 @@ fn beyond_the_promises_no_good_disk_drops_a_committed_entry_in_silence() {
             ..quiet()
         },
         &[(CommittedEntriesAreKept, LOSS_IS_LOUD)],
+    );
+}
+
+/// The proof that nothing more can be done is the last case: with images of whole machines, the four
+/// that answer are in a state that an ordinary power cut leaves them in too.
+#[test]
+fn two_rolled_back_disks_in_a_roll_call_lose_nothing_while_their_pledges_last() {
+    let with = |campaigns, entries| Scenario {
+        budget: Budget {
+            campaigns,
+            entries,
+            restarts: 1,
+            rollbacks: 2,
+            ..Budget::default()
+        },
+        replicas: 5,
+        starts_led: entries > 0,
+        term_steps: &[3],
+        seeks_dead_ends: false,
+        disks: Disks::WithPledges,
+        goals: &[ROLL_CALL],
+        ..quiet()
+    };
+    check(with(2, 0), &[(VotesArePledged, NOTHING_LOST)]);
+    check(
+        with(1, 1),
+        &[
+            (EntriesArePledged, NOTHING_LOST),
+            (PledgeOutlivesTheDisk, NOTHING_LOST),
+        ],
+    );
+}
+
+#[test]
+fn a_pledge_of_an_entry_that_never_committed_holds_up_no_roll_call() {
+    let budget = Budget {
+        campaigns: 2,
+        entries: 1,
+        power_cuts: 1,
+        rollbacks: 1,
+        ..Budget::default()
+    };
+    let scenario = Scenario {
+        budget,
+        disks: Disks::WithPledges,
+        goals: &[ROLL_CALL],
+        ..quiet()
+    };
+    check(scenario, &[]);
+}
+
+/// One replica is silent, and as many have crashed as leave the rest no majority. They cannot be told
+/// from machines that were put back from images, behind a cut that hides the last holder.
+#[test]
+fn a_minority_that_crashes_beside_a_silent_replica_has_to_wait_for_it() {
+    let budget = Budget {
+        campaigns: 1,
+        entries: 1,
+        rollbacks: 2,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 5,
+            seeks_dead_ends: false,
+            disks: Disks::Images,
+            goals: &[VOUCHED],
+            ..quiet()
+        },
+        &[(SilenceIsNoRestart, NOTHING_LOST)],
+    );
+}
+
+#[test]
+fn a_replica_that_is_back_on_a_token_may_leave_another_before_it_is_cleared() {
+    let budget = Budget {
+        campaigns: 2,
+        entries: 1,
+        planned_stops: 2,
+        relapses: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            goals: &[REDEEMED],
+            ..quiet()
+        },
+        &[(SuspectsLeaveNoToken, ONE_SERVICE)],
     );
 }

@@ -1,5 +1,6 @@
 //! The model as stateright sees it: which actions to try in a state, and what must hold.
 
+use kedge_rules::clearance::Clearance;
 use stateright::{Model, Property};
 
 use crate::consensus::ConsensusAction::*;
@@ -35,6 +36,10 @@ pub enum Disks {
     WithCommitPoints,
     /// With commit points, and rolled back beyond what the promises allow.
     BeyondThePromises,
+    /// Any minority of data directories is rolled back at any time, and the pledges stay.
+    WithPledges,
+    /// Any minority of whole machines is, and only a restart of a majority allows no more than one.
+    Images,
 }
 
 /// A bounded part of all that can happen.
@@ -81,14 +86,18 @@ impl Action {
 
     /// The promises allow any minority of disks to be rolled back if they catch up before the next
     /// roll call or recovery, and otherwise one.
-    fn is_within_the_promises(self, world: &World) -> bool {
+    fn is_within_the_promises(self, world: &World, disks: Disks) -> bool {
         let rolled_back = |but: Option<At>| {
             world
                 .everyone()
                 .filter(|&at| Some(at) != but && world.replicas[at].rolled_back)
                 .count()
         };
+        let has_restarted = |it: &Replica| it.clearance == Clearance::Suspect;
+        let is_minority = 2 * world.those(has_restarted).len() < world.replicas.len();
         match self {
+            _ if matches!(disks, Disks::BeyondThePromises | Disks::WithPledges) => true,
+            Self::Consensus(CallRoll { .. }) if disks == Disks::Images && is_minority => true,
             Self::Consensus(CallRoll { .. })
             | Self::Recovery(recovery::RecoveryAction::Begin { .. }) => rolled_back(None) <= 1,
             Self::Fault(Fault::RollBack { replica, .. } | Fault::Relapse { replica }) => {
@@ -287,7 +296,11 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<World> {
         let mut world = World::new(self.replicas, self.budget);
-        world.tracks_commits = self.disks != Disks::Plain;
+        world.tracks_commits = matches!(
+            self.disks,
+            Disks::WithCommitPoints | Disks::BeyondThePromises
+        );
+        world.keeps_pledges = self.disks == Disks::WithPledges;
         if self.starts_led {
             Protocol::default()
                 .reopen(&mut world)
@@ -300,7 +313,7 @@ impl Model for Scenario {
         let mut budget = world.budget;
         let mut admit = |action: Action| {
             if action.cost(&mut budget).is_none_or(|left| *left > 0)
-                && (self.disks == Disks::BeyondThePromises || action.is_within_the_promises(world))
+                && action.is_within_the_promises(world, self.disks)
             {
                 actions.push(action);
             }

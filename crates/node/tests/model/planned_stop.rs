@@ -32,7 +32,9 @@ impl Protocol {
             return None;
         };
         let (replica, name) = (&world.replicas[at], world.replicas[leader].name?);
-        require(replica.is_cleared() && self.serves(replica, world.replicas[leader].anchor))?;
+        let may_leave = planned_stop::may_leave(replica.clearance, replica.store().vote);
+        require(may_leave || !self.keeps(SuspectsLeaveNoToken))?;
+        require(self.serves(replica, world.replicas[leader].anchor))?;
         let store = replica.store().clone();
         let deposit = Some((name, Deposit::new(token(&store), candidacy)?));
         world.replicas[at].stop = Some(Stop {

@@ -15,6 +15,16 @@ pub enum Safeguard {
     RollCallNeedsMargin,
     /// A promise takes a replica's clearance away, as a restart does.
     PromiseSuspends,
+    /// Replicas that do not answer are taken to be at work, so a minority of suspects calls no roll.
+    SilenceIsNoRestart,
+    /// A roll call heeds the entries that replicas have pledged, beside their keys.
+    EntriesArePledged,
+    /// It heeds the terms in which they have voted, too.
+    VotesArePledged,
+    /// The pledge is not rolled back with the disk, as it is by an image of the whole machine.
+    PledgeOutlivesTheDisk,
+    /// A replica that is not cleared leaves a token only if its leader has vouched for it.
+    SuspectsLeaveNoToken,
     /// A planned stop's token serves one start.
     TokenIsGoodOnce,
     /// A leader that vouches in the usual way drops the token.

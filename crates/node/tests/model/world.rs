@@ -10,6 +10,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
+use kedge_rules::marks::Pledge;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
@@ -90,6 +91,8 @@ pub struct Heard {
     pub voted: bool,
     /// The length of the leader's log that it has acknowledged.
     pub matched: u8,
+    /// The entry that it had pledged when it answered the roll.
+    pub pledged: Option<EntryId>,
 }
 
 /// What a recovery has heard from one replica.
@@ -116,6 +119,9 @@ pub struct Replica {
     pub barrier: Option<EntryId>,
     /// Its disk was rolled back and has not caught up. The replica itself cannot know this.
     pub rolled_back: bool,
+    /// What the first identity's disk has forgotten, in a world that notes it, until a leader has
+    /// brought it level. Until a rollback the pledge says no more than the disk.
+    pub pledge: Pledge,
     pub stop: Option<Stop>,
     /// Its name in candidacies. Names are handed out at first need, which preserves symmetry.
     pub name: Option<usize>,
@@ -204,6 +210,8 @@ pub struct World {
     pub led_twice: bool,
     /// Whether disks remember commit points, which multiplies the states.
     pub tracks_commits: bool,
+    /// Whether replicas keep a pledge, beside the disk.
+    pub keeps_pledges: bool,
     /// A replica has found that its leader lacks a committed entry.
     pub loss_reported: bool,
     /// A disk that counts has given up an entry that it knew to be committed.
@@ -250,6 +258,7 @@ impl World {
             role: Role::Follower,
             barrier: None,
             rolled_back: false,
+            pledge: Pledge::NONE,
             stop: None,
             name: None,
             heard: Default::default(),
@@ -271,6 +280,7 @@ impl World {
             overwritten: false,
             led_twice: false,
             tracks_commits: false,
+            keeps_pledges: false,
             loss_reported: false,
             dropped_in_silence: false,
         }

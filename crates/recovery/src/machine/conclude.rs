@@ -6,11 +6,12 @@ use std::sync::Arc;
 use kedge_books::Member;
 use kedge_books::Plan::Recovery;
 use kedge_protocol::steps::{AwaitArchive, AwaitLineage, AwaitOpen, Deliver, Open, Record};
-use kedge_protocol::{DiskReport, Refusal, Successor};
+use kedge_protocol::{DiskReport, Refusal, Successor, Trailing};
 use kedge_rules::disks::Attestation;
+use kedge_rules::notice::Served;
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, BanksFollow, Code, Lineage};
+use kedge_trust::{Anchor, BanksFollow, Code, Lineage, Notice, Signed};
 
 use super::choose::Choice;
 use super::successors::link_of;
@@ -266,14 +267,28 @@ impl Machine {
             .filter(is_ready)
             .max_by_key(seats)
             .map(id_of);
+        let notice = self.notice(&concluding.anchor);
         for id in ids {
             let step = Open {
                 certificate: concluding.anchor.pem().into(),
                 first: Some(id) == first,
                 lineage: concluding.signed.clone(),
+                notice: Trailing(notice.clone()),
             };
             self.ask(Topic::Open, [id], step);
         }
+    }
+
+    /// A drill ends nothing, and an import leaves the service alone whose history it takes.
+    fn notice(&self, successor: &Anchor) -> Option<Served> {
+        let plan = &self.plan;
+        let key = (plan.own_key.as_ref()).filter(|_| !plan.drill && plan.import.is_none())?;
+        let parents = [self.origin(), plan.anchor.fingerprint()].into();
+        let (ended, successor) = (&plan.supersedes | &parents, successor.fingerprint());
+        Some(Served {
+            notice: Signed::by(key, Notice { ended, successor }),
+            approval: plan.approval.clone(),
+        })
     }
 
     /// Asks each replica that has taken its new anchor to say when it is open.

@@ -53,7 +53,7 @@ fn good_disks_that_return_keep_what_was_committed_and_stop_the_service() {
         let (forgetful, good) = ranks.split_at(5);
         world.isolate(good);
         for &place in forgetful {
-            world.machines[place].swap_disk(backups[place].backup());
+            world.machines[place].put_back(backups[place].backup());
         }
         world.start(forgetful.to_vec());
         world.until_open(forgetful.to_vec());
@@ -99,7 +99,7 @@ fn good_disks_that_return_keep_what_was_committed_and_stop_the_service() {
 /// The five recover before the two return, so the link says that nothing was lost. By the seed, their
 /// history is shorter or longer than the old one, which may reach into sealed segments.
 #[test]
-fn good_disks_that_return_after_a_recovery_raise_an_alarm_and_keep_what_it_lost() {
+fn good_disks_that_return_after_a_recovery_stop_the_service_and_keep_what_it_lost() {
     for_seeds(0..6, |seed| {
         let (added, lost) = (
             [0, 5, 90][seed as usize % 3],
@@ -113,7 +113,7 @@ fn good_disks_that_return_after_a_recovery_raise_an_alarm_and_keep_what_it_lost(
         let (forgetful, good) = everyone.split_at(5);
         good.iter().for_each(|place| world.machines[*place].kill());
         for &place in forgetful {
-            world.machines[place].swap_disk(backups[place].backup());
+            world.machines[place].put_back(backups[place].backup());
         }
         world.start(forgetful.to_vec());
         world.until_open(forgetful.to_vec());
@@ -129,6 +129,17 @@ fn good_disks_that_return_after_a_recovery_raise_an_alarm_and_keep_what_it_lost(
             good.iter().all(names_it)
         };
         world.mend();
+        world.expect("every replica stops, and names the seqno", |world| {
+            (0..7).map(|place| world.status(place)).all(|status| {
+                let names_it = |alarm: &String| alarm.contains(&format!("from seqno {fork} "));
+                status.state == Readiness::Recovering && status.alarms.iter().any(names_it)
+            })
+        });
+        assert_eq!(world.recover(|_| {}).unwrap_err().code, Code::TooFewLedgers);
+        let accept = |plan: &mut kedge_recovery::Plan| {
+            plan.attestation.accept_loss_after = Some(fork);
+        };
+        world.recover(accept).unwrap();
         world.expect("the good disks name both seqnos", says_so);
         // The old log is cleared away at the new epoch's first seal.
         world.commit_changes(&everyone, 50, 4);
@@ -171,7 +182,7 @@ fn a_history_is_told_from_its_twin_by_its_root() {
         let run = |world: &mut World, side: &[usize], mark: u64| {
             world.machines.iter_mut().for_each(Machine::kill);
             for &place in side {
-                world.machines[place].swap_disk(backups[place].backup());
+                world.machines[place].put_back(backups[place].backup());
             }
             world.start(side.to_vec());
             world.until_open(side.to_vec());

@@ -3,8 +3,10 @@
 use kedge_api::service::Role;
 use kedge_books::Change;
 use kedge_rules::safeguards::Safeguard;
+use kedge_trust::OwnKey;
 
 use super::SEEDS;
+use super::approvals::approvers;
 use crate::runner::for_seeds;
 use crate::world::{SECOND, Shape, World};
 
@@ -104,38 +106,84 @@ fn lost_replicas_that_return_take_their_spares_word_that_the_identity_has_ended(
     assert!(!lead.contains(&false));
 }
 
-/// Three replicas are cut off, and two of them crash. Two of the other four are rolled back, and come
-/// up on their side. Says whether those five elect a leader.
-fn roll_two_back_beside_one_that_kept_running(seed: u64) -> (World, bool) {
+/// Says whether three replicas elect a leader when they return from a disaster, after which an
+/// `operator` recovered the service from the archive onto machines that they never knew.
+fn return_after_a_recovery_elsewhere(seed: u64, operator: OwnKey) -> bool {
+    let shape = Shape {
+        spares: 3,
+        has_archive: true,
+        ..Shape::of(3)
+    };
+    let mut world = World::new(seed, shape);
+    let key = approvers()[0].fingerprint();
+    world.change(&[0, 1, 2], vec![Change::AddOperator { key }]);
+    world.until_acknowledged(10);
+    world.come_to_rest();
+    world.banks.stop_reading();
+    world.run_for(15 * SECOND);
+    (0..3).for_each(|place| world.machines[place].lose_power());
+    let mut plan = world.operator.plan();
+    (plan.replicas, plan.own_key) = (Some(plan.contacts[3..].to_vec()), Some(operator.into()));
+    world.recover_with_loss(plan).unwrap();
+    world.until_open(3..6);
+    world.run_for(SECOND);
+    world.isolate(&[0, 1, 2]);
+    world.start(0..3);
+    world.comes_to_lead(&[0, 1, 2])
+}
+
+#[test]
+fn lost_replicas_that_return_heed_an_operators_notice_and_nobody_elses() {
+    let with_notice = |seed| {
+        let [listed, _] = approvers();
+        return_after_a_recovery_elsewhere(seed, listed)
+    };
+    assert!(!for_seeds(0..4, with_notice).contains(&true));
+    let lead = for_seeds(0..2, |seed| {
+        if seed == 0 {
+            let [_, stranger] = approvers();
+            return return_after_a_recovery_elsewhere(seed, stranger);
+        }
+        Safeguard::NoticesAreHeeded.leave_out();
+        with_notice(seed)
+    });
+    assert!(!lead.contains(&false));
+}
+
+/// Three replicas are cut off, and by the seed two or all of them crash. Two of the other four are
+/// rolled back, at once or a little later, and come up on their side. Says whether those five elect
+/// a leader.
+fn roll_two_back_behind_a_cut(seed: u64) -> (World, bool) {
     let mut world = super::busy(seed, 7);
     let ranks = world.by_rank();
     let backups = [2, 3].map(|rank| (ranks[rank], world.machines[ranks[rank]].disk.backup()));
     world.isolate(&ranks[4..]);
     world.run_for(SECOND / 10);
     world.until_acknowledged(10);
-    world.run_for(2 * SECOND);
+    world.run_for(SECOND * (seed as u32 / 2 % 2) * 2);
     world.banks.stop_reading();
     for (place, backup) in backups {
         world.machines[place].swap_disk(backup);
     }
-    (ranks[4..6].iter()).for_each(|place| world.machines[*place].kill());
+    let restarted = 6 + seed as usize % 2;
+    (ranks[4..restarted].iter()).for_each(|place| world.machines[*place].kill());
     world.net.heal();
     world.isolate(&ranks[2..]);
-    world.start(ranks[2..6].to_vec());
+    world.start(ranks[2..restarted].to_vec());
     let leads = world.comes_to_lead(&ranks[2..]);
     (world, leads)
 }
 
 #[test]
-fn two_rollbacks_lose_nothing_without_a_total_restart() {
-    for_seeds(0..4, |seed| {
-        let (mut world, leads) = roll_two_back_beside_one_that_kept_running(seed);
+fn two_rollbacks_behind_a_cut_lose_nothing() {
+    for_seeds(SEEDS, |seed| {
+        let (mut world, leads) = roll_two_back_behind_a_cut(seed);
         assert!(!leads);
         world.finish();
     });
-    let lead = for_seeds(0..2, |seed| {
+    let lead = for_seeds(0..4, |seed| {
         Safeguard::ProgressIsMarked.leave_out();
-        roll_two_back_beside_one_that_kept_running(seed).1
+        roll_two_back_behind_a_cut(seed).1
     });
     assert!(!lead.contains(&false));
 }

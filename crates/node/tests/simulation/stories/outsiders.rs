@@ -57,6 +57,7 @@ fn boast(own: &Member, retired: &ServiceKey) -> Roll {
         sealed: None,
         members: vec![own.clone()],
         reached: kedge_protocol::Trailing(None),
+        pledge: kedge_protocol::Trailing(None),
     }
 }
 

@@ -4,7 +4,7 @@ use kedge_recovery::Milestone;
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{SECOND, World};
+use crate::world::{SECOND, TICK, World};
 
 /// The four that are left, the leader first.
 fn three_down(seed: u64) -> (World, Vec<usize>) {
@@ -36,6 +36,20 @@ fn each_of_the_four_can_be_restarted_in_turn_the_leader_too() {
             world.until_acknowledged(10);
         }
         world.finish();
+    });
+}
+
+#[test]
+fn a_replica_can_be_stopped_again_at_any_moment_of_its_return() {
+    for_seeds(0..24, |seed| {
+        let (mut world, left) = three_down(seed);
+        world.stop_cleanly(left[1]);
+        world.start([left[1]]);
+        world.run_for(TICK * 4 * seed as u32);
+        world.stop_cleanly(left[1]);
+        world.start([left[1]]);
+        world.until_open(left);
+        world.until_acknowledged(10);
     });
 }
 

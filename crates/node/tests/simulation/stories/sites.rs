@@ -131,6 +131,19 @@ fn the_number_can_be_lowered_while_payments_wait_even_under_a_new_leader() {
 }
 
 #[test]
+fn the_number_can_be_lowered_after_all_that_are_left_have_restarted() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        world.kill(0..9);
+        world.start(NEAR);
+        world.assert_closed();
+        world.change(&NEAR, vec![Change::SitesNeeded(2)]);
+        world.until_acknowledged(10);
+        world.finish();
+    });
+}
+
+#[test]
 fn spares_that_restart_while_a_site_is_dark_count_again() {
     for_seeds(SEEDS, |seed| {
         let mut world = four_sites(seed);

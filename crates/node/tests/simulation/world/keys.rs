@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use kedge_books::Member;
-use kedge_node::host::{ChosenNote, MarksNote, OperatorsNote, Vault};
+use kedge_node::host::{ChosenNote, MarksNote, OperatorsNote, PledgeNote, Vault};
 use kedge_protocol::AnchorFile;
 use kedge_protocol::Refusal;
 use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
@@ -18,6 +18,7 @@ pub struct MemoryVault {
     operators: Mutex<Option<OperatorsNote>>,
     chosen: Mutex<ChosenNote>,
     marks: Mutex<MarksNote>,
+    pledge: Mutex<Option<PledgeNote>>,
     planned_stop: Mutex<Option<u64>>,
     contacts: Mutex<Vec<Member>>,
 }
@@ -30,6 +31,7 @@ impl MemoryVault {
             operators: Mutex::default(),
             chosen: Mutex::default(),
             marks: Mutex::default(),
+            pledge: Mutex::default(),
             planned_stop: Mutex::default(),
             contacts: Mutex::default(),
         }
@@ -42,8 +44,13 @@ impl MemoryVault {
             operators: self.operators.lock().clone().into(),
             planned_stop: (*self.planned_stop.lock()).into(),
             marks: self.marks.lock().clone().into(),
+            pledge: (*self.pledge.lock()).into(),
             ..Self::new(0)
         }
+    }
+
+    pub fn forget_marks(&self) {
+        (*self.marks.lock(), *self.pledge.lock()) = Default::default();
     }
 
     /// How many service keys it holds.
@@ -91,6 +98,15 @@ impl Vault for MemoryVault {
 
     fn put_marks(&self, note: &MarksNote) -> Result<(), Refusal> {
         self.marks.lock().clone_from(note);
+        Ok(())
+    }
+
+    fn pledge(&self) -> Option<PledgeNote> {
+        *self.pledge.lock()
+    }
+
+    fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal> {
+        *self.pledge.lock() = Some(*note);
         Ok(())
     }
 

@@ -248,6 +248,12 @@ impl Machine {
         self.disk = disk;
     }
 
+    /// The same from an image of the whole machine, which leaves no mark of what came after it.
+    pub fn put_back(&mut self, disk: MemoryDisk) {
+        self.swap_disk(disk);
+        self.vault.forget_marks();
+    }
+
     pub fn empty_disk(&mut self) {
         let empty = MemoryDisk::new(self.random.random());
         self.swap_disk(empty);

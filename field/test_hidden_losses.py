@@ -1,0 +1,70 @@
+"""Machines are put back from images and recovered. Then the one that has what they lost returns."""
+
+import shutil
+
+import pytest
+from outages import replicas
+from rig import LONG, expect, require, within
+
+ROLLED, GOOD = replicas(4), "replica5"
+
+
+def lose_payments_unsaid(site, paid_since):
+    """Gives the service, and the last seqno before the payments that are lost."""
+    service = site.service(names=replicas(5))
+    service.pay(1)
+    require(service.opens(LONG), "some replica is behind")
+    service.kill()
+    for name in ROLLED:
+        shutil.copytree(service.node(name), site.dir / name)
+    service.start()
+    require(service.opens(LONG), "closed")
+    fork = service.status(GOOD)["commit"]
+    for _ in range(3):
+        service.pay(30, "lost")
+    require(service.opens(LONG), "some replica is behind")
+
+    service.kill()
+    for name in ROLLED:
+        shutil.rmtree(service.node(name))
+        shutil.copytree(site.dir / name, service.node(name))
+    service.start(*ROLLED)
+    if paid_since:
+        service.pay(paid_since)
+    require(service.recover().ok, "no recovery")
+    return service, fork
+
+
+@pytest.mark.parametrize("has_new_certificate", [False, True])
+@pytest.mark.parametrize("paid_since", [0, 200])
+def test_a_good_disk_that_returns_after_a_recovery_stops_the_service(
+    site, paid_since, has_new_certificate
+):
+    service, fork = lose_payments_unsaid(site, paid_since)
+    if has_new_certificate:
+        shutil.copy(service.identity, service.node(GOOD) / "service.pem")
+    service.start(GOOD)
+
+    def has_stopped(name):
+        status = service.status(name)
+        said = f"from seqno {fork} "
+        return status.get("state") == "recovering" and any(
+            alarm.startswith(f"committed transactions are lost: {GOOD}") and said in alarm
+            for alarm in status["alarms"]
+        )
+
+    stopped = within(LONG, lambda: all(map(has_stopped, ROLLED)))
+    expect(stopped, f"every replica to stop, and name seqno {fork}", service.status("replica1"))
+    service.kill(*ROLLED)
+    service.start(*ROLLED)
+    assert within(LONG, lambda: all(map(has_stopped, ROLLED)))
+
+    refused = service.recover()
+    assert not refused.ok and refused.names(f"--accept-loss-after {fork}")
+    accepted = service.recover("--accept-loss-after", fork)
+    assert accepted.ok, accepted
+    service.kill(GOOD)
+    service.start(GOOD)
+    service.pay(1)
+    assert not within(6, lambda: any(map(has_stopped, ROLLED)))
+    service.pay(1)

@@ -1,0 +1,121 @@
+"""Nodes start again with their disks, and the service takes them back or says what it waits for."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
+from outages import WATCH, expect_payments, leader_first, lose, replicas
+from rig import LONG, SAMPLE, expect, require, within
+
+LONE_SITES = dict(zip((*replicas(5), "spare1"), "aabbcd", strict=True))
+
+
+def says(service, name, words):
+    return within(LONG, lambda: words in service.status(name).get("message", ""))
+
+
+@pytest.mark.parametrize(("lone", "lost"), [("replica5", "spare1"), ("spare1", "replica5")])
+def test_a_needed_sites_only_node_restarts_cleanly_while_another_site_is_down(site, lone, lost):
+    service = site.service(names=LONE_SITES, sites_needed=3)
+    lose(service, lost)
+    for _ in range(2):
+        service.stop(lone)
+        service.start(lone)
+        expect_payments(service, *replicas(4))
+        require(within(LONG, lambda: service.status(lone).get("state") == "open"), "not open")
+
+
+@pytest.mark.parametrize(
+    ("sites", "lost", "last", "how"),
+    [
+        (LONE_SITES, ["spare1"], "replica5", "kill"),
+        (SAMPLE, ["replica4", "replica5", "replica6"], "replica7", "stop"),
+    ],
+    ids=["crash", "mate"],
+)
+def test_a_sites_last_node_with_no_witness_names_the_step_that_ends_the_wait(
+    site, sites, lost, last, how
+):
+    service = site.service(names=sites, sites_needed=3)
+    lose(service, *lost)
+    getattr(service, how)(last)
+    service.start(last)
+    named = says(service, last, "Start another node of its site")
+    expect(named, "the way on", service.status(last).get("message"))
+    service.start(lost[-1])
+    expect_payments(service, *replicas(3))
+
+
+def test_three_crashed_replicas_name_the_one_that_they_wait_for(site):
+    service = site.service(names=replicas(7))
+    lose(service, "replica7")
+    service.kill(*replicas(3))
+    service.start(*replicas(3))
+    assert says(service, "replica1", "This one waits for: replica7. Start them")
+    service.start("replica7")
+    expect_payments(service, *replicas(7))
+
+
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_a_replica_restarts_cleanly_while_two_are_down_and_a_disk_hangs(site, is_idle):
+    use_faulty_disks(site)
+    service = site.service(names=replicas(7))
+    lose(service, *replicas(7)[5:])
+    leader, hung, name, *_ = filter(service.is_running, leader_first(service))
+    hang_disks(service, hung)
+    if not is_idle:
+        expect_payments(service, leader)
+    service.stop(name)
+    service.start(name)
+    expect_payments(service, leader, name)
+
+
+def test_a_recovery_opens_although_a_sites_last_replica_misses_its_roll_call(site):
+    service = site.service(names=SAMPLE, sites_needed=3)
+    lose(service, "spare1", "spare2", "spare3", "replica4")
+    earlier = service.identity.read_text()
+    with ThreadPoolExecutor() as pool:
+        recovery = pool.submit(service.recover)
+        while service.identity.read_text() == earlier and not recovery.done():
+            time.sleep(0.0005)
+        service.signal(signal.SIGSTOP, "replica5")
+        time.sleep(2)
+        service.signal(signal.SIGCONT, "replica5")
+        expect_payments(service, *replicas(3))
+        recovery.result()
+
+
+def test_a_replica_restarts_cleanly_twice_in_a_row(site):
+    use_faulty_disks(site)
+    service = site.service(names=replicas(7))
+    lose(service, *replicas(7)[4:])
+    name = next(filter(service.is_running, leader_first(service)[1:]))
+    service.stop(name)
+    slow_disks(service, 150, name)  # Widens the time between its catching up and `open`.
+    service.start(name)
+    within(WATCH, lambda: "catching up with the leader" in service.log(name))
+    service.stop(name)
+    mend_disks(service, name)
+    service.start(name)
+    expect_payments(service, *replicas(4))
+
+
+@pytest.mark.parametrize("is_needed", [False, True])
+def test_a_voter_rejoins_although_all_that_it_knew_were_replaced(site, is_needed):
+    service = site.service()
+    service.prepare("replica4", "replica5")
+    service.start("replica4", "replica5")
+    service.stop("replica3")
+    for old, new in [("replica1", "replica4"), ("replica2", "replica5")]:
+        service.operate("replica", "replace", old, new, "--timeout", LONG)
+        within(WATCH, lambda old=old: not service.is_running(old))
+        service.kill(old)
+        service.pay(1)
+    if is_needed:
+        service.kill("replica4", "replica5")
+        service.start("replica4", "replica5")
+    service.start("replica3")
+    rejoined = within(LONG, lambda: service.is_current("replica3"))
+    expect(rejoined, "the voter to rejoin", service.status("replica3").get("message"))

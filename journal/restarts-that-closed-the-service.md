@@ -1,0 +1,29 @@
+# Restarts that closed the service
+
+**Found by** models, testing the core and trying the admitted limits. The first case was a regression of [our own fix](ended-identities.md).
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| The only node of a needed site was restarted cleanly while another site was down, and stayed out. | It had no witness that it was not fenced. | It leaves a token, as a replica does that the majority depends on. A spare may too. A fence voids the token. |
+| With three of seven down, a second clean restart before `open` closed the service. | The first token was spent, and only a cleared replica left one. | One that the same leader has vouched for leaves another. One that was stopped while it showed its token shows it again first. |
+| A voter was down while all the others were replaced, and never rejoined. | It called machines that were gone, and turned the new ones away. | A replica that is turned away by a member shows it the rosters, which tell it whom to call. We did not push the grant: a removed replica can sign one. |
+| Replicas that all restarted with too few sites could not lower `sites_needed`. | Nothing was applied, so none was cleared, and only a cleared one took a request. | A leader with a majority and too few sites takes the change that would end that. The sequencer checks the key against its committed log, as always. |
+
+**Cost.** A stop of a lone site's node waits up to 0.3 s for the leader. An image of its whole machine that is made during such a stop
+holds the token, and would undo a later fence, as any image of it did in 0.3.0.
+
+**Tests.** `field/test_restarts.py`, `field/test_lowering_sites.py`, `model/lone_sites.rs` and `model/main.rs`.
+
+## Waits that cannot be ended safely
+
+In each, the replicas that answer are in a state that a harmful history leaves them in too, so any rule that ends the wait acts in both.
+The harmful one is an image of a whole machine, which takes back all that a node could note.
+
+| wait | the same state is reached when | the model | what ends it |
+| --- | --- | --- | --- |
+| One of seven is down, and three crash. | The four had gone on behind a cut, three were put back, and the fourth is still cut off. A roll call loses their payments. | finds the loss with `SilenceIsNoRestart` off | start the one that is down, restart a fourth, or recover |
+| The only node of a needed site crashes while another site is down. | A recovery fenced both sites, and the node was put back. The old leader pays again. | `lone_sites.rs`, with `Word::ItsOwn` | bring the site back, or lower `sites_needed` |
+| The last running node of a larger site restarts, cleanly or not, while another site is down. | The same, with an image from its stop. Such a site has always stayed shut. | `lone_sites.rs`, with `Word::OfAnyToken` | those, or start another node of its site |
+
+The pledges would tell the first case from three rolled-back data directories. We did not use them for that, since three images
+lose nothing there today.
