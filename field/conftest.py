@@ -7,6 +7,7 @@ on standard output or standard error.
 import os
 
 import pytest
+from desk import Desk
 from network import private_network
 from rig import Site, program
 
@@ -16,6 +17,16 @@ def site(tmp_path):
     assert program().exists(), f"{program()} is missing; run `cargo build --release` or set KEDGE"
     with Site(tmp_path) as site:
         yield site
+
+
+@pytest.fixture
+def service(site):
+    return site.service(snapshot_every=200_000)
+
+
+@pytest.fixture
+def desk(site, service):
+    return Desk(site, service)
 
 
 @pytest.fixture

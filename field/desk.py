@@ -5,11 +5,12 @@ import re
 import shutil
 import socket
 import subprocess
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import count
 
 from link import spawn
-from rig import LONG, Outcome, program, require, within
+from rig import LONG, Outcome, expect, program, require, within
+from test_times import clocks_off_by
 
 HEADER = "from,to,amount,currency,reference"
 # The payments in one request of a long file.
@@ -47,6 +48,25 @@ def ledger(service, start=1):
         require(status == 200, page)
         found, start = found + page["transactions"], page["next"]
     return found
+
+
+def expect_paid(service, amount):
+    expect(service.balance() == amount, f"{amount} to have moved", service.balance())
+
+
+@contextmanager
+def a_week_later(service):
+    service.stop()
+    with clocks_off_by("+7d"):
+        service.start()
+        first = ledger(service)[0]["time"][:10]
+
+        def is_later():
+            service.pay(1, "tick")
+            return ledger(service, service.seqno)[-1]["time"][:10] > first
+
+        require(within(LONG, is_later), "the ledger's time stands still")
+        yield
 
 
 class Run:

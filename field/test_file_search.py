@@ -1,13 +1,11 @@
 """The search by which `kedge pay --file` learns what a bank has sent: its cost, and its gaps."""
 
 import re
-import time
 from pathlib import Path
 
 import pytest
-from desk import Desk, code, invoices, payment_file
+from desk import REQUEST, Desk, a_week_later, code, expect_paid, invoices, payment_file
 from rig import LONG, expect, release, require, sealed_ends, within
-from test_files_misjudged import a_week_later
 from test_history_reads import ONE, is_indexed, payment, post, with_another_bank
 from test_times import clocks_off_by
 
@@ -144,15 +142,28 @@ def test_a_bank_finds_only_what_it_sent(site):
 
 
 def test_a_file_is_paid_while_the_replicas_cannot_agree_that_a_time_has_passed(site):
-    """Of the two that are left, one is slow. The desk's minute ago is after the last payment."""
-    service = site.service()
-    service.stop("replica3")
-    with clocks_off_by("-100"):
-        service.start("replica3")
-    require(service.opens(LONG), "not open")
-    service.kill("replica1")
-    service.pay(1)
-    time.sleep(4)
-    with clocks_off_by("+58"):
-        done = Desk(site, service).pay("--file", payment_file(site.dir / "day.csv", ["day"]))
+    """The ledger has been quiet for long, and of the two that are left one has a slow clock."""
+    with clocks_off_by("-1000"):
+        service = site.service()
+    leader = service.leader()
+    # A restart also makes each forget the leader's clock, if it ever led and heard that.
+    for name, offset in zip(set(service.names) - {leader}, ("-500", "+0"), strict=True):
+        service.stop(name)
+        with clocks_off_by(offset):
+            service.start(name)
+        require(service.opens(LONG), "not open")
+    service.kill(leader)
+    done = Desk(site, service).pay("--file", payment_file(site.dir / "day.csv", ["day"]))
     expect(done.ok, "a payment", done)
+
+
+def test_a_service_that_is_not_upgraded_yet(site):
+    with release("0.3.0"):
+        service = site.service(snapshot_every=200_000)
+    desk, rows = Desk(site, service), invoices(REQUEST + 1)
+    long = ("--file", payment_file(site.dir / "long.csv", rows))
+    desk.cut_short(*long, at=2)
+    expect(desk.pay(*long).ok, "the rest to be paid", "a refusal")
+    for words in (long, ("--file", payment_file(site.dir / "one.csv", rows[-1:]))):
+        expect(code(desk.pay(*words)) == "already_sent", "a refusal", words)
+    expect_paid(service, len(rows))

@@ -10,36 +10,10 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pytest
-from desk import ONE, REQUEST, Desk, advice, code, invoices, ledger, payment_file
+from desk import ONE, REQUEST, Desk, a_week_later, advice, code, invoices, ledger, payment_file
 from link import Link, spawn
 from network import CLONE_NEWNET, call, private_network
 from rig import LONG, expect, kedge, release, require, within
-from test_times import clocks_off_by
-
-
-@pytest.fixture
-def service(site):
-    return site.service(snapshot_every=200_000)
-
-
-@pytest.fixture
-def desk(site, service):
-    return Desk(site, service)
-
-
-@contextmanager
-def a_week_later(service):
-    service.stop()
-    with clocks_off_by("+7d"):
-        service.start()
-        first = ledger(service)[0]["time"][:10]
-
-        def is_later():
-            service.pay(1, "tick")
-            return ledger(service, service.seqno)[-1]["time"][:10] > first
-
-        require(within(LONG, is_later), "the ledger's time stands still")
-        yield
 
 
 @pytest.mark.parametrize("tail", [["mon"], []], ids=["longer", "even"])
@@ -195,3 +169,13 @@ def test_a_distant_desks_file_beside_a_busy_desk(site, service, desk):
     require(code(far.pay("--file", payroll)) in (None, "already_sent"), "the rerun")
     paid = [it["reference"] for it in ledger(service) if it["reference"].startswith("invoice")]
     expect(paid == invoices(3), "each row to be paid once", paid)
+
+
+def test_a_desk_that_died_with_the_turn_holds_nobody_back_for_good(site, service, desk):
+    row = {"from": "X", "to": "X", "amount": 1, "currency": "EUR"}
+    taken = {"channel": "file-turns", "sequence": 1, "payments": [row]}
+    require(service.ask("/v1/payments", taken, seconds=LONG)[0] == 200, "the turn")
+    words = ("--file", payment_file(site.dir / "day.csv", ["day"]), "--timeout", 2)
+    expect(within(LONG, lambda: desk.pay(*words).ok or service.balance()), "a payment", "none")
+    turn = service.ask("/v1/channels/file-turns")[1]
+    expect(turn == {"sequence": 2}, "the turn to be free", turn)

@@ -3,30 +3,27 @@
 import re
 
 import pytest
-from desk import HEADER, ONE, REQUEST, Desk, advice, code, invoices, ledger, payment_file
+from desk import (
+    HEADER,
+    ONE,
+    REQUEST,
+    Desk,
+    a_week_later,
+    advice,
+    code,
+    expect_paid,
+    invoices,
+    ledger,
+    payment_file,
+)
 from rig import expect, known_issue, release, require
-from test_files_misjudged import a_week_later
 from test_paying_storm import Storm
 
 STANDING = invoices(REQUEST, "standing order")
 
 
-@pytest.fixture
-def service(site):
-    return site.service(snapshot_every=200_000)
-
-
-@pytest.fixture
-def desk(site, service):
-    return Desk(site, service)
-
-
 def file(site, name, rows):
     return "--file", payment_file(site.dir / f"{name}.csv", rows)
-
-
-def expect_paid(service, amount):
-    expect(service.balance() == amount, f"{amount} to have moved", service.balance())
 
 
 @pytest.mark.parametrize("flags", [(), ("--again",)], ids=["plain", "again"])

@@ -3,15 +3,12 @@
 import re
 
 import pytest
-from desk import REQUEST, Desk, invoices, payment_file
+from desk import REQUEST, a_week_later, invoices, payment_file
 from rig import expect, require
-from test_files_misjudged import a_week_later
 
 
 @pytest.mark.parametrize("is_alike", [False, True], ids=["control", "alike"])
-def test_an_old_file_after_an_old_one_that_began_alike(site, is_alike):
-    service = site.service(snapshot_every=200_000)
-    desk = Desk(site, service)
+def test_an_old_file_after_an_old_one_that_began_alike(site, service, desk, is_alike):
     standing = invoices(REQUEST, "standing order")
     mon = ("--file", payment_file(site.dir / "mon.csv", standing + invoices(5, "mon")))
     rows = (standing if is_alike else []) + invoices(5, "tue")

@@ -5,21 +5,23 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from desk import HEADER, ONE, REQUEST, Desk, advice, code, invoices, ledger, payment_file
-from rig import LONG, expect, kedge, program, release, require, within
+from desk import (
+    HEADER,
+    ONE,
+    REQUEST,
+    Desk,
+    a_week_later,
+    advice,
+    code,
+    expect_paid,
+    invoices,
+    ledger,
+    payment_file,
+)
+from rig import LONG, expect, kedge, program, release, require
 from test_times import clocks_off_by
 
 LONG_FILE = invoices(2 * REQUEST + 5)
-
-
-@pytest.fixture
-def service(site):
-    return site.service(snapshot_every=200_000)
-
-
-@pytest.fixture
-def desk(site, service):
-    return Desk(site, service)
 
 
 @pytest.fixture
@@ -29,10 +31,6 @@ def file(site):
         "--file",
         payment_file(site.dir / name, rows, **how),
     )
-
-
-def expect_paid(service, amount):
-    expect(service.balance() == amount, f"{amount} to have moved", service.balance())
 
 
 def test_a_long_file_finished_with_any_number_that_was_printed(service, desk, file):
@@ -83,12 +81,7 @@ def test_a_week_later_only_the_same_file_is_refused(service, desk, file):
     with release("0.3.0"):
         require(desk.pay(*file(["old", "older"])).ok, "0.3.0's file")
     require(desk.pay(*file(["b", "a"])).ok and desk.pay(*file(["", ""])).ok, "the first files")
-    service.stop()
-    with clocks_off_by("+7d"):
-        service.start()
-        first = ledger(service)[0]["time"][:10]
-        dated = lambda: service.pay(1, "tick") or ledger(service)[-1]["time"][:10] > first  # noqa: E731
-        require(within(LONG, dated), "the ledger's time stands still")
+    with a_week_later(service):
         for rows in (["old", "older"], ["b", "a"], ["", ""]):
             expect(code(desk.pay(*file(rows))) == "already_sent", "a refusal", rows)
         for rows in (["older", "old"], ["a"], [""]):

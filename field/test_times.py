@@ -6,9 +6,10 @@ import shutil
 import subprocess
 import time
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from unittest.mock import patch
 
-from rig import expect, kedge, release, require, within
+from rig import LONG, expect, kedge, release, require, within
 
 
 def clocks_off_by(offset):
@@ -17,7 +18,10 @@ def clocks_off_by(offset):
     if not library:
         require(shutil.which("faketime"), "install faketime, or set LIBFAKETIME")
         command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
-        library = subprocess.check_output(command, text=True).strip()
+        # It fails if a killed process with the same id has left it a semaphore.
+        ask = partial(subprocess.run, command, capture_output=True, text=True, check=False)
+        library = within(LONG, lambda: ask().stdout.strip())
+        require(library, "faketime names no library")
     quiet = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_DISABLE_SHM": "1"}
     return patch.dict(os.environ, LD_PRELOAD=library, FAKETIME=offset, **quiet)
 

@@ -21,4 +21,5 @@ files have passed needs its `--sequence`. A read-only machine leaves a rejected 
 beginning of any longer file until something follows it. After five days a file is still found by one exact reference. The shared
 channel is not fair to a distant desk.
 
-**Tests.** `field/test_files_misjudged.py`, with the three that are left as known issues.
+**Tests.** `field/test_files_misjudged.py`, and the three that were left are mended in [labelled-runs.md](labelled-runs.md),
+[search-for-a-file.md](search-for-a-file.md) and [distant-desks.md](distant-desks.md).

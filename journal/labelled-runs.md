@@ -40,7 +40,8 @@ when a desk first uses a named channel, after a reboot or a recovery, and whenev
 while the file's last run is unfinished, where 0.3.0 finished that run.
 
 **What is left.** A number on a named channel is the channel's own, as programs written for 0.3.0 expect. After an accepted loss a new equal
-payment can take one that was printed before it, and the old one's rerun then reports the new one. A desk that runs 0.3.0 writes no labels.
+payment can take one that was printed before it, and the old one's rerun then reports the new one. A number that held the epoch and the seqno of
+the request before would be exact, but `sequence` would then no longer be the one that the ledger lists, which is what `--channel` is given for. A desk that runs 0.3.0 writes no labels.
 
 **Tests.** `field/test_files_told_apart.py`; `test_a_daily_file_whose_first_request_never_changes`; the storm's
 `test_every_equal_payment_that_is_due_is_made`; and `plan/tests.rs`, which interleaves runs against a model ledger.

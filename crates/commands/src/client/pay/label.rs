@@ -102,3 +102,29 @@ pub fn hash_of(payments: impl Iterator<Item = Payment>) -> String {
     let text = serde_json::to_vec(&Vec::from_iter(fields)).expect("payments are plain data");
     hex::encode(&Hash::sha256(&text).0[..16])
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A release that wrote another would not know the files of the one before.
+    #[test]
+    fn a_label_never_changes() {
+        let row = Payment {
+            from: "A".into(),
+            to: "B".into(),
+            amount: 1,
+            currency: "EUR".into(),
+            reference: " rent ".into(),
+        };
+        let labels = Labels::new(&[&[row]]);
+        let label = labels.write(7, 0);
+        assert_eq!(label.from, "kedge pay 83def757e7cee4a8148c9a76895b975a 0");
+        assert_eq!(
+            label.reference,
+            "not a payment: labels the next request (4ed4befa74f7c0077c42c423f88a8c0d)"
+        );
+        assert!(labels.is_run(2_000_006_000_857_722));
+        assert!(labels.is_run(labels.new_run()) && !labels.is_run(labels.new_run() + 1));
+    }
+}
