@@ -40,15 +40,22 @@ fn drill_files(cluster: &Cluster) -> Vec<PathBuf> {
 }
 
 /// The certificate, notes and keys that lie beside each spare's data directory. `marks` is left out,
-/// since it moves on with the real service.
+/// and so is its next version while that is being written, since it moves on with the real service.
 fn beside_the_data(cluster: &Cluster) -> Vec<(PathBuf, Vec<u8>)> {
     let files_of = |spare: Node| {
         let folder = spare.data.parent().unwrap().to_owned();
         let files = fs::read_dir(folder)
             .unwrap()
             .map(|file| file.unwrap().path());
-        (files.filter(|path| path.is_file() && path.extension() != Some("log".as_ref())))
-            .filter(|path| path.file_stem() != Some("marks".as_ref()))
+        (files.filter(|path| path.is_file() && path.extension() != Some("log".as_ref()))).filter(
+            |path| {
+                !path
+                    .file_name()
+                    .unwrap()
+                    .to_string_lossy()
+                    .contains("marks")
+            },
+        )
     };
     let mut files = Vec::from_iter(spares(cluster).into_iter().flat_map(files_of));
     files.sort();
