@@ -1,10 +1,12 @@
 """An attempt at a change that its sender gave up arrives after a later change."""
 
+import json
 import signal
 import time
 
 import pytest
-from rig import LONG, expect, require
+from operators import APPROVALS, approve
+from rig import LONG, THREE, expect, kedge, require
 
 from kedge import AccountChange, Client
 
@@ -125,3 +127,45 @@ def test_other_changes_hold_back_neither_a_freeze_nor_a_revocation(site):
             service.operate("change-accounts", "B", "--credit-limit", limit)
             service.ask("/v1/directory", addition, "deputy", LONG)
         expect(status == 200, f"{change} to be made", reply)
+
+
+@pytest.mark.parametrize("approvals", [{}, APPROVALS], ids=["alone", "approved"])
+def test_a_command_that_finds_nothing_to_do_still_turns_a_late_attempt_back(site, approvals):
+    """Each late attempt is planned by one command, and taken back by its opposite."""
+    service = site.service(names=(*THREE, "replica4"), **approvals)
+    service.prepare("spare1", "mirror1")
+    key, plan = service.new_key("gateway"), site.dir / "plan.json"
+    service.new_key("other")
+    for first, then in [
+        (("replica", "add", "spare1"), ("replica", "remove", "spare1")),
+        (("replica", "remove", "replica4", "--force"), ("replica", "add", "replica4")),
+        (("key", "add", "--bank", "bank", key), ("key", "revoke", key)),
+        (("key", "add", "--auditor", key), ("key", "rotate", key, service.office / "other.pem")),
+        (("mirror", "admit", "mirror1"), ("mirror", "revoke", "mirror1")),
+        (("mirror", "admit", "mirror1"), ("mirror", "revoke", "--all")),
+    ]:
+        late = request_of(service, first, plan, approvals)
+        precondition = attempt(service, late, "new")[1]["error"]["precondition"]
+        kedge(*then, "--dir", service.office, "--timeout", LONG)
+        status, reply = attempt(service, late, precondition)
+        expect(status == 409, f"{first} to be turned back after {then}", reply)
+
+
+def attempt(service, request, precondition):
+    headers = {"Kedge-Precondition": precondition}
+    return service.ask("/v1/directory", request, "operator", LONG, headers)
+
+
+def request_of(service, words, plan, approvals):
+    """The body that a command would send."""
+    plan.unlink(missing_ok=True)
+    service.operate(*words, "--plan", plan)
+    changes = json.loads(plan.read_text())["plan"]["changes"]
+    if not approvals:
+        return {"changes": changes}
+    approve(service, plan)
+    signed = json.loads(plan.read_text())
+    statement = {"identity": signed["identity"], "version": signed["version"]}
+    statement["plan"] = kedge("approve", plan, "--show").json["hash"]
+    approval = {"statement": statement, "signatures": signed["signatures"]}
+    return {"changes": [{"approved": approval}, *changes]}

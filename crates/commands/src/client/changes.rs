@@ -82,6 +82,21 @@ impl Changer {
         })
     }
 
+    /// Asks for `changes` that hold already, so that no earlier attempt at their opposite can be made.
+    /// The leader's answer does that even if it is a refusal, as for want of approvals.
+    ///
+    /// `replica add` gives up while its attempt is stuck on the way. `replica remove` finds nothing to
+    /// do, and succeeds. The attempt arrives, and the machine is given the service key.
+    pub async fn restate(&self, changes: &[Change]) -> anyhow::Result<()> {
+        if self.only_plans() || changes.is_empty() {
+            return Ok(());
+        }
+        match self.connection.client()?.change(changes).await {
+            Err(error) if error.code() != Code::ChangeRefused => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
     async fn request(&self, changes: &[Change]) -> anyhow::Result<()> {
         let client = self.connection.client()?;
         let short = self.leader_short_of_sites(&client, changes).await?;

@@ -9,7 +9,6 @@ use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
 use super::changes::{Changer, holders};
-use super::connection::Connection;
 use crate::admin::folder::{KeyFiles, key_in_certificate, usable_key_in};
 use crate::output::{Output, Refusal};
 
@@ -128,7 +127,7 @@ impl Key {
                 let (old, new) = (fingerprint(&old)?, new_key(&new)?);
                 anyhow::ensure!(old != new, "the old key and the new one are the same");
                 let changes = [
-                    grant(holder(&changer.connection, old).await?, new),
+                    grant(holders_to_revoke(&changer, &[old]).await?.remove(0), new),
                     Change::RevokeKey { key: old },
                 ];
                 changer
@@ -142,13 +141,10 @@ impl Key {
                     .await
             }
             Self::Revoke { keys, changer } => {
-                let mut changes = Vec::new();
-                for key in &keys {
-                    let key = fingerprint(key)?;
-                    // A mistyped fingerprint must not pass for a revocation.
-                    holder(&changer.connection, key).await?;
-                    changes.push(Change::RevokeKey { key });
-                }
+                let named: Result<Vec<_>, _> = keys.iter().map(|key| fingerprint(key)).collect();
+                let named = named?;
+                holders_to_revoke(&changer, &named).await?;
+                let changes = Vec::from_iter(named.iter().map(|&key| Change::RevokeKey { key }));
                 changer
                     .apply(&changes, &format!("Revoked {}.", keys.join(", ")), out)
                     .await
@@ -165,11 +161,21 @@ fn grant(holder: Principal, key: Fingerprint) -> Change {
     }
 }
 
-async fn holder(connection: &Connection, key: Fingerprint) -> anyhow::Result<Principal> {
-    let found = holders(&connection.client()?.directory().await?).remove(&key);
+/// Refuses if nobody holds one of `keys`: a mistyped fingerprint must not pass for a revocation.
+async fn holders_to_revoke(
+    changer: &Changer,
+    keys: &[Fingerprint],
+) -> anyhow::Result<Vec<Principal>> {
+    let holders = holders(&changer.connection.client()?.directory().await?);
+    let unlisted = Vec::from_iter(keys.iter().filter(|key| !holders.contains_key(key)));
+    let Some(first) = unlisted.first() else {
+        return Ok(keys.iter().map(|key| holders[key].clone()).collect());
+    };
+    let revocations = Vec::from_iter(unlisted.iter().map(|&&key| Change::RevokeKey { key }));
+    changer.restate(&revocations).await?;
     let message =
-        format!("no bank, auditor or operator holds the key {key}; see `kedge directory`");
-    Ok(found.ok_or(Refusal::new(Code::NotFound, message))?)
+        format!("no bank, auditor or operator holds the key {first}; see `kedge directory`");
+    Err(Refusal::new(Code::NotFound, message).into())
 }
 
 /// The key that an argument names, by its fingerprint or by a certificate file.

@@ -1,7 +1,7 @@
 //! `kedge replica` and `kedge mirror`: which nodes take part.
 //!
-//! Each command describes an end state and skips what is already so, so running it again after
-//! an interruption finishes the job.
+//! Each command describes an end state and only restates what is already so, so running it again
+//! after an interruption finishes the job.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -93,6 +93,8 @@ impl Replica {
             && find(&listed, old).is_err()
         {
             // Removed already, unless the name is mistyped.
+            let name = old.clone();
+            changer.restate(&[Change::RemoveReplica { name }]).await?;
             connection.prepared_node(old)?;
             if find(&listing.spares, old).is_ok() {
                 let message = format!("{old} is a spare; use `kedge spare remove`");
@@ -103,7 +105,9 @@ impl Replica {
         if let Some(name) = &new {
             let prepared = connection.prepared()?;
             let member = connection.prepared_node(name)?;
-            if !listed.contains(&member) {
+            if listed.contains(&member) {
+                changer.restate(&[Change::AddReplica(member)]).await?;
+            } else {
                 connection.check_prepared(&member)?;
                 adding.push(Change::AddReplica(member));
                 // A listed spare keeps the site that it has.
@@ -244,9 +248,15 @@ impl Mirror {
                 changer,
             } => {
                 let connection = &changer.connection;
-                let mirrors = choose(connection.client()?.directory().await?.mirrors, &names, all)?;
-                let names = Vec::from_iter(mirrors.into_iter().map(|mirror| mirror.name));
                 let revoke = |name: &String| Change::RemoveMirror { name: name.clone() };
+                let listed = connection.client()?.directory().await?.mirrors;
+                let prepared = connection.prepared().ok().filter(|_| all);
+                let prepared = prepared.map_or(Vec::new(), |prepared| prepared.mirrors);
+                let meant = names.iter().chain(prepared.iter().map(|one| &one.name));
+                let unlisted = meant.filter(|name| find(&listed, name).is_err());
+                (changer.restate(&Vec::from_iter(unlisted.map(revoke)))).await?;
+                let mirrors = choose(listed, &names, all)?;
+                let names = Vec::from_iter(mirrors.into_iter().map(|mirror| mirror.name));
                 let changes = Vec::from_iter(names.iter().map(revoke));
                 let done = format!("Mirrors revoked: {}.", changes.len());
                 changer.apply(&changes, &done, out).await?;
