@@ -1,12 +1,15 @@
 """A reader learns of what it read and lost, and of nothing else."""
 
 import shutil
+from datetime import UTC, datetime
+from itertools import islice
 
 import pytest
 from bank_programs import APPROVALS, Desk, go_back_to, image_of
 from rig import LONG, expect, kedge, known_issue, require, within
 
 from kedge import HistoryLost, Refused
+from kedge.client import CONDITIONAL
 from kedge.verifier import Anchor, verify_receipt
 
 
@@ -127,3 +130,21 @@ def test_a_closed_replica_refuses_a_revoked_key_its_status(site):
         status, reply = service.call("replica1", path, caller="former")
         assert (status, list(reply)) == (503, ["error"])
     assert service.call("replica1", "/v1/status")[0] == 200
+
+
+def test_a_feed_whose_time_has_passed_does_not_spin(site, monkeypatch):
+    monkeypatch.setattr("kedge.client.FEED_WAIT", 0.5)
+    service = site.service(names=["replica1"])
+    service.pay(1)
+    until = datetime.now(UTC)
+    require(within(LONG, lambda: service.try_to_pay() and datetime.now(UTC) > until), "no payment")
+    with Desk(service, site.dir / "desk").client() as bank:
+        began = datetime.now(UTC)
+        assert not list(islice(bank.feed(until=until), 5))[-1].transactions
+    assert (datetime.now(UTC) - began).total_seconds() >= 1
+
+
+def test_python_sends_a_precondition_wherever_the_api_takes_one():
+    paths = kedge("openapi").json["paths"]
+    taking = {path for path in paths if "Kedge-Precondition" in str(paths[path].get("post"))}
+    assert taking == set(CONDITIONAL)

@@ -248,8 +248,12 @@ class Client:
     ) -> Iterator[Page]:
         """Pages for ever, each as soon as it has a transaction, or else after a few seconds."""
         while True:
+            due = time.monotonic() + FEED_WAIT
             page = self.page(start, cursor=cursor, wait=FEED_WAIT, reconciled=reconciled, **only)
             yield page
+            # Once `until` has passed no node holds the request, and the loop would spin.
+            if only.get("until") and page.is_last and not page.transactions:
+                time.sleep(max(0, due - time.monotonic()))
             start, cursor = None, page.cursor
 
     def transaction(self, seqno: int) -> Json:

@@ -41,7 +41,7 @@ pub(super) async fn transactions(
     if feed.is_some() {
         api.feeds.next_round().await;
     }
-    let mut passed = Vec::new();
+    let (mut passed, mut is_given) = (Vec::new(), true);
     loop {
         let query = match reference.clone() {
             Some(text) => HistoryQuery::Referenced(page.clone(), text),
@@ -51,11 +51,29 @@ pub(super) async fn transactions(
         if let (Answer::HistoryLost(loss), Start::From(_)) = (&answer, page.start) {
             return Err(ApiError::unacknowledged(*loss));
         }
-        if let (Answer::HistoryLost(_), Some(place)) = (&answer, place.take())
-            && is_kept(&api, &mut caller, place).await?
-        {
-            page.start = Start::Cursor(place.proved());
-            continue;
+        match (&answer, place.take(), std::mem::take(&mut is_given)) {
+            (Answer::HistoryLost(_), Some(place), _)
+                if is_kept(&api, &mut caller, place).await? =>
+            {
+                page.start = Start::Cursor(place.proved());
+                continue;
+            }
+            (Answer::HistoryLost(_), Some(Place { cursor, .. }), _)
+                if cursor.was_read_under(api.service.status().fingerprint) =>
+            {
+                return Err(cursor.diverged().into());
+            }
+            // Every disk is rolled back, and the ledger grows past the reader's place again. It would
+            // keep payments that no longer exist, and miss those that took their seqnos.
+            (Answer::Checkpointed { checkpoint, .. }, Some(place), true)
+                if place
+                    .checkpoint()
+                    .is_some_and(|seen| Some(seen) != *checkpoint)
+                    && !is_kept(&api, &mut caller, place).await? =>
+            {
+                return Err(place.cursor.diverged().into());
+            }
+            _ => {}
         }
         let (
             Answer::Checkpointed {
@@ -88,7 +106,7 @@ pub(super) async fn transactions(
     }
 }
 
-/// Whether the ledger holds all that a reader has read, though some of that is beyond a loss.
+/// Whether the ledger holds all that a reader has read.
 async fn is_kept(api: &Api, caller: &mut Caller, place: Place) -> Result<bool, ApiError> {
     let Some(seen) = place.checkpoint() else {
         return Ok(false);

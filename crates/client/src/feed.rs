@@ -1,8 +1,11 @@
 //! A reader that follows the ledger, and keeps its place.
 
+use std::time::{Duration, Instant};
+
 use kedge_books::Transaction;
 use kedge_trust::{Code, Epoch};
 use kedge_wire::{PageParameters, PassedLoss, Problem};
+use tokio::time::sleep;
 
 use crate::{Client, Error};
 
@@ -44,9 +47,15 @@ impl Feed {
 
     /// The next batch, which is empty if nothing came for a while. Dropping the call loses nothing.
     pub async fn next(&mut self) -> Result<Vec<Transaction>, Error> {
+        let asked = Instant::now();
         let page = self.client.page(&self.parameters).await?;
         if let Some(loss) = page.losses.iter().find(|loss| loss.epoch > self.reconciled) {
             return Err(passed(*loss));
+        }
+        // Once `until` has passed no node holds the request, and a loop of calls would spin.
+        if self.parameters.until.is_some() && page.transactions.is_empty() && page.next.is_none() {
+            let wait = Duration::try_from_secs_f64(self.parameters.wait.unwrap_or_default());
+            sleep(wait.unwrap_or_default().saturating_sub(asked.elapsed())).await;
         }
         self.parameters.go_on_from(page.cursor);
         Ok(page.transactions)

@@ -42,3 +42,18 @@ impl Write {
         given.is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_writes_with_a_precondition_are_those_that_the_api_describes() {
+        let api = kedge_api::openapi();
+        for (path, methods) in api["paths"].as_object().unwrap() {
+            let parameters = methods["post"]["parameters"].to_string().to_lowercase();
+            let takes_one = parameters.contains("kedge-precondition");
+            assert_eq!(CONDITIONAL.contains(&&**path), takes_one, "{path}");
+        }
+    }
+}

@@ -4,12 +4,14 @@
 //! keep payments that no longer exist, and miss those that took their seqnos. So a cursor names
 //! the identity under which it was read, and that identity's successor says where it ended.
 //! A successor may also have kept more than it can vouch for. So the cursor that a reader is given
-//! has the root of what it has read, by which it goes on if that is all there.
+//! has the root of what it has read, by which it goes on if that is all there. That root also
+//! shows a rollback of every disk, which leaves the identity as it was.
 
 use std::fmt;
 use std::str::FromStr;
 
-use kedge_trust::{Checkpoint, Endorsement, Epoch, Fingerprint, Hash, Link, Seqno};
+use kedge_protocol::Refusal;
+use kedge_trust::{Checkpoint, Code, Endorsement, Epoch, Fingerprint, Hash, Link, Seqno};
 use serde::{Deserialize, Serialize};
 
 /// Banks store cursors, so these fields and their order are a format.
@@ -80,7 +82,8 @@ impl Lineage<'_> {
             Some(successor) if short(successor.previous.fingerprint()) == cursor.identity => {
                 Loss::at(successor)
             }
-            // Its own identity is short of it only if every disk was rolled back.
+            // Its own identity is short of it only if every disk was rolled back. That may have
+            // been to any earlier seqno, so the reader is told that it has [`Cursor::diverged`].
             _ if short(self.identity) == cursor.identity => Loss {
                 after: self.end,
                 epoch: self.epoch,
@@ -122,6 +125,21 @@ impl Cursor {
     /// The seqno after which the next page starts.
     pub fn position(&self) -> Seqno {
         Seqno(self.next.0.saturating_sub(1))
+    }
+
+    pub(crate) fn was_read_under(&self, identity: Fingerprint) -> bool {
+        self.identity == short(identity)
+    }
+
+    /// The answer when the ledger lacks what was read, and no recovery says from where on.
+    pub(crate) fn diverged(&self) -> Refusal {
+        let message = format!(
+            "the ledger up to seqno {} is not the one that this cursor has read, and no recovery \
+             accounts for that, so the service's disks were rolled back. Send no more payments, and \
+             ask the operator after which seqno to undo and read again",
+            self.seen
+        );
+        Refusal::new(Code::HistoryDiverged, message)
     }
 
     pub(super) fn epoch(&self) -> Epoch {
