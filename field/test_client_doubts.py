@@ -106,7 +106,7 @@ def test_a_mirrors_refusal_of_a_write_is_not_passed_on(site):
 
     def answer(method, path):
         if method == "GET":
-            return service.ask(path)
+            return service.call("mirror1", path)
         writes.append(path)
         return 409, {"error": FORGED | {"code": "sequence_conflict"}}
 

@@ -6,7 +6,7 @@ held, and the caller's newest checkpoint; and none of its refusals is passed on.
 
 import base64
 import hashlib
-import random
+import secrets
 import time
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -27,6 +27,7 @@ if not CANNOT_FOLLOW:
 
     from kedge import follower
     from kedge.verifier import Anchor, Rejected
+    from kedge.verifier.admission import admits
     from kedge.verifier.checkpoint import verified
     from kedge.verifier.succession import Followed, loss_in
 
@@ -87,26 +88,6 @@ class Caller:
         questions = [(url, partial(confirms, url)) for url in urls]
         ask = partial(liveness.first_answer, questions, self.pulses)
         return bool(sharing.shared((self.pulses, listed, urls), ask))
-
-    def is_revoked(self, node: Link) -> bool:
-        """Whether a replica says that the service no longer lists `node`.
-
-        A mirror's certificate outlasts its revocation, and its replies are not signed. A thief of
-        its key would give a bank any balance, beside a checkpoint that it had copied.
-        """
-        key, replicas = _key_of(node), self.trust.listed()["replica"]
-
-        def ask(url: str) -> bool | None:
-            with self.connect(url, self.trust.newest()) as other:
-                # The thief may have kept the roster from a new client, which then asks any other.
-                if _key_of(other) == key or self.trust.rules_out(_key_of(other)):
-                    return None
-                response = other.send(f"/v1/nodes/{key}")
-                return not response.json()["listed"] if response.status == 200 else None
-
-        urls = [url for url in self._ways_to(replicas) if url != node.url]
-        questions = [(url, partial(ask, url)) for url in random.sample(urls, len(urls))]
-        return bool(liveness.first_answer(questions, self.pulses, liveness.HEAD_START))
 
     def _ways_to(self, replicas: list[Json]) -> list[str]:
         """The replicas' own URLs, and the given ones, at which a balancer may lead to them."""
@@ -224,8 +205,8 @@ class Check:
         self.link.is_replica = (
             not identity.names_roster or trust.rank(_key_of(self.link)) == "replica"
         )
-        if not self.link.is_replica and self._caller.is_revoked(self.link):
-            raise NotSent(f"the service has revoked the key of {self.url}")
+        if not self.link.is_replica:
+            _check_admitted(self.link, identity)
         # Without this, a bank that is told nothing more before a disaster could not follow.
         is_first = held.ticket.doubt is not None and (self.link.is_replica or not held.checkpoints)
         with suppress(Withheld):
@@ -271,7 +252,10 @@ class Check:
         if self.link and self.link.is_open:
             is_listed |= self._trust.rank(_key_of(self.link)) != "other"
             with suppress(Broken, ValueError):
-                own = follower.anchor_in(self._ask("/v1/succession").json())
+                lineage = self._ask("/v1/succession")
+                if lineage.code == "unknown_key":
+                    lineage = self._ask(f"/v1/succession?from={held.identity.fingerprint}")
+                own = follower.anchor_in(lineage.json())
                 halted.claimed = halted.claimed or (own.fingerprint if own else None)
                 is_later = bool(own and held.identity.is_before(identity_in(own.pem)))
                 if own and halted.code in ("disks_attested", "succession_invalid"):
@@ -326,6 +310,21 @@ def _is_under(node: Link, identity: Identity) -> bool:
         x509.load_der_x509_certificate(node.certificate).verify_directly_issued_by(issuer)
         return True
     return False
+
+
+def _check_admitted(node: Link, identity: Identity) -> None:
+    """A mirror's certificate outlasts its revocation, and its replies are not signed. A thief of
+    its key would give a bank any balance, beside a checkpoint that it had copied."""
+    key, challenge = _key_of(node), secrets.token_bytes(32)
+    response = node.send(f"/v1/nodes/{key}?challenge={challenge.hex()}")
+    with suppress(ValueError, LookupError, TypeError):
+        signed = bytes.fromhex(response.json()["signed"])
+        if admits(signed, _anchor(identity), bytes.fromhex(key), challenge):
+            return
+    raise NotSent(
+        f"{node.url} is no replica, and has not shown that it is an admitted mirror: "
+        f"{response.code or 'the service did not sign its answer'}"
+    )
 
 
 def _key_of(node: Link) -> str:

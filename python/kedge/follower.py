@@ -87,6 +87,9 @@ def prove(
         if response.code == "history_unread":
             owed = owed or checkpoint
             continue
+        if response.code == "unknown_key" and successor:
+            unlisted = "it does not list this caller's key, which may have been lost too"
+            check_objections(ask, successor, unlisted, parent_commits=False)
         if response.code not in ("history_diverged", "bad_request"):
             newest = signed_in(response, anchor)
             if holds(newest, checkpoint, response.json().get("proof", [])):

@@ -12,7 +12,6 @@ from kedge.transport import Broken, NotSent
 DARK, LONGEST_WAIT = 1.0, 5.0
 """A replica that gives no sign of life for the first is dark, however far away it is. The time for
 which it has been silent already counts. One that does has the second to answer."""
-HEAD_START = 0.05
 POLL = 0.01
 
 Question = tuple[str, Callable[[], bool | None]]
@@ -32,10 +31,10 @@ class Pulses:
         return time.monotonic() - max(since, self._heard_at.get(url, since))
 
 
-def first_answer(questions: Sequence[Question], pulses: Pulses, gap: float = 0) -> bool | None:
-    """Asks one question more after each `gap`, until one has an answer other than None."""
+def first_answer(questions: Sequence[Question], pulses: Pulses) -> bool | None:
+    """Asks all at once, until one has an answer other than None."""
     answers: queue.SimpleQueue[tuple[int, bool | None, bool]] = queue.SimpleQueue()
-    began, unasked = time.monotonic(), list(enumerate(questions))
+    began = time.monotonic()
     waiting: dict[int, tuple[str, float]] = {}
 
     def ask(number: int, question: Callable[[], bool | None]) -> None:
@@ -44,11 +43,10 @@ def first_answer(questions: Sequence[Question], pulses: Pulses, gap: float = 0) 
             answer = question()
         answers.put((number, answer, threads.is_called_off()))
 
-    while (unasked or waiting) and (now := time.monotonic()) < began + LONGEST_WAIT:
-        while unasked and now >= began + gap * unasked[0][0]:
-            number, (url, question) = unasked.pop(0)
-            waiting[number] = url, pulses.asked_since.get(url, time.monotonic())
-            threads.start(partial(ask, number, question))
+    for number, (url, question) in enumerate(questions):
+        waiting[number] = url, pulses.asked_since.get(url, time.monotonic())
+        threads.start(partial(ask, number, question))
+    while waiting and time.monotonic() < began + LONGEST_WAIT:
         try:
             number, answer, is_called_off = answers.get(timeout=POLL)
         except queue.Empty:

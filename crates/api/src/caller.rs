@@ -113,20 +113,33 @@ impl FromRequestParts<Arc<Api>> for Observer {
     }
 }
 
-/// A caller who asks for what is no secret. A node that a recovery left behind must tell every bank
-/// where the service went, so only a key that it knows to be unlisted is turned away.
-pub(super) struct Inquirer(pub Fingerprint);
+/// A caller who asks for what is no secret. Only a key that the node knows to be unlisted is refused.
+pub(super) struct Inquirer;
 
 impl FromRequestParts<Arc<Api>> for Inquirer {
     type Rejection = ApiError;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        let Anyone { key, is_unlisted } = Anyone::from_request_parts(request, api).await?;
+        (!is_unlisted).then_some(Self).ok_or_else(|| unknown(key))
+    }
+}
+
+/// Whoever holds a key.
+pub(super) struct Anyone {
+    pub(super) key: Fingerprint,
+    /// Whether the node knows that the service does not list it.
+    pub(super) is_unlisted: bool,
+}
+
+impl FromRequestParts<Arc<Api>> for Anyone {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
         let key = ProvenKey::of(request)?;
-        let listed = match api.service.principal(&key) {
-            Ok(None) => matches!(identify(api, key).await, Ok(Some(_))),
-            Ok(Some(_)) | Err(_) => true,
-        };
-        listed.then_some(Self(key)).ok_or_else(|| unknown(key))
+        let is_unlisted = matches!(api.service.principal(&key), Ok(None))
+            && !matches!(identify(api, key).await, Ok(Some(_)));
+        Ok(Self { key, is_unlisted })
     }
 }
 
@@ -141,8 +154,12 @@ async fn identify(api: &Api, key: Fingerprint) -> Result<Option<Principal>, ApiE
 }
 
 fn unknown(key: Fingerprint) -> ApiError {
+    unknown_key(key).into()
+}
+
+pub(super) fn unknown_key(key: Fingerprint) -> Refusal {
     let message = format!("the key {key} is unknown or revoked; the operator can add it");
-    ApiError::new(Code::UnknownKey, message)
+    Refusal::new(Code::UnknownKey, message)
 }
 
 fn over_share() -> ApiError {

@@ -9,7 +9,7 @@ use axum::extract::{self, Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use kedge_books::{Principal, Transaction};
-use kedge_trust::{Checkpoint, Fingerprint, Seqno};
+use kedge_trust::{Admission, Checkpoint, Completeness, Fingerprint, Hash, Link, Seqno};
 use kedge_wire::{
     Account, AccountParameters, Accounts, AccountsParameters, CHECKPOINT_HEADER, ChannelPosition,
     Channels, CheckpointParameters, ListedNode, Listing, MAX_PAGE, Recoveries, SignedCheckpoint,
@@ -19,7 +19,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Api;
-use super::caller::{Caller, Inquirer, Observer};
+use super::caller::{Anyone, Caller, Observer, unknown_key};
 use super::error::ApiError;
 use super::query::{Answer, HistoryQuery, Moment, Query, StateQuery, only_bank};
 
@@ -113,23 +113,42 @@ pub(super) async fn checkpoint(
     answer(&api, caller, Query::History(query)).await
 }
 
-/// Whether the service lists a key as a node's. Ask a replica, since a mirror's certificate outlasts
-/// its revocation. For any listed key.
-#[utoipa::path(get, path = "/v1/nodes/{key}", tag = "bank", params(("key" = String, Path)),
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct NodeParameters {
+    /// 32 random bytes of the caller's, in hex.
+    #[param(value_type = Option<String>)]
+    challenge: Option<Hash>,
+}
+
+/// Whether the service lists a key as a node's. A mirror's certificate outlasts its revocation, so
+/// ask a replica, or give the mirror a challenge. For any listed key.
+#[utoipa::path(get, path = "/v1/nodes/{key}", tag = "bank", params(("key" = String, Path), NodeParameters),
     responses((status = 200, body = ListedNode)))]
 pub(super) async fn node(
     State(api): State<Arc<Api>>,
     caller: Caller,
     key: Result<Path<String>, PathRejection>,
+    parameters: Parameters<NodeParameters>,
 ) -> Result<Json<ListedNode>, ApiError> {
     let key: Fingerprint = key?.0.parse().map_err(ApiError::malformed)?;
+    let challenge = parameters?.challenge;
     api.service.refresh().await?;
+    let mut signed = Vec::new();
+    if let Some(challenge) = challenge {
+        let _turn = (caller.unless_gone(api.urgent_reads.wait(&caller.principal))).await??;
+        let asked = Admission {
+            mirror: key,
+            challenge,
+        };
+        signed = api.service.admission(asked).await?.into();
+    }
     caller.confirm(&api)?;
     let listed = matches!(
         api.service.principal(&key)?,
         Some(Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_))
     );
-    Ok(Json(ListedNode { listed }))
+    Ok(Json(ListedNode { listed, signed }))
 }
 
 /// One transaction.
@@ -197,14 +216,24 @@ pub(super) struct SuccessionParameters {
     responses((status = 200, body = Object, description = "As in docs/formats/succession.md")))]
 pub(super) async fn succession(
     State(api): State<Arc<Api>>,
-    Inquirer(key): Inquirer,
+    Anyone { key, is_unlisted }: Anyone,
     parameters: Parameters<SuccessionParameters>,
 ) -> Reply {
     let from = parameters?.from;
-    let json = api
-        .lineages
-        .json(&key, || api.service.lineage(from))
-        .await?;
+    // A recovery loses a bank's new key, and its last payments. Told only that the key is unknown,
+    // the bank would never learn of the loss.
+    let may_have_lost = |link: &Link| {
+        matches!(
+            link.claims().completeness,
+            Completeness::LossAccepted { .. } | Completeness::MajorityAttested { .. }
+        )
+    };
+    let find = || match api.service.lineage(from) {
+        Ok(lineage) if lineage.links.iter().any(may_have_lost) => Ok(lineage),
+        _ if is_unlisted => Err(unknown_key(key)),
+        found => found,
+    };
+    let json = api.lineages.json(&key, find).await?;
     Ok(([(CONTENT_TYPE, JSON)], json).into_response())
 }
 

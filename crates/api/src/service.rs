@@ -5,7 +5,7 @@ use bytes::Bytes;
 use kedge_books::{Precondition, Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
-use kedge_trust::{Checkpoint, Code, Fingerprint, Lineage, Seqno};
+use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
 pub use kedge_wire::{Progress, Readiness, Role, Status};
 
 use super::query::{Answer, Query};
@@ -110,6 +110,11 @@ pub trait Service: Send + Sync + 'static {
     /// with the service key's signature on it.
     fn signed_checkpoint(&self) -> Option<(Checkpoint, Bytes)> {
         None
+    }
+
+    /// The service's signature on `asked`, made since the call, if this node is that mirror.
+    async fn admission(&self, _asked: Admission) -> Result<Bytes, Refusal> {
+        Ok(Bytes::new())
     }
 
     fn peer_kind(&self, key: &Fingerprint) -> PeerKind;

@@ -22,6 +22,9 @@ use crate::{Client, Error};
 /// The longest reference, an id and a cursor fit, with every byte escaped.
 const LONGEST_QUERY: usize = 6 << 10;
 
+/// How long an attempt that cannot be repeated is waited for before another node is tried.
+const LAST_WORD: Duration = Duration::from_secs(10);
+
 impl Client {
     /// Makes payments as request number `sequence` on one of the bank's channels. Making the
     /// same call again returns the same results and moves no money.
@@ -91,7 +94,15 @@ impl Client {
         let body = json(&ChangesRequest {
             changes: changes.into(),
         });
-        self.call("/v1/directory", Some(body)).await.map(drop)
+        // Once the caller's own key is revoked, no node will answer a second attempt.
+        let own = (self.route.transport.key).map(|key| Change::RevokeKey { key });
+        let hold = match own.is_some_and(|own| changes.contains(&own)) {
+            true => LAST_WORD,
+            false => Duration::ZERO,
+        };
+        self.call_held("/v1/directory", Some(body), hold)
+            .await
+            .map(drop)
     }
 
     /// The same in one attempt, at a leader that has too few sites to confirm any read.

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use kedge_follower::{Lead, Node, Proved, Refused, Seen, Stop, trace};
-use kedge_trust::{Anchor, Code, Fingerprint, Followed, Halt, Lineage, Seqno};
-use kedge_wire::{Problem, SignedCheckpoint, from_json};
+use kedge_trust::{Admission, Anchor, Code, Fingerprint, Followed, Halt, Hash, Lineage, Seqno};
+use kedge_wire::{ListedNode, Problem, SignedCheckpoint, from_json};
 use rustls::CertificateError::{BadSignature, UnknownIssuer};
 use rustls::Error::InvalidCertificate;
 use serde::de::DeserializeOwned;
@@ -104,13 +104,8 @@ async fn check_once(
     } else {
         trust.rank(node.connection.key())
     };
-    if let Some(key) = node.connection.key().filter(|_| rank != Rank::Replica)
-        && transport.is_revoked(node.connection, key).await
-    {
-        return Err(Failure::NotSent(format!(
-            "the service has revoked the key of https://{}",
-            node.connection.address
-        )));
+    if rank != Rank::Replica {
+        node.check_admitted(lead.anchor()).await?;
     }
     // Without this, a bank that is told nothing more before a disaster could not follow.
     let is_first =
@@ -176,11 +171,22 @@ pub(crate) async fn check_replica(node: &Connection, trust: &Arc<Trust>) -> Resu
 }
 
 /// The identity that a node says is its own, if its certificate bears that out, and its pins.
-pub(crate) async fn claimed(node: &Connection) -> Option<(Anchor, Option<Followed>)> {
-    let lineage: Lineage = from_json(&node.ask("/v1/succession", None).await.ok()?.body).ok()?;
+pub(crate) async fn claimed(
+    node: &Connection,
+    held: Fingerprint,
+) -> Option<(Anchor, Option<Followed>)> {
+    let reply = match node.ask("/v1/succession", None).await {
+        // A key that a recovery may have lost is told only of the way across that recovery.
+        Err(refusal) if refusal.code() == Some(Code::UnknownKey) => {
+            node.ask(&format!("/v1/succession?from={held}"), None).await
+        }
+        reply => reply,
+    };
+    let lineage: Lineage = from_json(&reply.ok()?.body).ok()?;
     let claimed = Anchor::from_pem(lineage.certificate.as_bytes()).ok()?;
     node.is_under(&claimed).ok()?;
-    let followed = lineage.accept(&claimed).ok();
+    let own = lineage.since(claimed.fingerprint()).unwrap_or(lineage);
+    let followed = own.accept(&claimed).ok();
     Some((claimed, followed))
 }
 
@@ -284,6 +290,25 @@ impl<'a> Asked<'a> {
         }
     }
 
+    /// Has a node that is no replica show that the service has not revoked it.
+    async fn check_admitted(&self, anchor: &Anchor) -> Result<(), Failure> {
+        let mirror = self.connection.key().unwrap_or(Fingerprint([0; 32]));
+        let challenge = Hash(rand::random());
+        let (asked, path) = (
+            Admission { mirror, challenge },
+            format!("/v1/nodes/{mirror}?challenge={challenge}"),
+        );
+        let why = match self.get::<ListedNode>(&path).await {
+            Ok(answer) if asked.is_proved_by(&answer.signed, anchor) => return Ok(()),
+            Ok(_) => "the service did not sign its answer".into(),
+            Err(failure) => failure.to_string(),
+        };
+        Err(Failure::NotSent(format!(
+            "https://{} is no replica, and has not shown that it is an admitted mirror: {why}",
+            self.connection.address
+        )))
+    }
+
     fn offered(&self, mut proved: Proved) -> Proved {
         proved
             .newest
@@ -311,7 +336,9 @@ impl<'a> Asked<'a> {
             }
         };
         let claimed = match claimed {
-            None => self::claimed(node).await.map(|(claimed, _)| claimed),
+            None => self::claimed(node, held.anchor.fingerprint())
+                .await
+                .map(|(claimed, _)| claimed),
             known => known,
         };
         // A recovery that admits no loss lists none, and accepting it gives up the checkpoint.

@@ -1,4 +1,4 @@
-//! What a caller asks of the replicas before it believes another node.
+//! What a caller asks of the replicas before it leaves them.
 //!
 //! Operators approve a recovery of replicas that they wrongly take for dead. A bank that can still
 //! pay there would leave for a second ledger. Only a replica's own key may say so: a thief of the
@@ -12,10 +12,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hyper::http::uri::Authority;
-use kedge_trust::{Anchor, Checkpoint, Fingerprint, Roster, RosterEntry};
-use kedge_wire::{ListedNode, SignedCheckpoint, from_json};
-use rand::seq::SliceRandom;
-use tokio::time::sleep;
+use kedge_trust::{Anchor, Checkpoint, Roster, RosterEntry};
+use kedge_wire::{SignedCheckpoint, from_json};
 
 use crate::connection::Connection;
 use crate::route::parse;
@@ -24,8 +22,6 @@ use crate::transport::Transport;
 /// A replica that gives no sign of life for the first is dark, however far away it is. The time for
 /// which it has been silent already counts. One that does has the second to answer.
 const WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
-/// The next replica is asked about a mirror when the last has taken this long.
-const HEAD_START: Duration = Duration::from_millis(50);
 
 impl Transport {
     /// Whether a replica of one of these identities confirms a read under it now.
@@ -46,38 +42,6 @@ impl Transport {
         while let Some(answer) = answers.next().await {
             if answer.is_some() {
                 return true;
-            }
-        }
-        false
-    }
-
-    /// Whether a replica says that the service no longer lists `node`.
-    ///
-    /// A mirror's certificate outlasts its revocation, and its replies are not signed. A thief of
-    /// its key would give a bank any balance, beside a checkpoint that it had copied.
-    pub(crate) async fn is_revoked(self: &Arc<Self>, node: &Connection, key: Fingerprint) -> bool {
-        let (anchor, replicas) = (self.trust.newest(), self.trust.replicas());
-        // The thief may have kept the roster from a new client, which then asks any other node.
-        let is_witness = |other: &Connection| {
-            (replicas.is_empty() || lists(&replicas, other))
-                && other.key() != Some(key)
-                && other.is_under(&anchor).is_ok()
-        };
-        let mut addresses = self.ways_to(&replicas);
-        addresses.retain(|address| *address != node.address);
-        addresses.shuffle(&mut rand::rng());
-        let path = format!("/v1/nodes/{key}");
-        let ask = async |address: Authority, place: u32| {
-            sleep(HEAD_START * place).await;
-            from_json::<ListedNode>(&self.ask(&address, is_witness, &path).await?).ok()
-        };
-        let mut answers = FuturesUnordered::new();
-        for (address, place) in addresses.into_iter().zip(0..) {
-            answers.push(ask(address, place));
-        }
-        while let Some(answer) = answers.next().await {
-            if let Some(answer) = answer {
-                return !answer.listed;
             }
         }
         false

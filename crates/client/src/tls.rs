@@ -7,7 +7,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use kedge_trust::{Anchor, certificate_from_pem, read_pem};
+use kedge_trust::{Anchor, Fingerprint, certificate_fingerprint, certificate_from_pem, read_pem};
 use kedge_wire::without_byte_order_mark;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier};
@@ -21,9 +21,14 @@ use tokio_rustls::TlsConnector;
 use crate::Error;
 use crate::error::unusable;
 
-/// Connects as the holder of `key`.
-pub(crate) fn connector(certificate: &Path, key: &Path) -> Result<TlsConnector, Error> {
-    let identity = SingleCertAndKey::from(read_identity(certificate, key)?);
+/// Connects as the holder of `key`, whose fingerprint it also gives.
+pub(crate) fn connector(
+    certificate: &Path,
+    key: &Path,
+) -> Result<(TlsConnector, Option<Fingerprint>), Error> {
+    let identity = read_identity(certificate, key)?;
+    let fingerprint = certificate_fingerprint(&identity.cert[0]).ok();
+    let identity = SingleCertAndKey::from(identity);
     let provider = aws_lc_rs::default_provider();
     let verifier = HoldsKey(provider.signature_verification_algorithms);
     let mut config = ClientConfig::builder_with_provider(provider.into())
@@ -34,7 +39,7 @@ pub(crate) fn connector(certificate: &Path, key: &Path) -> Result<TlsConnector, 
         .with_client_cert_resolver(Arc::new(identity));
     config.alpn_protocols = vec![b"h2".to_vec()];
     config.resumption = Resumption::disabled();
-    Ok(Arc::new(config).into())
+    Ok((Arc::new(config).into(), fingerprint))
 }
 
 /// Checks that `anchor` issued `certificate` for `host`, as a handshake usually does.

@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use hyper::http::uri::Authority;
 use kedge_follower::Refused;
-use kedge_trust::{Anchor, Checkpoint, Code, Followed};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Followed};
 use kedge_wire::{SignedCheckpoint, from_json};
 use parking_lot::Mutex;
 use tokio_rustls::TlsConnector;
@@ -29,6 +29,8 @@ const PIN_GAP: Duration = Duration::from_secs(1);
 pub(crate) struct Transport {
     pub(crate) trust: Arc<Trust>,
     pub(crate) given: Vec<Authority>,
+    /// The caller's own.
+    pub(crate) key: Option<Fingerprint>,
     pulses: Mutex<HashMap<Authority, Arc<Pulse>>>,
     tls: TlsConnector,
     links: Mutex<HashMap<Authority, Arc<Flight<Arc<Link>>>>>,
@@ -52,8 +54,10 @@ pub(crate) struct Checked {
 
 impl Transport {
     pub(crate) fn new(settings: &Settings) -> Result<Self, Error> {
+        let (tls, key) = tls::connector(&settings.certificate, &settings.key)?;
         Ok(Self {
-            tls: tls::connector(&settings.certificate, &settings.key)?,
+            tls,
+            key,
             trust: Arc::new(Trust::open(settings)?),
             given: (settings.urls.iter().map(|url| parse(url))).collect::<Result<_, _>>()?,
             pulses: Mutex::default(),
@@ -207,7 +211,8 @@ impl Transport {
 
     /// The identity that a node says is its own, if its certificate bears that out.
     pub(crate) async fn claimed(&self, address: &Authority) -> Option<(Anchor, Option<Followed>)> {
-        follow::claimed(&self.link(address).await.ok()?.connection).await
+        let held = self.trust.anchor().fingerprint();
+        follow::claimed(&self.link(address).await.ok()?.connection, held).await
     }
 
     /// Whether the service has moved on from `checked`, or its node has fallen silent.

@@ -60,7 +60,19 @@ impl Lead {
         }
         let waits = self.is_successor() && matches!(seen, Seen::Node(_));
         let ask = |checkpoint| self.ask(node, checkpoint, waits);
-        let answers = try_join_all(checkpoints.iter().map(ask)).await?;
+        let answers = match (
+            try_join_all(checkpoints.iter().map(ask)).await,
+            provisional,
+            seen,
+        ) {
+            (Err(Stop::Later(refusal)), Some(loss), Seen::Bank { .. })
+                if refusal.code() == Some(Code::UnknownKey) =>
+            {
+                let why = "it does not list this caller's key, which may have been lost too";
+                return Err(self.halt(loss.halt().clone(), Some(why.into())));
+            }
+            (answers, ..) => answers?,
+        };
         let (mut owed, mut lacks, mut held) = (None, false, None);
         for (checkpoint, answer) in checkpoints.into_iter().zip(answers) {
             match (answer, provisional, seen) {

@@ -50,6 +50,8 @@ enum Twist {
     Closed,
     Silent,
     Unread,
+    /// The successor does not list the caller's key.
+    Unlisted,
     Stranger,
     NoKedge,
     SignsWithOtherKey,
@@ -110,6 +112,8 @@ const SCRIPTS: &[(&str, Twist, &str, &str)] = {
         ("all-replicas-lost", ParentCommits, "later", "follows"),
         ("all-replicas-lost", Closed, "later", "later"),
         ("all-replicas-lost", Unread, "history_unread", "later"),
+        ("all-replicas-lost", Unlisted, "loss_accepted", "later"),
+        ("lossless", Unlisted, "later", "later"),
         ("attested-disks", Objects, "disks_attested", "follows"),
         ("attested-disks", Forked, "history_diverged", "sets_aside"),
         ("superseded", Nothing, "follows", "follows"),
@@ -209,6 +213,7 @@ fn record(case: &Case, &(_, twist, bank, node): &(&str, Twist, &str, &str)) -> C
     };
     answers.insert(from(first.unwrap_or(held.key()).fingerprint()), lineage);
     let closed = (twist == Twist::Closed).then(|| refusal(503, Code::Recovering));
+    let closed = closed.or((twist == Twist::Unlisted).then(|| refusal(403, Code::UnknownKey)));
     let proved = match twist {
         Twist::Shorter => refusal(409, Code::HistoryDiverged),
         Twist::Unread => refusal(503, Code::HistoryUnread),

@@ -12,7 +12,7 @@ use kedge_follow::{Search, unless_inquiry};
 use kedge_peer::Stream;
 use kedge_protocol::{AnchorFile, Refusal};
 use kedge_tasks::watch;
-use kedge_trust::{Checkpoint, Code, Fingerprint, Lineage, Seqno};
+use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -149,6 +149,10 @@ impl Service for MirrorNode {
 
     fn signed_checkpoint(&self) -> Option<(Checkpoint, Bytes)> {
         self.mirror().mirror_status.lock().checkpoint.clone()
+    }
+
+    async fn admission(&self, asked: Admission) -> Result<Bytes, Refusal> {
+        self.mirror().admission(asked).await
     }
 
     fn peer_kind(&self, key: &Fingerprint) -> PeerKind {

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytes::Bytes;
 use kedge_api::query::{Answer, Query, from_state};
 use kedge_api::service::{Progress, Readiness, Role, Status, no_ancestor, no_succession_yet};
 use kedge_books::Principal;
 use kedge_protocol::Refusal;
-use kedge_trust::{Anchor, Fingerprint, Lineage, Seqno, links_between};
+use kedge_trust::{Admission, Anchor, Fingerprint, Lineage, Seqno, links_between};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Mirror;
@@ -283,6 +284,16 @@ impl Mirror {
             }
         };
         Some(lineage).filter(is_whole).ok_or_else(no_succession_yet)
+    }
+
+    pub(super) async fn admission(&self, asked: Admission) -> Result<Bytes, Refusal> {
+        if asked.mirror != Fingerprint::of_spki(&self.home.setup.spki) {
+            return Ok(Bytes::new());
+        }
+        let replicas = self.books.applied().and_then(|applied| applied.replicas());
+        self.uplink
+            .admission(&replicas.ok_or_else(not_ready)?, asked.challenge)
+            .await
     }
 
     pub(super) async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {

@@ -14,7 +14,7 @@ use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
 use kedge_peer::{CallError, Dialer, Network, Race, Stream};
 use kedge_protocol::{Refusal, Trailing};
-use kedge_trust::{Code, Evidence, Fingerprint};
+use kedge_trust::{Code, Evidence, Fingerprint, Hash};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -182,16 +182,33 @@ impl Uplink {
         replicas: &[Member],
         evidence: &Evidence,
     ) -> Result<Bytes, Refusal> {
-        // A replica of release 0.3.0 gives no root, and would hang up on the reads that are under way.
-        let confirmed = self.call(replicas, 1, &Call::Confirm, CONFIRM_WITHIN).await;
-        if matches!(confirmed, Ok((_, Reply::Confirmed(_, Trailing(None))))) {
-            return Err(unexpected());
-        }
         let call = Call::Manifest(evidence.encode());
-        match self.call(replicas, 1, &call, ANSWER_WITHIN).await? {
-            (_, Reply::Manifest(manifest)) => Ok(manifest),
+        match self.call_upgraded(replicas, &call).await? {
+            Reply::Manifest(manifest) => Ok(manifest),
             _ => Err(unexpected()),
         }
+    }
+
+    /// The service's signed word that this mirror is admitted now.
+    pub async fn admission(&self, replicas: &[Member], challenge: Hash) -> Result<Bytes, Refusal> {
+        match self
+            .call_upgraded(replicas, &Call::Admission(challenge))
+            .await?
+        {
+            Reply::Admission(signed) => Ok(signed),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// A replica of release 0.3.0 gives no root, and would hang up on the reads that are under way.
+    async fn call_upgraded(&self, replicas: &[Member], call: &Call) -> Result<Reply, Refusal> {
+        let confirmed = self.call(replicas, 1, &Call::Confirm, CONFIRM_WITHIN).await;
+        if matches!(confirmed, Ok((_, Reply::Confirmed(_, Trailing(None))))) {
+            return Err(Refusal::catching_up(
+                "this mirror's replica has yet to be upgraded; ask a replica",
+            ));
+        }
+        Ok(self.call(replicas, 1, call, ANSWER_WITHIN).await?.1)
     }
 
     /// Makes the next call go to another node.

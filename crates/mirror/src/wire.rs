@@ -81,6 +81,8 @@ pub enum Call {
     },
     /// The manifest that this encoded evidence names. Release 0.3.0 hangs up instead.
     Manifest(Vec<u8>),
+    /// The caller's signed admission, for this challenge. Release 0.3.0 hangs up instead.
+    Admission(Hash),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,6 +93,7 @@ pub enum Reply {
     Answer(Answer),
     Certificate(Vec<u8>),
     Manifest(Bytes),
+    Admission(Bytes),
 }
 
 /// A reply, with the identity under which it was made.

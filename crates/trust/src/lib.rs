@@ -19,6 +19,7 @@
 //! Suggested reading order: `merkle`, `envelope`, `link`, `chain`, `proven`, `receipt`. The byte
 //! formats are in `docs/formats/signed.md`.
 
+mod admission;
 mod approval;
 mod banks_follow;
 mod block;
@@ -52,6 +53,7 @@ mod signed;
 mod succession;
 mod time;
 
+pub use admission::Admission;
 pub use approval::Approval;
 pub use banks_follow::BanksFollow;
 pub use block::BlockHeader;

@@ -173,9 +173,14 @@ pub struct NamedChannel {
 }
 
 /// Whether a key is that of a replica, a spare or a mirror of the service.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ListedNode {
     pub listed: bool,
+    /// The key and the challenge under the service's signature: a `COSE_Sign1`, in hex. Empty unless
+    /// a mirror is asked about its own key, with a challenge.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub signed: Vec<u8>,
 }
 
 /// Transactions in ledger order.

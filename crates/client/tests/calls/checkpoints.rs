@@ -1,12 +1,16 @@
 //! Which checkpoints a client stores, and when it withholds the reply that came with one.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::Principal;
+use bytes::Bytes;
 use kedge_client::wire::SignedCheckpoint;
 use kedge_client::{Client, Error};
 use kedge_protocol::Refusal;
-use kedge_trust::{Checkpoint, Code, Epoch, Hash, LedgerId, Roster, Seqno, ServiceKey};
+use kedge_trust::{
+    Admission, Checkpoint, Code, Epoch, Fingerprint, Hash, LedgerId, Roster, Seqno, ServiceKey,
+};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use crate::stage::{Stage, impatient, payments};
@@ -20,12 +24,8 @@ fn at(seqno: u64) -> Checkpoint {
 
 /// A node that no roster lists, of a ledger that ends at seqno 9, and a bank that calls it.
 async fn mirror() -> (Stage, Client) {
-    mirrors(1).await
-}
-
-async fn mirrors(count: usize) -> (Stage, Client) {
     let (stage, identity, ledger) = (
-        Stage::new(count).await,
+        Stage::new(1).await,
         ServiceKey::generate(),
         LedgerId::generate(),
     );
@@ -40,6 +40,7 @@ async fn mirrors(count: usize) -> (Stage, Client) {
             proof: Vec::new(),
         });
     }
+    stage.nodes[0].script.lock().admits = Some(Box::new(move |asked| asked.sign(&identity)));
     let bank = stage.bank("bank");
     (stage, bank)
 }
@@ -101,21 +102,39 @@ async fn a_mirrors_refusal_of_a_write_is_not_believed() {
 }
 
 #[tokio::test]
-async fn a_mirror_that_the_service_has_revoked_is_not_read() {
-    let (stage, bank) = mirrors(2).await;
-    stage
-        .nodes
-        .iter()
-        .for_each(|node| node.script.lock().is_plain = true);
-    let read = bank
-        .with_patience(Duration::from_secs(1))
-        .sequence("gw")
-        .await;
-    assert!(matches!(read, Err(Error::Unavailable { .. })), "{read:?}");
-    let (key, role) = (
-        stage.nodes[0].key.fingerprint(),
-        Principal::Mirror("first".into()),
-    );
-    stage.nodes[1].script.lock().keys.insert(key, role);
+async fn a_mirror_is_read_only_on_the_services_fresh_word_for_its_key() {
+    let (stage, bank) = mirror().await;
+    let script = &stage.nodes[0].script;
+    let sign = Arc::new(Mutex::new(script.lock().admits.take().unwrap()));
+    script.lock().is_plain = true;
+    let answer_with = |forge: fn(Admission, &dyn Fn(Admission) -> Bytes) -> Bytes| {
+        let sign = sign.clone();
+        script.lock().admits = Some(Box::new(move |asked| forge(asked, &**sign.lock())));
+    };
+    let is_unread = async || {
+        let read = bank
+            .with_patience(Duration::from_secs(1))
+            .sequence("gw")
+            .await;
+        matches!(read, Err(Error::Unavailable { .. }))
+    };
+    assert!(is_unread().await, "no word");
+    answer_with(|asked, sign| {
+        sign(Admission {
+            challenge: Hash([0; 32]),
+            ..asked
+        })
+    });
+    assert!(is_unread().await, "an old word");
+    answer_with(|asked, sign| {
+        sign(Admission {
+            mirror: Fingerprint([0; 32]),
+            ..asked
+        })
+    });
+    assert!(is_unread().await, "another mirror's");
+    answer_with(|asked, _| asked.sign(&ServiceKey::generate()));
+    assert!(is_unread().await, "another service's");
+    answer_with(|asked, sign| sign(asked));
     bank.sequence("gw").await.unwrap();
 }

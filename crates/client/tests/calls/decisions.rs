@@ -1,5 +1,7 @@
 //! A person's decision to accept a loss, made while a node is being checked.
 
+use std::sync::Arc;
+
 use kedge_client::Error;
 use kedge_client::wire::SignedCheckpoint;
 use kedge_trust::{Checkpoint, Epoch, Hash, LedgerId, Lineage, Roster, Seqno, ServiceKey};
@@ -11,7 +13,7 @@ async fn accept_during_a_check(is_by_another_process: bool) {
     let stage = Stage::new(1).await;
     let (node, identity, ledger) = (
         &stage.nodes[0],
-        ServiceKey::generate(),
+        Arc::new(ServiceKey::generate()),
         LedgerId::generate(),
     );
     let roster = Roster::after(None, ledger, identity.public().fingerprint(), Vec::new());
@@ -29,6 +31,8 @@ async fn accept_during_a_check(is_by_another_process: bool) {
         });
     };
     stage.issue(&identity);
+    let key = identity.clone();
+    node.script.lock().admits = Some(Box::new(move |asked| asked.sign(&key)));
     stage.hand_out(anchor.pem());
     node.script.lock().lineage = Some(Lineage {
         certificate: anchor.pem().into(),

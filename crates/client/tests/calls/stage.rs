@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use kedge_api as api;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::PeerKind;
@@ -17,7 +18,8 @@ use kedge_peer::Stream;
 use kedge_peer::tls::NodeKey;
 use kedge_protocol::Refusal;
 use kedge_trust::{
-    Checkpoint, Epoch, Fingerprint, LedgerId, Lineage, Seqno, ServiceKey, generate_credentials,
+    Admission, Checkpoint, Epoch, Fingerprint, LedgerId, Lineage, Seqno, ServiceKey,
+    generate_credentials,
 };
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -59,6 +61,8 @@ pub struct Script {
     pub proves: Option<SignedCheckpoint>,
     /// Its answer to `GET /v1/succession`.
     pub lineage: Option<Lineage>,
+    /// Its answer to `GET /v1/nodes/KEY`, for the admission that was asked for.
+    pub admits: Option<Box<dyn Fn(Admission) -> Bytes + Send>>,
 }
 
 impl Stage {
@@ -266,6 +270,12 @@ impl Service for Node {
     }
 
     async fn committed_beyond(&self, _: Seqno) {}
+
+    async fn admission(&self, asked: Admission) -> Result<Bytes, Refusal> {
+        let script = self.script.lock();
+        let sign = script.admits.as_ref().ok_or_else(Refusal::no_leader)?;
+        Ok(sign(asked))
+    }
 
     fn peer_kind(&self, _: &Fingerprint) -> PeerKind {
         PeerKind::Trusted

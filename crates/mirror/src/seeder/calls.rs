@@ -4,13 +4,13 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use kedge_api::feed::ReplicaStatus;
-use kedge_books::Member;
+use kedge_books::{Member, Principal};
 use kedge_peer::tls::host_and_port;
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::{Refusal, Trailing};
 use kedge_tasks::offload;
 use kedge_tasks::pool::Pool;
-use kedge_trust::{Code, Evidence, Fingerprint};
+use kedge_trust::{Admission, Code, Evidence, Fingerprint};
 use tokio::sync::SemaphorePermit;
 
 use super::{CALL_SLOTS, Visit};
@@ -50,6 +50,15 @@ impl Visit {
             Call::Confirm => {
                 let point = self.source.confirm().await?;
                 Reply::Confirmed(point.seqno, Trailing(Some(point.root)))
+            }
+            Call::Admission(challenge) => {
+                self.source.confirm().await?;
+                let (now, mirror) = (self.source.replica_status(), self.mirror.key);
+                let role = now.and_then(|now| now.directory.principal(&mirror));
+                if !matches!(role, Some(Principal::Mirror(_))) {
+                    return Err(not_admitted());
+                }
+                Reply::Admission(Admission { mirror, challenge }.sign(&replica.signer.key))
             }
             Call::Query(caller, query) => {
                 let _room = self.room_to_read()?;

@@ -1,0 +1,56 @@
+"""A client reads from a mirror only on the service's fresh word that it is admitted."""
+
+import json
+import subprocess
+import sys
+from urllib.parse import urlsplit
+
+import pytest
+from bank_programs import Desk
+from rig import LONG, THREE, program, require, within
+from test_client_doubts import lying, stolen
+
+from kedge import Unavailable
+
+READER = """
+import json, sys
+from kedge import Client
+with Client(**json.loads(sys.argv[1])) as bank:
+    print(json.dumps({"balance": bank.account("B").balance}))
+"""
+
+
+def test_a_bank_that_reaches_no_replica_does_not_believe_a_revoked_mirror(site):
+    """The thief repeats the answers that the mirror gave while it was admitted."""
+    service, answers = site.service(names=(*THREE, "mirror1")), {}
+    desk, files = Desk(service, site.dir / "desk", THREE), stolen(service, "mirror1", site.dir)
+
+    def answer(_, path):
+        status, reply = service.call("mirror1", path)
+        if status == 200:
+            answers[urlsplit(path).path] = reply | ({"balance": 777} if "balance" in reply else {})
+        return 200, answers.get(urlsplit(path).path, {})
+
+    def balance(url, patience):
+        with desk.client(urls=[url], patience=patience) as bank:
+            return bank.account("B").balance
+
+    with lying(*files, answer) as url:
+        require(within(LONG, lambda: balance(url, LONG) == 777), "the mirror's key was not used")
+        service.operate("mirror", "revoke", "mirror1")
+        service.kill()
+        with pytest.raises(Unavailable):
+            balance(url, 2)
+
+
+def test_a_bank_that_reaches_only_a_mirror_reads_there(isolated_site):
+    service, network = isolated_site.service(names=(*THREE, "mirror1")), isolated_site.network
+    service.pay(3)
+    desk, group = Desk(service, isolated_site.dir / "desk", ["mirror1"]), network.group_of(999)
+    network.block(service.ports_of(*THREE), [group])
+    files = "--identity", desk.identity, "--cert", desk.certificate, "--key", desk.key
+    for reader in (
+        [program(), "--json", "balance", "B", "--url", *desk.urls, *files, "--timeout", str(LONG)],
+        [sys.executable, "-c", READER, json.dumps(desk.settings(), default=str)],
+    ):
+        assert json.loads(subprocess.check_output(reader, group=group))["balance"] == 3

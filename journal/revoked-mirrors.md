@@ -1,0 +1,20 @@
+# A client that reached no replica believed a revoked mirror
+
+Found by a model, testing the keys. A mirror's certificate outlasts its revocation, so a thief of its key could give a bank any balance.
+[The first fix](unverified-nodes.md) asked a replica about the mirror, and believed the mirror if none answered.
+
+**Fix.** The mirror brings the proof. The client gives it 32 random bytes, and a replica signs those and the mirror's key
+with the service key, after a confirmed read of the directory. A mirror that can answer reads at all can reach a
+replica, so a bank that reaches only mirrors loses nothing. With no proof the mirror is not read. This replaces the question to the replicas.
+
+| rejected | why |
+| --- | --- |
+| Remember each revocation that was seen | It does nothing for a client that never saw it |
+| Believe no mirror unless a replica answers | It cuts off every reader whose network has only mirrors |
+| Certificates that expire | They would make reads depend on clocks, and those already issued would last |
+
+**Cost.** Three confirmed round trips from the mirror to a replica, for each connection and minute. A new signed
+statement and a new call. Until the mirrors and replicas are upgraded, an upgraded client reads at replicas only. The
+Python client without its dependencies verifies no signature, and is not protected.
+
+**Tests.** `field/test_revoked_mirrors.py`, `crates/client/tests/calls/checkpoints.rs`.
