@@ -105,7 +105,16 @@ def test_a_bank_that_has_halted_does_not_pay_at_lost_replicas_that_return(site):
         assert [desk.pay(by) for by in BOTH] == ["loss_accepted"] * 2
 
 
-def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site):
+@pytest.mark.parametrize(
+    "read",
+    [
+        lambda reader, cursor: reader.page(cursor=cursor),
+        lambda reader, _: reader.page(1),
+        lambda reader, _: reader.transaction(10**6),
+    ],
+    ids=["cursor", "page", "not_found"],
+)
+def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site, read):
     service = site.service(names=(*THREE, "mirror1"), snapshot_every=200)
     service.pay(300)
     service.stop(*THREE)
@@ -125,7 +134,7 @@ def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site):
 
         require(within(LONG, has_caught_up), "the mirror did not catch up")
         with pytest.raises(Halted, match="history_diverged"):
-            reader.page(cursor=cursor)
+            read(reader, cursor)
     assert desk.pay("command") == "history_diverged"
 
 

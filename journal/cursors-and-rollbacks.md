@@ -14,4 +14,8 @@ It is a 503 if the cursor's last transaction is in a segment that cannot be read
 
 **Test.** `field/test_cursors_after_a_rollback.py`.
 
+A refusal carries no checkpoint, so a mirror that had gone on with the new history could also tell an open connection
+that a payment did not exist. Clients now have a mirror prove its history before they pass on its 400, 404 or 409, which
+costs a round trip (`field/test_client_halts.py`). A replica cannot be rolled back without closing its connections.
+
 Also mended here: a feed whose `until` had passed asked again without a pause, in both clients (`field/test_readers.py`).

@@ -133,6 +133,10 @@ class Route:
             if body is not None and not on.is_replica and response.code != "read_only":
                 kind = Broken if response.leaves_doubt else NotSent
                 raise kind(f"{on.url} is no listed replica: HTTP status {response.status}")
+            # A refusal has no checkpoint. A mirror that has gone on with a rolled-back history
+            # would say that a payment does not exist, on a connection that was checked before.
+            if response.status in (400, 404, 409) and not on.is_replica:
+                self._caller.prove_again(on)
             return response
         # A thief has a mirror's key, and its certificate outlasts its revocation. A bank turns to
         # it while the replicas are down. It says "settled", and no ledger ever saw the payment.

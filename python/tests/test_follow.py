@@ -51,6 +51,7 @@ def test_a_node_that_no_roster_lists_is_not_believed_when_it_says_settled(
     with bank(cluster, held) as client:
         client.recoveries()
     monkeypatch.setattr(Trust, "rank", lambda *_: "other")
+    monkeypatch.setattr("kedge.check.admits", lambda *_: True)
     with bank(cluster, held, patience=15) as client, pytest.raises(OutcomeUnknown):
         client.channel("unlisted", sequence=0).pay(ONE)
     monkeypatch.undo()

@@ -122,6 +122,17 @@ impl Transport {
                     false => Failure::NotSent(story),
                 });
             }
+            // A refusal has no checkpoint. A mirror that has gone on with a rolled-back history would
+            // say that a payment does not exist, on a connection that was checked before.
+            Err(
+                refusal @ Failure::Answered {
+                    status: 400 | 404 | 409,
+                    ..
+                },
+            ) if on.pass.rank != Rank::Replica => {
+                let proved = follow::prove_again(node, &self.trust).await;
+                return Err(proved.inspect_err(|_| on.doubt()).err().unwrap_or(refusal));
+            }
             reply => reply?,
         };
         // A thief has a mirror's key, and its certificate outlasts its revocation. A bank turns to
