@@ -7,7 +7,7 @@ import pytest
 from network import private_network
 from operators import add_clean_machines, await_archive, kept, loss_after, settle, take_images
 from outages import lose_disks, repeat_until_done
-from rig import LONG, THREE, empty, expect, kedge, open_segment, within
+from rig import LONG, THREE, empty, expect, kedge, known_issue, open_segment, within
 
 
 def archived_service(site, payments):
@@ -67,18 +67,29 @@ def test_a_shorter_rival_in_the_archive_dates_the_loss(site):
     assert kept(service) == 600
 
 
-@pytest.mark.parametrize("paid_since", [0, 300])
-def test_a_planted_successor_is_ignored(site, paid_since):
+LIKE_ROOTS = known_issue("a stranger's successor that accepts a loss is taken for a real one")
+
+
+@pytest.mark.parametrize(
+    ("made_by", "paid_since"),
+    [("import", 0), ("import", 300), pytest.param("loss", 0, marks=LIKE_ROOTS)],
+)
+def test_a_planted_successor_is_ignored(site, made_by, paid_since):
     service, backup = archived_service(site, 1500), site.dir / "backup"
     repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
     stranger = site.machines(site.dir / "stranger", THREE[:1])
     stranger.init(banks=["bank"])
     empty(stranger.data(THREE[0]))
-    stranger.start(flags=["--hold", "--from", backup])
-    public = shutil.copy(service.identity, site.dir / "public.pem")
-    repeat_until_done(
-        stranger.recover, "--import", site.dir / "stranger.toml", "--identity", public
-    )
+    public = ("--identity", shutil.copy(service.identity, site.dir / "public.pem"))
+    if made_by == "import":
+        stranger.start(flags=["--hold", "--from", backup])
+        repeat_until_done(stranger.recover, "--import", site.dir / "stranger.toml", *public)
+    else:
+        service.kill()
+        shutil.copytree(backup, stranger.data(THREE[0]), dirs_exist_ok=True)
+        stranger.start(flags=["--hold"])
+        repeat_until_done(stranger.recover_as_advised, "--onto", THREE[0], *public)
+        service.start()
     stranger.kill()
     shutil.copy(open_segment(stranger.data(THREE[0])), site.dir / "store/ledger")
     copied_at = service.seqno + 1  # With the stranger's opening.

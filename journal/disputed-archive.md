@@ -14,3 +14,24 @@ nothing since, or if the noted runs are gone. The refusal then names the `--floo
 **Cost.** While a conflict is noted, a search reads the noted runs.
 
 **Test.** `field/test_disputed_archive.py`.
+
+# What the note did not settle
+
+**Found by** models, testing recovery. The tests are in `field/test_disputed_archive.py` and `field/test_rival_histories.py`.
+
+The note is written by whichever side is behind, and an idle clone is behind. So it shows a dispute, and never who is real. The
+rules are in [the internals](../docs/internals/ledger-end.md#a-disputed-archive).
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| After `archive init`, a clone's 200 payments became real | a note that had been seen to was ignored | it still lets a disk that served outrank the archive |
+| An idle clone's note made a backup beat 300 real payments | any other source outranked a disputed archive | only mirrors and disks that served do |
+| With all else lost, a clone's payments lay below the recorded loss, and could not be left out | nothing said where the other side ended | the note says; the loss begins there, and `--floor` cuts there |
+| After a rollback the service wrote more than it lost, and the loss was recorded 500 payments late | only the newest runs were followed | noted runs are put together backwards, and ranked as committed |
+| By reading: replicas of an ended identity noted their successor's runs, which then looked disputed | the note did not say who wrote it | such runs alarm, and dispute nothing |
+
+**No fix exists** for the choice itself when only the archive is left: swap the two sides, and the archive has the same bytes. The
+recovery keeps the longer history, since a dropped payment cannot be brought back, and the operator decides.
+
+**Cost.** Each search reads the note, at once with its other first requests. The note has two more fields, which 0.3.0 passes over.
+While a note is open, a recovery with too few disks records its loss from the dispute, however long ago that was.

@@ -19,8 +19,8 @@ every release refuses one with a stamp. A transaction that changes nothing needs
 a note on each node and an empty block. Appends, their answers and commit points have a last field that 0.3.0 passes over. Until the
 leader and a majority are upgraded, an upgraded node gives a 503 for a time after the last transaction.
 
-**What is left.** The floor lies in the data directories. If a recovery has none of the majority that stored it, and its replicas'
-clocks are behind that time, payments can be dated before it.
+**What is left.** The floor lies in the data directories, and [a recovery carries it over](recovery-leftovers.md). If a recovery has
+none of the majority that stored it, payments can be dated before it.
 
 **Test.** `field/test_final_times.py`.
 

@@ -73,4 +73,5 @@ Found by a model that attacked them. The tests are in `field/test_kept_tails.py`
 ## Not taken
 
 - Reading the archive in every lossless recovery. A planted file or a hung mount would then hold up a recovery that has its disks.
+  It was [taken later](false-lossless.md), with a limit.
 - Letting the minter take any later version when a loss is accepted. A plan approved far ahead would never lapse.

@@ -312,6 +312,11 @@ impl Directory {
         self.additions.acknowledged.contains(&(bank.into(), epoch))
     }
 
+    pub fn losses_acknowledged_by(&self, bank: &str) -> usize {
+        let all = self.additions.acknowledged.iter();
+        all.filter(|(name, _)| name == bank).count()
+    }
+
     /// The rosters and successions so far.
     pub fn lineage(&self) -> &LineageRecords {
         &self.lineage

@@ -9,6 +9,7 @@
 //! A [`LocalLedger`] belongs to the process and needs no key. Consensus borrows it as an
 //! [`OpenLedger`], and a fence only takes the loan back, so a recovery finds the state in memory.
 
+mod changes;
 mod end;
 mod ledger;
 pub mod lost;
@@ -24,6 +25,7 @@ use kedge_books::Directory;
 use kedge_protocol::Refusal;
 use kedge_trust::{Chain, Fingerprint, Seqno};
 
+pub use changes::changes_in;
 pub use end::Goal;
 pub use ledger::{LocalLedger, Summary};
 pub use open::{Applied, Loaded, OpenLedger};

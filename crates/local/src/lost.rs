@@ -7,6 +7,7 @@ mod listing;
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
+use kedge_books::Change;
 use kedge_rules::discard;
 use kedge_rules::ended::{self, Fate};
 use kedge_store::{
@@ -16,6 +17,7 @@ use kedge_store::{
 use kedge_trust::{Checkpoint, Epoch, Fingerprint, Link, Seqno};
 
 pub use self::listing::{Kept, Listing, Log, goes_on_from};
+use crate::changes::changes_of;
 
 /// An ended identity's log on this disk, as it compares with the ledger.
 pub(crate) struct EndedLog {
@@ -184,7 +186,7 @@ impl EndedLog {
             noted.withdraw(disk)?;
         }
         Ok(match self.is_lost() && branch.committed > branch.after {
-            true => Some(alarm(branch)),
+            true => Some(alarm(branch) + &revocations(disk, branch)),
             false => (self.is_damaged && self.is_behind_loss).then(|| {
                 format!(
                     "this node's log of identity {} is damaged, and may hold transactions whose loss \
@@ -252,6 +254,41 @@ pub fn alarms(disk: &dyn FileSource) -> Vec<String> {
         Ok(branches) => (branches.iter().filter(|it| !it.is_accepted).map(alarm)).collect(),
         Err(error) => vec![format!("cannot tell what this node has set aside: {error}")],
     }
+}
+
+/// Names the keys and nodes that a lost `branch` shut out.
+///
+/// A stolen key is revoked, and only a mirror that is down hears of it. The recovery lists the key
+/// again. Nothing can repeat the revocation unasked, since a retired key's signature proves nothing.
+fn revocations(disk: &dyn FileSource, branch: &LostBranch) -> String {
+    let (mut revoked, log) = (Vec::new(), Tail::read(disk, &branch.identity));
+    let read = log.and_then(|log| {
+        let Some(log) = log else { return Ok(()) };
+        listing::read_after(disk, &log, branch.after, |_, block| {
+            let lost = changes_of(block)
+                .into_iter()
+                .filter(|(at, _)| *at > branch.after);
+            revoked.extend(lost.filter_map(|(_, change)| match change {
+                Change::RevokeKey { key } => Some(format!("the key {key}")),
+                Change::RemoveReplica { name }
+                | Change::RemoveSpare { name }
+                | Change::RemoveMirror { name } => Some(format!("the node {name}")),
+                _ => None,
+            }));
+            Ok::<_, Error>(())
+        })
+    });
+    let mut words = String::new();
+    if !revoked.is_empty() {
+        words += &format!(
+            ". The lost part REVOKED {}: do that again for any that `kedge directory` still lists",
+            revoked.join(", ")
+        );
+    }
+    if let Err(error) = read {
+        words += &format!(". It could not be searched for revocations: {error}");
+    }
+    words
 }
 
 fn alarm(branch: &LostBranch) -> String {

@@ -143,8 +143,7 @@ impl Service for MirrorNode {
     }
 
     fn note_claim(&self, bank: &str, claimed: Checkpoint) {
-        let identity = self.mirror().swarm.anchor.fingerprint();
-        self.home.claims.note(identity, bank, claimed);
+        self.mirror().take_claim(bank, claimed);
     }
 
     fn signed_checkpoint(&self) -> Option<(Checkpoint, Bytes)> {

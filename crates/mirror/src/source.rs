@@ -10,12 +10,12 @@ use kedge_books::Principal;
 use kedge_peer::{self as peer, Limits, Stream};
 use kedge_protocol::{
     AskSource, Call, FetchEntries, FileCall, Refusal, ReplicaCall, Reply, Request, SourceReport,
-    files,
+    Trailing, files,
 };
 use kedge_rules::rights::{self, FileReader};
 use kedge_store::COMMIT;
 use kedge_tasks::offload;
-use kedge_trust::{Code, Fingerprint};
+use kedge_trust::{Checkpoint, Code, Fingerprint};
 
 use super::Mirror;
 
@@ -85,6 +85,13 @@ impl Mirror {
         }
     }
 
+    pub(super) fn take_claim(&self, bank: &str, claimed: Checkpoint) {
+        let directory = self.books.applied().map(|applied| applied.directory);
+        let under = (self.swarm.anchor.fingerprint(), directory.as_deref());
+        let is_current = self.mirror_status.lock().current;
+        self.home.claims.note(under, (bank, claimed), is_current);
+    }
+
     fn report(&self, asked: AskSource) -> SourceReport {
         let (home, identity) = (&self.home, asked.identity);
         home.name(&asked.replicas);
@@ -92,10 +99,14 @@ impl Mirror {
             home.news.send_replace(asked.replicas);
         }
         let (header, checkpoint) = home.log.end(&identity);
+        let directory = self.books.applied().map(|applied| applied.directory);
+        let current_at = self.mirror_status.lock().current_at;
+        let was_current_within = |span| current_at.is_some_and(|at| at.elapsed() < span);
         let mut report = SourceReport {
             header,
             checkpoint,
-            claims: home.claims.highest(&identity),
+            claims: home.claims.highest(&identity, directory.as_deref()),
+            late_claimants: Trailing(Some(home.claims.late(was_current_within))),
             ..SourceReport::default()
         };
         if asked.with_mirrors {

@@ -5,6 +5,8 @@ use kedge_books::Member;
 use kedge_trust::{Checkpoint, Fingerprint, Lineage};
 use serde::{Deserialize, Serialize};
 
+use crate::Trailing;
+
 /// Asks how far a mirror's log of `identity` goes. From an operator only.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AskSource {
@@ -29,4 +31,6 @@ pub struct SourceReport {
     pub mirrors: Vec<Member>,
     /// Given with the mirrors: the identity's rosters and policies.
     pub lineage: Option<Lineage>,
+    /// The banks that have made a claim since it was last current.
+    pub late_claimants: Trailing<Vec<String>>,
 }

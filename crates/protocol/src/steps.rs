@@ -448,6 +448,8 @@ pub struct DiskDetails {
     pub marked: Option<Checkpoint>,
     /// The latest time for which it knows a read to have been answered.
     pub time_floor: Option<Time>,
+    /// The banks that have made a claim since it last heard from a leader.
+    pub late_claimants: Vec<String>,
 }
 
 impl DiskReport {

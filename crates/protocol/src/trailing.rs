@@ -7,6 +7,12 @@ use serde::{Deserialize, Deserializer, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Trailing<T>(pub Option<T>);
 
+impl<T> Default for Trailing<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
 impl<T> Trailing<T> {
     pub fn is_none(&self) -> bool {
         self.0.is_none()

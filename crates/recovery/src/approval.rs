@@ -2,17 +2,14 @@
 
 use kedge_books::Plan::{Drill, Recovery};
 use kedge_books::{Member, Principal, Proposal};
-use kedge_trust::{BanksFollow, Completeness, RecoveryPlan};
+use kedge_trust::{BanksFollow, RecoveryPlan};
 
 use crate::{Attestation, Plan, Preview};
 
 impl Plan {
     /// What the operators are to approve, so that this does what `preview` says.
     pub fn proposal(&self, preview: &Preview) -> Proposal {
-        let accept_loss_after = match preview.completeness {
-            Completeness::LossAccepted { after, .. } => Some(after),
-            _ => self.attestation.accept_loss_after,
-        };
+        let accept_loss_after = (preview.accepts_loss_after).or(self.attestation.accept_loss_after);
         let planned = RecoveryPlan {
             onto: preview.onto.iter().map(Into::into).collect(),
             sites: preview.sites.clone(),

@@ -55,6 +55,9 @@ pub struct Plan {
     pub unreported: Option<Unreported>,
     /// How that run would have gone on.
     pub opening: Option<Opening>,
+    /// The operator's folder keeps the identity's opening, which may fill a hole in the history. So one
+    /// is refused as damage, for that to be handed in first.
+    pub has_opening: bool,
     /// The site of each node that names one.
     pub sites: BTreeMap<String, String>,
     /// The new epoch's replicas. `None` leaves the choice to the recovery.
@@ -118,6 +121,7 @@ impl Plan {
             published: BTreeMap::new(),
             unreported: None,
             opening: None,
+            has_opening: false,
             proposes: false,
             keep: Arc::new(|_, _| Ok(())),
             sites: BTreeMap::new(),

@@ -47,6 +47,9 @@ pub struct Preview {
     /// The machine that has that log.
     pub holder: String,
     pub completeness: Completeness,
+    /// The loss that a plan must accept. Too few disks may be left to finish even a lossless attempt.
+    #[serde(skip)]
+    pub accepts_loss_after: Option<Seqno>,
     /// With a loss: the highest signed commit point, which the recovered history will hold.
     pub floor: Option<Checkpoint>,
     #[serde(flatten)]
@@ -91,6 +94,8 @@ pub struct Findings {
     /// Those that did not answer, and may hold more.
     pub silent_mirrors: Vec<String>,
     pub banks: Vec<Claim>,
+    #[serde(skip)]
+    pub may_lose: bool,
     /// Where the time went: each search that asked the archive or another node, in order.
     pub searches: Vec<SearchCost>,
 }
@@ -137,7 +142,8 @@ pub enum SourceKind {
 pub struct Claim {
     pub name: String,
     pub seen: Seqno,
-    /// Whether the chosen history holds it, if that was compared by its root.
+    /// Whether the chosen history holds it, if that was compared by its root. A bank that has not
+    /// called since the service stopped may have been told of more, so its payments are never found.
     pub found: Option<bool>,
 }
 
@@ -232,12 +238,22 @@ impl fmt::Display for Findings {
                 "The bank {name:?} claims to have seen seqno {seen}, which is NOT FOUND."
             )?;
         }
-        if !self.banks.is_empty() && self.banks.iter().all(|claim| claim.found == Some(true)) {
-            let count = self.banks.len();
+        let banks = |found| {
+            let those = self.banks.iter().filter(move |claim| claim.found == found);
+            Vec::from_iter(those.map(|claim| format!("{:?}", claim.name))).join(", ")
+        };
+        let (found, unknown) = (banks(Some(true)), banks(None));
+        if !found.is_empty() {
             writeln!(
                 f,
-                "All that the banks claim to have seen is found ({count} have said). A bank says so only \
-                 when it connects or retries, so an idle one may have been told of more."
+                "Banks that have called since the service stopped, and whose claims are found: {found}."
+            )?;
+        }
+        if !unknown.is_empty() && self.may_lose {
+            writeln!(
+                f,
+                "Banks that may have been told of more than is found: {unknown}. Have each make one \
+                 call, and repeat the dry run."
             )?;
         }
         f.write_str(match self.following {

@@ -66,7 +66,7 @@ pub fn may_yet_settle(successor: &Successor, verdicts: &BTreeMap<ReplicaId, Verd
     are_enough(successor, |id| !matches!(verdicts.get(id), Some(Err(_))))
 }
 
-fn are_enough(successor: &Successor, signs: impl Fn(&ReplicaId) -> bool) -> bool {
+pub fn are_enough(successor: &Successor, signs: impl Fn(&ReplicaId) -> bool) -> bool {
     let Some(Grounds { link, rosters, .. }) = &successor.grounds else {
         return true;
     };

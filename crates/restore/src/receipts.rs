@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use kedge_store::{Entry, Tail};
-use kedge_trust::{Checkpoint, Receipt, Seqno, merkle};
+use kedge_trust::{Checkpoint, Code, Receipt, Seqno, merkle};
 
 use crate::anchored::AnchoredLedger;
 use crate::history::History;
@@ -40,7 +40,19 @@ pub(crate) fn check(ledger: &AnchoredLedger, tail: &Tail, options: &Options) -> 
     for (file, receipt) in &receipts {
         let seqno = receipt.seqno();
         options.progress.advance(0)?;
-        if leaf_at(ledger, tail, seqno)?.as_deref() != Some(receipt.leaf()) {
+        let unread = |error: Error| match error.code() {
+            Code::LedgerDamaged => lacks(file, format!("cannot be checked, since {error}")),
+            _ => error,
+        };
+        // Every disk is rolled back to just after a bank's payment, and the ledger grows again.
+        // The leaf is still there, and all else that its receipt covered is gone.
+        let (size, hash) = (receipt.size(), merkle::leaf_hash(receipt.leaf()));
+        let root = merkle::root_from_inclusion(&hash, seqno.index(), size.0, receipt.path());
+        let is_held =
+            history.at(size).map_err(unread)? == root.map(|root| Checkpoint { seqno: size, root });
+        if !is_held
+            && leaf_at(ledger, tail, seqno).map_err(unread)?.as_deref() != Some(receipt.leaf())
+        {
             return Err(lacks(
                 file,
                 format!("is for another transaction than this ledger holds at seqno {seqno}"),
@@ -58,11 +70,7 @@ pub(crate) fn check(ledger: &AnchoredLedger, tail: &Tail, options: &Options) -> 
                 format!("is signed by identity {signer}, which this ledger's chain does not hold"),
             ));
         }
-        // Every disk is rolled back to just after a bank's payment, and the ledger grows again.
-        // The leaf is still there, and all else that its receipt covered is gone.
-        let (size, hash) = (receipt.size(), merkle::leaf_hash(receipt.leaf()));
-        let root = merkle::root_from_inclusion(&hash, seqno.index(), size.0, receipt.path());
-        if history.at(size)? != root.map(|root| Checkpoint { seqno: size, root }) {
+        if !is_held {
             return Err(lacks(
                 file,
                 format!("covers other transactions than this ledger holds up to seqno {size}"),

@@ -148,18 +148,29 @@ impl Published {
         Ok(())
     }
 
+    pub fn has_opening_of(&self, identity: &Fingerprint) -> bool {
+        self.files_of_opening(identity)
+            .is_ok_and(|it| !it.is_empty())
+    }
+
+    fn files_of_opening(&self, identity: &Fingerprint) -> std::io::Result<Vec<(String, u64)>> {
+        let mut files = LocalDisk::new(opening_beside(self.path())).list(LEDGER)?;
+        let is_log =
+            |name: &str| SegmentName::parse(name).is_some_and(|it| it.is_open_under(identity));
+        let is_sealed =
+            |name: &str| matches!(SegmentName::parse(name), Some(SegmentName::Sealed { .. }));
+        let has_log = files.iter().any(|(name, _)| is_log(name));
+        files.retain(|(name, _)| has_log && (is_sealed(name) || is_log(name)));
+        files.sort_by_key(|(name, _)| is_log(name));
+        Ok(files)
+    }
+
     /// The files that were kept beside the certificate for `identity`, in parts that fit a call, its log
     /// last. There are none if they are another identity's.
     pub fn opening_of(&self, identity: &Fingerprint) -> std::io::Result<Vec<KeepFile>> {
         let folder = LocalDisk::new(opening_beside(self.path()));
-        let mut files = folder.list(LEDGER)?;
-        let is_log =
-            |name: &str| SegmentName::parse(name).is_some_and(|it| it.is_open_under(identity));
-        let has_log = files.iter().any(|(name, _)| is_log(name));
-        files.retain(|(name, _)| has_log && SegmentName::parse(name).is_some());
-        files.sort_by_key(|(name, _)| is_log(name));
         let mut parts = Vec::new();
-        for (name, length) in files {
+        for (name, length) in self.files_of_opening(identity)? {
             for offset in (0..length).step_by(CHUNK as usize) {
                 parts.push(KeepFile {
                     bytes: folder.read(&name, offset..length.min(offset + CHUNK))?,

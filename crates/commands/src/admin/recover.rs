@@ -241,8 +241,8 @@ impl Recovery {
             attempt: rand::random(),
             ..self.plan.clone()
         };
-        let attempt = || recovery::recover(plan.clone(), self.network(), &self.published);
-        let (mut outcome, handed_in) = self.with_opening(attempt).await?;
+        let attempt = |plan| recovery::recover(plan, self.network(), &self.published);
+        let (mut outcome, handed_in) = self.with_opening(&plan, attempt).await?;
         outcome.report.warnings.extend(handed_in);
         if !self.plan.drill
             && let Err(error) = node_lists::after_recovery(&self.config, &outcome)
@@ -265,8 +265,8 @@ impl Recovery {
 
     /// Says what it would do, and saves that as a plan if `flags` ask for one.
     pub async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
-        let attempt = || recovery::dry_run(self.plan.clone(), self.network());
-        let (mut preview, handed_in) = self.with_opening(attempt).await?;
+        let attempt = |plan| recovery::dry_run(plan, self.network());
+        let (mut preview, handed_in) = self.with_opening(&self.plan, attempt).await?;
         preview.warnings.extend(handed_in);
         self.published.check_folder()?;
         if let Some(path) = &flags.plan {
@@ -301,38 +301,43 @@ impl Recovery {
         )
     }
 
-    /// Makes the attempt again if no source has the identity's opening, and the operator's folder does.
+    /// Makes the attempt again if the operator's folder has the identity's opening, and the other
+    /// sources lack that or some of the history before it.
     async fn with_opening<T, F: Future<Output = Result<T, Refused>>>(
         &self,
-        attempt: impl Fn() -> F,
+        plan: &Plan,
+        attempt: impl Fn(Plan) -> F,
     ) -> Result<(T, Option<Warning>), Refused> {
-        let refused = match attempt().await {
+        let identity = plan.anchor.fingerprint();
+        let has_opening = !plan.drill && self.published.has_opening_of(&identity);
+        let refused = match attempt(Plan {
+            has_opening,
+            ..plan.clone()
+        })
+        .await
+        {
             Ok(done) => return Ok((done, None)),
             Err(refused) => refused,
         };
         let codes = [Code::UnknownIdentity, Code::LedgerDamaged];
         let lacks_ledger = codes.contains(&refused.refusal.code) && refused.loss.is_none();
-        if !lacks_ledger || self.plan.drill || self.published.has_changed() {
+        if !lacks_ledger || !has_opening || self.published.has_changed() {
             return Err(self.explain(refused));
         }
-        let files = self.published.opening_of(&self.plan.anchor.fingerprint());
-        let files = files.map_err(Refusal::from)?;
-        let handing_in = async { recovery::hand_in(&self.plan, self.network(), &files).await };
-        let taker = if files.is_empty() {
-            None
-        } else {
-            handing_in.await
-        };
-        let Some(taker) = taker else {
-            return Err(self.explain(refused));
-        };
-        let folder = opening_beside(self.published.path());
-        let message = format!(
-            "no source had this identity's opening, so {} was copied to {taker}",
-            folder.display()
-        );
-        let done = attempt().await.map_err(|refused| self.explain(refused))?;
-        Ok((done, Some(Warning::new(Code::NotArchived, message))))
+        let files = self
+            .published
+            .opening_of(&identity)
+            .map_err(Refusal::from)?;
+        let taker = recovery::hand_in(plan, self.network(), &files).await;
+        let copied = taker.map(|taker| {
+            let message = format!(
+                "no source had this identity's opening and all that it rests on, so {} was copied to {taker}",
+                opening_beside(self.published.path()).display()
+            );
+            Warning::new(Code::NotArchived, message)
+        });
+        let done = attempt(plan.clone()).await;
+        Ok((done.map_err(|refused| self.explain(refused))?, copied))
     }
 
     /// Adds to a refusal what only the operator's files show.

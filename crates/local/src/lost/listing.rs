@@ -261,27 +261,37 @@ impl Log {
     /// later than it should if the disk no longer has the first. Blocks.
     pub fn read<E: From<Error>>(
         &self,
-        mut each: impl FnMut(Fingerprint, &Block) -> std::result::Result<(), E>,
+        each: impl FnMut(Fingerprint, &Block) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
-        let (after, mut sealed) = (self.branch.after, Vec::<Sealed>::new());
-        let ancestry = Ancestry::list(&*self.source)?;
-        while let head = sealed.last().map_or(self.tail.head(), Sealed::head)
-            && head.start.seqno() > after
-            && let Some(before) = ancestry.before(head)
-        {
-            sealed.push(before);
-        }
-        let mut give = |head: &Head, entries: &[Entry]| {
-            let (identity, blocks) = (
-                head.key.fingerprint(),
-                entries.iter().filter_map(Entry::block),
-            );
-            (blocks.filter(|block| block.count > 0 && block.last() > after))
-                .try_for_each(|block| each(identity, block))
-        };
-        for segment in sealed.iter().rev() {
-            give(segment.head(), &segment.entries(&*self.source)?)?;
-        }
-        (self.tail.segments.iter()).try_for_each(|segment| give(&segment.head, &segment.entries))
+        read_after(&*self.source, &self.tail, self.branch.after, each)
     }
+}
+
+/// See [`Log::read`].
+pub(super) fn read_after<E: From<Error>>(
+    source: &dyn FileSource,
+    tail: &Tail,
+    after: Seqno,
+    mut each: impl FnMut(Fingerprint, &Block) -> std::result::Result<(), E>,
+) -> std::result::Result<(), E> {
+    let mut sealed = Vec::<Sealed>::new();
+    let ancestry = Ancestry::list(source)?;
+    while let head = sealed.last().map_or(tail.head(), Sealed::head)
+        && head.start.seqno() > after
+        && let Some(before) = ancestry.before(head)
+    {
+        sealed.push(before);
+    }
+    let mut give = |head: &Head, entries: &[Entry]| {
+        let (identity, blocks) = (
+            head.key.fingerprint(),
+            entries.iter().filter_map(Entry::block),
+        );
+        (blocks.filter(|block| block.count > 0 && block.last() > after))
+            .try_for_each(|block| each(identity, block))
+    };
+    for segment in sealed.iter().rev() {
+        give(segment.head(), &segment.entries(source)?)?;
+    }
+    (tail.segments.iter()).try_for_each(|segment| give(&segment.head, &segment.entries))
 }

@@ -164,9 +164,14 @@ impl Replica {
             return Ok(Vec::new());
         }
         let last_term = log.last().map(|last| last.term);
+        let parent = finished
+            .chain
+            .links()
+            .last()
+            .map(|it| it.claims().previous.fingerprint());
         let subject = match &proposal {
             Some(one) if one.identity == identity => Subject::Same,
-            Some(one) if last_term == Some(Term(0)) && threshold.last == Some(one.plan.hash()) => {
+            Some(one) if last_term == Some(Term(0)) && goes_through(one, parent, &threshold) => {
                 Subject::UnopenedSuccessor
             }
             _ => Subject::Other,
@@ -265,6 +270,20 @@ fn own_plan(lineage: &Lineage) -> Option<(&ApprovedPlan, Vec<Fingerprint>)> {
     let approved = (lineage.plans.last()).filter(|last| lineage.opened_under(last).is_none())?;
     let parent = |link: &Link| link.claims().previous.fingerprint();
     Some((approved, lineage.links.iter().map(parent).collect()))
+}
+
+/// Whether `proposal` may go on through an unopened identity, which has that `parent` and `threshold`.
+///
+/// A run is killed after its record, and a site is then lost. The new plan must publish the recorded
+/// identity and recover it in turn. If that used its approvals up, no plan could lead the banks on.
+/// It has not lapsed if it is for the version that the opening moved on from, or names that plan.
+fn goes_through(proposal: &Proposal, parent: Option<Fingerprint>, threshold: &Threshold) -> bool {
+    let (Some(last), Plan::Recovery(plan)) = (threshold.last, &proposal.plan) else {
+        return false;
+    };
+    let is_as_new = proposal.version.checked_add(1) == Some(threshold.version)
+        || plan.supersedes.contains(&Fingerprint(last.0));
+    last == proposal.plan.hash() || (parent == Some(proposal.identity) && is_as_new)
 }
 
 fn is_planned(proposal: &Proposal, minted: &Minted) -> bool {

@@ -1,5 +1,7 @@
 //! What a replica tells a recovery about its disk. Nothing here changes anything.
 
+use std::time::Duration;
+
 use kedge_books::{Change, Directory, Member};
 use kedge_local::Summary;
 use kedge_protocol::steps::{DiskDetails, Outlook, Settings};
@@ -15,6 +17,9 @@ use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Link, Seqno, T
 
 use super::Replica;
 use super::operators::changes_in;
+
+/// With no word from a leader for this long, a replica takes the service to have stopped.
+const OUTAGE_AFTER: Duration = Duration::from_millis(500);
 
 impl Replica {
     /// The report before a fence, which also finds out whether the disk could take one. Blocks.
@@ -69,7 +74,9 @@ impl Replica {
             archive: self.host.archive_source().map(|archive| archive.label()),
             has_searched: self.searches.has_read_archive(),
             fetched_from: *self.searches.fetched_from.lock(),
-            claims: self.claims.highest(&identity),
+            claims: self
+                .claims
+                .highest(&identity, self.known_directory().as_deref()),
             trouble,
             signed: None,
             lineage: None,
@@ -92,6 +99,7 @@ impl Replica {
             marked: (self.host.marks.committed(&identity))
                 .filter(|_| self.host.clearance(&identity) != Clearance::Cleared),
             time_floor: Some(self.host.time_floor.get()),
+            late_claimants: self.claims.late(|span| self.was_led_within(span)),
             ..DiskDetails::default()
         };
         if report.replaced_by.is_some() {
@@ -130,6 +138,20 @@ impl Replica {
         }
         report.details = Trailing(Some(details));
         report
+    }
+
+    pub(super) fn take_claim(&self, bank: &str, claimed: Checkpoint) {
+        let (identity, directory) = (self.anchor.load().fingerprint(), self.known_directory());
+        let is_in_service = self.was_led_within(OUTAGE_AFTER);
+        (self.claims).note(
+            (identity, directory.as_deref()),
+            (bank, claimed),
+            is_in_service,
+        );
+    }
+
+    fn was_led_within(&self, span: Duration) -> bool {
+        self.running().is_some_and(|it| it.engine.is_led(span))
     }
 
     /// This replica's log, if it is whole. Blocks.

@@ -274,7 +274,7 @@ impl Service for Replica {
     }
 
     fn note_claim(&self, bank: &str, claimed: kedge_trust::Checkpoint) {
-        (self.claims).note(self.anchor.load().fingerprint(), bank, claimed);
+        self.take_claim(bank, claimed);
     }
 
     fn peer_kind(&self, key: &Fingerprint) -> PeerKind {

@@ -5,17 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Change, Detail, Directory, Member, Principal, Threshold, Transaction};
+use kedge_books::{Directory, Member, Principal, Threshold};
+pub use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::signed_policy;
 use kedge_protocol::{AskOperators, Request};
 use kedge_restore::{Finished, verify_blocks};
 use kedge_rules::admission::{self, OperatorsAt, OperatorsView};
 use kedge_rules::clearance::Clearance;
-use kedge_store::{Entry, ReplicaId, Tail};
+use kedge_store::{ReplicaId, Tail};
 use kedge_tasks::gather;
 use kedge_tasks::offload;
-use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Code, Fingerprint, Lineage, Seqno};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -44,22 +44,6 @@ pub struct NewOperators {
     pub are_replaced: bool,
     /// The highest version of the directory that any witness shows.
     pub witnessed: u64,
-}
-
-/// The changes to the directory in `entries`, each with its seqno.
-pub fn changes_in<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<(Seqno, Change)> {
-    let is_change = |leaf: &[u8]| leaf::kind(leaf) == Some(Kind::Change);
-    let blocks = entries.into_iter().filter_map(Entry::block);
-    // Whole leaves cost a hash each, so they are made only for the few blocks with a change.
-    let blocks = blocks.filter(|block| block.records().any(is_change));
-    let leaves = blocks
-        .flat_map(|block| block.leaves())
-        .filter(|leaf| is_change(leaf));
-    let change = |found: Transaction| match found.detail {
-        Detail::Change { change, .. } => Some((found.seqno, change)),
-        _ => None,
-    };
-    (leaves.filter_map(|leaf| change(Transaction::decode(&leaf).ok()?))).collect()
 }
 
 fn operators_at(seqno: Seqno, directory: &Directory) -> OperatorsAt {

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 
 use kedge_books::Member;
 use kedge_protocol::steps::{Found, LogEnd, Look};
-use kedge_protocol::{Call, DiskReport, Successor};
+use kedge_protocol::{Call, DiskReport, Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::disks::{LogSummaries, LogSummary};
 use kedge_rules::histories::SignedEnd;
 use kedge_rules::planned_stop::is_fence_firm;
 use kedge_rules::{choice, disks, fence, succession};
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Checkpoint, Completeness, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Code, Completeness, Seqno};
 
 use super::successors::{Fate, link_of};
 use super::{Machine, Step, Topic};
@@ -189,6 +189,13 @@ impl Machine {
         let is_whole = whole.is_some();
         let mut chosen = whole.map_or_else(|| self.search(is_fenced), Ok)?;
         self.check_not_succeeded(&fate, is_whole)?;
+        let has_hole = |it: &Warning| it.code == Code::HistoryIncomplete;
+        if let Some(hole) = chosen.warnings.iter().find(|it| has_hole(it))
+            && plan.has_opening
+            && !is_fenced
+        {
+            return Err(Refusal::new(Code::LedgerDamaged, &hole.message).into());
+        }
         chosen.warnings.extend(self.unvouched_successor(&fate));
         (chosen.warnings).extend(self.unheard_archive().filter(|_| is_whole));
         self.learn_directory(&chosen, is_fenced)?;
@@ -204,6 +211,9 @@ impl Machine {
         }
         if let Fate::Unopened(successor) = fate {
             self.check_adoptable(&successor, (&chosen, is_whole))?;
+            if !is_whole {
+                self.check_finishable(&successor, is_fenced)?;
+            }
             chosen.adopts = Some(successor);
         }
         Ok(chosen)

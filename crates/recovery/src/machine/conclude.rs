@@ -194,7 +194,7 @@ impl Machine {
             // The plan's floor lies in the parent, whose end is now fixed.
             let plan = Arc::make_mut(&mut self.plan);
             (plan.anchor, plan.floor) = (concluding.anchor.clone(), None);
-            (plan.published, plan.opening) = Default::default();
+            (plan.published, plan.opening, plan.has_opening) = Default::default();
             self.gap = None;
             return Ok(self.begin_again());
         }

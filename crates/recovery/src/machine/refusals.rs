@@ -405,7 +405,7 @@ impl Machine {
             .troubles(is_fenced)
             .any(|why| Obstacle::Damaged.is(&why));
         let code = match disks {
-            0 if is_damaged => Code::LedgerDamaged,
+            0 if is_damaged && lost.is_none() => Code::LedgerDamaged,
             _ => Code::TooFewLedgers,
         };
         Refused {

@@ -15,7 +15,9 @@ use super::conclude::Concluding;
 use super::successors::link_of;
 use crate::outcome::{Claim, Source, SourceKind, names};
 use crate::round::Obstacle;
-use crate::{Findings, Following, Ids, Outcome, Preview, ReplicaWork, Unreported, id_of};
+use crate::{
+    Findings, Following, Ids, Outcome, Preview, ReplicaWork, Unreported, id_of, succession,
+};
 
 impl Machine {
     /// The site of each of `members` that names one.
@@ -91,7 +93,10 @@ impl Machine {
     }
 
     /// How banks would come by the certificate of a recovery on these grounds.
-    fn following(&self, completeness: Completeness) -> Following {
+    fn following(&self, choice: &Choice, completeness: Completeness) -> Following {
+        let answers = |id: &ReplicaId| self.rounds.looks.answers.contains_key(id);
+        let has_signers =
+            (choice.adopts.as_ref()).is_none_or(|it| succession::are_enough(it, answers));
         let settings = self.settings();
         // Only its own plan's approvals lead banks through a loss whose identity never opened.
         let is_new_plan =
@@ -106,7 +111,7 @@ impl Machine {
         match self.unreported_loss().unwrap_or(completeness) {
             _ if self.held.roster().is_none() || self.plan.import.is_some() => Following::ByHand,
             _ if self.replacing_operator().is_some() || is_stranded => Following::ByHand,
-            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => {
+            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } if has_signers => {
                 Following::Replicas
             }
             Completeness::Drill { .. } => Following::ByHand,
@@ -158,7 +163,8 @@ impl Machine {
         };
         let claim = |(name, seen): (&str, kedge_trust::Checkpoint)| {
             let found = match choice.signed {
-                Some(signed) => self.compared(signed.end, seen).flatten(),
+                Some(signed) => (self.compared(signed.end, seen).flatten())
+                    .filter(|is_held| !is_held || self.has_called_since(name)),
                 None => (is_fenced && seen.seqno > choice.log.seqno).then_some(false),
             };
             Claim {
@@ -173,10 +179,11 @@ impl Machine {
         let silent = plan.mirrors.iter().filter(|one| is_silent(&id_of(one)));
         let silent = silent.filter(|_| self.is_dry_run || choice.signed.is_some());
         Findings {
-            following: self.following(how),
+            following: self.following(choice, how),
             silent_mirrors: silent.map(|mirror| mirror.name.clone()).collect(),
             sources: last.into_iter().map(source).collect(),
             banks: self.claims(is_fenced).into_iter().map(claim).collect(),
+            may_lose: choice.signed.is_some(),
             searches: self.sources.costs.clone(),
         }
     }
@@ -304,6 +311,10 @@ impl Machine {
             seqno,
             holder: self.plan.name(&choice.holder).into(),
             completeness,
+            accepts_loss_after: [completeness, choice.completeness]
+                .into_iter()
+                .filter_map(lost_after)
+                .min(),
             // Where histories conflict, only its end is sure to tell this one from the others.
             floor: match choice.forks.is_empty() {
                 true => floor.max(self.plan.floor),
@@ -482,10 +493,14 @@ impl Machine {
     }
 }
 
-fn earliest_loss(grounds: impl Iterator<Item = Completeness>) -> Option<Completeness> {
-    let losses = grounds.filter_map(|how| match how {
-        Completeness::LossAccepted { after, .. } => Some((after, how)),
+fn lost_after(how: Completeness) -> Option<Seqno> {
+    match how {
+        Completeness::LossAccepted { after, .. } => Some(after),
         _ => None,
-    });
-    losses.min_by_key(|(after, _)| *after).map(|(_, how)| how)
+    }
+}
+
+fn earliest_loss(grounds: impl Iterator<Item = Completeness>) -> Option<Completeness> {
+    let losses = grounds.filter(|how| lost_after(*how).is_some());
+    losses.min_by_key(|how| lost_after(*how))
 }

@@ -5,12 +5,15 @@ use kedge_protocol::{DiskReport, Refusal, Successor};
 use kedge_restore::Warning;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::{choice, fence};
+use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Link, Pins, Seqno};
 
 use super::choose::{Choice, log_summaries};
 use super::{Machine, Step};
 use crate::id_of;
+use crate::outcome::names;
 use crate::round::Obstacle;
+use crate::seats::are_enough;
 
 /// What has become of the successor that the disks have recorded.
 pub enum Fate {
@@ -110,6 +113,32 @@ impl Machine {
             claims.last, chosen.log.seqno
         );
         Err(Refusal::new(Code::StaleIdentity, message))
+    }
+
+    /// With a loss, a record binds only once enough of the successor's own replicas hold it. Without
+    /// those no run can finish it, however many other machines are added.
+    pub(super) fn check_finishable(
+        &self,
+        successor: &Successor,
+        is_fenced: bool,
+    ) -> Result<(), Refusal> {
+        let answers = |id: &ReplicaId| self.reports(is_fenced).answers.contains_key(id);
+        if are_enough(&successor.replicas, answers) {
+            return Ok(());
+        }
+        let identity = Anchor::from_pem(successor.certificate.as_bytes())?.fingerprint();
+        let message = format!(
+            "an interrupted recovery recorded identity {identity}, which has not opened, and cannot \
+             be finished without {}.\nStart them, on empty disks if need be; or, if they are gone, \
+             abandon it with --supersede {identity}",
+            names(
+                successor
+                    .replicas
+                    .iter()
+                    .filter(|one| !answers(&id_of(one)))
+            )
+        );
+        Err(Refusal::new(Code::TooFewReplicas, message))
     }
 
     /// Each way to a later identity that a node shows, with the node's name and whether it has

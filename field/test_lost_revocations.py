@@ -1,12 +1,11 @@
-"""Known issues: a key or a machine that was shut out, or should have been, gets in."""
+"""A key or a machine that was shut out, or should have been, does not get in unsaid."""
 
-import re
 import shutil
 
 import pytest
 from operators import APPROVALS, CLEAN, add_clean_machines, await_archive, planned, settle
-from outages import WATCH, lose_disks
-from rig import LONG, SAMPLE, THREE, empty, expect, known_issue, within
+from outages import lose_disks
+from rig import LONG, SAMPLE, THREE, empty, expect, within
 
 
 def listed(service, kind):
@@ -14,17 +13,14 @@ def listed(service, kind):
     return {node["name"] for node in answer.get(kind, [])}
 
 
-LATE = known_issue("an accepted loss brings a revoked key back unsaid, if the mirror returns later")
-
-
-@pytest.mark.parametrize("mirror", ["answers", pytest.param("returns later", marks=LATE)])
+@pytest.mark.parametrize("mirror", ["answers", "returns later"])
 def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
     archive, away = site.dir / "store", site.dir / "away"
     archive.mkdir()
     service = site.service(names=(*THREE, "mirror1"), archive=archive)
     service.kill("mirror1")
     stolen = service.office / "stolen.pem"
-    service.new_key("stolen")
+    key = service.new_key("stolen")
     service.operate("key", "add", "--bank", "bank", stolen)
     service.pay(500)
     settle(service, *THREE)
@@ -52,10 +48,10 @@ def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
         service.start("mirror1")
 
     def is_refused_or_named():
-        is_named = re.search("revo[kc]", recovery.text + str(service.alarms()))
+        is_named = f"REVOKED the key {key}" in str(service.alarms())
         return is_named or service.ask("/v1/accounts/A", caller="stolen")[0] in (401, 403)
 
-    expect(within(WATCH, is_refused_or_named), "the key to be refused, or named", "neither")
+    expect(within(LONG, is_refused_or_named), "the key to be refused, or named", "neither")
 
 
 def test_spares_that_ransomware_reached_are_removed(site):

@@ -1,11 +1,11 @@
-"""Known issues: a recovery says more, or less, of a loss than it has verified."""
+"""A recovery says no more, and no less, of a loss than it has verified."""
 
 import time
 
 from bank_programs import PAY, Desk, go_back_to, image_of
 from operators import loss_after, settle
 from outages import leader_first, lose, replicas
-from rig import expect, known_issue, require
+from rig import LONG, expect, require, within
 
 from kedge import Payment
 
@@ -15,7 +15,6 @@ def verdicts(dry_run):
     return [bank.get("found") for bank in dry_run.json.get("error", dry_run.json).get("banks", [])]
 
 
-@known_issue("a loss that a bank has reconciled makes the next dry run say NOT FOUND")
 def test_a_reconciled_loss_is_not_reported_again(site):
     service = site.service()
     desk = Desk(service, site.dir / "desk")
@@ -38,7 +37,6 @@ def test_a_reconciled_loss_is_not_reported_again(site):
     expect(False not in verdicts(dry_run), "no payment to be missed", verdicts(dry_run))
 
 
-@known_issue("a bank that has been idle since its lost payments is said to have them all")
 def test_an_idle_banks_lost_payments_are_not_called_found(isolated_site):
     service = isolated_site.service()
     *lost, survivor = leader_first(service)
@@ -50,6 +48,22 @@ def test_an_idle_banks_lost_payments_are_not_called_found(isolated_site):
     service.kill(*lost)
     dry_run = service.recover("--dry-run")
     expect(True not in verdicts(dry_run), "no word that its payments are found", verdicts(dry_run))
+
+
+def test_a_bank_that_calls_after_the_disaster_has_its_payments_found(site):
+    service = site.service()
+    *lost, survivor = leader_first(service)
+    desk = Desk(service, site.dir / "desk", [survivor])
+    require(desk.run(*PAY).ok, "no payment")
+    service.pay(1)
+    settle(service)
+    service.kill(*lost)
+
+    def is_found():
+        desk.run("accounts", timeout=1)
+        return verdicts(service.recover("--dry-run")) == [True]
+
+    expect(within(LONG, is_found), "its payments to be found", "no such word")
 
 
 def test_disks_that_stopped_cleanly_during_an_election_lose_nothing(site):
