@@ -34,9 +34,7 @@ def test_a_time_stays_final_on_new_machines_whose_clocks_are_behind(site):
     expect(later == 3, "the balance that was told", later)
 
 
-@known_issue(
-    "a tail that is kept beyond a loss can be dated before a time that was final"
-)
+@known_issue("a tail that is kept beyond a loss can be dated before a time that was final")
 def test_a_time_stays_final_although_a_deposed_leaders_tail_is_kept(isolated_site):
     service = isolated_site.service()
     service.pay(3)
