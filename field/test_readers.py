@@ -114,14 +114,16 @@ def test_a_head_that_is_too_long_gets_an_error_body(site, length):
     assert (status, reply["error"]["code"]) == (431, "too_large")
 
 
-def test_a_closed_replica_refuses_a_revoked_key_its_status(site):
-    service = site.service(snapshot_every=100)
-    require(kedge("key", "new", service.office / "former").ok, "no key")
-    service.operate("key", "add", "--auditor", service.office / "former.pem")
+@pytest.mark.parametrize("paid_since", [300, 2], ids=["in_a_snapshot", "in_the_log"])
+def test_a_closed_replica_gives_its_status_to_the_keys_that_it_last_knew(site, paid_since):
+    service = site.service(snapshot_every=200)
+    service.operate("key", "add", "--auditor", service.new_key("former"))
+    service.pay(250)
+    service.operate("key", "add", "--auditor", service.new_key("monitor"))
     service.operate("key", "revoke", service.office / "former.pem")
-    service.pay(300)
+    service.pay(paid_since)
     require(service.opens(LONG), "the replicas are not level")
-    service.stop()
+    service.kill()
     service.start("replica1")
 
     # It has its directory once it has restored its state, and so knows its epoch.
@@ -129,7 +131,8 @@ def test_a_closed_replica_refuses_a_revoked_key_its_status(site):
     for path in "/v1/status", "/metrics":
         status, reply = service.call("replica1", path, caller="former")
         assert (status, list(reply)) == (503, ["error"])
-    assert service.call("replica1", "/v1/status")[0] == 200
+    for caller in "banks/bank", "monitor":
+        assert service.call("replica1", "/v1/status", caller=caller)[0] == 200
 
 
 def test_a_feed_whose_time_has_passed_does_not_spin(site, monkeypatch):

@@ -106,7 +106,10 @@ impl FromRequestParts<Arc<Api>> for Observer {
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
         let key = ProvenKey::of(request)?;
         if api.service.has_directory() {
-            let principal = identify(api, key).await?.ok_or_else(|| unknown(key))?;
+            let principal = match api.service.observer(&key)? {
+                Some(principal) => principal,
+                None => identify(api, key).await?.ok_or_else(|| unknown(key))?,
+            };
             api.service.admit(&key, &principal).await?;
         }
         Ok(Self)

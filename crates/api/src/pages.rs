@@ -102,6 +102,7 @@ pub(super) async fn transactions(
         };
         // At the deadline it reads once more, so that the cursor it gives is current.
         let _ = caller.unless_gone(timeout_at(deadline, more)).await?;
+        api.service.admit(&caller.key, &caller.principal).await?;
         page.start = Start::Cursor(*cursor);
     }
 }

@@ -51,6 +51,11 @@ pub trait Service: Send + Sync + 'static {
     /// Whether the node has a directory, however old. Without one it cannot tell any key from another.
     fn has_directory(&self) -> bool;
 
+    /// As `principal`, for a caller who asks how the node is. It may go by what is not yet committed.
+    fn observer(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
+        self.principal(key)
+    }
+
     /// Whether `key` has `role`, by everything acknowledged before the call.
     async fn lists(&self, key: &Fingerprint, role: &Principal) -> Result<bool, Refusal> {
         self.refresh().await?;

@@ -273,6 +273,10 @@ impl Service for Port {
         self.https().has_directory()
     }
 
+    fn observer(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
+        self.https().observer_with(key)
+    }
+
     async fn admit(&self, key: &Fingerprint, role: &Principal) -> Result<(), Refusal> {
         let Some(guest) = self.drill() else {
             return Ok(());

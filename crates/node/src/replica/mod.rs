@@ -26,6 +26,7 @@ mod maintenance;
 mod mend;
 mod minting;
 mod notice;
+mod observers;
 mod operators;
 mod phase;
 mod planned_stop;
@@ -91,6 +92,7 @@ pub struct Replica {
     phase: ArcSwap<Phase>,
     /// The directory that was last verified, which outlives its engine.
     directory: ArcSwapOption<kedge_books::Directory>,
+    logged_directory: observers::LoggedDirectory,
     /// The history to import, until a recovery has opened from it.
     import: Mutex<Option<Arc<dyn FileSource>>>,
     /// The identity that this replica last minted or installed, with the key of each of its replicas.
@@ -134,6 +136,7 @@ impl Replica {
                 Phase::closed()
             }),
             directory: ArcSwapOption::empty(),
+            logged_directory: Default::default(),
             import: Mutex::new(host.setup.import.clone()),
             new_replicas: Mutex::default(),
             installed: Mutex::default(),

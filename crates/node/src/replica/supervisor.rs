@@ -243,6 +243,7 @@ impl Replica {
         };
         self.note_operators(&engine).await;
         self.directory.store(self.known_directory());
+        self.note_logged_directory(&engine);
         self.enter(Phase::closed());
         engine.stop().await;
         if ending.is_none() && self.stopping.is_cancelled() {
