@@ -53,9 +53,12 @@ have been committed without it.
 A model, reading the code while it tested the core, saw that a reference of NUL characters makes whole sectors of zeros. With one in
 the last block, a flipped bit anywhere in that block passed for an unfinished write, and the block was dropped unsaid. Refusing such
 references would break banks that send them, and not help logs that have them. So zeros count only if they do not lie in a reference,
-as told by the currency, amount and length just before it. A sector that is really lost inside a long reference is now damage, which
-costs a copy from a peer; a lost page of 4 KiB never fits in one. Rot in the five bytes that mark the reference still reads as torn.
-The test is `zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write`.
+as told by the currency, amount and length just before it.
+
+That alone was wrong, as a model that attacked it showed: a sector that a power cut took from a long reference of text became damage,
+and a service of three stayed closed. A lost sector's zeros end exactly on sectors' boundaries, so only those that run on within the
+reference count as written. Rot still reads as torn if it hits the five bytes that mark the reference, or if its NULs fill whole sectors
+and no more. The tests are `zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write` and the one after it.
 
 ## What remains
 

@@ -62,18 +62,19 @@ impl PaymentRef<'_> {
     }
 }
 
-/// Whether `part` of some leaves lies within a payment's reference, going only by the currency, the
+/// The payment's reference in which `part` of some leaves lies, if any, going only by the currency, the
 /// amount and the length that come just before one. All around them may be damaged.
-pub fn may_lie_in_reference(bytes: &[u8], part: Range<usize>) -> bool {
+pub fn reference_around(bytes: &[u8], part: Range<usize>) -> Option<Range<usize>> {
     let covers = |start: usize| {
         let (before, length) = bytes[..start].split_last_chunk()?;
         let length = usize::from(u16::from_le_bytes(*length));
         let (before, _amount) = before.split_last_chunk::<8>()?;
         let currency = str::from_utf8(before.last_chunk::<3>()?).ok()?;
         let fits = length <= MAX_REFERENCE_BYTES && start + length >= part.end;
-        Some(fits && limits::check_currency(currency).is_ok())
+        let end = bytes.len().min(start + length);
+        (fits && limits::check_currency(currency).is_ok()).then_some(start..end)
     };
-    (part.end.saturating_sub(MAX_REFERENCE_BYTES)..=part.start).any(|at| covers(at) == Some(true))
+    (part.end.saturating_sub(MAX_REFERENCE_BYTES)..=part.start).find_map(covers)
 }
 
 /// Why a payment was rejected, in the order in which the reasons are checked.

@@ -10,7 +10,7 @@
 use std::{fmt, ops::Range};
 
 use bytes::Bytes;
-use kedge_books::may_lie_in_reference;
+use kedge_books::reference_around;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -393,6 +393,20 @@ fn is_torn(file: &[u8], offset: usize, error: &FrameError) -> bool {
 ///
 /// A bank's reference is 1,024 NUL characters. A bit rots elsewhere in that block, the zeros make it
 /// pass for an unfinished write, and the acknowledged payment is dropped unsaid.
+///
+/// A sector that is lost from a long reference of text is told apart by its zeros' ends, which lie
+/// exactly on the sectors' boundaries.
 pub(crate) fn is_unwritten(file: &[u8], sector: Range<usize>) -> bool {
-    file[sector.clone()].iter().all(|byte| *byte == 0) && !may_lie_in_reference(file, sector)
+    let is_zero = |byte: &&u8| **byte == 0;
+    let is_written = |reference: Range<usize>| {
+        let before = file[reference.start..sector.start].iter().rev();
+        let after = file[sector.end..reference.end].iter();
+        let more = [
+            before.take_while(is_zero).count(),
+            after.take_while(is_zero).count(),
+        ];
+        more.iter().any(|count| !count.is_multiple_of(SECTOR))
+    };
+    file[sector.clone()].iter().all(|byte| *byte == 0)
+        && !reference_around(file, sector.clone()).is_some_and(is_written)
 }

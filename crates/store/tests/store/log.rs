@@ -239,6 +239,23 @@ fn zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write() {
 }
 
 #[test]
+fn a_sector_that_is_lost_from_a_long_reference_is_an_unfinished_write() {
+    for format in Format::ALL {
+        let mut ledger = Ledger::in_format(format, 1, 4, 1000);
+        ledger.pay_for(0, 20, |n| "x".repeat(1024 - n));
+        let entries = ledger.entries();
+        let whole = written(format, 0, &entries);
+        let (name, length) = whole.list(LEDGER).unwrap().remove(0);
+        let start = length as usize - entries.last().unwrap().encoded_len();
+        for sector in ((start + 16).next_multiple_of(512)..length as usize - 512).step_by(512) {
+            let disk = whole.backup();
+            (disk.tamper(&name, |file| file[sector..sector + 512].fill(0))).unwrap();
+            assert!(tail(&disk).torn.is_some(), "{sector}");
+        }
+    }
+}
+
+#[test]
 fn a_hole_or_a_missing_file_in_mid_log_is_damage() {
     for format in Format::ALL {
         let whole = written(format, 0, &ledger(format).entries());
