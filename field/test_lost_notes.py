@@ -1,4 +1,4 @@
-"""`kedge lost --after --recovery` when the office has two notes about the same old identity."""
+"""`kedge lost --after --recovery` when the office has the notes of several recoveries."""
 
 import re
 import shutil
@@ -6,7 +6,7 @@ import shutil
 import pytest
 from operators import kept, loss_after, settle
 from outages import repeat_until_done
-from rig import THREE, expect, kedge, require
+from rig import LONG, THREE, expect, kedge, require
 
 
 @pytest.mark.parametrize("which", ["control", "abandoned"])
@@ -42,3 +42,26 @@ def test_the_note_of_an_abandoned_recovery(site, which):
     expect(
         not lost.ok or lost.text.count("LOST") == 300, "300 listed, or a refusal", lost.text[:200]
     )
+
+
+def test_a_disk_that_missed_two_recoveries_is_held_against_the_first(site):
+    service, backup = site.service(), site.dir / "backup"
+    service.pay(100)
+    settle(service)
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    service.pay(300, "LOST")
+    settle(service)
+    service.stop()
+    returns = shutil.copytree(service.data(THREE[2]), site.dir / "returns")
+    service.restore(backup)
+    require((first := service.recover_as_advised()).ok, first)
+    service.pay(500)
+    settle(service)
+    require((second := service.recover()).ok, second)
+    after = service.ask("/v1/recoveries", seconds=LONG)[1]["recoveries"][-1]["last"]
+    words = ["lost", "--data", returns, "--after", after, "--recovery"]
+
+    lost = kedge(*words, service.office)
+    expect(lost.ok and lost.text.count("LOST") == 300, "its 300 payments", lost.text[:200])
+    note = service.office / f"service.recovery-{second.json['fingerprint'][:16]}.json"
+    expect(not kedge(*words, note).ok, "a refusal of the later note", "a clean bill")

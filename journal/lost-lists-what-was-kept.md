@@ -11,7 +11,8 @@ The recovery's link says, but was read only on request. The listing took a mirro
 
 **Fix.** A row is `lost` only if a link, the node's own comparison or the operator's word shows it. Any other is `may_be_kept`, and the
 command exits 1. The link comes from the operator's folder: the one named, or the one that the disk lies in. Only today's identity and
-its ancestors count there. Each unbroken stretch of a log is read, and a break matters only if it lies beyond the seqno.
+its ancestors count there, and the link must be of this log's history: a model that attacked the fix gave a later recovery's seqno, and got a clean bill.
+Each unbroken stretch of a log is read, and a break matters only if it lies beyond the seqno.
 
 **Considered.** Having operators name the kept end instead hides lost payments where the kept tail was a deposed leader's. Asking the
 service needs the operator's key on a machine that must stay off the network.
@@ -19,4 +20,4 @@ service needs the operator's key on a machine that must stay off the network.
 **Cost.** `--after` on a disk elsewhere exits 1 without `--recovery` or `--nothing-kept`. If a log parts from the kept tail, or ends within it,
 the link cannot say where, so its rows up to the kept end must be looked up. The CSV has one more column.
 
-**Tests.** `field/test_kept_tails.py`, `field/test_lost_elsewhere.py`.
+**Tests.** `field/test_kept_tails.py`, `field/test_lost_elsewhere.py`, `field/test_lost_notes.py`.

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kedge_books::{Transaction, changes_bank, parties};
-use kedge_local::lost::{Kept, Listing, Log};
+use kedge_local::lost::{Kept, Listing, Log, goes_on_from};
 use kedge_store::{LEDGER, LocalDisk, SET_ASIDE};
 use kedge_trust::{Code, Fingerprint, Seqno};
 use serde::Serialize;
 use serde_json::json;
 
 use super::check_data_directory;
-use crate::admin::folder;
+use crate::admin::folder::{self, Folder};
 use crate::client::rows::{csv_writer, make_inert};
 use crate::client::table::{layout, word};
 use crate::output::{Output, Refusal};
@@ -101,7 +101,11 @@ impl Arguments {
             logs,
             unread: mut doubts,
         } = match self.after {
-            Some(after) => Listing::beyond(disk, &self.kept(Seqno(after))?, &self.abandoned)?,
+            Some(after) => Listing::beyond(
+                disk.clone(),
+                &self.kept(&disk, Seqno(after))?,
+                &self.abandoned,
+            )?,
             None => Listing::noted(disk)?,
         };
         for log in &logs {
@@ -175,14 +179,25 @@ impl Arguments {
         out.print_failing(&report, text.trim_start(), Refusal::new(code, message))
     }
 
-    fn kept(&self, after: Seqno) -> anyhow::Result<Kept> {
-        Ok(match &self.recovery {
-            Some(path) => Kept::By(Box::new(notes::named(path, after)?)),
-            None => match notes::around(&self.data, after)? {
-                Some(link) => Kept::By(Box::new(link)),
-                None if self.nothing_kept => Kept::Exactly(after),
-                None => Kept::AtLeast(after),
-            },
+    fn kept(&self, disk: &LocalDisk, after: Seqno) -> anyhow::Result<Kept> {
+        let links = match (&self.recovery, Folder::holding(&self.data)?) {
+            (Some(path), _) => notes::links_in(path)?,
+            (None, Some(folder)) => notes::todays(&folder)?,
+            (None, None) => Vec::new(),
+        };
+        if let Some(kept) = Kept::by_one_of(&links, disk, after)? {
+            return Ok(kept);
+        }
+        let is_anothers = links.iter().any(|link| goes_on_from(link, after));
+        ensure!(
+            self.recovery.is_none() && (self.nothing_kept || !is_anothers),
+            "no note shows a recovery that ended this node's log, and went on from seqno {after}. \
+             Give --recovery the folder from which the recoveries were run, and --after the \"last \
+             kept\" of the first in `kedge recoveries` that this node missed"
+        );
+        Ok(match self.nothing_kept {
+            true => Kept::Exactly(after),
+            false => Kept::AtLeast(after),
         })
     }
 

@@ -3,17 +3,16 @@
 //! The operator wipes a disk once this has listed it. So whatever could not be read, or could not be
 //! told from the ledger that went on, is named, and never passes for nothing.
 
-use std::collections::BTreeMap;
 use std::iter::successors;
 use std::sync::Arc;
 
 use kedge_books::Block;
-use kedge_restore::identities;
+use kedge_restore::{Identity, identities};
 use kedge_store::{
     Ancestry, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
     MovedLog, Result, Sealed, SegmentFile, SegmentName, Tail,
 };
-use kedge_trust::{BlockHeader, Fingerprint, Link, Seqno};
+use kedge_trust::{BlockHeader, Fingerprint, Link, PublicKey, Seqno};
 
 use super::committed;
 
@@ -43,6 +42,31 @@ pub enum Kept {
     /// On the operator's word, all up to this seqno and nothing beyond.
     Exactly(Seqno),
     AtLeast(Seqno),
+}
+
+impl Kept {
+    /// Finds among `links` the recovery that went on from `after` in the history on `disk`.
+    ///
+    /// A machine misses two recoveries. The operator gives the seqno of the second, which lies beyond
+    /// its log; nothing is listed; and the disk is wiped. So the one that ended its log is taken.
+    pub fn by_one_of(links: &[Link], disk: &dyn FileSource, after: Seqno) -> Result<Option<Self>> {
+        let known = known_on(disk)?;
+        let ran_last = match HighWaterMark::read(disk)? {
+            Some(mark) => Some(mark.identity),
+            None => (known.iter().rfind(|it| it.has_opened(disk))).map(Identity::fingerprint),
+        };
+        let own = known.iter().find(|it| Some(it.fingerprint()) == ran_last);
+        let line = line_from(own.and_then(|own| own.link.as_ref()), &known);
+        let is_own = |key: PublicKey| {
+            Some(key.fingerprint()) == ran_last || line.iter().any(|it| it.claims().previous == key)
+        };
+        let mut related = links.iter().filter(|link| is_own(link.claims().previous));
+        let named = related.clone().find(|link| goes_on_from(link, after));
+        let missed = related.find(|link| !is_own(link.signer()) && link.claims().last < after);
+        Ok(named
+            .or(missed)
+            .map(|link| Self::By(Box::new(link.clone()))))
+    }
 }
 
 /// Whether `after` is a seqno that the operator may have been given for `link`'s recovery.
@@ -103,6 +127,7 @@ impl Listing {
         };
         let mut listing = Self::default();
         let mark = HighWaterMark::read(&*disk)?;
+        let known = known_on(&*disk)?;
         let (mut reached, mut furthest) = (None, after);
         for source in with_moved_logs(&disk)? {
             for tail in listing.stretches_on(&*source, after)? {
@@ -114,13 +139,15 @@ impl Listing {
                     continue;
                 }
                 furthest = furthest.max(tail.last_seqno());
-                let links = links_before(&*disk, tail.head())?;
+                let links = line_from(tail.head().link.as_ref(), &known);
                 let is_living = links
                     .iter()
                     .any(|own| Some(own.signer()) == link.map(Link::signer));
                 let is_its_loss =
                     |own: &Link| own.claims().lost_after().is_some() && goes_on_from(own, after);
-                if !abandoned.contains(&identity) && (is_living || links.iter().any(is_its_loss)) {
+                if !abandoned.contains(&identity)
+                    && (is_living || links.into_iter().any(is_its_loss))
+                {
                     listing.unread.push(format!(
                         "the log of identity {identity} goes on from a recovery after seqno \
                          {after}. If `kedge recoveries` lists that identity, this \
@@ -227,16 +254,20 @@ fn with_moved_logs(disk: &Arc<dyn FileSource>) -> Result<Vec<Arc<dyn FileSource>
     Ok([disk.clone()].into_iter().chain(moved).collect())
 }
 
-/// The link of `head`'s identity, and those of its ancestors that `disk` knows.
-fn links_before(disk: &dyn FileSource, head: &Head) -> Result<Vec<Link>> {
-    let known = identities(disk).map_err(|error| Error::Io {
+fn known_on(disk: &dyn FileSource) -> Result<Vec<Identity>> {
+    identities(disk).map_err(|error| Error::Io {
         file: LEDGER.into(),
         source: std::io::Error::other(error),
-    })?;
-    let links = BTreeMap::from_iter(known.into_iter().map(|it| (it.fingerprint(), it.link)));
-    let earlier = |link: &&Link| links.get(&link.claims().previous.fingerprint())?.as_ref();
-    let line = successors(head.link.as_ref(), earlier).take(links.len() + 1);
-    Ok(line.cloned().collect())
+    })
+}
+
+/// `link`, and those of its ancestors that are `known`.
+fn line_from<'a>(link: Option<&'a Link>, known: &'a [Identity]) -> Vec<&'a Link> {
+    let earlier = |link: &&Link| {
+        let parent = known.iter().find(|it| it.key == link.claims().previous)?;
+        parent.link.as_ref()
+    };
+    successors(link, earlier).take(known.len() + 1).collect()
 }
 
 impl Log {
