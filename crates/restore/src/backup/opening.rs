@@ -5,9 +5,14 @@
 //! beside the certificate, laid out as in a data directory.
 
 use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use kedge_ledger::{Reader, Tree};
-use kedge_store::{Disk, FileSource, InFile, LEDGER, Unsealed, write_all_atomic, write_atomic};
+use kedge_ledger::{ProvenSegment, Reader, Tree};
+use kedge_store::{
+    Disk, FileSource, InFile, LEDGER, Sealed, SegmentName, Unsealed, move_aside, write_all_atomic,
+    write_atomic,
+};
 use kedge_trust::{Anchor, Seqno, Term};
 
 use crate::{Error, intact_log};
@@ -15,9 +20,14 @@ use crate::{Error, intact_log};
 /// The newest segments are kept until they pass either limit. They join a backup that is that recent.
 const BYTES_KEPT: u64 = 48 << 20;
 const SEGMENTS_KEPT: usize = 64;
+/// A replica that came empty is still fetching its history. It gets this long for each segment.
+const FETCHED_WITHIN: Duration = Duration::from_secs(1);
 
 /// Copies the beginning of `anchor`'s log and the sealed segments before it from a replica's files
-/// to `folder`, and removes all else from there.
+/// to `folder`. If the replica lacks one, this fails, having kept those after it.
+///
+/// Were that no failure: a new machine has fetched two segments; the folder joins no backup, and
+/// nobody is told; and after the next disaster the certificate opens nothing.
 pub fn keep_opening(
     replica: Arc<dyn FileSource>,
     anchor: &Anchor,
@@ -27,16 +37,18 @@ pub fn keep_opening(
     let mut first = intact_log(&*replica, anchor)?.segments.swap_remove(0);
     // What follows the opening may not be committed.
     first.entries.retain(|entry| entry.id.term == Term(0));
-    let (reader, mut tree) = (Reader::new(vec![replica]), Tree::committed(&first.head));
+    let (mut tree, mut lacked) = (Tree::committed(&first.head), Ok(()));
     let (mut kept, mut lacking, mut bytes) = (Vec::new(), Vec::new(), 0);
     while tree.seqno() > Seqno(0) && bytes < BYTES_KEPT && kept.len() < SEGMENTS_KEPT {
-        let segment = match reader.last_segment(&tree) {
-            // A replica need not hold older ones.
-            Err(_) if !kept.is_empty() => break,
-            segment => segment?,
+        let (reader, segment) = match await_segment(&replica, &tree) {
+            Err(error) if !kept.is_empty() => {
+                lacked = Err(error);
+                break;
+            }
+            found => found?,
         };
         let name = segment.name().to_string();
-        if folder.read_end(&name, 0).is_err() {
+        if !(folder.length(&name)).is_ok_and(|length| length == segment.length()) {
             lacking.push((name.clone(), reader.file(&segment, |_, _| Ok(()))?.bytes));
         }
         (tree, bytes) = (segment.start().clone(), bytes + segment.length());
@@ -49,5 +61,37 @@ pub fn keep_opening(
     kept.push(open);
     let names = folder.list(LEDGER).in_file(LEDGER).map_err(storage)?;
     let mut others = names.iter().filter(|(name, _)| !kept.contains(name));
-    others.try_for_each(|(name, _)| folder.remove(name).in_file(name).map_err(storage))
+    let clear = |(name, _): &(String, u64)| clear(folder, name, tree.seqno(), &*replica);
+    others.try_for_each(clear).map_err(storage)?;
+    lacked
+}
+
+fn await_segment(
+    replica: &Arc<dyn FileSource>,
+    end: &Tree,
+) -> Result<(Reader, ProvenSegment), Error> {
+    let deadline = Instant::now() + FETCHED_WITHIN;
+    loop {
+        let reader = Reader::new(vec![replica.clone()]);
+        match reader.last_segment(end) {
+            Err(_) if Instant::now() < deadline => thread::sleep(FETCHED_WITHIN / 20),
+            found => return Ok((reader, found?)),
+        }
+    }
+}
+
+/// Clears away a file of an earlier opening, where today's segments begin `after` a seqno. A sealed
+/// segment may be the last copy of its payments, so it is removed only if `replica` has it.
+fn clear(
+    folder: &dyn Disk,
+    name: &str,
+    after: Seqno,
+    replica: &dyn FileSource,
+) -> kedge_store::Result<()> {
+    match SegmentName::parse(name) {
+        // It is of a branch that the operators have gone back behind.
+        Some(SegmentName::Sealed { last, .. }) if last > after => move_aside(folder, name),
+        Some(SegmentName::Sealed { .. }) if Sealed::open_end(replica, name).is_err() => Ok(()),
+        _ => folder.remove(name).in_file(name),
+    }
 }
