@@ -32,12 +32,17 @@ int fdatasync(int fd) { stall(fd); return syscall(SYS_fdatasync, fd); }
 """
 
 
+def library(site, name, source):
+    """Builds a library to preload."""
+    file = site.dir / f"{name}.so"
+    build = ["cc", "-shared", "-fPIC", "-o", file, "-x", "c", "-"]
+    subprocess.run(build, input=source, text=True, check=True)
+    return file
+
+
 def use_faulty_disks(site):
     """The disks of nodes that are started from now on can be slowed down or hung."""
-    library = site.dir / "stall.so"
-    build = ["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"]
-    subprocess.run(build, input=LIBRARY, text=True, check=True)
-    site.enter_context(patch.dict(os.environ, LD_PRELOAD=str(library)))
+    site.enter_context(patch.dict(os.environ, LD_PRELOAD=str(library(site, "stall", LIBRARY))))
 
 
 def slow_disks(service, milliseconds, *names):

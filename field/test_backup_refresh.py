@@ -1,6 +1,5 @@
 """Refreshing a backup destroys nothing that it alone may hold."""
 
-import random
 import shutil
 import signal
 
@@ -81,7 +80,8 @@ def test_a_replica_that_lacks_the_segment_to_compare_costs_the_backup_nothing(si
     service.pay(2400, "only-here")
     require(within(LONG, lambda: service.status("replica1")["snapshot_seqno"]), "no snapshot")
     require(refresh(service, backup).ok, "no backup")
-    before = {content for path, content in files(backup).items() if path.name != "reach"}
+    newest = max(backup.glob("snapshots/*.snapshot"))
+    before = {*files(backup / "ledger").values(), newest.read_bytes()}
 
     go_back(service, images, how)
     service.pay(5300)
@@ -96,8 +96,41 @@ def test_a_replica_that_lacks_the_segment_to_compare_costs_the_backup_nothing(si
         snapshot.unlink()
     done = kedge("backup", "--data", data, "--to", backup)
     expect(done.ok == (how == "rollback"), "a refusal if a link shows the loss", done)
-    expect(before <= set(files(backup).values()), "every file to stay", "fewer")
+    expect(
+        before <= set(files(backup).values()), "its log and its newest snapshot to stay", "fewer"
+    )
     assert not done.ok or done.names("history_incomplete")
+
+
+@pytest.mark.parametrize("replica_has_it", [True, False])
+def test_rot_in_the_backup_is_mended_or_named(site, replica_has_it):
+    service, backup, data = site.service(), site.dir / "backup", site.dir / "data"
+    service.pay(4500)
+    require(within(LONG, lambda: len(sealed_ends(service.data("replica1"))) == 4), "not sealed")
+    require(refresh(service, backup).ok, "no backup")
+    service.stop()
+    shutil.copytree(service.data("replica1"), data)
+    flip(rotten := sorted(backup.glob("ledger/*"))[1], -3)
+    if not replica_has_it:
+        (data / "ledger" / rotten.name).unlink()
+    done = kedge("backup", "--data", data, "--to", backup)
+    expect(done.names(rotten.name) != replica_has_it, "a warning if it is not mended", done.text)
+    for command in "rehearse", "audit":
+        checked = service.offline(command, backup)
+        expect(checked.ok == replica_has_it, f"{command} to pass only if it is mended", checked)
+
+
+def test_a_backup_with_gaps_keeps_one_snapshot_for_each(site):
+    service, backup = site.service(snapshot_every=250), site.dir / "backup"
+    for gaps in range(4):
+        service.pay(3000)
+        data = take_images(service, site.dir / "under a budget") / "replica1"
+        cut = max(int(it.stem) for it in data.glob("snapshots/*.snapshot"))
+        for last in (last for last in sealed_ends(data) if last < cut):
+            next(data.glob(f"ledger/*-{last:020}-*")).unlink()
+        require((done := kedge("backup", "--data", data, "--to", backup)).ok, done)
+        own, replicas = ({it.name for it in at.glob("*/*.snapshot")} for at in (backup, data))
+        expect(len(own - replicas) <= gaps, "the replica's, and one a gap", own - replicas)
 
 
 @pytest.mark.parametrize("what", ["archive", "backup with a damaged note"])
@@ -148,33 +181,6 @@ def test_an_open_segment_stays_if_its_sealed_form_cannot_be_copied(site, fate):
     first.unlink() if fate == "dropped" else flip(first, 5000)
     kedge("backup", "--data", data, "--to", backup)
     expect(copies(backup, "backed-up") >= 700, "700 payments", copies(backup, "backed-up"))
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_whatever_a_backup_has_held_it_holds_for_ever(site, seed):
-    choose, service = random.Random(seed), site.service(snapshot_every=300)
-    images = take_images(service, site.dir / "images")
-    backups, held = [site.dir / "backup0"], {}
-    for step in range(12):
-        event = choose.choice(["images", "recovery", "loss", "rollback", "nothing"])
-        if event in ("loss", "rollback"):
-            go_back(service, images, event)
-        elif event == "recovery":
-            require((done := service.recover()).ok, done)
-        if event in ("images", "recovery", "loss"):
-            take_images(service, images)
-        count, reference = choose.choice([3, 200, 700]), f"step-{step:02}"
-        service.pay(count, reference)
-
-        if not (done := refresh(service, backups[-1])).ok:
-            assert done.json["error"]["code"] == "backup_refused", done
-            backups.append(site.dir / f"backup{len(backups)}")
-            assert refresh(service, backups[-1]).ok
-        held[reference] = backups[-1], count
-        for reference, (backup, count) in held.items():
-            expect(copies(backup, reference) >= count, f"{reference} in {backup.name}", event)
-        drill = service.offline("rehearse", backups[-1])
-        expect(drill.ok and drill.json["seqno"] >= service.seqno, "a whole backup", drill)
 
 
 def leader_with_an_uncommitted_cut(service):

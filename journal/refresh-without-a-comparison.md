@@ -9,10 +9,17 @@ another branch. The refresh went ahead, and removed the lost branch's snapshots.
 
 **Fix.** Where the roots cannot be compared, the replica's links are: a recovery that may have dropped what the backup has as committed
 refuses the refresh. A rollback leaves no link, so nothing is destroyed either way: the unbroken history is followed by roots, and
-snapshots from before it stay.
+the newest snapshot of each stretch before it stays.
+
+A model that attacked this found two faults in it. Every snapshot before a gap stayed, so a backup under a budget grew by nine with each
+refresh. And a segment that had rotted in the backup passed for a gap, which the backup then noted, so that drills passed. Such a segment
+is now copied again, or named.
+
+The seeded test of refreshes, once it had budgets and kills, found that a refresh which was killed between a log beyond a gap and its
+snapshot left a backup that served no recovery. Snapshots now go first.
 
 **Considered.** Refusing whenever it cannot compare would stop the nightly backups of every replica whose budget is under a day's payments.
 
-**Cost.** A refresh reads each sealed segment's summary once, and a backup with gaps keeps more snapshots.
+**Cost.** A refresh reads each sealed segment's summary once, and a backup with gaps keeps a snapshot for each.
 
-**Test.** `field/test_backup_refresh.py::test_a_replica_that_lacks_the_segment_to_compare_costs_the_backup_nothing`.
+**Tests.** `field/test_backup_refresh.py`, `field/test_backup_storm.py`.

@@ -2,21 +2,22 @@
 //!
 //! The log is read at one moment, after the snapshots were listed and before the sealed segments
 //! are listed for the last time. So the copy holds everything below its log, and no snapshot beyond
-//! it. Files appear whole, and in this order: sealed segments, pieces, open segments, the `reach`
-//! note, snapshots. Only then is anything removed, and never a sealed segment. [`guard`] says what
-//! else is never destroyed.
+//! it. Files appear whole, and in this order: sealed segments, pieces, snapshots, open segments,
+//! the `reach` note. A log beyond a gap hides the old one, so its snapshot must be there first. Only
+//! then is anything removed, and never a sealed segment. [`guard`] says what else is never destroyed.
 
 mod copies;
 mod guard;
 mod opening;
 mod snapshots;
+mod unbroken;
 
 use std::collections::{BTreeMap, HashMap};
 
 use kedge_ledger::{Window, place, prefetch};
 use kedge_store::{
-    Ancestry, Disk, FileSource, Head, HighWaterMark, InFile, LEDGER, Sealed, SegmentFile,
-    SegmentName, Tail, Unsealed, remove_partial_files, write_atomic,
+    Disk, FileSource, HighWaterMark, InFile, LEDGER, Sealed, SegmentFile, SegmentName, Tail,
+    Unsealed, remove_partial_files, write_atomic,
 };
 use kedge_trust::{Code, Epoch, Fingerprint, Seqno};
 use serde::Serialize;
@@ -70,7 +71,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         let (snapshots, tail) = (copy.pieces()?, read_log()?);
         // One that was sealed since would lead beyond the log, and leave the copy with no end.
         copy.sealed_segments(tail.head().first(), progress)?;
-        let unbroken = unbroken_by_roots(to, &tail)?;
+        let unbroken = copy.unbroken(&tail, progress)?;
         if unbroken.0 <= 1 || snapshots.iter().any(|it| it.cut().next() >= unbroken) {
             break (snapshots, tail, unbroken);
         }
@@ -87,6 +88,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
                 .map_or(refusal, |(_, damage)| damage));
         }
     };
+    copy.snapshots(&snapshots)?;
     copy.open_segments(&tail)?;
     let mark = HighWaterMark {
         identity: tail.head().key.fingerprint(),
@@ -94,7 +96,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
     };
     mark.write_with_start(to, unbroken)
         .map_err(|error| Error::storage(to, error))?;
-    copy.snapshots(&snapshots, unbroken)?;
+    copy.thin_snapshots(&snapshots, unbroken)?;
     copy.remove_outdated(&tail)?;
     if let Some((_, damage)) = copy.damaged.pop_first() {
         return Err(damage);
@@ -152,26 +154,6 @@ fn sound_log(from: &dyn FileSource) -> Result<Tail, Error> {
     Ok(tail)
 }
 
-/// The first seqno from which the backup's segments lead to `tail`. A lost branch's fill no gap.
-fn unbroken_by_roots(backup: &dyn FileSource, tail: &Tail) -> Result<Seqno, Error> {
-    let ancestry = Ancestry::list(backup).map_err(|error| Error::storage(backup, error))?;
-    let before = |head: &Head| Some(ancestry.before(head)?.head().clone());
-    let heads = std::iter::successors(Some(tail.head().clone()), before);
-    Ok(heads.last().map_or(Seqno(0), |head| head.first()))
-}
-
-/// The first seqno from which the backup's segments lead to `tail`, as far as their names show.
-fn unbroken_from(names: &[SegmentName], tail: &Tail) -> Seqno {
-    let starts: HashMap<_, _> = (names.iter().copied())
-        .filter_map(|name| match name {
-            SegmentName::Sealed { first, last, .. } if first <= last => Some((last.next(), first)),
-            _ => None,
-        })
-        .collect();
-    let back = std::iter::successors(Some(tail.head().first()), |next| starts.get(next).copied());
-    back.last().unwrap_or_default()
-}
-
 struct Copier<'a> {
     from: &'a dyn FileSource,
     to: &'a dyn Disk,
@@ -188,6 +170,10 @@ impl Copier<'_> {
     fn sealed_segments(&mut self, end: Seqno, progress: &Progress) -> Result<(), Error> {
         let mut new = self.unlike_the_backups()?;
         new.retain(|file| matches!(file.name, SegmentName::Sealed { first, .. } if first < end));
+        self.copy_sealed(&new, progress)
+    }
+
+    fn copy_sealed(&mut self, new: &[SegmentFile], progress: &Progress) -> Result<(), Error> {
         progress.begin(Phase::Keeping, new.iter().map(|file| file.length).sum());
         let from = self.from;
         let read = |file: &SegmentFile| {
@@ -196,7 +182,7 @@ impl Copier<'_> {
             Sealed::parse(&name, &bytes)?.split(&bytes).map(|_| bytes)
         };
         prefetch(
-            &new,
+            new,
             COPYING,
             |file| file.length,
             read,

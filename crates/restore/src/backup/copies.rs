@@ -8,7 +8,8 @@ use kedge_ledger::read_all;
 use kedge_store::{FileSource, HighWaterMark, Sealed, SegmentName};
 use kedge_trust::Seqno;
 
-use super::{Backup, newest_log, unbroken_from};
+use super::unbroken::Stretches;
+use super::{Backup, newest_log};
 use crate::identities::names_on;
 use crate::{Error, Sources};
 
@@ -34,7 +35,7 @@ impl Backup {
         let (mut names, mut unbroken) = (Vec::new(), tail.head().first());
         for source in &sources.sources {
             names.extend(whole_on(&**source, unbroken)?);
-            unbroken = unbroken.min(unbroken_from(&names, &tail));
+            unbroken = unbroken.min(Stretches::of(&names).start_before(tail.head().first()));
             if unbroken <= start {
                 return Ok(());
             }

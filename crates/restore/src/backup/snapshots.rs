@@ -8,6 +8,8 @@ use kedge_store::{FileSource, InFile, PIECES, SNAPSHOTS};
 use kedge_trust::{Code, Hash, Seqno, Sidecar};
 
 use super::Copier;
+use super::unbroken::Stretches;
+use crate::identities::names_on;
 use crate::{Error, Warning};
 
 /// A snapshot whose pieces are all in the backup.
@@ -79,12 +81,8 @@ impl Copier<'_> {
         Ok(read)
     }
 
-    /// Writes the snapshots and their sidecars, and removes the others unless none would be left.
-    /// One that the operator has pinned in the backup, by giving it a name, stays. So does one that
-    /// the replica has not thinned, since its own copy may have rotted. So does one from before the
-    /// backup's history is `unbroken`: nothing else gives that state, which may be a lost branch's.
-    pub(super) fn snapshots(&mut self, ready: &[Ready], unbroken: Seqno) -> Result<(), Error> {
-        let mut kept = HashSet::new();
+    /// Writes the snapshots and their sidecars.
+    pub(super) fn snapshots(&mut self, ready: &[Ready]) -> Result<(), Error> {
         for Ready { name, file, .. } in ready {
             self.write_if_new(name, &file.encode())?;
             let sidecar = snapshot::sidecar_name(name);
@@ -95,8 +93,18 @@ impl Copier<'_> {
             {
                 self.write_if_new(&sidecar, &bytes)?;
             }
-            kept.insert(name.clone());
         }
+        Ok(())
+    }
+
+    /// Removes the snapshots other than those `ready`, unless none would be left.
+    ///
+    /// One that the operator has pinned in the backup, by giving it a name, stays. So does one that
+    /// the replica has not thinned, since its own copy may have rotted. So does the newest of each
+    /// stretch before the history is `unbroken`: nothing else gives that state, which may be a lost
+    /// branch's.
+    pub(super) fn thin_snapshots(&self, ready: &[Ready], unbroken: Seqno) -> Result<(), Error> {
+        let kept = HashSet::<_>::from_iter(ready.iter().map(|ready| &ready.name));
         if ready.is_empty() {
             return Ok(());
         }
@@ -106,10 +114,20 @@ impl Copier<'_> {
         let mut unwanted = HashSet::new();
         let held = snapshot::list(self.to).map_err(|error| Error::storage(self.to, error))?;
         let unthinned = listing(self.from, SNAPSHOTS)?;
+        let stretches = Stretches::of(&names_on(self.to)?);
+        let mut newest = HashMap::new();
+        for cut in held
+            .iter()
+            .map(|it| it.seqno)
+            .filter(|cut| cut.next() < unbroken)
+        {
+            let start = Some(stretches.start_before(cut.next())).filter(|start| *start <= cut);
+            newest.extend(start.map(|start| (start, cut)));
+        }
         for other in held.iter().filter(|other| !kept.contains(&other.name)) {
             let is_thinned = !unthinned.iter().any(|(name, _)| *name == other.name);
-            let is_linked = other.seqno.next() >= unbroken;
-            if is_thinned && is_linked && other.name == snapshot::name(other.seqno) {
+            let ends_stretch = newest.values().any(|cut| *cut == other.seqno);
+            if is_thinned && !ends_stretch && other.name == snapshot::name(other.seqno) {
                 unwanted.extend([snapshot::sidecar_name(&other.name), other.name.clone()]);
                 continue;
             }

@@ -1,0 +1,71 @@
+//! How far back a backup's history goes without a gap.
+
+use std::collections::HashMap;
+use std::iter::successors;
+
+use kedge_ledger::place;
+use kedge_store::{Ancestry, Head, SegmentFile, SegmentName, Tail};
+use kedge_trust::{Code, Seqno};
+
+use super::Copier;
+use crate::identities::names_on;
+use crate::progress::Progress;
+use crate::{Error, Warning};
+
+/// How sealed segments follow each other, as far as their names show.
+pub(super) struct Stretches(HashMap<Seqno, Seqno>);
+
+impl Stretches {
+    pub fn of(names: &[SegmentName]) -> Self {
+        let by_next = names.iter().filter_map(|name| match *name {
+            SegmentName::Sealed { first, last, .. } if first <= last => Some((last.next(), first)),
+            _ => None,
+        });
+        Self(by_next.collect())
+    }
+
+    /// The first seqno from which they lead up to `next`.
+    pub fn start_before(&self, next: Seqno) -> Seqno {
+        let back = successors(Some(next), |next| self.0.get(next).copied());
+        back.last().unwrap_or(next)
+    }
+}
+
+impl Copier<'_> {
+    /// The first seqno from which the backup's segments lead to `tail`, by their roots: a lost
+    /// branch's fill no gap.
+    ///
+    /// A segment that has rotted on the way is copied again, and is never a gap. Otherwise the backup
+    /// notes that its history begins after it, and every later drill passes.
+    pub(super) fn unbroken(&mut self, tail: &Tail, progress: &Progress) -> Result<Seqno, Error> {
+        let (to, from) = (self.to, self.from);
+        let (mut head, mut copied_again) = (tail.head().clone(), None);
+        loop {
+            let ancestry = Ancestry::list(to).map_err(|error| Error::storage(to, error))?;
+            while let Some(before) = ancestry.before(&head) {
+                head = before.head().clone();
+            }
+            let names = names_on(to)?;
+            let Some(rotten) = names.iter().copied().find(|name| leads_to(*name, &head)) else {
+                return Ok(head.first());
+            };
+            if copied_again.replace(rotten) == Some(rotten) {
+                let message = format!(
+                    "{} is damaged, and the replica has no good copy; put one back from the archive \
+                     or another replica",
+                    place(to, rotten)
+                );
+                (self.warnings).push(Warning::new(Code::CopyDamaged, message));
+                return Ok(Stretches::of(&names).start_before(rotten.first()));
+            }
+            let mut own = SegmentFile::list(from).map_err(|error| Error::storage(from, error))?;
+            own.retain(|file| file.name == rotten);
+            self.copy_sealed(&own, progress)?;
+        }
+    }
+}
+
+fn leads_to(name: SegmentName, head: &Head) -> bool {
+    let end = (head.start.seqno(), (&head.start.root()).into());
+    matches!(name, SegmentName::Sealed { last, root, .. } if (last, root) == end)
+}
