@@ -197,10 +197,7 @@ impl Ledger {
             |leaf: &[u8]| is_shown(leaf) && account.is_none_or(|account| account.is_in(leaf));
         let subject = subject.map(|subject| (&self.index, subject));
         let seqnos = seqnos.start..=last;
-        match reader {
-            Some(_) => (self.history).search_privately(seqnos, limit, subject, wanted),
-            None => self.history.search(seqnos, limit, subject, wanted),
-        }
+        (self.history).search(seqnos, (limit, reader.is_some()), subject, wanted)
     }
 
     fn past_account(&self, moment: Moment) -> Result<Answer, Refusal> {

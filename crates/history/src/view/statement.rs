@@ -63,30 +63,18 @@ impl Subject<'_> {
 impl History {
     /// Up to `limit` of the transactions in `seqnos` that are `wanted`, among those of `subject` if
     /// one is given. `next` is `None` at the end of `seqnos`.
+    ///
+    /// A page that `is_private`, as a bank's is, does not show what else the index found. Otherwise: a
+    /// bank puts a guessed reference on payments of its own; its page is one shorter for each tile in
+    /// which anybody used that; and so it learns who paid which invoice, and when.
     pub fn search(
         &self,
         seqnos: RangeInclusive<Seqno>,
-        limit: usize,
+        (limit, is_private): (usize, bool),
         subject: Option<(&AccountIndex, Subject)>,
         wanted: impl Fn(&[u8]) -> bool + Sync,
     ) -> Result<Page, Error> {
-        let finder = Finder::new(self, subject, *seqnos.start(), None);
-        self.search_by(finder, seqnos, limit, subject, wanted)
-            .map_err(|(_, error)| error)
-    }
-
-    /// The same for a bank, whose page must not show what else the index found.
-    ///
-    /// Otherwise: a bank puts a guessed reference on payments of its own; its page is one shorter for
-    /// each tile in which anybody used that; and so it learns who paid which invoice, and when.
-    pub fn search_privately(
-        &self,
-        seqnos: RangeInclusive<Seqno>,
-        limit: usize,
-        subject: Option<(&AccountIndex, Subject)>,
-        wanted: impl Fn(&[u8]) -> bool + Sync,
-    ) -> Result<Page, Error> {
-        let time = subject.map(|_| PRIVATE_TIME);
+        let time = (is_private && subject.is_some()).then_some(PRIVATE_TIME);
         let finder = Finder::new(self, subject, *seqnos.start(), time);
         self.search_by(finder, seqnos, limit, subject, wanted)
             .map_err(|(_, error)| error)

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use kedge_books::{TILE, Transaction};
-use kedge_trust::{Seqno, Time};
+use kedge_trust::{Code, Seqno, Time};
 
 use super::History;
 use crate::Error;
@@ -43,22 +43,56 @@ impl History {
     /// A transaction that has no time counts as earlier than any.
     pub fn first_at(&self, time: Time, from: Seqno) -> Result<Seqno, Error> {
         let mut bounds = from.0..self.seqno().0 + 1;
+        match self.first_within(&mut bounds, time) {
+            Err(lost) if lost.code() == Code::LedgerDamaged => {
+                let beside =
+                    |lost_is_early| self.first_beside_gap(bounds.clone(), time, lost_is_early);
+                beside(false).or_else(|| beside(true)).ok_or(lost)
+            }
+            found => found,
+        }
+    }
+
+    /// Bisects, guessing on which side of `time` whatever cannot be read lies. The guess was right if
+    /// the transactions on both sides of the answer were read.
+    fn first_beside_gap(
+        &self,
+        mut bounds: Range<u64>,
+        time: Time,
+        lost_is_early: bool,
+    ) -> Option<Seqno> {
+        // For the late side, and for the early.
+        let mut was_read = [true; 2];
+        while !bounds.is_empty() {
+            let seqno = Seqno(bounds.start.midpoint(bounds.end - 1));
+            let (is_early, is_read) = match self.time_of(seqno) {
+                Ok(found) => (found < Some(time), true),
+                Err(lost) if lost.code() == Code::LedgerDamaged => (lost_is_early, false),
+                Err(_) => return None,
+            };
+            narrow(&mut bounds, seqno, is_early);
+            was_read[usize::from(is_early)] = is_read;
+        }
+        (was_read == [true; 2]).then_some(Seqno(bounds.start))
+    }
+
+    fn first_within(&self, bounds: &mut Range<u64>, time: Time) -> Result<Seqno, Error> {
         // A statement asks for the same two times with each page, and each probe may be a far read.
         for (seqno, known) in self.files.times.lock().iter() {
             if self.holds(*seqno) {
-                narrow(&mut bounds, *seqno, *known < Some(time));
+                narrow(bounds, *seqno, *known < Some(time));
             }
         }
         let top = self.sealed_top();
-        self.probe(&mut bounds, time, [top.seqno().next()])?;
-        if bounds.start <= top.seqno().0 && width(&bounds) > FEW {
+        self.probe(bounds, time, [top.seqno().next()])?;
+        if bounds.start <= top.seqno().0 && width(bounds) > FEW {
             let is_late = |leaf: &[u8]| time_in(leaf) >= Some(time);
-            self.probe(&mut bounds, time, self.reader().bracket(&top, is_late))?;
+            self.probe(bounds, time, self.reader().bracket(&top, is_late))?;
         }
-        while width(&bounds) > FEW {
-            let (start, step) = (bounds.start, width(&bounds) / (PROBES + 1));
+        while width(bounds) > FEW {
+            let (start, step) = (bounds.start, width(bounds) / (PROBES + 1));
             let probes = (1..=PROBES).map(|place| Seqno(start + place * step));
-            self.probe(&mut bounds, time, probes)?;
+            self.probe(bounds, time, probes)?;
         }
         let (low, high) = (bounds.start, bounds.end);
         let rest = self.select(Seqno(low)..=Seqno(high - 1), |_, _| true)?;

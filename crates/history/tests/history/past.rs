@@ -146,7 +146,7 @@ fn with_no_index_movements_are_sought_only_where_a_delta_has_the_account() {
             while let Some(from) = next {
                 let subject = Some((&index, Subject::Movements(id, number)));
                 let page = history
-                    .search(from..=Seqno(last as u64), limit, subject, |_| true)
+                    .search(from..=Seqno(last as u64), (limit, false), subject, |_| true)
                     .unwrap();
                 found.extend(page.leaves);
                 next = page.next;

@@ -66,7 +66,7 @@ impl Indexed {
                 .history
                 .search(
                     seqnos,
-                    limit,
+                    (limit, false),
                     Some((&self.index, Subject::Account(id))),
                     |_| true,
                 )
@@ -282,7 +282,7 @@ fn a_reference_is_found_with_no_index_and_cheaply_with_one() {
         let all = Seqno(1)..=indexed.history.seqno();
         let page = indexed
             .history
-            .search(all, 1000, subject, |_| true)
+            .search(all, (1000, false), subject, |_| true)
             .unwrap();
         assert!(!due.is_empty() && page.leaves == due && page.next.is_none());
         indexed.disk.take_bytes_read()

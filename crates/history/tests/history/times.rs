@@ -37,3 +37,22 @@ fn a_recent_time_needs_no_old_segment() {
     assert_eq!(history.first_at(time.unwrap(), Seqno(1)).unwrap(), first);
     assert_eq!(archive.take_bytes_read(), 0);
 }
+
+#[test]
+fn a_lost_segment_hides_only_the_times_that_it_may_hold() {
+    let (times, count) = (times(), LONG.files.len());
+    for lost in [1, count / 3, count / 2, count - 2] {
+        let (disk, gap) = (LONG.disk(|number| number != lost), LONG.sealed(lost));
+        let around = (gap.first().index().saturating_sub(2000)..gap.last().0 + 2000).step_by(97);
+        for time in around.filter_map(|index| *times.get(index as usize)?) {
+            let first = Seqno(times.partition_point(|it| *it < Some(time)) as u64 + 1);
+            let found = LONG.history(&disk, None).first_at(time, Seqno(1)).ok();
+            let is_hidden = (gap.first()..=gap.last().next()).contains(&first);
+            assert_eq!(
+                found,
+                Some(first).filter(|_| !is_hidden),
+                "{first} by {lost}"
+            );
+        }
+    }
+}
