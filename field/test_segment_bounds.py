@@ -6,7 +6,9 @@ import ssl
 import time
 from contextlib import closing
 
-from rig import LONG, THREE, expect, known_issue, open_segment, require, sealed_ends, within
+from rig import LONG, THREE, expect, open_segment, require, sealed_ends, within
+from test_lost import lost_after
+from test_mirror_disasters import shown
 
 PAYMENT = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
 
@@ -71,16 +73,20 @@ def test_a_segment_closes_by_its_bytes_whatever_the_setting(site):
         path.unlink()
 
 
-@known_issue("with a segment for each payment, a mirror on a busy disk falls behind")
 def test_a_mirror_keeps_up_with_the_shortest_segments(site):
+    """It is often a few segments behind. To begin again from a snapshot would break its log."""
     service = site.service(names=[*THREE, "mirror1"], snapshot_every=1)
-    deadline, sequence = time.monotonic() + 40, 1
+    deadline, seqnos = time.monotonic() + 40, []
     with closing(connect(service, service.leader())) as node:
-        while time.monotonic() < deadline:
-            request = {"channel": "gateway", "sequence": sequence, "payments": [PAYMENT]}
+        while time.monotonic() < deadline or len(seqnos) < 10:
+            request = {"channel": "gateway", "sequence": len(seqnos) + 1, "payments": [PAYMENT]}
             node.request("POST", "/v1/payments", json.dumps(request))
-            reply = node.getresponse()
-            reply.read()
-            sequence += reply.status == 200
+            results = json.loads(node.getresponse().read()).get("results", [])
+            seqnos += [result["seqno"] for result in results]
     status = service.call("mirror1", "/v1/accounts/B")[0]
-    expect(status == 200, "an answer", status)
+    is_current = within(LONG, lambda: (shown(service) or 0) >= len(seqnos))
+    expect(is_current, "an answer", status)
+    service.stop("mirror1")
+    newest = seqnos[len(seqnos) // 2 :][-1000:]
+    done, listed = lost_after(service.data("mirror1"), newest[0] - 1)
+    expect(done.ok and listed >= len(newest), "every payment in its log", f"{listed}, {done}")

@@ -24,10 +24,17 @@ dies between the two leaves the setting low until an operator raises it. A craft
 of empty blocks, and several times that in all, where it was 256 MiB. A file swollen further still does not open.
 
 **Measured.** 0.3.0 swelled a segment to 275 MB with 1.3 million empty blocks. A full replay takes 2 s and 0.7 GB. An audit checks each
-signature, in about 2 minutes on a busy machine; it takes 8 GB, down from 10 once blocks were hashed 4,096 at a time.
-Where the rest goes is not known.
+signature, in about 2 minutes on a busy machine; it took 8 GB, because idle threads take over a range that is slow, and so up to twelve held that segment at once.
+An audit's threads now wait for each other. A segment of 21 MB then takes 106 MB in all, where it took 190 to 450, by how busy the machine was.
 
-**Not mended.** With `snapshot_every = 1` a mirror makes a file for each payment. It listed its folder for each too, and no longer does,
-but on a busy disk it still falls behind. It then refuses reads, and answers none wrongly.
+**Mirrors.** With `snapshot_every = 1` a mirror fell behind and refused reads. Its file for each payment was blamed, wrongly. A feed kept
+only what follows the oldest snapshot in stock, which was three payments back; a mirror that was 4 ms late was told that they were gone, and
+began again from a snapshot, with a gap in its log. Every backlog now keeps at least 8 MiB, which is the cost.
 
-**Tests.** `field/test_segment_bounds.py`, `store/tests/store/swollen.rs`, `node/src/engine/sequencer/closing.rs`.
+**Not mended.** The 4 GiB. An entry's index is not signed, so one real empty block, repeated, makes a file that no reader can tell from a
+swollen one: a lower limit refuses real ledgers, and a higher one lets the archive cost more. Only readers that never hold a segment whole
+would do away with both, and the scrub, uploads, backups, audits and resealing all do. 0.3.0 needed about seven times the swelling in
+memory to write it.
+
+**Tests.** `field/test_segment_bounds.py`, `store/tests/store/swollen.rs`, `node/src/engine/sequencer/closing.rs`,
+`e2e/offline/running.rs`.

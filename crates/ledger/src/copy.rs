@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_store::bounds::{SWELLING, TOO_LONG, usual_length};
+use kedge_store::bounds::{TOO_LONG, longest_length, usual_length};
 use kedge_store::{FileSource, InFile, Sealed, SegmentName};
 use kedge_trust::Seqno;
 
@@ -26,7 +26,7 @@ impl SegmentCopy {
         let sealed = sealed.map_err(|error| self.failed(error))?;
         let (body, usual) = (sealed.body(), self.usual_length());
         let derived = sealed.length() - (body.end - body.start);
-        if derived > usual || sealed.length() > usual.saturating_add(SWELLING) {
+        if derived > usual || sealed.length() > longest_length(self.transactions()) {
             return Err(self.damaged(self.name.first(), TOO_LONG));
         }
         Ok(sealed)
@@ -61,7 +61,11 @@ impl SegmentCopy {
 
     /// What the transactions in the name can take.
     pub(crate) fn usual_length(&self) -> u64 {
-        usual_length(last_of(self.name).0.saturating_sub(self.name.first().0))
+        usual_length(self.transactions())
+    }
+
+    fn transactions(&self) -> u64 {
+        last_of(self.name).0.saturating_sub(self.name.first().0)
     }
 
     /// Only a file that empty blocks have swollen may be read at more than its usual length.

@@ -16,6 +16,7 @@ mod paths;
 mod receipts;
 mod retired_keys;
 mod round_trips;
+mod running;
 mod slices;
 mod succession;
 mod untidy;

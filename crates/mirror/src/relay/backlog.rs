@@ -11,6 +11,9 @@ use kedge_trust::Seqno;
 /// At 30,000 payments of 300 bytes a second, about 28 seconds of a replica's blocks, and four times
 /// that of a mirror's packed runs.
 const MOST_BYTES: usize = 256 << 20;
+/// With a snapshot for every few payments, a reader that is a moment behind is behind the oldest.
+/// Without this much to go on from, it would start again from a snapshot for ever.
+const LEAST_BYTES: usize = 8 << 20;
 
 /// A stretch of the ledger.
 pub trait Span: Clone {
@@ -68,9 +71,9 @@ impl<T: Span> Backlog<T> {
         }
     }
 
-    /// Forgets what only a reader from before `seqno` would need.
+    /// Forgets what only a reader from before `seqno` would need, down to [`LEAST_BYTES`].
     pub fn trim(&mut self, seqno: Seqno) {
-        while self.spans.front().is_some_and(|span| span.last() <= seqno) {
+        while self.bytes > LEAST_BYTES && self.spans.front().is_some_and(|it| it.last() <= seqno) {
             self.drop_oldest();
         }
     }

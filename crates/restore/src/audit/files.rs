@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 
 use kedge_ledger::{Window, place, prefetch, read_all};
+use kedge_store::bounds::longest_length;
 use kedge_store::snapshot::{PieceFile, SnapshotFile};
 use kedge_store::{
     FileSource, Head, HighWaterMark, InFile, Index, LEDGER, Marker, OpenSegment, PIECES, RANGES,
@@ -35,8 +36,8 @@ const NOTES: &[&str] = &[
 ];
 /// The note that a node rewrites in place and never syncs.
 const HINT: &str = "tail";
-/// No file of ours is longer, so no more of one is read.
-const LONGEST_FILE: u64 = 1 << 30;
+/// No piece is longer, so no more of one is read.
+const LONGEST_PIECE: u64 = 1 << 30;
 const WHOLE_FILES: Window = Window::new(8, 512 << 20);
 /// A warning names this many of its files.
 const NAMED: usize = 20;
@@ -171,8 +172,10 @@ impl Files<'_> {
 
     fn sealed(&self, name: &str, first: Seqno) -> Result<Verdict, Error> {
         let read = || {
-            let bytes = self.source.read(name, 0..LONGEST_FILE).in_file(name)?;
-            let sealed = Sealed::parse(name, &bytes)?;
+            let sealed = Sealed::open_end(self.source, name)?;
+            let longest = longest_length(sealed.last().0 - sealed.head().start.size());
+            let bytes = self.source.read(name, 0..sealed.length().min(longest));
+            let bytes = bytes.in_file(name)?;
             Ok((sealed.split(&bytes)?.entries, sealed))
         };
         let (entries, sealed) =
@@ -279,7 +282,7 @@ impl Files<'_> {
     }
 
     fn piece(&self, name: &str, hash: Hash) -> Result<Verdict, Error> {
-        let bytes = self.source.read(name, 0..LONGEST_FILE).in_file(name);
+        let bytes = self.source.read(name, 0..LONGEST_PIECE).in_file(name);
         let bytes = bytes.map_err(|error| Error::storage(self.source, error))?;
         (PieceFile::of(&bytes).hash == hash)
             .then_some(Verdict::Sound)

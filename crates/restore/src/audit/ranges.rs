@@ -118,8 +118,10 @@ impl Shared<'_> {
     /// Says whether the ranges meet, from the digest `first` on.
     fn work(&self, thread: &Threads, first: Hash) -> Result<bool, Error> {
         let job = (self.ledger.top.frontier().root(), self.division.ranges);
-        let (mut worker, unwatched) =
-            (Worker::new(thread, job, self.progress), Progress::default());
+        let (mut worker, unwatched) = (
+            Worker::new(thread, job, self.progress).patient(),
+            Progress::default(),
+        );
         let mut cursor = Cursor::new(self.ledger, (&self.start.state, self.division), &unwatched);
         worker.work(&mut cursor, |cursor, limit, go_on| {
             self.audit(cursor, limit, go_on)

@@ -31,6 +31,7 @@ pub(crate) struct Worker<'a> {
     passed_over: BTreeSet<(u32, u32)>,
     /// The longest that this worker has taken over a range.
     longest: Duration,
+    passes_over: bool,
 }
 
 impl<'a> Worker<'a> {
@@ -47,7 +48,15 @@ impl<'a> Worker<'a> {
             },
             passed_over: BTreeSet::new(),
             longest: Duration::ZERO,
+            passes_over: true,
         }
+    }
+
+    /// Waits for the others' ranges however long they take. Threads that took over each other's would
+    /// gain nothing, and all hold the same long segment in memory.
+    pub fn patient(mut self) -> Self {
+        self.passes_over = false;
+        self
     }
 
     /// Whether the ranges lead without a break from the digest `start` to `end`.
@@ -123,7 +132,7 @@ impl<'a> Worker<'a> {
             if chosen.is_some() || self.status.done.len() == ranges as usize {
                 return Ok(chosen);
             }
-            if waiting_since.elapsed() > patience(self.longest) {
+            if self.passes_over && waiting_since.elapsed() > patience(self.longest) {
                 self.passed_over.extend(claims);
                 waiting_since = Instant::now();
             }

@@ -68,6 +68,11 @@ pub fn usual_length(transactions: u64) -> u64 {
     (BYTES_A_TRANSACTION.saturating_mul(transactions)).saturating_add(OTHER_BYTES)
 }
 
+/// The most that is read of one whose summary has been.
+pub fn longest_length(transactions: u64) -> u64 {
+    usual_length(transactions).saturating_add(SWELLING)
+}
+
 /// How much more a reader takes of one file's entries.
 pub struct Allowance {
     bytes: u64,

@@ -1,13 +1,10 @@
 //! `kedge backup`, beside a node that is taking payments and on files at rest.
 
-use std::ops::Range;
+use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::{fs, io};
 
-use bytes::Bytes;
-use kedge_store::{Entry, FileSource, LocalDisk, Tail};
+use kedge_store::{Entry, Tail};
 
 use super::history::{History, assert_names, edit, flip, remove, warned};
 use crate::harness::{Backup, Cluster, Kedge, Witness, files_under, kedge, scratch};
@@ -16,7 +13,7 @@ fn back_up(data: &Path, to: &Path) -> Kedge {
     kedge("backup").with("--data", data).with("--to", to)
 }
 
-fn on(command: &str, backup: &Path, identity: &Path) -> Kedge {
+pub fn on(command: &str, backup: &Path, identity: &Path) -> Kedge {
     kedge(command)
         .with("--data", backup)
         .with("--identity", identity)
@@ -74,62 +71,6 @@ fn backups_beside_a_busy_node_pass_the_audit_and_bring_the_service_back() {
     };
     assert_eq!(loss(&verify().ok()), made["seqno"]);
     assert!(verify().text().contains("LOSS ACCEPTED"));
-}
-
-/// A node's directory, which becomes a later one after a number of looks.
-struct Moving {
-    states: [LocalDisk; 2],
-    looks_left: AtomicI64,
-}
-
-impl Moving {
-    fn now(&self) -> &LocalDisk {
-        &self.states[usize::from(self.looks_left.fetch_sub(1, Relaxed) <= 0)]
-    }
-}
-
-impl FileSource for Moving {
-    fn label(&self) -> String {
-        "a running node".into()
-    }
-
-    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        self.now().list(folder)
-    }
-
-    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        self.now().read(name, range)
-    }
-}
-
-#[test]
-fn a_backup_passes_its_audit_whenever_the_node_seals_beside_it() {
-    let cluster = Cluster::up("--replicas 1 --banks 1 --snapshot-every 50");
-    let (witness, node) = (Witness::of(&cluster), cluster.node("replica1"));
-    let states = [1, 3].map(|segments| {
-        cluster.command("up").ok();
-        (0..segments).for_each(|_| _ = witness.pay(60));
-        let last = witness.pay(5);
-        cluster.command("down").ok();
-        let state = scratch();
-        Backup::of(&node.data).restore(state.path());
-        (state, last)
-    });
-    for looks in 0.. {
-        let from = Moving {
-            states: states.each_ref().map(|it| LocalDisk::new(it.0.path())),
-            looks_left: looks.into(),
-        };
-        let to = scratch();
-        let made = kedge_restore::back_up(&from, &LocalDisk::new(to.path()), &Default::default());
-        let made = made.unwrap_or_else(|why| panic!("after {looks} looks: {why}"));
-        let audit = on("audit", to.path(), &cluster.identity()).ok();
-        assert_eq!(audit["seqno"], made.seqno.0, "after {looks} looks");
-        assert!(made.seqno.0 >= states[0].1);
-        if from.looks_left.into_inner() >= 0 {
-            break;
-        }
-    }
 }
 
 #[test]
