@@ -17,6 +17,7 @@ or one sample stood for all.
 snapshot says `open` only once it has fetched the gap, and verified again whatever its note no longer proves. The uploader makes about
 log₂ *n* small requests every 5 s, and reads a peer's unsealed files before it builds on them.
 
-**Not mended.** A drill still goes by names, so it misses a lacking segment if a lost branch's ends at the very same seqno. The replicas notice and mend that.
+A note of a disk's mount left out any bind mount below it, so that one could still go missing unnoticed. It now has those too. Such a
+mount may be systemd's alone, so its absence refuses a start only if the folder has no ledger.
 
-**Tests.** `field/test_disks_in_place.py` and `field/test_archive_holes.py`. The failed `stat` was checked with a preloaded library, and has no test.
+**Tests.** `field/test_disks_in_place.py`, `field/test_archive_holes.py` and `field/test_bound_folders.py`.

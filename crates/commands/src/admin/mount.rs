@@ -10,13 +10,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::bail;
+use kedge_store::LEDGER;
 use kedge_trust::Code;
 use tracing::warn;
 
 use super::folder;
 use crate::output::Refusal;
 
-/// Beside the node's key: the mount point of `data`, if that has a disk of its own.
+/// Beside the node's key: the mount point of `data`, if that has a disk of its own. Any bind
+/// mounts below it follow, each after a zero byte.
 const NOTE: &str = "data-mount";
 /// Begins the note if that mount is on the same device as the folder above it.
 const BOUND: &[u8] = b"bind:";
@@ -60,7 +62,8 @@ impl<'a> Mount<'a> {
 pub fn check_mounted(data: &Path, key: &Path) -> anyhow::Result<()> {
     let note = key.with_file_name(NOTE);
     let noted = if_present(fs::read(&note)).map_err(unreadable(&note))?;
-    let noted = noted.as_deref().map(Mount::decode);
+    let noted = noted.iter().flat_map(|note| note.split(|byte| *byte == 0));
+    let noted = Vec::from_iter(noted.map(Mount::decode));
     // The folder itself may lie below the mount point, and so be missing.
     let found = (data.ancestors()).find_map(|path| if_present(path.canonicalize()).transpose());
     let Some(data) = found.transpose().map_err(unreadable(data))? else {
@@ -70,10 +73,14 @@ pub fn check_mounted(data: &Path, key: &Path) -> anyhow::Result<()> {
     for path in data.ancestors() {
         mounts.extend(Mount::at(path).map_err(unreadable(path))?);
     }
-    if let Some(noted) = noted
-        && data.starts_with(noted.path)
-        && !mounts.iter().any(|mount| mount.stands_for(noted))
-    {
+    // A bind mount below the disk may only have been systemd's, of the folder onto itself.
+    let needed = noted.iter().take(if data.join(LEDGER).exists() {
+        1
+    } else {
+        usize::MAX
+    });
+    let mut needed = needed.filter(|noted| data.starts_with(noted.path));
+    if let Some(noted) = needed.find(|noted| !mounts.iter().any(|it| it.stands_for(**noted))) {
         let message = format!(
             "the node's data was on a disk at {}, and none is mounted there. Mount that disk, or \
              an empty one in its place. To keep the data without it, delete {}",
@@ -85,9 +92,12 @@ pub fn check_mounted(data: &Path, key: &Path) -> anyhow::Result<()> {
     // A node whose keys are on the same disk cannot start without it anyway.
     let keys = key.canonicalize().unwrap_or_else(|_| PathBuf::from(key));
     mounts.retain(|mount| !keys.starts_with(mount.path));
-    let mount = mounts.iter().find(|it| it.is_device).or(mounts.first());
-    if let Some(mount) = mount.filter(|&&mount| noted != Some(mount))
-        && let Err(error) = folder::replace(&note, mount.encode())
+    let device = mounts.iter().position(|it| it.is_device).unwrap_or(0);
+    let today = Vec::from_iter(mounts.into_iter().take(device + 1).rev());
+    let encoded = Vec::from_iter(today.iter().map(|mount| mount.encode()));
+    if !today.is_empty()
+        && today != noted
+        && let Err(error) = folder::replace(&note, encoded.join(&0))
     {
         warn!("{error:#}; this node will not notice if its disk is not mounted");
     }
