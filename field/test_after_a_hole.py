@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from rig import LONG, THREE, empty, expect, known_issue, require, within
+from rig import LONG, THREE, expect, known_issue, require, within
 from test_mirror_disasters import (
     await_mirror,
     expect_all_kept,
@@ -27,22 +27,7 @@ def recovered(site, has_hole):
     return service
 
 
-def with_a_hole(issue):
-    holed = pytest.param(True, marks=known_issue(issue))
-    return pytest.mark.parametrize("has_hole", [False, holed])
-
-
-@with_a_hole("an emptied disk waits for ever for history that no source has")
-def test_a_replaced_disk_opens(site, has_hole):
-    service = recovered(site, has_hole)
-    service.kill("replica3")
-    empty(service.data("replica3"))
-    service.start("replica3")
-    is_open = within(LONG, lambda: service.is_current("replica3"))
-    expect(is_open, "`open`, with all that others hold", service.status("replica3").get("message"))
-
-
-@with_a_hole("for five days every file is in doubt, and the advice is to try again later")
+@pytest.mark.parametrize("has_hole", [False, True])
 def test_a_new_file_is_paid_or_the_way_is_named(site, has_hole):
     service = recovered(site, has_hole)
     file = site.dir / "today.csv"

@@ -29,6 +29,7 @@ mod recognise;
 mod released;
 mod rivals;
 mod runs;
+mod salvage;
 mod scrub;
 mod snapshots;
 mod start;
@@ -40,7 +41,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_store::{FileSource, ReplicaId, write_note};
-use kedge_trust::{Evidence, Seqno};
+use kedge_trust::{Evidence, Seqno, Time};
 use parking_lot::Mutex;
 
 pub(crate) use backlog::{Wanted, with_evidence};
@@ -175,6 +176,11 @@ impl Maintenance {
     /// Notes that a majority, asked at `asked_at`, confirmed that nothing after `seqno` was committed.
     pub fn confirm(&self, asked_at: Duration, seqno: Seqno) {
         self.state.lock().confirmed = Some((asked_at, seqno));
+    }
+
+    /// Notes what this machine's clock says.
+    pub fn note_time(&self, time: Time) {
+        self.state.lock().clock = time;
     }
 
     /// Notes the newest snapshot that this replica has published or verified.

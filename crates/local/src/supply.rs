@@ -82,11 +82,13 @@ impl Supply {
     fn restore_parent(
         &self,
         owner: &dyn Owner,
-        anchor: &Anchor,
+        goal: &Goal,
         tail: &Tail,
-        options: &Options,
     ) -> Result<Restored, Refusal> {
-        let (restored, archive) = (self.read(owner, anchor, tail, options)?, &self.archive);
+        let (restored, archive) = (
+            self.read(owner, &goal.anchor, tail, &goal.options)?,
+            &self.archive,
+        );
         restored.keep_segments(&*self.keep_on, archive.as_slice())?;
         // An imported folder stays where it is, and the opening's snapshot is written within seconds.
         // Until then the archive alone would do, by a full replay, so payments need not wait for a copy.
@@ -109,10 +111,10 @@ impl Supply {
         goal: &Goal,
         mut tail: Tail,
     ) -> Result<Finished, Refusal> {
-        let (anchor, options, holder) = (&goal.anchor, &goal.options, &goal.holder);
-        let restored = match self.restore_parent(owner, anchor, &tail, options) {
+        let (anchor, holder) = (&goal.anchor, &goal.holder);
+        let restored = match self.restore_parent(owner, goal, &tail) {
             Err(error) if error.is(Code::LedgerDamaged) && self.extend_back(&mut tail, anchor) => {
-                self.restore_parent(owner, anchor, &tail, options)?
+                self.restore_parent(owner, goal, &tail)?
             }
             restored => restored?,
         };

@@ -7,10 +7,6 @@
 pub use kedge_history::{Arrival, Coverage};
 
 pub fn may_say_open(arrival: Arrival, coverage: Coverage) -> bool {
-    match (arrival, coverage) {
-        (Arrival::Whole, _) | (_, Coverage::Complete) => true,
-        // It came with its disk, and no other disk has what it lacks, so none is kept for that.
-        (Arrival::Behind, Coverage::AllThereIs) => true,
-        (Arrival::Behind, Coverage::Partial) | (Arrival::Emptied, _) => false,
-    }
+    // With all there is, no other disk has what it lacks, so none is kept for that.
+    arrival == Arrival::Whole || coverage != Coverage::Partial
 }

@@ -141,7 +141,7 @@ impl Census {
     }
 }
 
-fn sealed_names(source: &dyn FileSource) -> io::Result<Vec<SegmentName>> {
+pub(super) fn sealed_names(source: &dyn FileSource) -> io::Result<Vec<SegmentName>> {
     let names = source.list_after(LEDGER, "", usize::MAX)?;
     let names = names.iter().filter_map(|name| SegmentName::parse(name));
     Ok(names.filter(|name| !seqnos_of(*name).is_empty()).collect())

@@ -13,6 +13,7 @@ use super::backlog::{Backlog, Batch, Wanted};
 use super::census::Census;
 use super::check::{Found, examine_own, fetch};
 use super::inventory::Arrival;
+use super::salvage::Salvage;
 use super::scrub::{self, Scrub};
 use super::state::{ArchiveState, Recognition, State, seqnos_of};
 use super::{Maintenance, Pace, Worker};
@@ -37,6 +38,7 @@ pub(super) struct DiskWorker {
     scrubbed: Backlog,
     scrub: Scrub,
     census: Census,
+    salvage: Salvage,
     /// Whether the last batch of missing segments was on the disk, and needed only verifying.
     was_here: bool,
     /// The arrival that was last noted, and when.
@@ -79,6 +81,7 @@ impl Worker for DiskWorker {
         let reader = self.reader(history, now);
         let pace = (self.check_doubted(history, &reader, now))
             .or_else(|| self.obtain(history, &reader, now))
+            .or_else(|| self.salvage.step(&self.maintenance, history, now))
             .or_else(|| self.scrub(history, &reader, now));
         self.save(now);
         let mut state = self.maintenance.state.lock();
@@ -109,6 +112,7 @@ impl DiskWorker {
             scrubbed: Backlog::default(),
             scrub: Scrub::new(),
             census: Census::default(),
+            salvage: Salvage::default(),
             was_here: true,
             saved: None,
         }

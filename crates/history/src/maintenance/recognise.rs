@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kedge_ledger::Reader;
 use kedge_store::{Archive, FileSource, InFile, LEDGER, Marker, SegmentName};
-use kedge_trust::Seqno;
+use kedge_trust::{Seqno, Time};
 use parking_lot::MutexGuard;
 
 use super::Maintenance;
@@ -22,6 +22,9 @@ use crate::{Error, History};
 
 /// How many of an unmarked archive's segments are tried before it counts as another ledger's.
 const TRIED_SEGMENTS: usize = 16;
+
+/// For how long an operator's marker outranks one that is dated in the future.
+const FRESH: Duration = Duration::from_secs(3600);
 
 #[derive(Clone)]
 pub(super) struct GuardedArchive {
@@ -82,7 +85,7 @@ impl GuardedArchive {
             (inventory.owner.0, inventory.archive.known.clone())
         };
         let mut is_cold = false;
-        let marker = match Marker::read(&self.archive) {
+        let mut marker = match Marker::read(&self.archive) {
             // The newest uploads then show whose it is, and it is written afresh.
             Err(error)
                 if error.is_cold()
@@ -107,6 +110,13 @@ impl GuardedArchive {
                 "it is the archive of ledger {}, not of {ledger}",
                 marker.ledger
             ));
+        }
+        let clock = self.state().clock;
+        if let Some(known) = &known
+            && is_fresh_behind(marker.generation, known.generation, clock)
+        {
+            marker.generation = known.generation.saturating_add(1);
+            self.mark(marker)?;
         }
         let generation = marker.generation;
         match known.filter(|known| known.generation >= generation) {
@@ -334,6 +344,15 @@ impl State {
             () => Witnesses::Majority,
         }
     }
+}
+
+/// Whether `kedge archive init` has just written the generation `found`, and is outranked only by a
+/// `known` one from a clock that was ahead. Both are times. An old copy's marker is not this recent.
+fn is_fresh_behind(found: u64, known: u64, clock: Time) -> bool {
+    found < known
+        && known > clock.millis()
+        && clock.known().is_some()
+        && Duration::from_millis(found.abs_diff(clock.millis())) < FRESH
 }
 
 const NO_MARKER: &str = "its marker is missing, so it may be a bare mount point or another bucket";

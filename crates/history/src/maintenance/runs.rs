@@ -7,7 +7,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_store::{FileSource, InFile, Index, OpenPart, UNSEALED, Unsealed, UnsealedName};
+use kedge_store::{
+    FileSource, InFile, Index, OpenPart, Prefix, SET_ASIDE, UNSEALED, Unsealed, UnsealedName,
+};
+use kedge_trust::Hash;
 
 use super::recognise::GuardedArchive;
 use crate::Error;
@@ -59,6 +62,7 @@ impl Runs {
         };
         let before = base.as_deref().unwrap_or(&self.own[..kept]).last();
         let (run, bytes) = Run::of(open, before.map_or(start, |it| it.indexes.end)..end.0, now);
+        keep_rival(archive, &run.name, &bytes)?;
         archive.put(&run.name, bytes)?;
         archive.confirm()?;
         let name = run.name.clone();
@@ -131,6 +135,25 @@ impl Run {
             Err(error) => Err(Error::storage(&*archive.archive, error)),
         }
     }
+}
+
+/// Copies a sound run that `bytes` are about to replace to the archive's `set-aside/`.
+///
+/// Every disk is rolled back, and the archive alone has the last payments. The service pays on under
+/// the same identity, and its runs get the same names.
+fn keep_rival(archive: &GuardedArchive, name: &str, bytes: &Bytes) -> Result<(), Error> {
+    let parsed = UnsealedName::parse(name).expect("it is a run's own name");
+    let held = match Unsealed::read(&*archive.archive, &parsed) {
+        Ok(held) => held.encode(),
+        Err(kedge_store::Error::Damaged { .. }) => return Ok(()),
+        Err(error) if error.is_not_found() || error.is_cold() => return Ok(()),
+        Err(error) => return Err(Error::storage(&*archive.archive, error)),
+    };
+    if held == bytes {
+        return Ok(());
+    }
+    let (file, hash) = (&name[UNSEALED.len() + 1..], Hash::sha256(&held));
+    archive.put(&format!("{SET_ASIDE}/{file}.{}", Prefix::from(&hash)), held)
 }
 
 /// Good runs in the archive that lead through `indexes`, in order. None at all if there is a hole.

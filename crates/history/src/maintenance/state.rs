@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_store::{FileSource, ReplicaId, SegmentName};
-use kedge_trust::{Evidence, Seqno};
+use kedge_trust::{Evidence, Seqno, Time};
 
 use super::inventory::{
     ArchiveHoldings, ArchiveInventory, Arrival, Holdings, Inventory, Known, Reach,
 };
+use super::salvage::Salvaged;
 use super::{Peer, Settings};
 use crate::History;
 use crate::seqnos::Seqnos;
@@ -43,6 +44,7 @@ pub(super) struct State {
     /// When a majority was last asked for the commit point, and what it confirmed.
     pub confirmed: Option<(Duration, Seqno)>,
     pub wants_confirmation: bool,
+    pub clock: Time,
     pub disk: DiskState,
     /// `None` if there is no archive.
     pub archive: Option<ArchiveState>,
@@ -56,6 +58,7 @@ pub(super) struct DiskState {
     /// Under a budget: what the disk lacks, and the archive may stand in for.
     pub absent: Seqnos,
     pub has_been_listed: bool,
+    pub salvaged: Salvaged,
 }
 
 #[derive(Default)]
@@ -161,6 +164,7 @@ impl State {
             former_members: Vec::new(),
             confirmed: None,
             wants_confirmation: false,
+            clock: Time::UNSET,
             disk: DiskState::default(),
             archive: archive.map(|_| ArchiveState {
                 has_answered: recognition == Recognition::Recognised,
@@ -218,6 +222,21 @@ impl State {
     /// What is missing, and has not yet been sought in vain.
     pub fn untried(&self) -> Seqnos {
         self.missing() - &self.disk.work.failed
+    }
+
+    /// Whether all that is `missing` has been sought in vain, and every member says that it has no
+    /// verified copy either.
+    pub fn is_on_no_member(&self, missing: &Seqnos) -> bool {
+        let lacks_it_too = |peer: &Peer| {
+            let theirs = peer.holdings.as_ref().filter(|theirs| !theirs.is_verifying);
+            theirs.is_some_and(|theirs| (missing.clone() & &theirs.on_disk).is_empty())
+        };
+        self.untried().is_empty() && self.peers.is_some() && self.members().all(lacks_it_too)
+    }
+
+    /// Whether the members' disks have been searched for unproved files of all that is `missing`.
+    pub fn has_salvaged(&self, missing: &Seqnos) -> bool {
+        (missing.clone() - &self.disk.salvaged.seqnos).is_empty()
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Peer> + Clone {

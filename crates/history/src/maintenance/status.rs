@@ -5,8 +5,8 @@ use std::time::Duration;
 use kedge_trust::Seqno;
 
 use super::FORMER_ARCHIVE;
-use super::inventory::Arrival;
-use super::state::{Recognition, State};
+use super::inventory::{Arrival, Reach};
+use super::state::{ArchiveState, Recognition, State};
 use crate::seqnos::Seqnos;
 
 /// How much of the sealed history a replica has verified copies of.
@@ -14,7 +14,8 @@ use crate::seqnos::Seqnos;
 pub enum Coverage {
     #[default]
     Partial,
-    /// It has sought the rest in vain, and every other replica says that it lacks that too.
+    /// It has sought the rest in vain, every other replica says that it lacks that too, and it
+    /// has their files of that part which nobody can prove.
     AllThereIs,
     Complete,
 }
@@ -34,7 +35,7 @@ pub struct MaintenanceStatus {
     pub unarchived: u64,
     /// Those that are, if there is one.
     pub archived: Option<Seqnos>,
-    /// Whether the archive has this epoch's opening, and the end of the epoch before.
+    /// Whether the archive has this epoch's opening, and a state from which that is reached.
     pub opening_archived: bool,
     /// The transactions that the scrub in progress has checked, and all that it has to.
     pub scrub: Option<(u64, u64)>,
@@ -64,7 +65,7 @@ impl State {
                 (Seqnos::up_to(committed) - &self.in_archive()).count()
             }),
             archived: archive.map(|_| self.in_archive()),
-            opening_archived: self.reach().is_some() && archive.is_some_and(|own| own.counts()),
+            opening_archived: self.archive_can_reopen(),
             scrub: self.scrub(),
             repaired: self.repaired,
             archive_alarm: self.archive_alarm(now),
@@ -75,10 +76,6 @@ impl State {
     }
 
     fn coverage(&self, missing: &Seqnos) -> Coverage {
-        let lacks_it_too = |peer: &super::Peer| {
-            let theirs = peer.holdings.as_ref().filter(|theirs| !theirs.is_verifying);
-            theirs.is_some_and(|theirs| (missing.clone() & &theirs.on_disk).is_empty())
-        };
         let awaits_listing = self.archive.as_ref().is_some_and(|archive| {
             archive.recognition == Recognition::Recognised && !archive.work.is_listed
         });
@@ -88,14 +85,43 @@ impl State {
             Coverage::Partial
         } else if missing.is_empty() {
             Coverage::Complete
-        } else if self.untried().is_empty()
-            && self.peers.is_some()
-            && self.members().all(lacks_it_too)
-        {
+        } else if self.is_on_no_member(missing) && self.has_all_there_is(missing) {
             Coverage::AllThereIs
         } else {
             Coverage::Partial
         }
+    }
+
+    /// Whether a disk that owes its history has what else there is of the `missing` part. A new one
+    /// also waits while a damaged copy, or an archive that is out of reach, may yet give more.
+    fn has_all_there_is(&self, missing: &Seqnos) -> bool {
+        let is_searched = |own: &ArchiveState| own.recognition == Recognition::Recognised;
+        match self.inventory.arrival {
+            Arrival::Whole => true,
+            Arrival::Behind => self.has_salvaged(missing),
+            Arrival::Emptied => {
+                self.has_salvaged(missing)
+                    && self.disk.salvaged.problem.is_none()
+                    && self.archive.as_ref().is_none_or(is_searched)
+                    && (self.in_archive() & missing).is_empty()
+            }
+        }
+    }
+
+    /// Whether the archive has this epoch's log, and every segment back to a snapshot or to genesis.
+    ///
+    /// The log alone will not do: the archive is away for an hour, and returns during a recovery; the
+    /// opening is uploaded first, so the operator keeps no copy; and every disk is then lost.
+    fn archive_can_reopen(&self) -> bool {
+        let own = &self.inventory.archive;
+        let theirs = self.archive_holdings().map(|theirs| theirs.snapshot);
+        let cuts = theirs.chain([own.snapshot]).flatten().map(|it| it.seqno);
+        let needed = |reach: Reach| {
+            let cut = cuts.filter(|cut| *cut <= reach.sealed).max();
+            Seqnos::up_to(reach.sealed) - &Seqnos::up_to(cut.unwrap_or_default())
+        };
+        let counts = self.archive.as_ref().is_some_and(ArchiveState::counts);
+        counts && (self.reach().map(needed)).is_some_and(|it| (it - &own.archived).is_empty())
     }
 
     /// The transactions in the archive, sealed or not.
@@ -191,7 +217,7 @@ impl State {
     fn damage_alarm(&self, missing: &Seqnos) -> Option<String> {
         let mut beyond_repair = self.disk.damaged.clone() & &self.disk.work.failed;
         // What never reached any member, as after a move or an import, is no better off.
-        if self.coverage(missing) == Coverage::AllThereIs {
+        if self.disk.work.is_sampled && self.is_on_no_member(missing) {
             beyond_repair |= missing;
         }
         if let Some(archive) = &self.archive {
@@ -219,10 +245,9 @@ impl State {
 
     fn problem(&self) -> Option<String> {
         let in_archive = self.archive.as_ref().map(|archive| &archive.work.problem);
-        self.disk
-            .work
-            .problem
-            .clone()
+        let is_stuck = !self.missing().is_empty();
+        (self.disk.salvaged.problem.clone().filter(|_| is_stuck))
+            .or_else(|| self.disk.work.problem.clone())
             .or_else(|| in_archive?.clone())
     }
 }

@@ -358,6 +358,7 @@ impl MaintenanceTask {
             }
             self.shared
                 .watch_the_time((self.replica.host.setup.clock)());
+            maintenance.note_time((self.replica.host.setup.clock)());
             let is_complete = status.borrow().coverage == Coverage::Complete;
             let is_upgraded = self.engine.core.applied.borrow().format >= Format::V3;
             peers.ask_for_checks(is_upgraded && maintenance.shares_checks());
