@@ -18,6 +18,7 @@ from desk import (
 )
 from rig import expect, known_issue, release, require
 from test_paying_storm import Storm
+from test_times import clocks_off_by
 
 STANDING = invoices(REQUEST, "standing order")
 
@@ -159,3 +160,28 @@ def test_again_with_the_number_that_0_3_0_printed(site, service, desk, paid, oth
         expect(not paid, "the run to be reported", done)
         require(desk.pay(*rent).ok, "the advice")
     expect_paid(service, 2 + others)
+
+
+def test_a_run_whose_rest_another_file_paid_is_told_how_to_end(site, service, desk):
+    monday, tuesday = (file(site, day, [*STANDING, "fee", day]) for day in ("mon", "tue"))
+    printed = desk.cut_short(*monday, "--again", at=2)
+    require(desk.pay(*tuesday, "--again").ok, "Tuesday's file")
+    refusal = desk.pay(*monday, "--again", *printed)
+    expect(refusal.names(f"from line {REQUEST + 2} on"), "the rows that are left", refusal)
+    expect(not advice(refusal.text), "no advice to type the same again", refusal)
+    require(desk.pay(*file(site, "rest", ["fee", "mon"]), "--again").ok, "the advice")
+    expect_paid(service, 2 * (REQUEST + 2))
+
+
+def test_a_run_is_known_whatever_year_the_ledger_is_in(site):
+    with clocks_off_by("-4000d"):
+        service = site.service()
+    desk, rent = Desk(site, service), (*file(site, "rent", ["rent"]), "--again")
+    printed = advice(desk.pay(*rent).text)
+    expect(desk.pay(*rent, *printed).ok, "its results", "a refusal")
+    with a_week_later(service):
+        before = service.balance()
+        expect(desk.pay(*rent, *printed).ok and not desk.pay(*rent[:2]).ok, "it to be known", "no")
+        expect(service.balance() == before, "nothing to move", service.balance() - before)
+    paid = [it for it in ledger(service) if it["reference"] == "rent"]
+    expect(len(paid) == 1, "one payment", paid)

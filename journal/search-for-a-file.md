@@ -19,6 +19,10 @@ A hole of the last five days refuses the file, since a gateway may have paid a r
 it holds one of the bank's files. Their requests are numbered without a gap, so the command bisects for the two around the hole, and pays if
 they are neighbours.
 
+An old file was looked for back to the start of 2027, to spare the years before any shared channel. A model, attacking this change, set the
+replicas' clocks to 2026, and every rerun of `--again` paid again. The search now goes back until it has passed the channel's first request
+(`test_a_run_is_known_whatever_year_the_ledger_is_in`).
+
 | tried on paper | why not |
 | --- | --- |
 | list by trimmed reference | a call for each row; and a row with no reference, or the one on all of the payer's payments, still reads the payer |

@@ -123,7 +123,7 @@ impl Sender<'_> {
                     desk::void(self.client, &former.name, former.last + 1).await?;
                     continue;
                 }
-                refused => bail!(refusal(refused, results, self.labels.new_run())),
+                refused => bail!(refusal(refused, asked, results, self.labels.new_run())),
             };
             if sent < parts.len() && !may_try {
                 bail!(crowded_out(&channel.name, results));
@@ -207,7 +207,7 @@ fn crowded_out(channel: &str, results: &Results<'_>) -> Refusal {
     Refusal::new(Code::SequenceConflict, message)
 }
 
-fn refusal(step: Step, results: &Results<'_>, new_run: u64) -> Refusal {
+fn refusal(step: Step, asked: Asked, results: &Results<'_>, new_run: u64) -> Refusal {
     let (channel, first) = results.request.clone().unwrap_or_default();
     let message = match step {
         Step::Sent => format!(
@@ -229,7 +229,7 @@ fn refusal(step: Step, results: &Results<'_>, new_run: u64) -> Refusal {
                 _ => "without --again ",
             },
         ),
-        Step::Settled(rows) => settled(&rows, results),
+        Step::Settled(rows) => settled(&rows, asked, results),
         Step::Unread(seqnos) => {
             let message = format!(
                 "the service cannot read the seqnos from {} to {}, which may hold some of these \
@@ -252,23 +252,33 @@ fn refusal(step: Step, results: &Results<'_>, new_run: u64) -> Refusal {
     Refusal::new(Code::AlreadySent, message)
 }
 
-fn settled(rows: &[(usize, Seqno)], results: &Results<'_>) -> String {
+fn settled(rows: &[(usize, Seqno)], asked: Asked, results: &Results<'_>) -> String {
     let lines = results.lines.unwrap_or_default();
     let named = rows.iter().take(LINES_NAMED);
     let mut named =
         Vec::from_iter(named.map(|(at, seqno)| format!("line {} as seqno {seqno}", lines[*at])));
     named.extend((rows.len() > LINES_NAMED).then(|| "and more".into()));
-    let unpaid = match &results.request {
-        None => "nothing was paid now".into(),
+    let sent = results.answers.len();
+    let advice = match &results.request {
+        None => {
+            "nothing was paid now. Take them out of the file. Only if they are due once more, pay \
+            them with --again and no number"
+                .into()
+        }
+        // A file with a row taken out is another, and --again would pay its beginning once more.
         Some((_, first)) => format!(
-            "none after the first {} was sent (if this is a run of --again that was cut short, \
-             --sequence {first} finishes it)",
-            results.answers.len()
+            "none after the first {sent} was sent. {}Copy the rows from line {} on to a file of their \
+             own, and pay that: without those that are named, or with --again if they are due once \
+             more",
+            match asked.has_number() {
+                true => String::new(),
+                false => format!("If this is a run of --again, --sequence {first} may finish it. "),
+            },
+            lines[sent],
         ),
     };
     format!(
-        "{} of these {} payments equal ones that have settled already ({}), so {unpaid}. Take them \
-         out of the file. Only if they are due once more, pay them with --again and no number",
+        "{} of these {} payments equal ones that have settled already ({}), so {advice}",
         rows.len(),
         lines.len(),
         named.join(", "),

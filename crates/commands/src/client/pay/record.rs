@@ -11,8 +11,6 @@ use super::label::{self, Labels};
 use super::plan::{self, Asked, Channel, Record, Request, SHARED, Step, Value};
 use super::search::{self, Span, compared};
 
-/// The start of 2027. No release had a shared channel before then.
-const SHARED_SINCE: u64 = 1_798_761_600_000;
 /// How many of its rows lead to a file that is older than five days, and has no labels.
 const PROBES: usize = 8;
 
@@ -171,14 +169,11 @@ impl<'a> Reader<'a> {
 
     /// Keeps those that matter. After five days only a run of this very file does.
     async fn note_unread(&mut self, unread: Vec<Unread>, asked: Asked) -> Result<(), Error> {
-        let (record, all) = (
-            &mut self.record,
-            Span::Since(Time::from_millis(SHARED_SINCE)),
-        );
+        let record = &mut self.record;
         let (shared, others) = record.channels.split_first().expect("it is the first");
         let holes = BTreeMap::from_iter(unread.into_iter().map(|it| ((it.first, it.last), it)));
         for hole in holes.into_values() {
-            let channel = (&*shared.name, shared.last);
+            let (channel, all) = ((&*shared.name, shared.last), Span::Since(Time::UNSET));
             if hole.until.is_none_or(|until| until >= record.since)
                 || others.iter().any(|it| it.may_have_old_run(asked))
                 || !search::has_none_in(self.client, channel, &all, hole).await?
@@ -233,7 +228,9 @@ impl<'a> Reader<'a> {
             None => return Ok(None),
             Some(_) if is_new_run && self.parts.len() == 1 => return Ok(None),
             Some(_) if is_new_run => self.record.since,
-            Some(at) if at == SHARED || asked.again => Time::from_millis(SHARED_SINCE),
+            Some(SHARED) => {
+                search::first_use(client, &channels[SHARED].name, self.record.since).await?
+            }
             Some(_) => Time::UNSET,
         };
         let rows = self.requests[0];

@@ -106,6 +106,20 @@ pub async fn request(
     Ok(rows)
 }
 
+/// A time before which a files' channel that is in use has no request.
+///
+/// Years of history may lie before that, and not be indexed yet. So it looks ever further back.
+pub async fn first_use(client: &Client, channel: &str, lately: Time) -> Result<Time, Error> {
+    let (mut since, mut step) = (lately, LATELY);
+    while since > Time::UNSET
+        && (request(client, (channel, 1), &Span::Since(since), true).await?).is_empty()
+    {
+        step *= 4;
+        since = Time::from_millis(lately.millis().saturating_sub(step));
+    }
+    Ok(since)
+}
+
 /// Whether the `last` requests of a files' channel all lie outside `hole`. They are numbered without
 /// a gap, so they do if the last before it and the first after it are neighbours.
 pub async fn has_none_in(
