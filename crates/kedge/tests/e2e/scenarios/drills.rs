@@ -7,6 +7,9 @@ use serde_json::{Value, json};
 
 use crate::harness::{Caller, Cluster, Kedge, Node, Witness, eventually, files_under};
 
+/// The notes that move on with the real service.
+const MOVING: [&str; 2] = ["marks", "pledge"];
+
 fn with_warm_spares() -> (Cluster, Witness) {
     let cluster = Cluster::up(
         "--replicas 3 --spares 3 --banks 1 --snapshot-every 50 --operators 3 --operators-needed 2",
@@ -39,23 +42,17 @@ fn drill_files(cluster: &Cluster) -> Vec<PathBuf> {
     folders.filter(|folder| folder.exists()).collect()
 }
 
-/// The certificate, notes and keys that lie beside each spare's data directory. `marks` is left out,
-/// and so is its next version while that is being written, since it moves on with the real service.
+/// The certificate, notes and keys that lie beside each spare's data directory. [`MOVING`] are left
+/// out, and so are their next versions while those are being written.
 fn beside_the_data(cluster: &Cluster) -> Vec<(PathBuf, Vec<u8>)> {
     let files_of = |spare: Node| {
         let folder = spare.data.parent().unwrap().to_owned();
         let files = fs::read_dir(folder)
             .unwrap()
             .map(|file| file.unwrap().path());
-        (files.filter(|path| path.is_file() && path.extension() != Some("log".as_ref()))).filter(
-            |path| {
-                !path
-                    .file_name()
-                    .unwrap()
-                    .to_string_lossy()
-                    .contains("marks")
-            },
-        )
+        let is_moving = |name: &str| MOVING.iter().any(|note| name.contains(note));
+        (files.filter(|path| path.is_file() && path.extension() != Some("log".as_ref())))
+            .filter(move |path| !is_moving(&path.file_name().unwrap().to_string_lossy()))
     };
     let mut files = Vec::from_iter(spares(cluster).into_iter().flat_map(files_of));
     files.sort();
@@ -115,8 +112,10 @@ fn a_drill_with_approvals_and_a_bank_leaves_each_machine_as_it_was() {
     let drilled: kedge_trust::Fingerprint =
         report["fingerprint"].as_str().unwrap().parse().unwrap();
     for spare in spares(&cluster) {
-        let marks = fs::read(spare.data.with_file_name("marks")).unwrap();
-        assert!(!marks.windows(32).any(|bytes| bytes == drilled.0));
+        for name in MOVING {
+            let note = fs::read(spare.data.with_file_name(name)).unwrap();
+            assert!(!note.windows(32).any(|bytes| bytes == drilled.0));
+        }
         spare.offline("audit", &cluster.identity()).ok();
     }
     witness.check();

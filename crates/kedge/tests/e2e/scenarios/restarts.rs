@@ -100,10 +100,11 @@ fn a_loss_is_loud(more: u64) {
     let on_one_branch = cursor_at_end();
     cluster.command("down").ok();
 
-    forgetful
-        .iter()
-        .zip(&backups)
-        .for_each(|(node, backup)| backup.restore(&node.data));
+    for (node, backup) in forgetful.iter().zip(&backups) {
+        backup.restore(&node.data);
+        // Whole machines go back, or their marks would keep them from reopening.
+        fs::remove_file(node.data.with_file_name("marks")).unwrap();
+    }
     cluster.start(forgetful);
     witness.forget_after(fork);
     let paid_again = (0..more).map(|_| witness.pay(100)).max().unwrap();
