@@ -122,7 +122,9 @@ async fn is_needed(engine: &Engine, stopping: ReplicaId) -> bool {
         return true;
     }
     // A replica whose disk hangs answers heartbeats too.
-    if let Ok(Ok(_)) = timeout(COMMIT_TIMEOUT, engine.barrier()).await {
+    if !quorum.contains(&stopping)
+        || matches!(timeout(COMMIT_TIMEOUT, engine.barrier()).await, Ok(Ok(_)))
+    {
         return false;
     }
     let answers = ask_the_others().await;
