@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from bank_programs import APPROVALS, recover_approved
-from rig import LONG, THREE, expect, require, within
+from rig import LONG, THREE, expect, known_issue, require, within
 
 NEW = ("spare1", "spare2", "spare3")
 # A roll call that may be held at all is over in about a second.
@@ -57,6 +57,19 @@ def test_lost_replicas_stay_shut_after_a_recovery_from_the_archive_alone(site, s
     expect(not stale, "no answer under the ended identity", stale)
     assert within(LONG, lambda: all(service.status(n).get("state") == "recovering" for n in THREE))
     assert not (archive / "kedge-archive-conflict").exists()
+
+
+@known_issue(
+    "lost replicas reopen if they reach neither a listed node that went on nor the archive"
+)
+def test_lost_replicas_stay_shut_although_they_cannot_read_the_archive(site):
+    service, archive = archived_service(site)
+    service.kill(*THREE)
+    recover_elsewhere(service, archive)
+    archive.rename(site.dir / "out-of-reach")
+    service.start(*THREE)
+    stale = within(WATCH, lambda: answering(service))
+    expect(not stale, "no answer under the ended identity", stale)
 
 
 def test_replicas_that_were_only_out_of_reach_stop_by_themselves(site):

@@ -98,6 +98,21 @@ def test_a_replica_that_comes_back_as_a_spare_gives_up_the_service_key(site):
     assert service.call("replica3", "/v1/accounts/B")[0] == 503
 
 
+def test_a_newcomer_that_is_removed_before_it_votes_gives_up_the_service_key(isolated_site):
+    service = isolated_site.service()
+    service.prepare("replica4")
+    isolated_site.network.block(service.ports_of("replica4"), callers=service.ports_of(*THREE))
+    service.start("replica4")
+    prepared = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
+    changes = [{"add_replica": next(node for node in prepared if node["name"] == "replica4")}]
+    require(service.ask("/v1/directory", {"changes": changes}, "operator")[0] == 200, "refused")
+    require(within(LONG, lambda: service_keys(service, "replica4")), "it was never sent the key")
+
+    service.operate("replica", "remove", "replica4")
+    within(LONG, lambda: not service_keys(service, "replica4"))
+    expect(not service_keys(service, "replica4"), "no service key", "one")
+
+
 def test_a_spare_that_is_removed_is_fed_no_more_while_a_replacement_waits(site):
     service = site.service(names=(*THREE, "spare1"))
     service.prepare("replica4")

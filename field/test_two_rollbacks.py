@@ -1,10 +1,10 @@
-"""Two disks are rolled back so soon after a payment that no commit point tells of it."""
+"""Two disks are rolled back, and no commit point tells of the payments that they held."""
 
 import shutil
 import signal
 
-from outages import WATCH, leader_first, replicas, takes_payments
-from rig import LONG, empty, expect, require, within
+from outages import WATCH, leader_first, lose, replicas, takes_payments
+from rig import LONG, empty, expect, known_issue, require, within
 
 
 def test_two_rollbacks_just_after_a_payment_do_not_lose_it(isolated_site):
@@ -35,3 +35,22 @@ def test_two_rollbacks_just_after_a_payment_do_not_lose_it(isolated_site):
 
     shown = within(WATCH, lambda: service.call(far[2], "/v1/accounts/B")[1].get("balance"))
     expect(not shown or shown > 100, "no answer, or every acknowledged payment", shown)
+
+
+@known_issue("two images of whole machines in one roll call reopen without the last payments")
+def test_two_whole_machines_that_are_put_back_together_lose_nothing(site):
+    service = site.service(names=replicas(7))
+    service.kill()
+    for name in replicas(2):
+        shutil.copytree(service.node(name), site.dir / name)
+    service.start()
+    require(service.opens(LONG), "closed")
+    lose(service, *replicas(7)[4:])
+    service.pay(100)
+    service.kill()
+    for name in replicas(2):
+        shutil.rmtree(service.node(name))
+        shutil.copytree(site.dir / name, service.node(name))
+    service.start(*replicas(2), *replicas(7)[4:])
+    code, account = service.ask("/v1/accounts/B", seconds=WATCH)
+    expect(code != 200 or account["balance"] > 100, "no answer, or every payment", account)
