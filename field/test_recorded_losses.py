@@ -207,6 +207,8 @@ def test_disks_are_compared_by_their_roots_before_nothing_is_called_lost(site):
     first_lost = service.seqno - 39
     service.kill()
     put_back()
+    for name in seven[:5]:  # Whole machines go back, or their marks would keep them from reopening.
+        (service.node(name) / "marks").unlink()
     service.start(*seven[:5])
     service.pay(200, "other")
     service.kill(*seven[:5])

@@ -66,6 +66,8 @@ def test_status_names_the_payments_that_a_lossless_recovery_lacks(site):
     settle(service, *good)
     service.kill()
     put_back()
+    for name in rolled_back:  # Whole machines go back, or their marks could show the loss.
+        (service.node(name) / "marks").unlink()
     service.start(*rolled_back, *stale)
     repeat_until_done(service.recover)
     service.start(*good)

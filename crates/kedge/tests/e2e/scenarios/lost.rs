@@ -30,6 +30,8 @@ fn roll_back_four(kept: usize) -> (Cluster, Witness, Node, u64) {
     let good = nodes.pop().unwrap();
     for (node, backup) in nodes.iter().zip(backups) {
         backup.restore(&node.data);
+        // Whole machines go back, or their marks would show the loss.
+        fs::remove_file(node.data.with_file_name("marks")).unwrap();
     }
     nodes[kept..].iter().for_each(Node::empty_disk);
     cluster.start(&nodes);
@@ -62,7 +64,7 @@ fn lost(node: &Node, words: &str) -> Value {
 }
 
 #[test]
-fn a_loss_that_no_link_admits_raises_an_alarm_and_is_listed() {
+fn a_loss_that_no_link_admits_stops_the_service_and_is_listed() {
     let (cluster, witness, good, fork) = roll_back_four(4);
     recover(&cluster, "");
     witness.forget_after(fork);
@@ -74,6 +76,12 @@ fn a_loss_that_no_link_admits_raises_an_alarm_and_is_listed() {
     );
     assert!(alarm.contains(&format!("from seqno {fork} ")), "{alarm}");
 
+    for node in cluster.replicas() {
+        eventually("it has stopped", || {
+            (cluster.status(&node)?["state"] == "recovering").then_some(())
+        });
+    }
+    recover(&cluster, &format!("--accept-loss-after {fork}"));
     witness.pay(SNAPSHOT_EVERY);
     cluster.settle();
     witness.check();
