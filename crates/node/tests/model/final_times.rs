@@ -11,13 +11,13 @@ use stateright::{Checker, Model, Property};
 const REPLICAS: u64 = 5;
 const TIME_IS_FINAL: &str = "no block from before the time commits after the read";
 
-/// Each is named for what holds while it is on.
+/// Each is named for what holds of the floor while it is on.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {
-    AMajorityStoresTheFloor,
-    AnEntryFollowsTheFloor,
-    ANewLeaderHearsTheFloor,
-    BlocksAreDatedByTheFloor,
+    AMajorityStoresIt,
+    AnEntryFollows,
+    NewLeadersHearOfIt,
+    BlocksAreDatedByIt,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -79,16 +79,16 @@ impl Model for Floors {
         let (mut next, keeps) = (state.clone(), |it| self.without != Some(it));
         match action {
             Action::DateByASlowClock => {
-                next.has_early_block |= !state.leader_has_floor || !keeps(BlocksAreDatedByTheFloor);
+                next.has_early_block |= !state.leader_has_floor || !keeps(BlocksAreDatedByIt);
             }
             Action::Commit => next.commit(),
             Action::RaiseFloor => next.leader_has_floor = true,
             Action::Store(replica) => next.stored |= 1 << replica,
-            Action::Answer if keeps(AMajorityStoresTheFloor) && !is_majority(state.stored) => {
+            Action::Answer if keeps(AMajorityStoresIt) && !is_majority(state.stored) => {
                 return None;
             }
             Action::Answer => {
-                if keeps(AnEntryFollowsTheFloor) {
+                if keeps(AnEntryFollows) {
                     next.commit();
                 }
                 next.is_answered = true;
@@ -96,7 +96,7 @@ impl Model for Floors {
             Action::Elect { heard, keeps_block } => {
                 next.has_early_block &= keeps_block;
                 next.commit();
-                next.leader_has_floor = heard & state.stored != 0 && keeps(ANewLeaderHearsTheFloor);
+                next.leader_has_floor = heard & state.stored != 0 && keeps(NewLeadersHearOfIt);
             }
         }
         Some(next)
@@ -116,10 +116,10 @@ fn a_time_that_a_read_has_made_final_stays_so_under_any_leader() {
     let search = |without| Floors { without }.checker().spawn_bfs().join();
     search(None).assert_properties();
     for safeguard in [
-        AMajorityStoresTheFloor,
-        AnEntryFollowsTheFloor,
-        ANewLeaderHearsTheFloor,
-        BlocksAreDatedByTheFloor,
+        AMajorityStoresIt,
+        AnEntryFollows,
+        NewLeadersHearOfIt,
+        BlocksAreDatedByIt,
     ] {
         search(Some(safeguard)).assert_any_discovery(TIME_IS_FINAL);
     }
