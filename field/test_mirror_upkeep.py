@@ -33,6 +33,31 @@ def test_an_emptied_mirror_finds_a_service_that_has_moved(site):
     expect(is_back, "the mirror to come back", service.status("mirror1"))
 
 
+def test_a_mirror_that_starts_first_finds_replicas_that_its_snapshot_lacks(site):
+    service, new = site.service(names=[*THREE, "mirror1"]), ["replica4", "replica5", "replica6"]
+    service.pay(2500)
+    require(within(LONG, lambda: has_snapshot(service.status("mirror1"))), "no snapshot")
+    require(
+        within(LONG, lambda: any(service.data("mirror1").glob("snapshots/*.snapshot"))), "unsaved"
+    )
+    service.prepare(*new)
+    service.start(*new)
+    for old, name in zip(THREE, new, strict=True):
+        service.operate("replica", "replace", old, name, "--timeout", LONG)
+    service.kill(*THREE)
+    service.pay(1)
+    require(within(LONG, lambda: shown(service) == service.paid), "the mirror did not follow")
+    known = service.data("mirror1") / "known"
+    require(within(LONG, lambda: b"replica6" in known.read_bytes()), "nothing was noted")
+    service.kill("mirror1", *new)
+    service.start("mirror1")
+    require(within(LONG, lambda: service.status("mirror1").get("commit")), "it did not resume")
+    service.start(*new)
+    service.pay(1)
+    is_back = within(LONG, lambda: shown(service) == service.paid)
+    expect(is_back, "the mirror to come back", service.status("mirror1"))
+
+
 def test_the_longest_query_gets_a_replicas_answer_from_a_mirror(site):
     service = site.service(names=[*THREE, "mirror1"])
     service.pay(10)

@@ -85,6 +85,10 @@ impl Contacts {
         (mirrors, configured.chain(&replicas).cloned().collect())
     }
 
+    pub fn replicas(&self) -> Vec<Member> {
+        self.noted.lock().replicas.clone()
+    }
+
     pub async fn note_replicas(&self, replicas: Vec<Member>) {
         let mirrors = self.noted.lock().mirrors.clone();
         self.write(Note { replicas, mirrors }).await;

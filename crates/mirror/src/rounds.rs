@@ -19,6 +19,7 @@ use super::backoff::Backoff;
 use super::books::Applied;
 use super::host::Fleet;
 use super::pieces::{Fetched, HeldSnapshot, Unavailable};
+use super::position::Position;
 use super::relay::{Backlog, Gone};
 use super::wire::Introduction;
 
@@ -254,16 +255,28 @@ impl Mirror {
     /// It tries only in its first round: a snapshot that would not do then will not later.
     async fn resume_alone(self: &Arc<Self>) -> Option<(Executor, AbortOnDropHandle<Gone>)> {
         let (receipt, state) = self.swarm.cache.load(&self.swarm.anchor).await?;
-        self.fleet.send_replace(Some(Fleet::listed(
-            &self.key,
-            state.directory().clone(),
-            None,
-        )?));
+        let listed = || Fleet::listed(&self.key, state.directory().clone(), None);
+        let fleet = self.fleet_noted_since(&state).or_else(listed)?;
+        self.fleet.send_replace(Some(fleet));
         self.swarm
             .stock
             .add(Arc::new(HeldSnapshot::of_state(receipt, state.clone())));
         let following = self.follow_from(state.seqno());
         Some((offload(|| Executor::new(state)).await, following))
+    }
+
+    /// The mirror's notes serve as its introduction if the replicas have changed since `state`.
+    ///
+    /// Every replica is replaced after the last snapshot, and then all nodes lose power. The
+    /// snapshot names none that is left, and would even take the place of the notes.
+    fn fleet_noted_since(&self, state: &State) -> Option<Fleet> {
+        let (known, replicas) = (self.home.known.borrow(), self.home.contacts.replicas());
+        let is_new = |noted| !state.directory().replicas().any(|listed| listed == noted);
+        let has_changed = known.is_after(self.swarm.anchor.fingerprint(), state.seqno())
+            && replicas.iter().any(is_new);
+        let (_, as_of) = known.as_of.filter(|_| has_changed)?;
+        let position = Position::of(&self.key, &known.mirrors, &replicas)?;
+        Some(Fleet::introduced(Arc::new(position), as_of))
     }
 
     fn follow_from(self: &Arc<Self>, seqno: Seqno) -> AbortOnDropHandle<Gone> {
