@@ -1,69 +1,79 @@
 """A change whose reply is lost is sent again. If it was made, nobody hears that it was refused."""
 
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 from link import Link
-from rig import LONG, expect, free_port, kedge, require
+from rig import LONG, expect, kedge, require
 
 from kedge import Client, OutcomeUnknown, Refused
 
 
 class Forgetful(Link):
-    """Breaks the first connection that brings a reply once the change `is_made`."""
+    """Asks `loses` before it passes on any of a reply, and breaks the connection if so."""
 
-    def __init__(self, port, node_port, is_made, then):
-        self.is_made, self.then, self.has_lost = is_made, then, False
-        super().__init__(port, node_port)
+    loses = None
 
     def _carry(self, source, sink, wire):
         with suppress(OSError):
             while chunk := source.recv(8192):
-                if wire is self.outward:
-                    with wire:
-                        if not self.has_lost and self.is_made():
-                            self.has_lost = True
-                            self.then()
-                            break
+                with wire:
+                    if wire is self.outward and self.loses and self.loses():
+                        self.loses = None
+                        break
                 sink.sendall(chunk)
         self.hang_up(source, sink)
 
 
+@pytest.fixture
+def service(site, monkeypatch):
+    """Clients know its one replica only through the link. The rig's own calls go around that."""
+    monkeypatch.setattr("rig.Link", Forgetful)
+    service = site.service(names=["replica1"], operators=3, proxied=True)
+    service.url = f"https://127.0.0.1:{service.ports['replica1']}"
+    service.ports["replica1"] = service.links["replica1"].node_port
+    return service
+
+
+def directory(service, *changes):
+    body = {"changes": changes} if changes else None
+    status, reply = service.ask("/v1/directory", body, "operator", LONG)
+    require(status == 200, reply)
+    return reply
+
+
 @contextmanager
-def losing_the_reply(service, is_made, then=lambda: None):
-    def has_it():
-        return is_made(service.ask("/v1/directory", caller="operator", seconds=LONG)[1])
-
-    port = free_port()
-    with closing(Forgetful(port, service.ports["replica1"], has_it, then)) as link:
-        yield f"https://127.0.0.1:{port}"
-    require(link.has_lost, "no reply was lost")
+def losing_the_reply(service, is_made, *then):
+    """`then` are changes that come before the repeat."""
+    link = service.links["replica1"]
+    link.loses = lambda: is_made(directory(service)) and directory(service, *then)
+    yield
+    require(not link.loses, "no reply was lost")
 
 
-def command(service, url, *words):
-    return kedge(*words, "--dir", service.office, "--url", url, "--timeout", LONG)
+def command(service, *words):
+    return kedge(*words, "--dir", service.office, "--timeout", LONG)
 
 
-def test_the_repeat_of_a_change_that_needed_no_approval_needs_none(site):
-    service = site.service(names=["replica1"], operators=3)
+def test_the_repeat_of_a_change_that_needed_no_approval_needs_none(service):
     auditor = service.new_key("auditor")
     service.operate("key", "add", "--auditor", auditor)
-    with losing_the_reply(service, lambda now: now["operators_needed"] == 2) as url:
-        required = command(service, url, "key", "require", 2)
+    with losing_the_reply(service, lambda now: now["operators_needed"] == 2):
+        required = command(service, "key", "require", 2)
     expect(required.ok, "success", required)
-    with losing_the_reply(service, lambda now: auditor not in now["auditors"]) as url:
-        revoked = command(service, url, "key", "revoke", auditor)
+    with losing_the_reply(service, lambda now: auditor not in now["auditors"]):
+        revoked = command(service, "key", "revoke", auditor)
     expect(revoked.ok, "success", revoked)
 
 
-def add_by_command(service, url, key):
-    return command(service, url, "key", "add", "--auditor", key).json["error"]["code"]
+def add_by_command(service, key):
+    return command(service, "key", "add", "--auditor", key).json["error"]["code"]
 
 
-def add_in_python(service, url, key):
+def add_in_python(service, key):
     keys = {"certificate": service.office / "operator.pem", "key": service.office / "operator.key"}
     with (
-        Client([url], identity=service.identity, patience=LONG, **keys) as operator,
+        Client([service.url], identity=service.identity, patience=LONG, **keys) as operator,
         pytest.raises((OutcomeUnknown, Refused)) as raised,
     ):
         operator.call("/v1/directory", {"changes": [{"add_auditor": {"key": key}}]})
@@ -71,13 +81,8 @@ def add_in_python(service, url, key):
 
 
 @pytest.mark.parametrize("add", [add_by_command, add_in_python])
-def test_a_refused_repeat_leaves_the_first_attempt_in_doubt(site, add):
-    service = site.service(names=["replica1"], operators=3)
+def test_a_refused_repeat_leaves_the_first_attempt_in_doubt(service, add):
     auditor = service.new_key("auditor")
-
-    def require_approvals():
-        service.operate("key", "require", 2)
-
-    with losing_the_reply(service, lambda now: now["auditors"], require_approvals) as url:
-        code = add(service, url, auditor)
+    with losing_the_reply(service, lambda now: now["auditors"], {"operators_needed": 2}):
+        code = add(service, auditor)
     expect(code == "outcome_unknown", "outcome_unknown", code)
