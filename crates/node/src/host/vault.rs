@@ -11,6 +11,7 @@ use kedge_protocol::Refusal;
 use kedge_store::{LocalDisk, encode_note, read_note, write_note};
 use kedge_trust::{Code, Fingerprint, ServiceKey};
 use kedge_wire::files::{self, DRAFT, Readers};
+use parking_lot::Mutex;
 
 use super::{ChosenNote, MarksNote, OperatorsNote, PledgeNote};
 
@@ -78,6 +79,9 @@ const PLEDGE: &str = "pledge";
 const CONTACTS: &str = "contacts";
 const PLANNED_STOP: &str = "planned-stop";
 
+/// Held while key files change. Destroying the others would otherwise zero the draft of a new one.
+static KEY_FILES: Mutex<()> = Mutex::new(());
+
 impl KeyFolder {
     fn path(&self, identity: &Fingerprint) -> PathBuf {
         self.0.join(format!("{PREFIX}{identity}.key"))
@@ -91,6 +95,7 @@ impl Vault for KeyFolder {
     }
 
     fn put(&self, key: &ServiceKey) -> io::Result<()> {
+        let _alone = KEY_FILES.lock();
         // A second copy would leave the first on the device, where nothing could overwrite it.
         if self.get(&key.public().fingerprint()).is_some() {
             return File::open(&self.0)?.sync_all();
@@ -100,6 +105,7 @@ impl Vault for KeyFolder {
     }
 
     fn keep_only(&self, identity: &Fingerprint) -> io::Result<()> {
+        let _alone = KEY_FILES.lock();
         for file in fs::read_dir(&self.0)? {
             let (file, kept) = (file?, self.path(identity));
             let name = file.file_name().to_string_lossy().into_owned();
@@ -228,5 +234,22 @@ mod tests {
             .permissions()
             .mode();
         assert_eq!(mode & 0o777, 0o600);
+    }
+
+    #[test]
+    fn a_key_that_is_being_stored_is_not_destroyed_as_a_draft() {
+        let folder = tempfile::tempdir().unwrap();
+        let vault = KeyFolder(folder.path().into());
+        for seed in 1..=50 {
+            let key = ServiceKey::from_seed([seed; 32]);
+            let identity = key.public().fingerprint();
+            std::thread::scope(|threads| {
+                let storing = threads.spawn(|| vault.put(&key).unwrap());
+                while !storing.is_finished() {
+                    vault.keep_only(&identity).unwrap();
+                }
+            });
+            assert!(vault.get(&identity).is_some());
+        }
     }
 }

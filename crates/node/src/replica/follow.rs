@@ -329,11 +329,9 @@ impl Replica {
             .flat_map(|policy| &policy.spares);
         let has_place =
             followed.roster().keys().contains(&own) || spares.any(|spare| spare.key == own);
-        let proof = match was_rostered && !has_place {
-            true => Some(Proof::Unlisted),
-            false => search.prove(found, seen).await,
-        };
-        match proof {
+        // Only the directory shows that one which was left out is a spare now, or is being added again.
+        let is_left_out = (was_rostered && !has_place).then_some(Proof::Unlisted);
+        match search.prove(found, seen).await.or(is_left_out) {
             None => return Ok(()),
             Some(Proof::Unlisted) if was_rostered || seen.is_some() => {
                 return Err(Refusal::recovering(format!(
