@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from outages import replicas
-from rig import LONG, expect, require, within
+from rig import LONG, empty, expect, require, within
 
 ROLLED, GOOD = replicas(4), "replica5"
 
@@ -67,4 +67,39 @@ def test_a_good_disk_that_returns_after_a_recovery_stops_the_service(
     service.start(GOOD)
     service.pay(1)
     assert not within(6, lambda: any(map(has_stopped, ROLLED)))
+    service.pay(1)
+
+
+def test_rot_on_a_disk_that_returns_after_an_accepted_loss_stops_nothing(site):
+    service = site.service(names=replicas(5), snapshot_every=100)
+    for _ in range(25):
+        service.pay(10)
+    backup, kept = service.back_up(site.dir / "backup"), service.seqno
+    for _ in range(30):
+        service.pay(10)
+
+    def holding_the_last_kept():
+        segments = service.data(GOOD).glob("ledger/*-*-*.segment")
+        ranges = ((path, path.name.split("-")[:2]) for path in segments if "open" not in path.name)
+        return [path for path, (first, last) in ranges if int(first) <= kept < int(last)]
+
+    require(service.opens(LONG) and within(LONG, holding_the_last_kept), "it is not sealed")
+    service.kill()
+    for name in ROLLED:
+        empty(service.data(name))
+    shutil.copytree(backup, service.data(ROLLED[0]), dirs_exist_ok=True)
+    service.start(*ROLLED)
+    require(service.recover_as_advised("--onto", ",".join(replicas(5))).ok, "no recovery")
+    (segment,) = holding_the_last_kept()
+    rotten = bytearray(segment.read_bytes())
+    rotten[len(rotten) * 2 // 3] ^= 1
+    segment.write_bytes(rotten)
+    shutil.copy(service.identity, service.node(GOOD) / "service.pem")
+    service.start(GOOD)
+
+    said = within(
+        LONG, lambda: [it for it in service.status(GOOD).get("alarms", []) if "went on" in it]
+    )
+    expect(said and "as the operators accepted" in said[0], "an accepted loss", said)
+    assert not within(6, lambda: service.status(ROLLED[0]).get("state") == "recovering")
     service.pay(1)

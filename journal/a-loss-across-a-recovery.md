@@ -14,6 +14,9 @@ counted for the ended identity, and no link since records a loss from that seqno
 `--accept-loss-after` records it, and the witness is then ignored. A replica that stays behind finds where the histories part by
 asking the successor's replicas for their roots.
 
+A model that attacked this had a replica return, after an accepted loss, with rot in the segment where that loss began. The comparison
+took the segment's start for the parting, and so stopped a healthy service. It now takes the accepted seqno there.
+
 **Limits.** A spare's or a mirror's finding, and a copied disk's, stay alarms. So does that of a replica which is killed between its
 first opening under the new certificate and the comparison. A thief of a replica's own key could feed false blocks to another that
 sleeps through the recovery, which would then stop the service until the next; the retired service key alone cannot.

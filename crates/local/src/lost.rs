@@ -109,10 +109,16 @@ fn compare_one(
         let Some(segment) = ancestry.before(&head_now) else {
             break;
         };
+        let seqnos = segment.head().start.seqno()..head_now.start.seqno();
         head_now = segment.head().clone();
         if is_held(Checkpoint::of(&head_now.start)) {
-            let entries = segment.entries(disk).unwrap_or_default();
-            shared = ended::last_shared(&block_ends(&head_now, entries.iter()), &mut is_held);
+            shared = match segment.entries(disk) {
+                Ok(all) => ended::last_shared(&block_ends(&head_now, all.iter()), &mut is_held),
+                // Rot in the segment where an accepted loss began is no sign of an earlier one.
+                Err(_) => accepted
+                    .filter(|it| seqnos.contains(it))
+                    .or(Some(seqnos.start)),
+            };
         }
     }
     // The branch began in segments that this disk no longer has.
