@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from bank_programs import APPROVALS, recover_approved
+from outages import lose_disks
 from rig import LONG, THREE, expect, known_issue, require, within
 
 NEW = ("spare1", "spare2", "spare3")
@@ -85,6 +86,23 @@ def test_replicas_that_were_only_out_of_reach_stop_by_themselves(site):
     expect(stopped, "the ended identity to stop", answering(service))
 
 
+def test_a_notice_that_leaves_the_archive_is_put_back(site):
+    service, archive = archived_service(site)
+    service.kill(*THREE)
+    recover_elsewhere(service, archive)
+    for _ in range(2):
+        notices(archive)[0].unlink()
+        expect(within(LONG, lambda: notices(archive)), "the notice", "none")
+
+
+def test_a_recovery_that_fences_the_replicas_leaves_no_notice(site):
+    """Or copies of them that practised one, with the real archive, would end the real service."""
+    service, archive = archived_service(site)
+    require(service.recover("--onto", ",".join(THREE)).ok, "no recovery")
+    require(within(LONG, lambda: service.status("replica1").get("opening_archived")), "no opening")
+    expect(not within(WATCH, lambda: notices(archive)), "no notice", notices(archive))
+
+
 def test_neither_a_drill_nor_another_services_notice_keeps_replicas_from_reopening(site):
     service, archive = archived_service(site)
     drill = service.recover_as_advised("--drill", "--onto", ",".join(NEW))
@@ -93,7 +111,9 @@ def test_neither_a_drill_nor_another_services_notice_keeps_replicas_from_reopeni
     elsewhere = site.dir / "elsewhere"
     elsewhere.mkdir()
     other = site.service("other", archive=elsewhere)
-    require(other.recover().ok and within(LONG, lambda: notices(elsewhere)), "no other notice")
+    require(within(LONG, other.is_archived), "nothing is archived")
+    lose_disks(other, *THREE)
+    require(other.recover_as_advised().ok and within(LONG, lambda: notices(elsewhere)), "no notice")
     assert not notices(archive)
     own = service.status("replica1")["fingerprint"]
     shutil.copy(notices(elsewhere)[0], archive / f"kedge-archive-ended-{own}")

@@ -12,6 +12,10 @@ that names the ended identities. The new replicas keep it in the archive. A roll
 replica that commits, every five seconds. It fences them on just the terms of a fence: one of today's operators, and a plan that has
 not lapsed where several must approve. So a stranger's file, a drill, a mirror and a retired key end nothing.
 
+Two models attacked the first version. Every recovery gave notice, so copies of the replicas that practised one with the real archive
+ended the real service. Now only one that accepts a loss or abandons a successor does: any other has fenced enough replicas. And a
+notice that left the archive was not put back until a restart; the new nodes now look once a minute.
+
 We did not have the new replicas call the old addresses. The old ones reopen within a second of their start, so that would race them,
 and it would let a copy that was recovered for a test stop the real service when a firewall opens.
 

@@ -16,7 +16,7 @@ use super::whereabouts::ARCHIVE_TIMEOUT;
 use crate::engine::Engine;
 use crate::host::Host;
 
-/// In the data directory: that of the last recovery which this node took part in.
+/// In the data directory: the last that a recovery gave this node.
 const KEPT: &str = "notice";
 const RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
@@ -30,14 +30,16 @@ pub fn keep(host: &Host, served: &Served) -> kedge_store::Result<()> {
     write_note(&*host.setup.disk, KEPT, served)
 }
 
-/// Sees to it that the archive has the notice of the recovery that began this identity. Never returns.
+/// Sees to it that the archive has the notice that this node keeps, and gets it again if it is
+/// emptied. Never returns.
 pub async fn post(engine: &Engine) {
     let (core, mut wait) = (&engine.core, RETRY);
-    while let Some(archive) = core.host.setup.archive.clone() {
-        let (host, own) = (core.host.clone(), (core.ledger.head.ledger, core.identity));
-        match offload(move || put(&host, &archive, own)).await {
-            Ok(true) => break,
-            Ok(false) => {}
+    let archive = (core.host.setup.archive.as_ref()).filter(|_| !core.chain.is_drill());
+    while let Some(archive) = archive.cloned() {
+        let (host, ledger) = (core.host.clone(), core.ledger.head.ledger);
+        match offload(move || put(&host, &archive, ledger)).await {
+            Ok(false) => break,
+            Ok(true) => {}
             Err(why) => tracing::warn!("the notice of the recovery is not archived: {why}"),
         }
         sleep(wait).await;
@@ -46,21 +48,17 @@ pub async fn post(engine: &Engine) {
     std::future::pending().await
 }
 
-/// Says whether that is done. A place without this ledger's marker may be a bare mount point. Blocks.
-fn put(
-    host: &Host,
-    archive: &Archive,
-    (ledger, identity): (LedgerId, Fingerprint),
-) -> kedge_store::Result<bool> {
-    let kept = read_note::<Served>(&*host.setup.disk, KEPT)?;
-    let Some(served) = kept.filter(|it| it.notice.statement.successor == identity) else {
-        return Ok(true);
-    };
-    if Marker::read(archive)?.is_none_or(|marker| marker.ledger != ledger) {
+/// Says whether there is a notice. A place without this ledger's marker may be a bare mount point,
+/// and is given nothing. Blocks.
+fn put(host: &Host, archive: &Archive, ledger: LedgerId) -> kedge_store::Result<bool> {
+    let Some(served) = read_note::<Served>(&*host.setup.disk, KEPT)? else {
         return Ok(false);
-    }
-    for name in served.notice.statement.ended.iter().map(name_in_archive) {
-        if !read_note(archive, &name).is_ok_and(|there| there.as_ref() == Some(&served)) {
+    };
+    for ended in &served.notice.statement.ended {
+        let name = name_in_archive(ended);
+        if !read_note(archive, &name).is_ok_and(|there| there.as_ref() == Some(&served))
+            && Marker::read(archive)?.is_some_and(|marker| marker.ledger == ledger)
+        {
             archive.put(&name, encode_note(&served)).in_file(&name)?;
         }
     }

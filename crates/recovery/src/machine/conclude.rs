@@ -279,13 +279,16 @@ impl Machine {
         }
     }
 
+    /// Only replicas that were taken for lost need one: any other recovery has fenced enough of them.
     /// A drill ends nothing, and an import leaves the service alone whose history it takes.
     fn notice(&self, successor: &Anchor) -> Option<Served> {
         let plan = &self.plan;
         let key = (plan.own_key.as_ref()).filter(|_| !plan.drill && plan.import.is_none())?;
-        let parents = [self.origin(), plan.anchor.fingerprint()].into();
-        let (ended, successor) = (&plan.supersedes | &parents, successor.fingerprint());
-        Some(Served {
+        let (mut ended, successor) = (plan.supersedes.clone(), successor.fingerprint());
+        if self.unreported.as_ref().is_some_and(|it| it.loss.is_some()) {
+            ended.extend([self.origin(), plan.anchor.fingerprint()]);
+        }
+        (!ended.is_empty()).then(|| Served {
             notice: Signed::by(key, Notice { ended, successor }),
             approval: plan.approval.clone(),
         })
