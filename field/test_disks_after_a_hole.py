@@ -15,7 +15,7 @@ from test_mirror_disasters import (
 
 @pytest.mark.parametrize("has_backup", [False, True])
 def test_every_disk_is_replaced_in_turn(site, has_backup):
-    """The backup's segments lie before the hole, so nothing proves them."""
+    """The backup's segments lie before the hole."""
     service = mirrored(site)
     service.pay(2500)
     require(within(LONG, lambda: len(sealed_ends(service.data("replica1"))) == 2), "not sealed")

@@ -14,4 +14,5 @@ damaged, an emptied disk still waits, and names the file.
 
 **Cost.** One listing of each member's `ledger/`, only while history is missing everywhere.
 
-**Test.** `field/test_disks_after_a_hole.py`.
+**Tests.** `field/test_disks_after_a_hole.py`; and `history/tests/history/lost_segments.rs`, since it takes segments of format 1 or 2 for a hole
+to hide others.

@@ -1,13 +1,14 @@
 //! A segment in format 1 or 2 is lost from every place, after the ledger was upgraded.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use kedge_history::History;
-use kedge_store::{Disk, FileSource, RANGES};
+use kedge_history::{Coverage, History};
+use kedge_store::{Disk, FileSource, RANGES, write_atomic};
 use kedge_trust::{Format, Seqno};
 
 use crate::fixture::{Ledger, Probe, anchor, signer};
-use crate::rig::Rig;
+use crate::rig::{Rig, run_together};
 
 /// The segments whose first transaction has no receipt that verifies.
 fn unprovable(ledger: &Ledger, history: &History) -> Vec<usize> {
@@ -73,6 +74,32 @@ fn the_ranges_of_another_history_prove_nothing_and_hide_nothing() {
     let peer = with_ranges_of(&honest, ledger.disk(|number| number < lost));
     history.set_peers(vec![peer]);
     assert_eq!(unprovable(&ledger, &history), [lost]);
+}
+
+#[test]
+fn an_emptied_disk_has_all_there_is_only_with_the_files_that_nobody_can_prove() {
+    let ledger = Ledger::upgraded_from(Format::V2, 1);
+    let holds_16384 = |number: &usize| ledger.sealed(*number).last() >= Seqno(16_384);
+    let lost = (0..ledger.files.len()).find(holds_16384).unwrap();
+    for is_damaged in [false, true] {
+        let (old, new) = (ledger.disk(|number| number != lost), ledger.disk(|_| false));
+        assert!(unprovable(&ledger, &ledger.history(&old, None)).contains(&1));
+        let (name, bytes) = &ledger.files[1];
+        write_atomic(&*old, name, &bytes[..bytes.len() - usize::from(is_damaged)]).unwrap();
+        let mut rigs = [
+            Rig::of(0, &old, ledger.history(&old, None), None),
+            Rig::emptied_of(1, &new, ledger.history(&new, None)),
+        ];
+        run_together(&mut rigs, Duration::from_secs(30));
+        let status = rigs[1].status();
+        if is_damaged {
+            assert_eq!(status.coverage, Coverage::Partial);
+            assert!(status.problem.unwrap().contains(name));
+        } else {
+            assert_eq!(status.coverage, Coverage::AllThereIs);
+            assert!(new.files() == old.files());
+        }
+    }
 }
 
 #[test]

@@ -40,13 +40,17 @@ impl Rig {
 
     /// A replica whose disk was replaced.
     pub fn emptied(id: u64, disk: &Arc<Probe>, archive: &Arc<Probe>) -> Self {
+        Self::emptied_of(id, disk, LEDGER.history(disk, Some(archive)))
+    }
+
+    pub fn emptied_of(id: u64, disk: &Arc<Probe>, history: History) -> Self {
         let settings = Settings {
             id: ReplicaId(id),
             disk_budget: None,
             counts: false,
             is_first_epoch: true,
         };
-        Self::with(settings, disk, LEDGER.history(disk, Some(archive)))
+        Self::with(settings, disk, history)
     }
 
     fn with(settings: Settings, disk: &Arc<Probe>, history: History) -> Self {
