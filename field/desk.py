@@ -1,6 +1,7 @@
 """A bank's machine that runs `kedge pay`, and a path on which its requests come to harm."""
 
 import json
+import math
 import re
 import shutil
 import socket
@@ -113,6 +114,13 @@ class Trap:
             node, chunk = self.held.pop(0)
             with suppress(OSError):
                 node.sendall(chunk)
+
+    def open(self):
+        """Drops what is held, with its connection, and harms nothing more."""
+        self.at, self.held = math.inf, []
+        for end in list(self.ends):
+            with suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
 
     def close(self):
         for end in (self.listener, *self.ends):

@@ -167,3 +167,33 @@ def test_a_service_that_is_not_upgraded_yet(site):
     for words in (long, ("--file", payment_file(site.dir / "one.csv", rows[-1:]))):
         expect(code(desk.pay(*words)) == "already_sent", "a refusal", words)
     expect_paid(service, len(rows))
+
+
+def test_a_file_is_paid_while_only_a_follower_can_read_the_archive(site):
+    archive, mount = site.dir / "archive", site.dir / "mount"
+    archive.mkdir()
+    mount.symlink_to(archive)
+    service = site.service(snapshot_every=2000, archive=archive)
+    service.stop()
+    for name in service.names:
+        config = service.node(name) / "node.toml"
+        text = 'disk_budget = "1MB"\n' + config.read_text()
+        config.write_text(text if name == "replica3" else text.replace(str(archive), str(mount)))
+    service.start()
+    service.pay(40_000, "x" * 100)
+
+    def has_dropped():
+        return all(min(sealed_ends(service.data(it))) > 10_000 for it in service.names)
+
+    require(within(LONG, service.is_archived) and within(LONG, has_dropped), "all is on disk")
+    service.stop()
+    mount.unlink()
+    mount.mkdir()
+    service.start()
+    require(service.opens(LONG), "not open")
+    service.stop("replica3")
+    service.pay(1)
+    service.start("replica3")
+    desk, words = Desk(site, service), ("--file", payment_file(site.dir / "day.csv", ["day"]))
+    # The follower may not have caught up at first.
+    expect(within(LONG, lambda: desk.pay(*words).ok), "a payment", "none")

@@ -185,3 +185,12 @@ def test_a_run_is_known_whatever_year_the_ledger_is_in(site):
         expect(service.balance() == before, "nothing to move", service.balance() - before)
     paid = [it for it in ledger(service) if it["reference"] == "rent"]
     expect(len(paid) == 1, "one payment", paid)
+
+
+def test_again_goes_on_past_another_file_that_shares_a_row(site, service, desk):
+    trap = desk.trapped(*file(site, "long", [*STANDING, "fee"]), "--again", at=2)
+    require(desk.pay(*file(site, "fee", ["fee"]), "--again").ok, "the other file")
+    trap.open()
+    done = trap.run.outcome()
+    expect(done.ok, "the long file to be paid", done)
+    expect_paid(service, REQUEST + 2)

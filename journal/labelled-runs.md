@@ -25,6 +25,10 @@ A file of one request, paid for the first time, needs none: two desks that send 
 A single payment on a named channel now takes its number as one on a lane does. It follows a request that nobody else could send, or
 the command that had the last answer left it. The notes of requests in doubt are gone.
 
+A rerun of `--again` is refused if another file has since paid one of the rows that are left, since that may have been its rest. A model,
+attacking this, had a running command stop half paid for that reason, and was advised to type the same again. A command that is under way now goes
+on, and the refusal says from which line to make a new file.
+
 | tried on paper | why not |
 | --- | --- |
 | end every file with a short request | tells a finished file from a longer one, but not two that are cut short |

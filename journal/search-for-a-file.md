@@ -23,6 +23,9 @@ An old file was looked for back to the start of 2027, to spare the years before 
 replicas' clocks to 2026, and every rerun of `--again` paid again. The search now goes back until it has passed the channel's first request
 (`test_a_run_is_known_whatever_year_the_ledger_is_in`).
 
+The same model took the archive from the leader alone, and every file was refused. The client now asks each replica before it believes that
+something is unread (`test_a_file_is_paid_while_only_a_follower_can_read_the_archive`).
+
 | tried on paper | why not |
 | --- | --- |
 | list by trimmed reference | a call for each row; and a row with no reference, or the one on all of the payer's payments, still reads the payer |

@@ -182,9 +182,24 @@ impl Client {
         )?)
     }
 
-    /// A page of the payments that this bank has sent and that match. Only a replica answers.
+    /// A page of the payments that this bank has sent and that match. Only a replica answers, and
+    /// nothing is `unread` that another could read.
     pub async fn search(&self, which: &SearchRequest) -> Result<Found, Error> {
-        self.post("/v1/payments/search", json(which)).await
+        let (path, body) = ("/v1/payments/search", json(which));
+        let found: Found = self.post(path, body.clone()).await?;
+        if found.unread.is_some() {
+            let mut answers = self.ask_each_replica(path, &body);
+            while let Some(answer) = answers.join_next().await {
+                let page = answer
+                    .ok()
+                    .flatten()
+                    .map(|it| kedge_wire::from_json::<Found>(&it));
+                if let Some(Ok(page @ Found { unread: None, .. })) = page {
+                    return Ok(page);
+                }
+            }
+        }
+        Ok(found)
     }
 
     pub async fn transaction(&self, seqno: Seqno) -> Result<Transaction, Error> {

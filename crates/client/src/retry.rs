@@ -19,6 +19,7 @@ use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
 use kedge_follower::Refused;
 use kedge_trust::Code;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::connection::{Failure, LONG_BYTES};
@@ -154,6 +155,29 @@ impl Client {
                 () = self.route.until_promising(writes), if !overloaded => {}
             }
         }
+    }
+
+    /// One attempt at every node, for a body that changes nothing. Only a replica's answer is given.
+    pub(crate) fn ask_each_replica(
+        &self,
+        path: &'static str,
+        body: &Bytes,
+    ) -> JoinSet<Option<Bytes>> {
+        let limit = self.patience.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
+        let ask = |address| {
+            let (transport, body) = (self.route.transport.clone(), Write::new(path, body.clone()));
+            async move {
+                let on = timeout(2 * SHORTEST_ATTEMPT, transport.checked(&address))
+                    .await
+                    .ok()?
+                    .ok()?;
+                timeout(limit, transport.send(&on, path, Some(body), false))
+                    .await
+                    .ok()?
+                    .ok()
+            }
+        };
+        self.route.addresses().into_iter().map(ask).collect()
     }
 
     /// One attempt at one node, which need not be able to confirm a read.

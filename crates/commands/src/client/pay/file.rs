@@ -134,6 +134,7 @@ impl Sender<'_> {
                 results.in_doubt = false;
                 return Ok(());
             }
+            asked.is_under_way = true;
             may_try = self.turn.note_overtaken().await?;
         }
     }

@@ -70,6 +70,8 @@ pub struct Asked {
     pub again: bool,
     /// Whether the flag was given all the same, so that the number can only be 0.3.0's.
     pub is_former: bool,
+    /// Whether this command has begun to send. Nobody pays the rest of a file that is still going.
+    pub is_under_way: bool,
     /// The number, if it is one that a labelled run of this file may have.
     pub run: Option<u64>,
     /// Any other: that of a request.
@@ -136,6 +138,7 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     let go_on = |run: Run<'a>, repeated: &[&Request]| {
         let (sent, first) = (&run.requests, run.requests[0]);
         let step = settled(parts, sent.len(), record, |request, result| match request {
+            _ if asked.again && asked.is_under_way => false,
             Some(request) if sent.iter().chain(repeated).any(|own| own.is(request)) => false,
             Some(request) if asked.again => {
                 let label = record.label_of(parts, request);
@@ -312,6 +315,7 @@ impl Asked {
         Self {
             again: again && sequence.is_none(),
             is_former: again && sequence.is_some(),
+            is_under_way: false,
             run: number.filter(|_| is_run),
             sequence,
         }

@@ -10,6 +10,7 @@ const TYPO: Value = 100;
 const PLAIN: Asked = Asked {
     again: false,
     is_former: false,
+    is_under_way: false,
     run: None,
     sequence: None,
 };
