@@ -5,9 +5,10 @@ import shutil
 
 import pytest
 from network import private_network
-from operators import await_archive, kept, loss_after, settle
+from operators import await_archive, kept, loss_after, settle, take_images
 from outages import lose_disks, repeat_until_done
 from rig import LONG, THREE, expect, kedge, require, within
+from test_rival_histories import archived_service
 
 
 def after_a_clone(site, payments, real_payments=0):
@@ -89,7 +90,51 @@ def test_disks_that_all_count_lose_nothing_once_the_clone_is_disowned(isolated_s
     offer = service.recover("--dry-run")
     expect(not offer.ok and offer.names("--without-archive"), "a refusal", offer)
     if way_on == "archive init":
-        require(kedge("archive", "init", "--archive", store, "--identity", service.identity).ok, "")
+        disown(service, store)
     recovery = service.recover(*[way_on] * way_on.startswith("--"))
     expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
     assert kept(service) == service.paid
+
+
+def disown(service, store):
+    require(kedge("archive", "init", "--archive", store, "--identity", service.identity).ok, "init")
+
+
+def test_a_clones_own_recovery_is_disowned_with_it(isolated_site):
+    service, store = archived_service(isolated_site, 100), isolated_site.dir / "store"
+    service.kill()
+    clone = isolated_site.machines(shutil.copytree(service.office, store.with_name("clone")), THREE)
+    clone.ports = service.ports
+    clone.start()
+    repeat_until_done(clone.recover)
+    require(within(LONG, lambda: clone.status(THREE[0]).get("opening_archived")), "no opening")
+    clone.kill()
+    for notice in store.glob("kedge-archive-ended-*"):
+        notice.unlink()
+    service.start()
+    require(within(LONG, (store / "kedge-archive-conflict").exists), "no note")
+    disown(service, store)
+    service.pay(100)
+    recovery = service.recover()
+    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+
+
+def test_the_archive_is_still_heard_after_a_clone_was_disowned(isolated_site):
+    service = after_a_clone(isolated_site, 5)
+    disown(service, isolated_site.dir / "store")
+    service.pay(1500)
+    settle(service)
+    await_archive(service)
+    service.kill()
+    put_back = take_images(service, *THREE)
+    service.start()
+    service.pay(300)
+    settle(service)
+    await_archive(service)
+    service.kill()
+    put_back()
+    for name in THREE:
+        (service.node(name) / "marks").unlink(missing_ok=True)
+    service.start(flags=["--hold"])
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)

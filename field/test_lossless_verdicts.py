@@ -16,7 +16,7 @@ from operators import (
     take_images,
     warnings,
 )
-from outages import replicas
+from outages import leader_first, lose_disks, replicas, takes_payments
 from rig import LONG, THREE, empty, expect, require, within
 
 
@@ -56,6 +56,24 @@ def test_a_commit_that_is_noted_beside_a_key_outweighs_the_count_of_disks(site, 
     assert recovery.names(f"{names[0]} shows that seqno")
 
 
+def test_marks_that_differ_only_from_a_deposed_leaders_tail_date_no_loss(site):
+    service = site.service(names=replicas(5))
+    service.pay(100)
+    shared = service.seqno
+    await_marks(service, service.names)
+    leader, *others = leader_first(service)
+    service.kill(*others)
+    require(not takes_payments(service, leader, 500), "it committed alone")
+    service.kill(leader)
+    service.start(*others)
+    service.pay(50)
+    await_marks(service, others)
+    lose_disks(service, *others)
+    service.start(leader)
+    after = loss_after(service.recover_as_advised())
+    expect(after and after >= shared, f"a loss after seqno {shared} or later", after)
+
+
 def archived(site):
     (site.dir / "store").mkdir()
     service = site.service(archive=site.dir / "store")
@@ -79,6 +97,24 @@ def test_a_successor_that_only_the_archive_knows_makes_an_old_office_stale(site)
     service.start(*THREE, flags=["--hold"])
     recovery = service.recover()
     expect(code(recovery) == "stale_identity", "stale_identity", recovery)
+
+
+def test_a_line_that_was_abandoned_does_not_make_the_disks_stale_before_any_payment(site):
+    service = archived(site)
+    office = copy_office(service, "before")
+    service.kill()
+    add_clean_machines(service)
+    abandoned = service.recover_as_advised("--onto", ",".join(CLEAN)).json["fingerprint"]
+    service.pay(5)
+    require(service.recover().ok, "no second recovery")
+    service.pay(5)
+    await_archive(service)
+    service.kill(*CLEAN)
+    put_office_back(service, office)
+    lose_disks(service, *THREE)
+    require(service.recover_as_advised("--supersede", abandoned).ok, "no way back")
+    recovery = service.recover()
+    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
 
 
 def test_payments_that_only_the_archive_holds_are_kept_although_every_disk_counts(site):

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from network import private_network
-from operators import add_clean_machines, await_archive, kept, loss_after, settle, take_images
+from operators import add_clean_machines, await_archive, code, kept, loss_after, settle, take_images
 from outages import lose_disks, repeat_until_done
 from rig import LONG, THREE, empty, expect, kedge, known_issue, open_segment, within
 
@@ -104,3 +104,22 @@ def test_a_planted_successor_is_ignored(site, made_by, paid_since):
         expect(
             after > copied_at, "a loss that the planted file does not date", f"one after {after}"
         )
+
+
+def test_an_import_that_has_paid_is_not_taken_for_a_plant(site):
+    service, backup = archived_service(site, 100), site.dir / "backup"
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    service.kill()
+    heir = site.machines(site.dir / "heir", THREE[:1])
+    heir.init(banks=["bank"], archive=site.dir / "store")
+    empty(heir.data(THREE[0]))
+    heir.start(flags=["--hold", "--from", backup])
+    public = shutil.copy(service.identity, site.dir / "public.pem")
+    repeat_until_done(heir.recover, "--import", site.dir / "heir.toml", "--identity", public)
+    heir.requests = 100
+    heir.pay(50)
+    await_archive(heir)
+    heir.kill()
+    lose_disks(service, *THREE)
+    recovery = service.recover_as_advised()
+    expect(code(recovery) == "stale_identity", "stale_identity", recovery)

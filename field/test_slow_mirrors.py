@@ -2,9 +2,9 @@
 
 import os
 
-from rig import LONG, known_issue, release, require
+from operators import settle
+from rig import LONG, THREE, expect, known_issue, release, require
 from test_mirror_disasters import (
-    await_mirror,
     expect_all_kept,
     lose_replicas,
     mirrored,
@@ -12,15 +12,39 @@ from test_mirror_disasters import (
 )
 
 
-def test_a_mirror_whose_log_takes_half_a_minute_to_read_is_not_passed_over(site):
-    service = mirrored(site, proxied=True, snapshot_every=20_000)
+def two_mirrors(site):
+    service = site.service(
+        names=[*THREE, "mirror1", "mirror2"], proxied=True, snapshot_every=20_000
+    )
+    service.pay(1)
+    settle(service)
+    return service
+
+
+def pay_megabytes(service, *mirrors):
     for _ in range(4):
         require(service.try_to_pay(1000, os.urandom(500).hex(), LONG), "a payment failed")
-    await_mirror(service)
+    settle(service, *mirrors)
     lose_replicas(service)
-    held = sum(file.stat().st_size for file in service.data("mirror1").glob("ledger/*.segment"))
-    service.links["mirror1"].rate = held / 30
+    return sum(file.stat().st_size for file in service.data("mirror1").glob("ledger/*.segment"))
+
+
+def test_a_mirror_whose_log_takes_half_a_minute_to_read_is_not_passed_over(site):
+    service = two_mirrors(site)
+    service.stop("mirror2")
+    service.links["mirror1"].rate = pay_megabytes(service, "mirror1") / 26
+    service.start("mirror2")
     expect_all_kept(service)
+
+
+def test_a_slow_mirror_is_not_read_to_its_end_if_a_fast_one_has_as_much(site):
+    service = two_mirrors(site)
+    held, slow = pay_megabytes(service, "mirror1", "mirror2"), service.links["mirror1"]
+    slow.rate = 40_000
+    service.start(*THREE)
+    offer = service.recover("--dry-run")
+    expect(offer.json["error"].get("last") == service.seqno, "every payment", offer)
+    expect(slow.moved < held, "the slow one to be given up", f"{slow.moved} bytes")
 
 
 @known_issue("a mirror whose snapshot has no manifest counts only where its log joins other files")

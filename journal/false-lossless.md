@@ -16,13 +16,26 @@ recovery refuse until `--without-archive` is given. A restarted node's mark take
 
 **What is left.** The mark is up to a second old, and goes back with an image of the whole machine.
 
+## What the fixes broke
+
+Found by a model that attacked them.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A deposed leader's disk was recovered with a loss of the whole epoch | a mark differed from its uncommitted tail, and was taken for a fork | only a mark within what is known to be committed shows one |
+| After a clone's recovery and `archive init`, every disk counted and a loss was still offered | only a rival of the same identity counted as seen to | so does a later one |
+| Once a clone had been seen to, 300 payments that only the archive held were dropped as lossless | the whole archive was then ignored | only its forks are, and a successor if one was noted |
+| The operators' own import, with 900 payments, was passed over as planted | every import was | only an open segment with no payment is |
+| A late word from the archive left a healthy service fenced | it was heeded behind the fence | what it said before the fence stands |
+| After going back, and before any payment, a recovery advised the abandoned certificate | its line had the higher epoch, and had not been outlived | with enough disks only descendants count |
+
 ## A planted successor
 
 **Found by** a model, testing known limits. A stranger ran `recover --import` on a backup, and put the result in the archive. That
 blocked the next recovery, or dated its loss at the backup.
 
 **Fix.** An import's link counts one disk of one. Where the history that it ends has several voters, no recovery of this service can
-have made it, so it is passed over with a warning. **Test:** `test_a_planted_successor_is_ignored`.
+have made it. So its open segment is passed over with a warning, if it holds no payment. **Test:** `test_a_planted_successor_is_ignored`.
 
-**No fix exists** for a stranger who instead accepts a loss and replaces the operators. Root does just that when every key is lost,
+**No fix exists** for a stranger who pays on his import, or accepts a loss and replaces the operators. Root does just that when every key is lost,
 with nothing but the files, so no signature can be required. Passing over such a successor could drop real payments unsaid.

@@ -4,7 +4,7 @@ Found by models that tested or read the recovery. The tests are in `field/`.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
-| A mirror whose log took over 20 s to read was passed over, with its payments | one limit for any size | it earns a second with each 32 KiB; only time spent waiting for it counts | `test_slow_mirrors.py` |
+| A mirror whose log took over 20 s to read was passed over, with its payments | one limit for any size | if no other has as much, it is read again alone, and earns a second with each 32 KiB. Letting every mirror earn was tried first: a slow one then held up a fast one's equal log | `test_slow_mirrors.py` |
 | With a backup and a mirror, all history before the last recovery was unreadable | the mirror's snapshot let the run succeed, so `service.opening/` was never handed in | it is also handed in for a hole | `test_recovery_carries_over.py` |
 | An opening with a segment over 64 MiB was not handed in | one call for each file | parts of 4 MiB | `test_later_recoveries.py` |
 | After a move to machines with slow clocks, payments were dated before a final time | the time floor stayed on the old disks | the install carries it | `test_recovery_carries_over.py` |

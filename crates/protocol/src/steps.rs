@@ -11,7 +11,7 @@ use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
 use kedge_rules::histories::SignedEnd;
 use kedge_rules::notice::Served;
-use kedge_store::{Entry, EntryId, ReplicaId};
+use kedge_store::{Disowned, Entry, EntryId, ReplicaId};
 use kedge_trust::{
     Anchor, Checkpoint, Completeness, Fingerprint, Hash, Lineage, Pins, Policy, Route, Seqno,
     Signature, Signed, Term, Time,
@@ -76,8 +76,17 @@ pub struct Search {
     pub merge: Option<Merge>,
     /// The first seqno of a gap that no restore can cross. What begins beyond it is left out.
     pub gap: Trailing<Seqno>,
+    pub terms: Trailing<SearchTerms>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct SearchTerms {
     /// The machines whose disks have served the identity, and so can speak against the archive.
-    pub servers: Trailing<Vec<Fingerprint>>,
+    pub servers: Vec<Fingerprint>,
+    /// The first mirror is read for as long as its bytes keep coming.
+    pub is_patient: bool,
+    /// Enough disks count, so a later epoch matters only if it descends from the identity.
+    pub has_disks: bool,
 }
 
 /// Further sources for a [`Search`].
@@ -98,8 +107,8 @@ pub struct Searched {
     /// How far its archive leads, or why that could not be read, if it was asked to read it.
     pub archived: Option<Result<Seqno, String>>,
     pub cost: Cost,
-    /// Whether replicas have noted a rival's runs in the archive, and an operator has seen to that.
-    pub knows_rival: Trailing<bool>,
+    /// The rival in the archive that an operator has seen to, if there is one.
+    pub disowned: Trailing<Disowned>,
 }
 
 /// What a search took. Requests and bytes are those to the archive, mirrors and other machines.

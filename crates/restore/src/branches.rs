@@ -10,7 +10,8 @@ use std::iter::successors;
 use kedge_ledger::Reader;
 use kedge_rules::histories;
 use kedge_rules::quorum::Quorum;
-use kedge_store::{FileSource, HighWaterMark, Tail};
+use kedge_store::{Entry, FileSource, HighWaterMark, Tail};
+use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link};
 
 use crate::Fork;
@@ -23,6 +24,7 @@ pub(crate) struct Trunk<'a> {
     pub anchor: &'a Anchor,
     pub tail: &'a Tail,
     pub supersedes: &'a [Fingerprint],
+    pub only_descendants: bool,
 }
 
 /// A branch that the anchor's history has left behind.
@@ -77,13 +79,21 @@ impl Trunk<'_> {
         };
         let place = later.file(source);
         let voters = (self.tail.membership()).map(|(_, all)| Quorum::of(&all).voters().len());
+        // The operators may have imported it themselves, and gone on from there.
+        let is_payment = |leaf: &[u8]| leaf::kind(leaf) == Some(Kind::Payment);
+        let is_unused = || {
+            later.is_in_open_segment()
+                && log.head().start.seqno() == endorsed.seqno
+                && !(log.entries().filter_map(Entry::block)).any(|it| it.records().any(is_payment))
+        };
         if own.is_none()
             && histories::is_import(theirs.completeness, voters.unwrap_or_default())
+            && is_unused()
             && trunk.holds(endorsed).is_ok_and(|it| it)
         {
             let message = format!(
                 "{place} belongs to identity {}, which took over a copy of this ledger with \
-                 --import. That ends no service, so it is passed over; find out who put it there",
+                 --import and shows no payment. So it is passed over; find out who put it there",
                 later.fingerprint()
             );
             return Some(Abandoned {
@@ -92,7 +102,8 @@ impl Trunk<'_> {
             });
         }
         let links = (own.map(|own| own.completeness), theirs.completeness);
-        let is_abandoned = histories::is_abandoned(links, ran_last, outlived);
+        let is_abandoned = (self.only_descendants && own.is_some())
+            || histories::is_abandoned(links, ran_last, outlived);
         if !(is_superseded || (is_abandoned && self.tail.has_opened())) {
             return None;
         }

@@ -90,6 +90,8 @@ pub struct Search {
     pub floor: Option<Checkpoint>,
     /// Successors that the operators have abandoned.
     pub supersedes: Vec<Fingerprint>,
+    /// A later epoch on another branch is no reason to refuse.
+    pub only_descendants: bool,
     /// The first seqno of a gap that no restore can cross. What begins beyond it is left out.
     pub gap: Option<Seqno>,
     /// Logs of the anchor's that this process has verified. They are no sources, and only spare reads.
@@ -161,6 +163,7 @@ pub fn furthest_with(
         anchor,
         tail: &chosen.tail,
         supersedes: &search.supersedes,
+        only_descendants: search.only_descendants,
     };
     let is_noted =
         (scans.iter().flat_map(|scan| scan.mark)).any(|mark| mark.identity == anchor.fingerprint());

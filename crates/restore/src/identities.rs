@@ -84,6 +84,11 @@ impl Identity {
         }
     }
 
+    /// A service uploads none, so one in an archive was copied there.
+    pub(crate) fn is_in_open_segment(&self) -> bool {
+        self.run.is_none() && matches!(self.witness, SegmentName::Open { .. })
+    }
+
     pub fn fingerprint(&self) -> Fingerprint {
         self.key.fingerprint()
     }

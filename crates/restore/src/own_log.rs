@@ -28,6 +28,7 @@ pub fn own_log(source: &dyn FileSource, anchor: &Anchor) -> Result<Tail, Error> 
     let trunk = Trunk {
         reader: &Reader::new(Vec::new()),
         supersedes: &[],
+        only_descendants: false,
         anchor,
         tail: &tail,
     };

@@ -17,7 +17,7 @@ use bytes::Bytes;
 
 pub use credentials::Credentials;
 pub(crate) use failure::IN_COLD_STORAGE;
-pub use marker::{Conflict, Dispute, Marker};
+pub use marker::{Conflict, Disowned, Dispute, Marker};
 pub use settings::S3Settings;
 
 use crate::{

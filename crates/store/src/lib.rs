@@ -36,7 +36,7 @@ mod unsealed;
 mod watchdog;
 
 pub use ancestry::{Ancestry, block_ends};
-pub use archive::{Archive, Conflict, Credentials, Dispute, Marker, S3Settings};
+pub use archive::{Archive, Conflict, Credentials, Disowned, Dispute, Marker, S3Settings};
 pub use cut::Cut;
 #[cfg(feature = "faults")]
 pub use disk::MemoryDisk;

@@ -26,6 +26,8 @@ use self::pace::Pace;
 use crate::host::Host;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// One of several mirrors is passed over once it has stalled for this long.
+const MIRROR_IDLE: Duration = Duration::from_secs(1);
 const CHUNKS_AT_ONCE: usize = 4;
 /// A peer that fell silent is passed over for this long, so that it costs one wait and not one a file.
 const SHUNNED: Duration = Duration::from_secs(10);
@@ -43,17 +45,21 @@ pub fn files_over(connection: Connection, cancelled: &CancellationToken) -> Arc<
     Arc::new(PeerSource::new(connection, cancelled))
 }
 
-/// A mirror's files. It is given up on once nothing has moved for `idle_timeout`, or if it drips.
+/// A mirror's files. Unless the reader `is_patient`, it is given up on soon, for others may do.
 pub fn of_mirror(
     host: &Host,
     mirror: &Member,
     cancelled: &CancellationToken,
-    idle_timeout: Duration,
+    is_patient: bool,
 ) -> Arc<dyn FileSource> {
     let overdue = cancelled.child_token();
-    let pace = Pace::watch(host.setup.network.clone(), overdue.clone());
+    let pace = Pace::watch(host.setup.network.clone(), overdue.clone(), is_patient);
     Arc::new(PeerSource {
-        idle_timeout,
+        idle_timeout: if is_patient {
+            READ_TIMEOUT
+        } else {
+            MIRROR_IDLE
+        },
         pace: Some(pace.clone()),
         ..PeerSource::new(Connection::new(pace, mirror.clone()), &overdue)
     })

@@ -19,7 +19,9 @@ use kedge_restore::{
     Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, furthest_with, holds,
     last_gap, restore, verify_blocks,
 };
-use kedge_store::{Entry, FileSource, Head, LostLogs, Payload, ReplicaId, SegmentName, Tail};
+use kedge_store::{
+    Conflict, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, SegmentName, Tail,
+};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
@@ -31,8 +33,6 @@ use super::{Replica, files};
 const KEPT: usize = 3;
 /// A part of a history ends with the entry that takes it past this.
 const PART_BYTES: usize = 8 << 20;
-/// One of several mirrors is passed over once it has stalled for this long.
-const MIRROR_IDLE: Duration = Duration::from_secs(1);
 /// The best mirror is read alone for this long, so that the others need send only their ends.
 const MIRROR_HEAD_START: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -156,14 +156,13 @@ impl Replica {
             false => files::of_peer(&self.host, node, &self.stopping),
         };
         let merge = step.merge.as_ref()?;
-        let idle_timeout = if merge.mirrors.len() > 1 {
-            MIRROR_IDLE
-        } else {
-            FETCH_TIMEOUT
+        // A command of release 0.3.0 names no terms, and comes back to no mirror.
+        let is_patient =
+            (step.terms.0.as_ref()).map_or(merge.mirrors.len() == 1, |it| it.is_patient);
+        let of_mirror = |(place, mirror): (usize, &Member)| {
+            files::of_mirror(&self.host, mirror, &self.stopping, is_patient && place == 0)
         };
-        let of_mirror =
-            |mirror: &Member| files::of_mirror(&self.host, mirror, &self.stopping, idle_timeout);
-        let sources = merge.mirrors.iter().map(of_mirror).collect();
+        let sources = merge.mirrors.iter().enumerate().map(of_mirror).collect();
         Some((merge.disks.iter().map(open).collect(), Sources { sources }))
     }
 
@@ -192,6 +191,7 @@ impl Replica {
             floor: step.merge.and_then(|merge| merge.floor),
             supersedes: step.supersedes,
             gap: step.gap.0,
+            only_descendants: step.terms.0.as_ref().is_some_and(|it| it.has_disks),
             known: self.verified_logs(&anchor),
             own_disk: Some(disk.clone()),
         };
@@ -203,6 +203,7 @@ impl Replica {
         };
         let mut found = search(disks.clone(), &wanted);
         let dispute = (archive.as_ref()).and_then(|archive| Disputed::read(archive, &anchor));
+        let disowned = (archive.as_ref()).and_then(|it| Conflict::disowned(&**it, &anchor).ok()?);
         // What is wrong with the archive is judged against all of this disk's files.
         let is_clean = |found: &Furthest| found.warnings.len() == found.unread.len();
         let is_plain = dispute.is_none() && found.as_ref().is_ok_and(is_clean);
@@ -217,7 +218,8 @@ impl Replica {
                 let own = (one.label() == disk.label()).then_some(self.host.setup.key);
                 let named = || machines.iter().find(|it| it.name == one.label());
                 let key = own.or_else(|| Some(named()?.key));
-                (step.servers.0.as_ref()).is_none_or(|all| key.is_some_and(|it| all.contains(&it)))
+                (step.terms.0.as_ref())
+                    .is_none_or(|terms| key.is_some_and(|it| terms.servers.contains(&it)))
             };
             let sources = disks
                 .iter()
@@ -269,7 +271,7 @@ impl Replica {
             on_disk,
             archived,
             cost,
-            knows_rival: Trailing(Some(dispute.is_some_and(|it| !it.is_open()))),
+            disowned: Trailing(disowned),
         })
     }
 

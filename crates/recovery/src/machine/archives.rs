@@ -7,6 +7,7 @@
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Found, Searched};
 use kedge_restore::Warning;
+use kedge_store::Disowned;
 use kedge_trust::{Checkpoint, Code};
 
 use super::{Machine, Step};
@@ -23,6 +24,7 @@ impl Machine {
         if self.heeds_archives() {
             for id in self.archive_readers(true) {
                 self.sources.archive_readers.insert(id);
+                self.sources.lenient.insert(id);
                 self.ask_to_search(id);
             }
         }
@@ -40,7 +42,7 @@ impl Machine {
         )
     }
 
-    pub(super) fn unheard_archive(&self) -> Option<Warning> {
+    fn unheard_archive(&self) -> Option<Warning> {
         let unread = self.unread_archives(false);
         let message = format!(
             "enough disks count, but the archive was not compared with them: {}",
@@ -51,14 +53,18 @@ impl Machine {
     }
 
     fn archive_searches(&self) -> impl Iterator<Item = &Searched> {
-        let searches = self.rounds.searches.answers.values();
-        searches.filter(|it| self.heeds_archives() && it.archived.is_some())
+        (self.sources.archived.values()).filter(|_| self.heeds_archives())
     }
 
-    /// What was found where the operator has not already disowned a rival's runs.
+    /// The other histories that were passed over.
+    pub(super) fn archive_warnings(&self) -> Vec<Warning> {
+        let all = self.archived().flat_map(|found| &found.warnings);
+        let diverged = all.filter(|it| it.code == Code::HistoryDiverged).cloned();
+        diverged.chain(self.unheard_archive()).collect()
+    }
+
     fn archived(&self) -> impl Iterator<Item = &Found> {
-        let undisputed = (self.archive_searches()).filter(|it| it.knows_rival.0 != Some(true));
-        undisputed.filter_map(|it| it.found.as_ref().ok())
+        (self.archive_searches()).filter_map(|it| it.found.as_ref().ok())
     }
 
     /// Only what is committed is uploaded.
@@ -70,7 +76,8 @@ impl Machine {
     }
 
     pub(super) fn has_archived_fork(&self) -> bool {
-        self.archived().any(|found| !found.forks.is_empty())
+        let mut open = self.archive_searches().filter(|it| it.disowned.is_none());
+        open.any(|it| it.found.as_ref().is_ok_and(|found| !found.forks.is_empty()))
     }
 
     pub(super) fn check_no_successor_is_archived(&self) -> Result<(), Refusal> {
@@ -81,7 +88,9 @@ impl Machine {
     }
 
     fn archived_successor(&self) -> Option<&Refusal> {
-        let mut failures = (self.archive_searches()).filter_map(|it| it.found.as_ref().err());
+        let open =
+            (self.archive_searches()).filter(|it| it.disowned.0 != Some(Disowned::Successor));
+        let mut failures = open.filter_map(|it| it.found.as_ref().err());
         failures.find(|why| Obstacle::Replaced.is(why))
     }
 

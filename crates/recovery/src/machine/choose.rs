@@ -197,7 +197,9 @@ impl Machine {
             return Err(Refusal::new(Code::LedgerDamaged, &hole.message).into());
         }
         chosen.warnings.extend(self.unvouched_successor(&fate));
-        (chosen.warnings).extend(self.unheard_archive().filter(|_| is_whole));
+        if is_whole {
+            chosen.warnings.extend(self.archive_warnings());
+        }
         self.learn_directory(&chosen, is_fenced)?;
         if plan.drill {
             let ((disks, of), after) = (choice::tally(&logs, &chosen.log), chosen.log.seqno);
@@ -265,8 +267,15 @@ impl Machine {
 
         let mut partings = self.partings_of_successors(fate);
         // A witness has another root, and no source can supply the history that leads to it.
+        // An election explains a mark that differs only from the tail, as after a deposed leader.
+        let is_marked = |point: &Checkpoint| self.marked(is_fenced).any(|(_, it)| it == *point);
         let conflicts = |point: &Checkpoint| {
-            point.seqno <= signed.end.seqno
+            point.seqno
+                <= if is_marked(point) {
+                    committed
+                } else {
+                    signed.end.seqno
+                }
                 && self.compared(signed.end, *point) == Some(Some(false))
         };
         partings.extend((found.forks.is_empty() && points.iter().any(conflicts)).then_some(None));

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
-use kedge_protocol::steps::{CompareRoots, Found, Merge, Prefetch, Searched};
+use kedge_protocol::steps::{CompareRoots, Found, Merge, Prefetch, SearchTerms, Searched};
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
@@ -18,7 +18,7 @@ use kedge_trust::{Checkpoint, Code, Seqno};
 use super::choose::Choice;
 use super::mirrors::{MOST_CLAIMS, Tip};
 use super::successors::Fate;
-use super::{Machine, Step, Stop, Ticket, Topic, require};
+use super::{Machine, Phase, Step, Stop, Ticket, Topic, require};
 use crate::outcome::SearchCost;
 use crate::round::Obstacle;
 use crate::{Ids, id_of};
@@ -37,6 +37,15 @@ pub struct Sources {
     pub skipped: Ids,
     /// Those that were asked to read their archive.
     pub archive_readers: Ids,
+    /// What each of them last answered before the fence. It stands while that one is asked again,
+    /// and a later word would only leave a healthy service closed.
+    pub archived: BTreeMap<ReplicaId, Searched>,
+    /// Those that were last asked on behalf of enough disks.
+    pub lenient: Ids,
+    /// The mirrors that were read only beside others, with a fixed time.
+    hurried: Ids,
+    /// Each of those that was then given a merge of its own, the last one last.
+    favoured: Vec<ReplicaId>,
     pub costs: Vec<SearchCost>,
     /// The holder and the end of the history that was last rehearsed.
     pub rehearsing: Option<(ReplicaId, Seqno)>,
@@ -63,6 +72,11 @@ impl Machine {
             merged: topic == Topic::Merge,
             cost,
         }));
+        let archived = searched.filter(|it| topic == Topic::Search && it.archived.is_some());
+        let archived = archived.filter(|_| matches!(self.phase, Phase::Look));
+        sources
+            .archived
+            .extend(archived.map(|it| (node, it.clone())));
         match topic {
             Topic::Mirror => {
                 let tip = (rounds.mirrors.answers.get(&node)).map(|one| Tip::of(&self.plan, one));
@@ -126,6 +140,7 @@ impl Machine {
             self.await_mirrors()?;
         }
 
+        self.favour_a_slow_mirror();
         let offers = self.offers(is_fenced);
         let (holder, best) = match self.best_of(&offers) {
             Some(best) => best,
@@ -184,6 +199,28 @@ impl Machine {
             warnings,
             ..Choice::of_found(holder, best)
         })
+    }
+
+    /// Once every mirror that leads beyond the merges has been tried, has the best be read again by
+    /// itself. So a slow one is waited for only if no other has what it holds.
+    fn favour_a_slow_mirror(&mut self) {
+        let sources = &mut self.sources;
+        let reached = (sources.best_merge.as_ref()).map(|(_, found)| found.signed.end.seqno);
+        let is_beyond =
+            |(_, tip): &(&ReplicaId, &Tip)| tip.points().any(|it| Some(it.seqno) > reached);
+        let is_tried = |(id, tip): (&ReplicaId, &Tip)| {
+            tip.points().all(|it| sources.merged.contains(&(*id, it)))
+        };
+        let beyond = || sources.tips.iter().filter(is_beyond);
+        let hurried = beyond().filter(|(id, _)| sources.hurried.contains(id));
+        if let Some((&id, _)) = hurried.max_by_key(|(_, tip)| (tip.committed, tip.end))
+            && beyond().all(is_tried)
+            && sources.favoured.len() < MIRRORS_READ
+        {
+            sources.hurried.remove(&id);
+            sources.merged.retain(|(source, _)| *source != id);
+            sources.favoured.push(id);
+        }
     }
 
     /// Sets the machines that have no log fetching and restoring the history, while the operators approve.
@@ -329,7 +366,22 @@ impl Machine {
                 .filter(|(id, tip)| !is_read(id, tip)),
         );
         tips.sort_by_key(|(_, tip)| Reverse((tip.committed, tip.end)));
-        tips.truncate(MIRRORS_READ);
+        match tips
+            .iter()
+            .find(|(id, _)| self.sources.favoured.last() == Some(id))
+        {
+            Some(favoured) => tips = vec![*favoured],
+            None => tips.truncate(MIRRORS_READ),
+        }
+        let terms = SearchTerms {
+            is_patient: tips.len() == 1,
+            ..SearchTerms::default()
+        };
+        let hurried = Ids::from_iter(
+            tips.iter()
+                .map(|(id, _)| **id)
+                .filter(|_| !terms.is_patient),
+        );
         let of_tips = tips
             .iter()
             .flat_map(|(id, tip)| tip.points().map(|it| (**id, it)));
@@ -347,7 +399,7 @@ impl Machine {
             rank(mirror).is_some() || known.is_some_and(|found| found.place == mirror.name)
         };
         let mut mirrors = Vec::from_iter(plan.mirrors.iter().filter(is_wanted).cloned());
-        mirrors.sort_by_key(rank);
+        mirrors.sort_by_key(|mirror| rank(mirror).unwrap_or(MIRRORS_READ));
         let mut disks = Vec::from_iter(offers.iter().filter(|(_, one)| one.is_on_disk));
         disks.dedup_by_key(|(_, found)| found.signed);
         let disks = disks.iter().filter_map(|(id, _)| plan.machine(id).cloned());
@@ -356,7 +408,8 @@ impl Machine {
             mirrors,
             floor: plan.floor,
         };
-        let step = self.search_step(Some(merge));
+        let step = self.search_step(Some(merge), terms);
+        self.sources.hurried.extend(hurried);
         self.sources.merged.extend(covered);
         self.ask(Topic::Merge, [reader], step);
         require(self.rounds.merges.pending.is_empty())?;

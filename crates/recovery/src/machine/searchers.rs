@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_protocol::steps::{Merge, Search, Searched};
+use kedge_protocol::steps::{Merge, Search, SearchTerms, Searched};
 use kedge_protocol::{DiskReport, Trailing};
 use kedge_store::ReplicaId;
 
@@ -19,9 +19,13 @@ impl Machine {
             let searches = &self.rounds.searches;
             // Its log was in memory when it searched, and is no longer.
             let has_missed = self.sources.skipped.contains(&id) && !self.skips_disk(&id);
-            let is_due = !searches.was_asked(&id) || has_missed || readers.contains(&id);
+            let is_due = !searches.was_asked(&id)
+                || has_missed
+                || readers.contains(&id)
+                || self.sources.lenient.contains(&id);
             if is_due && !searches.pending.contains(&id) {
                 self.sources.archive_readers.extend(readers.get(&id));
+                self.sources.lenient.remove(&id);
                 self.rounds.searches.answers.remove(&id);
                 self.ask_to_search(id);
             }
@@ -89,10 +93,14 @@ impl Machine {
             true => self.sources.skipped.insert(id),
             false => self.sources.skipped.remove(&id),
         };
+        let terms = SearchTerms {
+            has_disks: self.sources.lenient.contains(&id),
+            ..SearchTerms::default()
+        };
         let step = Search {
             skips_disk,
             reads_archive: self.sources.archive_readers.contains(&id),
-            ..self.search_step(None)
+            ..self.search_step(None, terms)
         };
         self.ask(Topic::Search, [id], step);
     }
@@ -105,7 +113,7 @@ impl Machine {
             .is_some_and(|found| found.log.counts)
     }
 
-    pub(super) fn search_step(&self, merge: Option<Merge>) -> Search {
+    pub(super) fn search_step(&self, merge: Option<Merge>, terms: SearchTerms) -> Search {
         let has_served = |report: &DiskReport| match report.details() {
             Some(details) => details.is_own,
             None => report.log_summary.iter().any(|log| log.counts),
@@ -120,7 +128,10 @@ impl Machine {
             reads_archive: true,
             merge,
             gap: Trailing(self.gap.map(|gap| gap.first)),
-            servers: Trailing(Some(servers.map(|member| member.key).collect())),
+            terms: Trailing(Some(SearchTerms {
+                servers: servers.map(|member| member.key).collect(),
+                ..terms
+            })),
         }
     }
 }

@@ -326,7 +326,7 @@ impl Nodes<'_> {
             },
             on_disk: None,
             cost: Default::default(),
-            knows_rival: Trailing(None),
+            disowned: Trailing(None),
             archived: step.reads_archive.then(|| {
                 if is_unread {
                     Err("unread".into())

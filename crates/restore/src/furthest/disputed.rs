@@ -48,11 +48,6 @@ impl Disputed {
         })
     }
 
-    /// Until an operator has seen to it.
-    pub fn is_open(&self) -> bool {
-        self.note.is_open
-    }
-
     /// Corrects what was `found` with the archive. `served` searches only the mirrors and the disks
     /// that served, and `up_to` leaves out the segments that begin after a seqno.
     pub fn judge(
@@ -99,7 +94,7 @@ impl Disputed {
 
     /// For a rival that the search could not put together, since a run before it was overwritten.
     fn fork(&self, found: &Furthest, rival: &Rival) -> Option<Fork> {
-        let is_new = self.is_open()
+        let is_new = self.note.is_open
             && found
                 .forks
                 .iter()
@@ -124,7 +119,8 @@ impl Disputed {
         let is_exceeded = |own: &Checkpoint| {
             own.seqno < found.signed.end.seqno && self.holds(found, *own) == Some(true)
         };
-        let Some(own) = (self.note.own_end).filter(|own| self.is_open() && is_exceeded(own)) else {
+        let Some(own) = (self.note.own_end).filter(|own| self.note.is_open && is_exceeded(own))
+        else {
             return;
         };
         let shorter = (floor == Some(own)).then(|| cut(up_to(own.seqno)?, own));

@@ -1,6 +1,6 @@
 //! The file by which an archive is known, so that a bare mount point is never taken for it.
 
-use kedge_trust::{Checkpoint, Fingerprint, LedgerId};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, LedgerId};
 use serde::{Deserialize, Serialize};
 
 use super::Archive;
@@ -42,22 +42,57 @@ pub struct Dispute {
     pub is_open: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Disowned {
+    /// Runs of the same identity.
+    Clone,
+    /// Those of an identity that a clone's recovery opened.
+    Successor,
+}
+
 impl Conflict {
     pub const FILE: &str = "kedge-archive-conflict";
 
-    /// `None` unless such a note in `archive` names runs of `identity`.
-    pub fn about(archive: &dyn FileSource, identity: &Fingerprint) -> Result<Option<Dispute>> {
+    /// The rival of `anchor` that an operator has seen to, if there is one.
+    pub fn disowned(archive: &dyn FileSource, anchor: &Anchor) -> Result<Option<Disowned>> {
+        let Some((conflict, false)) = Self::read(archive)? else {
+            return Ok(None);
+        };
+        let (own, minted) = (Prefix::from(&anchor.fingerprint()), anchor.minted_for());
+        let kind = |name: &String| {
+            let run = UnsealedName::parse(name)?;
+            let is_later =
+                run.identity != own && minted.is_none_or(|(_, epoch)| run.epoch >= epoch);
+            match conflict.foreign.contains(name) {
+                true => is_later.then_some(Disowned::Successor),
+                false => (run.identity == own).then_some(Disowned::Clone),
+            }
+        };
+        Ok(conflict.runs.iter().filter_map(kind).max())
+    }
+
+    /// With whether it is open.
+    fn read(archive: &dyn FileSource) -> Result<Option<(Self, bool)>> {
         let Some(conflict) = read_note::<Self>(archive, Self::FILE)? else {
             return Ok(None);
         };
         let marker = read_note::<Marker>(archive, Marker::FILE)?;
+        let is_open = marker.is_none_or(|marker| conflict.generation >= marker.generation);
+        Ok(Some((conflict, is_open)))
+    }
+
+    /// `None` unless such a note in `archive` names runs of `identity`.
+    pub fn about(archive: &dyn FileSource, identity: &Fingerprint) -> Result<Option<Dispute>> {
+        let Some((conflict, is_open)) = Self::read(archive)? else {
+            return Ok(None);
+        };
         let runs = (conflict.runs.iter()).filter(|run| !conflict.foreign.contains(run));
         let runs = runs.filter_map(|run| UnsealedName::parse(run));
         let runs = Vec::from_iter(runs.filter(|run| run.identity == Prefix::from(identity)));
         Ok((!runs.is_empty()).then(|| Dispute {
             runs,
             own_end: conflict.own_end,
-            is_open: marker.is_none_or(|marker| conflict.generation >= marker.generation),
+            is_open,
         }))
     }
 }

@@ -31,8 +31,8 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// Cancels `overdue` once the mirror has used up its time.
-    pub fn watch(network: Arc<dyn Network>, overdue: CancellationToken) -> Arc<Self> {
+    /// Cancels `overdue` once the mirror has used up its time, which grows only if it `earns`.
+    pub fn watch(network: Arc<dyn Network>, overdue: CancellationToken, earns: bool) -> Arc<Self> {
         let pace = Arc::new(Self {
             network,
             received: Arc::default(),
@@ -41,7 +41,7 @@ impl Pace {
         let (watched, mut waited) = (Arc::downgrade(&pace), 0);
         tokio::spawn(async move {
             while let Some(earned) = watched.upgrade().map(|pace| pace.earned()) {
-                if waited >= earned {
+                if waited >= if earns { earned } else { FREE_SECONDS } {
                     return overdue.cancel();
                 }
                 sleep(Duration::from_secs(1)).await;
