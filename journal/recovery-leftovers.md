@@ -6,6 +6,7 @@ Found by models that tested or read the recovery. The tests are in `field/`.
 | --- | --- | --- | --- |
 | A mirror whose log took over 20 s to read was passed over, with its payments | one limit for any size | if no other has as much, it is read again alone, and earns a second with each 32 KiB. Letting every mirror earn was tried first: a slow one then held up a fast one's equal log | `test_slow_mirrors.py` |
 | With a backup and a mirror, all history before the last recovery was unreadable | the mirror's snapshot let the run succeed, so `service.opening/` was never handed in | it is also handed in for a hole | `test_recovery_carries_over.py` |
+| Once it was, a mirror never rejoined if the history had a hole just before its books | a replica accepted a feed that it could not read, and dropped it | it reads first, at the cost of one more read | `test_mirror_disasters.py` |
 | An opening with a segment over 64 MiB was not handed in | one call for each file | parts of 4 MiB | `test_later_recoveries.py` |
 | After a move to machines with slow clocks, payments were dated before a final time | the time floor stayed on the old disks | the install carries it | `test_recovery_carries_over.py` |
 | Root's replacement of the operators ran with no warning | the directory was not restored before the fence | it is, if any machine names a key | the same |

@@ -15,8 +15,14 @@ const GATHER: Duration = Duration::from_millis(4);
 const BEFORE_A_RECOVERY: u64 = 1 << 19;
 
 impl Visit {
+    /// A mirror that was let in at a hole in the history would be dropped, and come back for ever.
+    pub(super) async fn can_feed(&self, after: Seqno) -> bool {
+        let in_memory = self.seeder.relay.borrow().read(after, 0).is_ok();
+        in_memory || self.blocks_after(after).await.is_ok()
+    }
+
     /// Whether a mirror may follow on from `seqno`. From further back, a snapshot is cheaper.
-    pub(super) fn reaches_back_to(&self, seqno: Seqno) -> bool {
+    fn reaches_back_to(&self, seqno: Seqno) -> bool {
         let in_memory = self.seeder.relay.borrow().read(seqno, 0).is_ok();
         let recovered_at = self
             .source

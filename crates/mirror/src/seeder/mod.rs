@@ -225,7 +225,7 @@ impl Visit {
         claim: Claim,
         replicas: usize,
     ) -> io::Result<()> {
-        if !self.reaches_back_to(after) {
+        if !self.can_feed(after).await {
             return writer.send(&Feed::Gone).await;
         }
         match self

@@ -89,7 +89,7 @@ impl Conflict {
         let runs = (conflict.runs.iter()).filter(|run| !conflict.foreign.contains(run));
         let runs = runs.filter_map(|run| UnsealedName::parse(run));
         let runs = Vec::from_iter(runs.filter(|run| run.identity == Prefix::from(identity)));
-        Ok((!runs.is_empty()).then(|| Dispute {
+        Ok((!runs.is_empty()).then_some(Dispute {
             runs,
             own_end: conflict.own_end,
             is_open,
