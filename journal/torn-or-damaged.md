@@ -57,8 +57,9 @@ as told by the currency, amount and length just before it.
 
 That alone was wrong, as a model that attacked it showed: a sector that a power cut took from a long reference of text became damage,
 and a service of three stayed closed. A lost sector's zeros end exactly on sectors' boundaries, so only those that run on within the
-reference count as written. Rot still reads as torn if it hits the five bytes that mark the reference, or if its NULs fill whole sectors
-and no more. The tests are `zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write` and the one after it.
+reference count as written. Another showed that in a batch some references of NULs fill whole sectors by chance, so one that is shown to
+be written now speaks for all in its block. Rot still reads as torn if it hits the five bytes that mark a reference, or if all the NULs fill
+whole sectors and no more. The tests are `zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write` and the two after it.
 
 ## What remains
 

@@ -15,7 +15,7 @@ use crate::{
     error::Result,
     set_aside::keep_copy,
     source::FileSource,
-    tail::{Damage, SECTOR, Tail, is_unwritten},
+    tail::{Damage, SECTOR, Tail, any_unwritten},
 };
 
 pub struct Hole {
@@ -78,8 +78,8 @@ pub(crate) fn is_unsynced(file: &Bytes, start: usize, last: Seqno) -> bool {
     // The sector in which the last synced entry ends is rewritten, and may keep its old end.
     let boundary = (start + 1).next_multiple_of(SECTOR);
     let sectors = (boundary..end).step_by(SECTOR).map(|at| at..at + SECTOR);
-    let mut sectors = once(start..boundary).chain(sectors);
-    let has_zeros = sectors.any(|sector| sector.end <= end && is_unwritten(file, sector));
+    let sectors = once(start..boundary).chain(sectors);
+    let has_zeros = any_unwritten(file, sectors.filter(|sector| sector.end <= end));
     let is_uncommitted = |(_, entry): (_, Entry)| {
         let header = |block: &kedge_books::Block| BlockHeader::peek(&block.signature);
         (entry.block().map(header)).is_none_or(|header| header.is_ok_and(|it| it.commit <= last))

@@ -381,32 +381,38 @@ fn is_torn(file: &[u8], offset: usize, error: &FrameError) -> bool {
         FrameError::BadHeader => !frame::any_in(rest) && !frame::has_lost_its_header(rest),
         FrameError::BadBody { length } => {
             let end = offset + length;
-            let mut starts = (offset.next_multiple_of(SECTOR)..end).step_by(SECTOR);
-            !frame::any_in(&file[end..])
-                && starts.any(|start| is_unwritten(file, start..end.min(start + SECTOR)))
+            let starts = (offset.next_multiple_of(SECTOR)..end).step_by(SECTOR);
+            let sectors = starts.map(|start| start..end.min(start + SECTOR));
+            !frame::any_in(&file[end..]) && any_unwritten(file, sectors)
         }
         FrameError::Version(_) | FrameError::Malformed(_) => false,
     }
 }
 
-/// Whether `sector` of `file` holds zeros that nobody wrote.
+/// Whether any of these `sectors` of `file` holds zeros that nobody wrote.
 ///
 /// A bank's reference is 1,024 NUL characters. A bit rots elsewhere in that block, the zeros make it
 /// pass for an unfinished write, and the acknowledged payment is dropped unsaid.
 ///
 /// A sector that is lost from a long reference of text is told apart by its zeros' ends, which lie
-/// exactly on the sectors' boundaries.
-pub(crate) fn is_unwritten(file: &[u8], sector: Range<usize>) -> bool {
+/// exactly on the sectors' boundaries. So do some in any large batch of NULs, but never all.
+pub(crate) fn any_unwritten(file: &[u8], sectors: impl Iterator<Item = Range<usize>>) -> bool {
     let is_zero = |byte: &&u8| **byte == 0;
-    let is_written = |reference: Range<usize>| {
+    let (mut may_be_lost, mut has_nuls) = (false, false);
+    for sector in sectors.filter(|sector| file[sector.clone()].iter().all(|it| is_zero(&it))) {
+        let Some(reference) = reference_around(file, sector.clone()) else {
+            return true;
+        };
         let before = file[reference.start..sector.start].iter().rev();
         let after = file[sector.end..reference.end].iter();
         let more = [
             before.take_while(is_zero).count(),
             after.take_while(is_zero).count(),
         ];
-        more.iter().any(|count| !count.is_multiple_of(SECTOR))
-    };
-    file[sector.clone()].iter().all(|byte| *byte == 0)
-        && !reference_around(file, sector.clone()).is_some_and(is_written)
+        match more.iter().all(|count| count.is_multiple_of(SECTOR)) {
+            true => may_be_lost = true,
+            false => has_nuls = true,
+        }
+    }
+    may_be_lost && !has_nuls
 }

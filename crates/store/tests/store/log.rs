@@ -239,6 +239,19 @@ fn zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write() {
 }
 
 #[test]
+fn nor_do_they_in_a_batch_in_which_some_fill_whole_sectors() {
+    for (format, longer) in Format::ALL.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        // With one of these lengths, the references begin at every offset of a sector.
+        let mut ledger = Ledger::in_format(format, 1, 4, 1000);
+        ledger.pay_for(0, 900, |n| "\0".repeat(1024 - longer * (n % 2)));
+        let disk = written(format, 0, &ledger.entries());
+        let (name, length) = disk.list(LEDGER).unwrap().remove(0);
+        disk.flip_bit(&name, (length - 3) * 8).unwrap();
+        assert!(tail(&disk).damage.is_some(), "format {format}");
+    }
+}
+
+#[test]
 fn a_sector_that_is_lost_from_a_long_reference_is_an_unfinished_write() {
     for format in Format::ALL {
         let mut ledger = Ledger::in_format(format, 1, 4, 1000);
