@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from rig import LONG, THREE, expect, known_issue, require, within
+from rig import LONG, THREE, expect, require, within
 from test_mirror_disasters import (
     await_mirror,
     expect_all_kept,
@@ -36,10 +36,7 @@ def test_a_new_file_is_paid_or_the_way_is_named(site, has_hole):
     expect(done.ok or done.names("--again"), "a payment, or the flag that makes it", done)
 
 
-@pytest.mark.parametrize(
-    "paid",
-    ["after", pytest.param("in", marks=known_issue("it says that the files cannot be restored"))],
-)
+@pytest.mark.parametrize("paid", ["after", "in"])
 def test_a_receipt_from_the_hole_does_not_condemn_the_mirrors_history(site, paid):
     """A refusal will do, if it says that the receipt is the reason."""
     service, file = mirrored(site), site.dir / "bank.cose"

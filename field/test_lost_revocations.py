@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 from operators import APPROVALS, CLEAN, add_clean_machines, await_archive, planned, settle
-from outages import lose_disks
-from rig import LONG, SAMPLE, THREE, empty, expect, within
+from outages import WATCH, lose_disks
+from rig import LONG, SAMPLE, THREE, empty, expect, known_issue, within
 
 
 def listed(service, kind):
@@ -13,7 +13,12 @@ def listed(service, kind):
     return {node["name"] for node in answer.get(kind, [])}
 
 
-@pytest.mark.parametrize("mirror", ["answers", "returns later"])
+FORGETS = known_issue("a restart of the mirror ends its alarm, although the key is still listed")
+
+
+@pytest.mark.parametrize(
+    "mirror", ["answers", "returns later", pytest.param("restarts", marks=FORGETS)]
+)
 def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
     archive, away = site.dir / "store", site.dir / "away"
     archive.mkdir()
@@ -36,14 +41,14 @@ def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
     settle(service)
 
     service.kill(*THREE)
-    if mirror == "returns later":
+    if mirror != "answers":
         service.stop("mirror1")
     shutil.rmtree(archive, ignore_errors=True)
     away.rename(archive)
     lose_disks(service, *THREE)
     recovery = service.recover_as_advised()
     expect(recovery.ok, "a recovery", recovery)
-    if mirror == "returns later":
+    if mirror != "answers":
         shutil.copy(service.identity, service.node("mirror1") / "service.pem")
         service.start("mirror1")
 
@@ -52,6 +57,10 @@ def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
         return is_named or service.ask("/v1/accounts/A", caller="stolen")[0] in (401, 403)
 
     expect(within(LONG, is_refused_or_named), "the key to be refused, or named", "neither")
+    if mirror == "restarts":
+        service.stop("mirror1")
+        service.start("mirror1")
+        expect(within(WATCH, is_refused_or_named), "the key to be named still", "no alarm")
 
 
 def test_spares_that_ransomware_reached_are_removed(site):

@@ -1,6 +1,7 @@
 """A recovery is killed after its record, and more machines are lost before the next one."""
 
 import re
+import shutil
 
 import pytest
 from bank_programs import PAY, Desk
@@ -16,7 +17,9 @@ from operators import (
     planned,
     settle,
 )
-from rig import SAMPLE, THREE, expect, kedge, require
+from outages import WATCH, lose_disks, repeat_until_done
+from rig import LONG, SAMPLE, THREE, expect, kedge, known_issue, open_segment, require, within
+from test_mirror_disasters import await_mirror, mirrored
 
 
 def plan_hash(plan):
@@ -69,3 +72,95 @@ def test_a_new_plan_goes_through_the_first_plans_successor_and_banks_follow(site
     expect(said == done, said, done)
     paid = desk.run(*PAY)
     expect(paid.ok, "a bank that follows", paid)
+
+
+def replanned(service, *flags, after):
+    plan = after.with_suffix(".next.json")
+    dry_run = service.recover("--dry-run", "--plan", plan, *flags)
+    require(dry_run.ok, dry_run)
+    approve(service, plan)
+    return dry_run, plan
+
+
+@known_issue("after two killed runs, a third plan's dry run says wrongly that banks will follow")
+def test_a_third_plan_says_whether_banks_follow(site):
+    service = site.service(names=SAMPLE, sites_needed=2, **APPROVALS)
+    service.pay(100)
+    settle(service)
+    first = planned(service)[1]
+    killed_recovery(service, "record", "--approved", first)
+    service.kill(*THREE)
+    second = replanned(service, "--disks-intact", "--supersede", plan_hash(first), after=first)[1]
+    killed_recovery(service, "publish", "--approved", second)
+    dry_run, third = replanned(service, "--disks-intact", after=second)
+    recovery = service.recover("--approved", third)
+    expect(recovery.ok, "a recovery", recovery)
+    said, done = dry_run.json["following"], recovery.json["following"]
+    expect(said == done, said, done)
+
+
+@known_issue("a plan to finish a lossy attempt takes its floor from a mirror that has more")
+def test_a_plan_that_finishes_an_attempt_runs_although_a_mirror_has_returned(site):
+    (site.dir / "store").mkdir()
+    service = mirrored(site, archive=site.dir / "store", **APPROVALS)
+    service.pay(100)
+    settle(service)
+    await_archive(service)
+    archive = (site.dir / "store").rename(site.dir / "away")
+    service.pay(300)
+    await_mirror(service)
+    service.kill()
+    shutil.rmtree(site.dir / "store", ignore_errors=True)
+    archive.rename(site.dir / "store")
+    add_clean_machines(service)
+    dry_run, first = planned(service, "--accept-loss")
+    killed_recovery(service, "record", "--approved", first)
+    service.start("mirror1")
+    flags = ("--accept-loss-after", loss_after(dry_run), "--supersede", plan_hash(first))
+    second = site.dir / "second.json"
+    if service.recover("--dry-run", "--plan", second, *flags).ok:
+        approve(service, second)
+        recovery = service.recover("--approved", second)
+        expect(recovery.ok, "the run that the dry run planned", recovery)
+
+
+@known_issue("machines that a killed run has fenced do not take the kept opening")
+def test_the_opening_is_handed_in_again_if_its_copy_is_lost(site):
+    service, backup = site.service(), site.dir / "backup"
+    service.pay(100)
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    require(service.recover().ok, "no recovery")
+    opening = open_segment(service.office / "service.opening")
+    lose_disks(service, *THREE)
+    shutil.copytree(backup, service.data(THREE[0]), dirs_exist_ok=True)
+    last = service.recover("--dry-run").json["error"]["last"]
+    killed_recovery(service, "fence", "--accept-loss-after", last)
+    for name in THREE:
+        for log in service.data(name).glob(f"ledger/{opening.name}"):
+            log.unlink()
+    recovery = service.recover_as_advised()
+    expect(recovery.ok, "a recovery", recovery)
+
+
+@known_issue("what a killed run sealed is restored in place of a mirror's whole log")
+def test_a_mirrors_history_is_kept_after_a_killed_run_and_the_loss_of_the_backup(site):
+    service, backup = mirrored(site), site.dir / "backup"
+    service.pay(2600)
+    require(
+        within(LONG, lambda: (service.status(THREE[0]).get("snapshot_seqno") or 0) > 2000), "cut"
+    )
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    service.pay(100)
+    await_mirror(service)
+    service.kill(*THREE)
+    service.prepare(*CLEAN)
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start(*CLEAN)
+    last = service.recover("--dry-run").json["error"]["last"]
+    killed_recovery(service, "record", "--accept-loss-after", last)
+    service.kill(CLEAN[0])
+    add_clean_machines(service, ["spare10"])
+    successor = re.search(r"--supersede (\w{64})", service.recover_as_advised().text)
+    require(successor and service.recover_as_advised("--supersede", successor[1]).ok, "no way on")
+    readable = service.payments_from(1, WATCH)
+    expect(readable == (service.paid, 200), "all of the history", readable)

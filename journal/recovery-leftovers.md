@@ -45,6 +45,16 @@ lost branch shut out. **Test:** `test_lost_revocations.py`.
   nothing that survives knows that time, and dropping the tail could drop acknowledged payments.
 - A mirror's snapshot without its manifest cannot be sealed onward, and only a replica has the manifest.
 
+These were found too late to try a fix. Each has a test that is expected to fail.
+
+| how it shows | cause |
+| --- | --- |
+| `service.opening/` is not handed in again after a run was killed behind its fence | a fenced machine takes no file |
+| After two killed runs, a third plan says that banks follow, and they halt | the dry run does not check that the published identity's own step is signed |
+| A plan to finish a lossy attempt is refused after publishing it | its floor comes from a mirror that returned with more |
+| History that a mirror holds is unreadable after a killed run and the loss of the backup | what that run sealed leads as far, so the mirror is not read |
+| A restart ends the alarm about a lost revocation | alarms about an accepted loss are kept in memory |
+
 ## Cost
 
 A mirror that lies can hold a recovery up for longer, until it is stopped. Reports and the install have more last fields.
