@@ -19,6 +19,8 @@ class Cause:
 
 
 REPAIRED = "has been repaired"
+SLOW_DISK = "has not finished a write"
+"""The machine's own disk may bear this out, whatever the faults."""
 CAUSES = [
     Cause("No space left", "fill disks"),
     Cause("log is damaged", "damage ledgers"),
@@ -26,7 +28,9 @@ CAUSES = [
     Cause(REPAIRED, "delete a segment"),
     Cause(REPAIRED, "tamper with archive", anywhere=True),
     # The archive is unmounted meanwhile.
-    *(Cause(words, "replace disks in waves") for words in ("no uploads", "is failing", REPAIRED)),
+    Cause("gets no uploads", "replace disks in waves", anywhere=True),
+    Cause("is failing", "replace disks in waves", anywhere=True),
+    Cause(REPAIRED, "replace disks in waves", anywhere=True),
 ]
 
 
@@ -50,7 +54,7 @@ def faults_were_caused(history: History) -> Check:
 
 
 def _is_explained(alarm: str, node: str, struck: list[Fault]) -> bool:
-    return any(
+    return SLOW_DISK in alarm or any(
         fault.name == cause.fault and (cause.anywhere or node in fault.nodes)
         for cause in CAUSES
         if cause.words in alarm

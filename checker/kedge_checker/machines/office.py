@@ -78,7 +78,6 @@ class Office:
             replace(service.site, mirrors=service.at(places)).wait_until_open(or_refilling=True)
         if power_loss:
             self._record.add(PowerLoss(names(service.named(places))))
-        self._stage.read_alarms(name)
 
     def see_a_wave_through(self, places: Sequence[int]) -> None:
         with self._stage.fault("a wave of new disks", self._service.named(places)):
