@@ -151,6 +151,7 @@ class Storm:
         require(desk.pay(*words).ok, "the first day")
         backup = fault == "loss" and self.service.back_up(self.site.dir / name)
         done = self.suffer(desk, words, fault, size // REQUEST + 1)
+        self.check(rows, words, done, most=2)
         if backup:
             self.lose(backup)
         if self.random.random() < 0.5:

@@ -270,7 +270,8 @@ impl Mirror {
     /// Every replica is replaced after the last snapshot, and then all nodes lose power. The
     /// snapshot names none that is left, and would even take the place of the notes.
     fn fleet_noted_since(&self, state: &State) -> Option<Fleet> {
-        let (known, replicas) = (self.home.known.borrow(), self.home.contacts.replicas());
+        let replicas = self.home.contacts.replicas();
+        let known = self.home.known.borrow().clone();
         let is_new = |noted| !state.directory().replicas().any(|listed| listed == noted);
         let has_changed = known.is_after(self.swarm.anchor.fingerprint(), state.seqno())
             && replicas.iter().any(is_new);
