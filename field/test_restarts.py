@@ -102,8 +102,9 @@ def test_a_replica_restarts_cleanly_twice_in_a_row(site):
     expect_payments(service, *replicas(4))
 
 
-@pytest.mark.parametrize("is_needed", [False, True])
-def test_a_voter_rejoins_although_all_that_it_knew_were_replaced(site, is_needed):
+@pytest.mark.parametrize(("is_needed", "are_dark"), [(False, False), (True, False), (True, True)])
+def test_a_voter_rejoins_although_all_that_it_knew_were_replaced(request, is_needed, are_dark):
+    site = request.getfixturevalue("isolated_site" if are_dark else "site")
     service = site.service()
     service.prepare("replica4", "replica5")
     service.start("replica4", "replica5")
@@ -113,6 +114,8 @@ def test_a_voter_rejoins_although_all_that_it_knew_were_replaced(site, is_needed
         within(WATCH, lambda old=old: not service.is_running(old))
         service.kill(old)
         service.pay(1)
+    if are_dark:
+        site.network.block(service.ports_of("replica1", "replica2"))
     if is_needed:
         service.kill("replica4", "replica5")
         service.start("replica4", "replica5")

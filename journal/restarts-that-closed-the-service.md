@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | The only node of a needed site was restarted cleanly while another site was down, and stayed out. | It had no witness that it was not fenced. | It leaves a token, as a replica does that the majority depends on. A spare may too. A fence voids the token. |
 | With three of seven down, a second clean restart before `open` closed the service. | The first token was spent, and only a cleared replica left one. | One that the same leader has vouched for leaves another. One that was stopped while it showed its token shows it again first. |
-| A voter was down while all the others were replaced, and never rejoined. | It called machines that were gone, and turned the new ones away. | A replica that is turned away by a member shows it the rosters, which tell it whom to call. We did not push the grant: a removed replica can sign one. |
+| A voter was down while all the others were replaced, and never rejoined. | It called machines that were gone, and turned the new ones away. | A replica shows the rosters to a member that does not answer it, which so learns whom to call. Waiting to be turned away failed now and then, and always if the old machines were dark. We did not push the grant: a removed replica can sign one. |
 | Replicas that all restarted with too few sites could not lower `sites_needed`. | Nothing was applied, so none was cleared, and only a cleared one took a request. | A leader with a majority and too few sites takes the change that would end that. The sequencer checks the key against its committed log, as always. |
 
 **Cost.** A stop of a lone site's node waits up to 0.3 s for the leader. An image of its whole machine that is made during such a stop

@@ -9,7 +9,7 @@ use kedge_api::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, S
 use kedge_books::{Directory, Precondition, Principal, Request, View};
 use kedge_follow as follow;
 use kedge_peer::{self as peer, Stream};
-use kedge_protocol::Refusal;
+use kedge_protocol::{Refusal, Reply};
 use kedge_restore::Phase;
 use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
 
@@ -289,7 +289,13 @@ impl Service for Replica {
         let Some(replica) = self.this.upgrade() else {
             return;
         };
-        let sorting = follow::unless_inquiry(replica.clone(), key, stream);
+        let sorting = async {
+            let stream = follow::unless_inquiry(replica.clone(), key, stream).await?;
+            match self.peer_kind(&key) {
+                PeerKind::Unknown => self.unless_introduction(stream).await,
+                _ => Some(stream),
+            }
+        };
         let Some(Some(stream)) = self.stopping.run_until_cancelled(sorting).await else {
             return;
         };
@@ -316,8 +322,7 @@ impl Service for Replica {
                 tracing::debug!("a peer's connection ended: {error}");
             }
         } else {
-            let meeting = replica.meet_stranger(key, stream);
-            self.stopping.run_until_cancelled(meeting).await;
+            peer::turn_away(stream, &Reply::Err(self.stranger(&key))).await;
         }
     }
 }

@@ -6,17 +6,16 @@
 //! So they show it the rosters. Those prove themselves from its own, which a grant would not: a
 //! removed replica can still sign one. It only learns whom to call, and their answers do the rest.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_books::{Change, Member};
 use kedge_follow::members;
-use kedge_peer::{self as peer, Stream};
-use kedge_protocol::{CallRoll, Reply, Request};
+use kedge_peer::Stream;
+use kedge_protocol::{CallRoll, Request};
 use kedge_store::ReplicaId;
 use kedge_tasks::offload;
-use kedge_trust::{Code, Fingerprint, Lineage, Route};
+use kedge_trust::{Lineage, Route};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
 
@@ -32,13 +31,13 @@ const LONGEST: u64 = 512 << 10;
 const INTERVAL: Duration = Duration::from_secs(2);
 const TIME_LIMIT: Duration = Duration::from_secs(2);
 
-/// Shows the rosters to each member that turns this replica away. Never returns.
+/// Shows the rosters to each member that does not answer this replica. Never returns.
 pub async fn offer(replica: &Replica, engine: &Engine) {
     let (host, identity) = (&replica.host, engine.core.identity);
     let introduce = async |member: Member| {
         let (connection, call) = (host.connection(&member), CallRoll.under(identity));
-        let refusal = connection.ask(&call, ROLL_TIMEOUT).await.err();
-        refusal.filter(|why| why.is(Code::NotAdmitted))?;
+        // It may be slow to turn a stranger away, and tells only a connection's first call why.
+        connection.ask(&call, ROLL_TIMEOUT).await.err()?;
         let lineage = serde_json::to_vec(&logged_lineage(replica, engine)).ok()?;
         let mut stream = host.setup.network.connect(&member).await.ok()?;
         stream
@@ -76,17 +75,23 @@ fn logged_lineage(replica: &Replica, engine: &Engine) -> Lineage {
 }
 
 impl Replica {
-    /// Turns the holder of `key` away, unless it has come to show rosters that this replica may need.
-    pub(super) async fn meet_stranger(self: &Arc<Self>, key: Fingerprint, stream: Stream) {
+    /// Gives a stranger's `stream` back, unless it shows rosters that this replica may need.
+    pub(super) async fn unless_introduction(&self, stream: Stream) -> Option<Stream> {
+        if self.has_leader() {
+            return Some(stream);
+        }
         let mut stream = BufReader::with_capacity(1, stream);
-        let first = timeout(ROLL_TIMEOUT, stream.fill_buf());
-        if self.has_leader() || !matches!(first.await, Ok(Ok([MARK]))) {
-            return peer::turn_away(Box::new(stream), &Reply::Err(self.stranger(&key))).await;
+        if !matches!(
+            timeout(ROLL_TIMEOUT, stream.fill_buf()).await,
+            Ok(Ok([MARK]))
+        ) {
+            return Some(Box::new(stream));
         }
         let (mut shown, mut stream) = (Vec::new(), stream.take(LONGEST));
         if let Ok(Ok(_)) = timeout(TIME_LIMIT, stream.read_to_end(&mut shown)).await {
             self.hear_of_rosters(shown).await;
         }
+        None
     }
 
     fn has_leader(&self) -> bool {
