@@ -1,17 +1,18 @@
 """Machines are put back from images and recovered. Then the one that has what they lost returns."""
 
+import re
 import shutil
 
 import pytest
 from outages import replicas
-from rig import LONG, empty, expect, require, within
+from rig import LONG, empty, expect, require, sealed_ends, within
 
 ROLLED, GOOD = replicas(4), "replica5"
 
 
-def lose_payments_unsaid(site, paid_since):
+def lose_payments_unsaid(site, paid_since, **settings):
     """Gives the service, and the last seqno before the payments that are lost."""
-    service = site.service(names=replicas(5))
+    service = site.service(names=replicas(5), **settings)
     service.pay(1)
     require(service.opens(LONG), "some replica is behind")
     service.kill()
@@ -23,6 +24,7 @@ def lose_payments_unsaid(site, paid_since):
     for _ in range(3):
         service.pay(30, "lost")
     require(service.opens(LONG), "some replica is behind")
+    require(not settings or within(LONG, lambda: sealed_ends(service.data(GOOD))), "nothing sealed")
 
     service.kill()
     for name in ROLLED:
@@ -68,6 +70,16 @@ def test_a_good_disk_that_returns_after_a_recovery_stops_the_service(
     service.pay(1)
     assert not within(6, lambda: any(map(has_stopped, ROLLED)))
     service.pay(1)
+
+
+def test_a_good_disk_that_lacks_the_segment_where_they_part_dates_the_loss_early(site):
+    service, fork = lose_payments_unsaid(site, 200, snapshot_every=20)
+    min(service.data(GOOD).glob("ledger/*.segment")).unlink()
+    service.start(GOOD)
+    stopped = within(LONG, lambda: service.status(ROLLED[0]).get("state") == "recovering")
+    expect(stopped, "the service to stop", service.status(ROLLED[0]))
+    said = service.status(ROLLED[0])["message"]
+    expect(int(re.search(r"from seqno (\d+) ", said)[1]) <= fork, f"a loss from {fork}", said)
 
 
 def test_rot_on_a_disk_that_returns_after_an_accepted_loss_stops_nothing(site):

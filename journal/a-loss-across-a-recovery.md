@@ -15,7 +15,9 @@ counted for the ended identity, and no link since records a loss from that seqno
 asking the successor's replicas for their roots.
 
 A model that attacked this had a replica return, after an accepted loss, with rot in the segment where that loss began. The comparison
-took the segment's start for the parting, and so stopped a healthy service. It now takes the accepted seqno there.
+took the segment's start for the parting, and so stopped a healthy service. It now takes the accepted seqno there. Another disk
+lacked the segment where a hidden loss began, and named the end of that gap, so the recovery dated the loss too late. Such a finding is
+now marked as not exact, and the service then names the start of the ended identity's epoch.
 
 **Limits.** A spare's or a mirror's finding, and a copied disk's, stay alarms. So does that of a replica which is killed between its
 first opening under the new certificate and the comparison. A thief of a replica's own key could feed false blocks to another that

@@ -127,6 +127,8 @@ fn compare_one(
     is_exact |= shared == Some(next.last);
     let committed = committed(disk, log);
     let fate = ended::fate(after, (committed, log.last_seqno()), accepted);
+    // They may have parted anywhere before the gap.
+    is_exact &= shared.is_some() || fate != Fate::Hidden;
     Ok(EndedLog {
         branch: LostBranch {
             identity: head.key.fingerprint(),

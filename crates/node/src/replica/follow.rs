@@ -38,6 +38,8 @@ const MIRRORS_ASKED: usize = 8;
 /// The checkpoints of its own log that a replica asks a successor about: one for each segment that
 /// is lost, and a few more.
 const MOST_COMPARED: usize = 500;
+/// A comparison that is cut short is noted only once in this many looks, since a whole one says more.
+const COMPARISONS_TRIED: u64 = 10;
 
 impl Replica {
     /// Looks for a successor of `anchor`, for as long as that is the anchor.
@@ -79,7 +81,9 @@ impl Replica {
                         None => self.compare_with(&search, &found).await,
                     };
                     has_compared = is_whole;
-                    self.set_aside_beyond(found.lineage.links, held).await;
+                    if is_whole || turn % COMPARISONS_TRIED == 0 {
+                        self.set_aside_beyond(found.lineage.links, held).await;
+                    }
                 }
             }
             // It was given the new certificate by hand, and may have no place under it.

@@ -24,6 +24,8 @@ use crate::host::durable_state::descends;
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
+/// A comparison that is still not exact when its retries are this far apart is acted on as it is.
+const PATIENCE: Duration = Duration::from_secs(10);
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -154,8 +156,7 @@ pub async fn compare_ended(replica: &Replica, running: &Running) {
         let mut wait = RETRY;
         loop {
             let is_exact = ledger.compare_ended(running.maintenance.history()).await;
-            for ended in (running.counted_for.iter()).filter(|_| is_exact || wait > HISTORY_TIMEOUT)
-            {
+            for ended in (running.counted_for.iter()).filter(|_| is_exact || wait > PATIENCE) {
                 if let Some(loss) = hidden_loss(replica, *ended).await {
                     hear_of_hidden(replica, replica.host.setup.key, *ended, loss).await;
                 }
@@ -227,13 +228,26 @@ pub async fn hear_of_hidden(
     };
     let core = &running.engine.core;
     let links = core.chain.links().iter().map(Link::claims);
-    let since = links.skip_while(|link| link.previous.fingerprint() != ended);
+    let since = links
+        .clone()
+        .skip_while(|link| link.previous.fingerprint() != ended);
     if !ended::is_unrecorded(loss.after, since.map(|link| link.lost_after())) {
         return;
     }
     let is_replica = core.directory.load().replicas().any(|it| it.key == witness);
     if is_replica && !core.chain.is_drill() {
-        return replica.host.note_loss(core.identity, loss).await;
+        // A comparison that is not exact shows only that they had parted by then. A record errs early.
+        let earlier = links.take_while(|link| link.previous.fingerprint() != ended);
+        let inherited = earlier.last().map(|link| link.last).unwrap_or_default();
+        let after = if loss.is_exact {
+            loss.after
+        } else {
+            loss.after.min(inherited)
+        };
+        return replica
+            .host
+            .note_loss(core.identity, Loss { after, ..loss })
+            .await;
     }
     let alarm = format!(
         "committed transactions are lost: {} holds a ledger of identity {ended} that was committed \
