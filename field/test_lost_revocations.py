@@ -53,7 +53,7 @@ def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
         service.start("mirror1")
 
     def is_refused_or_named():
-        is_named = f"REVOKED the key {key}" in str(service.alarms())
+        is_named = f"revoked the key {key}" in str(service.alarms())
         return is_named or service.ask("/v1/accounts/A", caller="stolen")[0] in (401, 403)
 
     expect(within(LONG, is_refused_or_named), "the key to be refused, or named", "neither")

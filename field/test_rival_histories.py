@@ -40,7 +40,8 @@ def test_a_clones_payment_does_not_become_real(isolated_site):
     expect(is_told and kept(service) == service.paid, "the real ledger, and a warning", recovery)
 
 
-def test_a_shorter_rival_in_the_archive_dates_the_loss(site):
+@pytest.mark.parametrize("requests", [10, 2], ids=["beside it", "under its name"])
+def test_a_shorter_rival_in_the_archive_dates_the_loss(site, requests):
     service = archived_service(site, 100)
     shared = service.seqno
     service.kill()
@@ -53,8 +54,8 @@ def test_a_shorter_rival_in_the_archive_dates_the_loss(site):
     service.kill()
     put_back()
     service.start()
-    for _ in range(10):
-        service.pay(50, "second")
+    for _ in range(requests):
+        service.pay(500 // requests, "second")
     settle(service)
     await_archive(service)
 

@@ -82,7 +82,6 @@ def replanned(service, *flags, after):
     return dry_run, plan
 
 
-@known_issue("after two killed runs, a third plan's dry run says wrongly that banks will follow")
 def test_a_third_plan_says_whether_banks_follow(site):
     service = site.service(names=SAMPLE, sites_needed=2, **APPROVALS)
     service.pay(100)
@@ -99,7 +98,6 @@ def test_a_third_plan_says_whether_banks_follow(site):
     expect(said == done, said, done)
 
 
-@known_issue("a plan to finish a lossy attempt takes its floor from a mirror that has more")
 def test_a_plan_that_finishes_an_attempt_runs_although_a_mirror_has_returned(site):
     (site.dir / "store").mkdir()
     service = mirrored(site, archive=site.dir / "store", **APPROVALS)
@@ -117,14 +115,10 @@ def test_a_plan_that_finishes_an_attempt_runs_although_a_mirror_has_returned(sit
     killed_recovery(service, "record", "--approved", first)
     service.start("mirror1")
     flags = ("--accept-loss-after", loss_after(dry_run), "--supersede", plan_hash(first))
-    second = site.dir / "second.json"
-    if service.recover("--dry-run", "--plan", second, *flags).ok:
-        approve(service, second)
-        recovery = service.recover("--approved", second)
-        expect(recovery.ok, "the run that the dry run planned", recovery)
+    recovery = service.recover("--approved", replanned(service, *flags, after=first)[1])
+    expect(recovery.ok, "the run that the dry run planned", recovery)
 
 
-@known_issue("machines that a killed run has fenced do not take the kept opening")
 def test_the_opening_is_handed_in_again_if_its_copy_is_lost(site):
     service, backup = site.service(), site.dir / "backup"
     service.pay(100)
@@ -135,9 +129,11 @@ def test_the_opening_is_handed_in_again_if_its_copy_is_lost(site):
     shutil.copytree(backup, service.data(THREE[0]), dirs_exist_ok=True)
     last = service.recover("--dry-run").json["error"]["last"]
     killed_recovery(service, "fence", "--accept-loss-after", last)
+    service.kill()
     for name in THREE:
         for log in service.data(name).glob(f"ledger/{opening.name}"):
             log.unlink()
+    service.start()
     recovery = service.recover_as_advised()
     expect(recovery.ok, "a recovery", recovery)
 

@@ -27,7 +27,7 @@ rules are in [the internals](../docs/internals/ledger-end.md#a-disputed-archive)
 | After `archive init`, a clone's 200 payments became real | a note that had been seen to was ignored | it still lets a disk that served outrank the archive |
 | An idle clone's note made a backup beat 300 real payments | any other source outranked a disputed archive | only mirrors and disks that served do |
 | With all else lost, a clone's payments lay below the recorded loss, and could not be left out | nothing said where the other side ended | the note says; the loss begins there, and `--floor` cuts there |
-| After a rollback the service wrote more than it lost, and the loss was recorded 500 payments late | only the newest runs were followed | noted runs are put together backwards, and ranked as committed |
+| After a rollback the service wrote more than it lost, and the loss was recorded 500 payments late | only the newest runs were followed | noted runs are put together backwards, and ranked as committed. The first case still failed, since both had uploaded under one name, so copies in `set-aside/` are read too |
 | By reading: replicas of an ended identity noted their successor's runs, which then looked disputed | the note did not say who wrote it | such runs alarm, and dispute nothing |
 
 **No fix exists** for the choice itself when only the archive is left: swap the two sides, and the archive has the same bytes. The

@@ -5,7 +5,7 @@ Found by models that tested or read the recovery. The tests are in `field/`.
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | A mirror whose log took over 20 s to read was passed over, with its payments | one limit for any size | if no other has as much, it is read again alone, and earns a second with each 32 KiB. Letting every mirror earn was tried first: a slow one then held up a fast one's equal log | `test_slow_mirrors.py` |
-| With a backup and a mirror, all history before the last recovery was unreadable | the mirror's snapshot let the run succeed, so `service.opening/` was never handed in | it is also handed in for a hole | `test_recovery_carries_over.py` |
+| With a backup and a mirror, all history before the last recovery was unreadable | the mirror's snapshot let the run succeed, so `service.opening/` was never handed in | it is also handed in for a hole. A machine that searched again kept the shorter log that it had first found, which made the test fail one time in five; it now takes the longer | `test_recovery_carries_over.py` |
 | Once it was, a mirror never rejoined if the history had a hole just before its books | a replica accepted a feed that it could not read, and dropped it | it reads first, at the cost of one more read | `test_mirror_disasters.py` |
 | An opening with a segment over 64 MiB was not handed in | one call for each file | parts of 4 MiB | `test_later_recoveries.py` |
 | After a move to machines with slow clocks, payments were dated before a final time | the time floor stayed on the old disks | the install carries it | `test_recovery_carries_over.py` |
@@ -21,6 +21,9 @@ The tests are in `test_unfinished_recoveries.py`.
 | --- | --- | --- |
 | One of a lossy successor's three machines died, and every run was refused for ever | its record needs all three, which the dry run did not check | both refuse first, and name `--supersede` |
 | A new plan published the recorded successor, was refused as used, and the banks halted after a third | the minter let only the same plan through an unopened identity | also one for its parent, of the same version or superseding the first. The dry run counts who can still sign |
+| `service.opening/` was not handed in again once its copy was lost | a fenced machine took no file | it does, if it has no log of the identity |
+| A plan to finish a lossy attempt was refused after publishing it | its floor came from a mirror that had returned with more | the floor goes no further than that attempt |
+| After two killed runs, a third plan said that banks would follow, and they halted | the published identity's own step was unsigned | the operator's note says so, and the dry run too. They still halt |
 | No plan accepted the loss that its run needed | the plan took the grounds of the recorded link | it takes the earlier of those and this run's |
 
 ## The dry run's word on each bank
@@ -49,9 +52,6 @@ These were found too late to try a fix. Each has a test that is expected to fail
 
 | how it shows | cause |
 | --- | --- |
-| `service.opening/` is not handed in again after a run was killed behind its fence | a fenced machine takes no file |
-| After two killed runs, a third plan says that banks follow, and they halt | the dry run does not check that the published identity's own step is signed |
-| A plan to finish a lossy attempt is refused after publishing it | its floor comes from a mirror that returned with more |
 | History that a mirror holds is unreadable after a killed run and the loss of the backup | what that run sealed leads as far, so the mirror is not read |
 | A restart ends the alarm about a lost revocation | alarms about an accepted loss are kept in memory |
 

@@ -289,7 +289,7 @@ fn revocations(disk: &dyn FileSource, branch: &LostBranch) -> String {
     let mut words = String::new();
     if !revoked.is_empty() {
         words += &format!(
-            ". The lost part REVOKED {}: do that again for any that `kedge directory` still lists",
+            ". The lost part revoked {}: do that again for any that `kedge directory` still lists",
             revoked.join(", ")
         );
     }

@@ -43,6 +43,9 @@ pub struct Unreported {
     /// That identity's certificate, which the banks hold.
     pub origin: String,
     pub loss: Option<Completeness>,
+    /// Whether too few replicas signed for some step, so that only its plan can lead the banks on.
+    #[serde(default)]
+    pub is_unsigned: bool,
     /// The names of the nodes that were dropped.
     pub lost: Vec<String>,
     pub sites_needed: u32,

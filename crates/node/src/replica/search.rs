@@ -284,13 +284,16 @@ impl Replica {
     }
 
     fn keep_found(&self, identity: &Fingerprint, found: Furthest) -> Found {
+        // The same end may have been found with a start that cannot be restored, or beyond a hole.
+        let (head, is_on_snapshot) = (found.tail.head(), found.snapshot.is_some());
+        let is_spent = |(end, log): &(_, Arc<Tail>)| {
+            *end == found.signed.end
+                && log.head() != head
+                && (is_on_snapshot || head.first() < log.head().first())
+        };
+        self.searches.found.lock().retain(|it| !is_spent(it));
         if let Some(snapshot) = found.snapshot {
             *self.searches.snapshot.lock() = Some(snapshot);
-            // The same end may have been found with a start that cannot be restored.
-            let is_spent = |(end, log): &(_, Arc<Tail>)| {
-                *end == found.signed.end && log.head() != found.tail.head()
-            };
-            self.searches.found.lock().retain(|it| !is_spent(it));
         }
         let log = self.searches.keep(found.signed.end, found.tail);
         let (mut summary, members, replicas) = self.describe(identity, &Summary::from(&*log));

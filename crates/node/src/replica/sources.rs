@@ -24,10 +24,7 @@ impl Replica {
         identity: Fingerprint,
         file: KeepFile,
     ) -> BoxFuture<'static, Reply> {
-        let (disk, is_fenced) = (
-            self.host.setup.disk.clone(),
-            self.host.durable_state.get().is_fenced(&identity),
-        );
+        let disk = self.host.setup.disk.clone();
         let handed_in = self.searches.handed_in.clone();
         let keep = move || {
             let has_log =
@@ -36,7 +33,7 @@ impl Replica {
                 matches!(name, SegmentName::Sealed { .. }) || name.is_open_under(&identity)
             };
             let name = SegmentName::parse(&file.name).filter(is_of_opening);
-            let name = name.filter(|_| !has_log && !is_fenced).ok_or_else(|| {
+            let name = name.filter(|_| !has_log).ok_or_else(|| {
                 Refusal::new(Code::BadRequest, format!("it has no use for {}", file.name))
             })?;
             let mut handed_in = handed_in.lock();

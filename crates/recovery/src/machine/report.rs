@@ -7,7 +7,9 @@ use kedge_protocol::steps::Prepared;
 use kedge_restore::Warning;
 use kedge_rules::admission::dismissed_spares;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Pins, Route, Seqno};
+use kedge_trust::{
+    Anchor, Checkpoint, Code, Completeness, Fingerprint, Lineage, Pins, Route, Seqno,
+};
 
 use super::Machine;
 use super::choose::Choice;
@@ -105,7 +107,7 @@ impl Machine {
             .plan
             .unreported
             .as_ref()
-            .is_some_and(|it| it.loss.is_some())
+            .is_some_and(|it| it.loss.is_some() || it.is_unsigned)
             && is_new_plan
             && !self.has_opened();
         match self.unreported_loss().unwrap_or(completeness) {
@@ -161,7 +163,7 @@ impl Machine {
             kind,
             last,
         };
-        let claim = |(name, seen): (&str, kedge_trust::Checkpoint)| {
+        let claim = |(name, seen): (&str, Checkpoint)| {
             let found = match choice.signed {
                 Some(signed) => (self.compared(signed.end, seen).flatten())
                     .filter(|is_held| !is_held || self.has_called_since(name)),
@@ -306,6 +308,20 @@ impl Machine {
             }
             _ => signed.committed,
         });
+        // A mirror may have returned with more than the attempt that is to be finished has kept.
+        let adopted = choice
+            .adopts
+            .as_ref()
+            .and_then(link_of)
+            .map(|it| it.claims());
+        let within_adopted =
+            |floor: Checkpoint| match adopted.as_ref().filter(|it| it.last < floor.seqno) {
+                Some(end) => Checkpoint {
+                    seqno: end.last,
+                    root: end.root,
+                },
+                None => floor,
+            };
         Preview {
             identity: self.plan.anchor.fingerprint(),
             seqno,
@@ -319,7 +335,8 @@ impl Machine {
             floor: match choice.forks.is_empty() {
                 true => floor.max(self.plan.floor),
                 false => choice.signed.map(|signed| signed.end),
-            },
+            }
+            .map(within_adopted),
             findings: self.findings(choice, completeness, false),
             stops: self.names_of(&self.rounds.looks.answered()),
             sites: self.sites_of(&onto),
@@ -374,6 +391,7 @@ impl Machine {
         let mut done = self.unreported.clone().unwrap_or_else(|| Unreported {
             origin: self.held.pem().into(),
             loss: None,
+            is_unsigned: false,
             lost: Vec::new(),
             sites_needed: self.sites_needed_before(),
         });
@@ -383,6 +401,7 @@ impl Machine {
         let lost = Vec::from_iter(lost.map(|one| one.name.clone()).filter(is_new));
         done.lost.extend(lost);
         (done.lost).retain(|name| members.iter().all(|one| one.name != *name));
+        done.is_unsigned |= concluding.signed.is_none();
         done.loss = earliest_loss(done.loss.into_iter().chain([how]));
         done
     }

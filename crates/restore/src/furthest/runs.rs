@@ -1,12 +1,15 @@
 //! Puts an open segment together from the runs of unsealed entries in an archive.
 
 use std::collections::HashMap;
+use std::io;
 use std::iter::{once, repeat_n};
+use std::ops::Range;
 
+use bytes::Bytes;
 use kedge_ledger::{place, read_all};
 use kedge_store::{
-    Entry, FileSource, InFile, Index, LONGEST_RUN, OpenSegment, Prefix, UNSEALED, Unsealed,
-    UnsealedName,
+    Entry, FileSource, InFile, Index, LONGEST_RUN, OpenSegment, Prefix, SET_ASIDE, UNSEALED,
+    Unsealed, UnsealedName,
 };
 use kedge_trust::{Anchor, Seqno};
 
@@ -162,6 +165,47 @@ pub(super) fn leading_to(
         chains.extend(before.map(|name| [&[name], &chain[..]].concat()));
     }
     None
+}
+
+/// An archive in which each run that a rival has overwritten reads as it did before.
+pub(super) struct Overwritten<'a> {
+    archive: &'a dyn FileSource,
+    /// The copy of each.
+    copies: HashMap<String, String>,
+}
+
+impl<'a> Overwritten<'a> {
+    /// `None` if no run was.
+    pub fn of(archive: &'a dyn FileSource) -> Option<Self> {
+        let copies = archive.list_after(SET_ASIDE, "", PAGE).ok()?.into_iter();
+        let copies = HashMap::from_iter(copies.filter_map(|copy| {
+            let (name, _hash) = copy.strip_prefix(SET_ASIDE)?.rsplit_once('.')?;
+            Some((format!("{UNSEALED}{name}"), copy))
+        }));
+        (!copies.is_empty()).then_some(Self { archive, copies })
+    }
+
+    pub fn file<'b>(&'b self, name: &'b str) -> &'b str {
+        self.copies.get(name).map_or(name, String::as_str)
+    }
+}
+
+impl FileSource for Overwritten<'_> {
+    fn label(&self) -> String {
+        self.archive.label()
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.archive.list(folder)
+    }
+
+    fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
+        self.archive.list_after(folder, after, limit)
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.archive.read(self.file(name), range)
+    }
 }
 
 fn cure_of(run: &UnsealedName) -> Cure {

@@ -179,17 +179,26 @@ impl<'a> Scan<'a> {
         let dispute = Conflict::about(self.source, &anchor.fingerprint())
             .ok()
             .flatten();
-        for last in dispute
-            .filter(|it| it.is_open)
-            .iter()
-            .flat_map(|it| &it.runs)
-        {
+        let Some(dispute) = dispute.filter(|it| it.is_open) else {
+            return;
+        };
+        let (source, earlier) = (self.source, runs::Overwritten::of(self.source));
+        let rivals = dispute.runs.iter().flat_map(|last| {
+            let name = last.to_string();
+            let overwritten = (earlier.as_ref()).and_then(|it| {
+                Some((
+                    runs::leading_to(it, anchor, last)?,
+                    place(source, it.file(&name)),
+                ))
+            });
+            let standing =
+                runs::leading_to(source, anchor, last).map(|it| (it, place(source, last)));
+            standing.into_iter().chain(overwritten)
+        });
+        for (segment, file) in rivals {
             let is_offered = |end: &Checkpoint| {
                 let mut logs = self.offers.iter().filter_map(Offer::log);
                 logs.any(|log| block_ends(log.head(), log.entries()).contains(end))
-            };
-            let Some(segment) = runs::leading_to(self.source, anchor, last) else {
-                continue;
             };
             let end = block_ends(&segment.head, segment.entries.iter()).pop();
             if let Some(end) = end.filter(|end| !is_offered(end)) {
@@ -197,7 +206,7 @@ impl<'a> Scan<'a> {
                 self.committed.push(end);
                 self.offers.push(Offer {
                     origin: Origin::Runs(Tail::new(segment.head, segment.entries)),
-                    file: place(self.source, last),
+                    file,
                 });
             }
         }
