@@ -73,6 +73,28 @@ def test_lost_replicas_stay_shut_although_they_cannot_read_the_archive(site):
     expect(not stale, "no answer under the ended identity", stale)
 
 
+@known_issue("a second loss, before the archive is back, displaces the first recovery's notice")
+def test_a_notice_outlasts_a_second_loss_while_the_archive_is_away(site):
+    service, archive = archived_service(site)
+    first = service.status("replica1")["fingerprint"]
+    service.kill()
+    archive.rename(site.dir / "away")
+    shutil.copytree(site.dir / "away", service.data("spare1"), dirs_exist_ok=True)
+    service.start(*NEW)
+    flags = ("--onto", ",".join(NEW), "--without-archive")
+    require(service.recover_as_advised(*flags).ok, "no recovery")
+    service.pay(1)
+    require(within(LONG, lambda: service.is_current("spare1")), "spare1 lags")
+    lose_disks(service, *NEW[1:])
+    require(service.recover_as_advised(*flags).ok, "no second recovery")
+
+    shutil.rmtree(archive, ignore_errors=True)
+    (site.dir / "away").rename(archive)
+    require(within(LONG, lambda: notices(archive)), "no notice at all")
+    is_posted = within(WATCH, (archive / f"kedge-archive-ended-{first}").exists)
+    expect(is_posted, "the first identity's notice", notices(archive))
+
+
 def test_replicas_that_were_only_out_of_reach_stop_by_themselves(site):
     service, archive = archived_service(site)
     service.signal(signal.SIGSTOP, *THREE)

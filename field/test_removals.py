@@ -105,7 +105,8 @@ def test_a_newcomer_that_is_removed_before_it_votes_gives_up_the_service_key(iso
     service.start("replica4")
     prepared = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
     changes = [{"add_replica": next(node for node in prepared if node["name"] == "replica4")}]
-    require(service.ask("/v1/directory", {"changes": changes}, "operator")[0] == 200, "refused")
+    status, _ = service.ask("/v1/directory", {"changes": changes}, "operator", LONG)
+    require(status == 200, "refused")
     require(within(LONG, lambda: service_keys(service, "replica4")), "it was never sent the key")
 
     service.operate("replica", "remove", "replica4")
