@@ -1,9 +1,8 @@
 """`kedge archive init` takes effect, whatever the clock said at an earlier one."""
 
-import subprocess
-
 from operators import await_archive
-from rig import LONG, empty, expect, kedge, program, require, sealed_ends, within
+from rig import LONG, empty, expect, kedge, require, sealed_ends, within
+from test_times import clocks_off_by
 
 
 def test_a_lost_archive_is_set_up_again_after_an_init_with_a_fast_clock(site):
@@ -13,8 +12,8 @@ def test_a_lost_archive_is_set_up_again_after_an_init_with_a_fast_clock(site):
     init = ["archive", "init", "--archive", archive, "--identity", service.identity]
 
     def init_at(offset):
-        command = ["faketime", "-f", offset, program(), *init]
-        subprocess.run(command, check=True, capture_output=True)
+        with clocks_off_by(offset):
+            require((done := kedge(*init)).ok, done)
 
     await_archive(service)
     init_at("-1d")

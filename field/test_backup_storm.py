@@ -92,6 +92,8 @@ class Storm:
             require((done := kedge("backup", "--data", source, "--to", self.backup)).ok, done)
         self.check_held("a refresh")
         self.held[self.backup], self.complete = references(self.backup), kept(self.service)
+        last = f"<{self.service.requests}.0>".encode()
+        expect(last in self.held[self.backup], "the last payments", "none")
         drill = self.service.offline("rehearse", self.backup)
         expect(drill.ok and drill.json["seqno"] >= self.service.seqno, "a whole backup", drill)
 

@@ -76,16 +76,18 @@ def test_a_segment_closes_by_its_bytes_whatever_the_setting(site):
 def test_a_mirror_keeps_up_with_the_shortest_segments(site):
     """It is often a few segments behind. To begin again from a snapshot would break its log."""
     service = site.service(names=[*THREE, "mirror1"], snapshot_every=1)
-    deadline, seqnos = time.monotonic() + 40, []
+    deadline, seqnos, status = time.monotonic() + 40, [], None
     with closing(connect(service, service.leader())) as node:
-        while time.monotonic() < deadline or len(seqnos) < 10:
+        while status != 200 and time.monotonic() < deadline + LONG:
             request = {"channel": "gateway", "sequence": len(seqnos) + 1, "payments": [PAYMENT]}
             node.request("POST", "/v1/payments", json.dumps(request))
             results = json.loads(node.getresponse().read()).get("results", [])
             seqnos += [result["seqno"] for result in results]
-    status = service.call("mirror1", "/v1/accounts/B")[0]
+            if results and time.monotonic() > deadline:
+                status = service.call("mirror1", "/v1/accounts/B")[0]
+    expect(status == 200, "an answer while payments go on", status)
     is_current = within(LONG, lambda: (shown(service) or 0) >= len(seqnos))
-    expect(is_current, "an answer", status)
+    expect(is_current, "every payment", shown(service))
     service.stop("mirror1")
     newest = seqnos[len(seqnos) // 2 :][-1000:]
     done, listed = lost_after(service.data("mirror1"), newest[0] - 1)
