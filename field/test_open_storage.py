@@ -37,8 +37,12 @@ def test_rot_in_an_archived_segment_is_soon_mended_or_said(site):
     expect(within(10, is_mended_or_said), "a whole archive, or `unarchived` above 0", "neither")
 
 
-@known_issue("`kedge lost` on a mirror that has rejoined lists only one side of its gap")
-@pytest.mark.parametrize("is_told", [False, True], ids=["by_itself", "after"])
+ONE_SIDE = known_issue("`kedge lost` on a mirror that has rejoined lists only one side of its gap")
+
+
+@pytest.mark.parametrize(
+    "is_told", [pytest.param(False, marks=ONE_SIDE), True], ids=["by_itself", "after"]
+)
 def test_a_mirror_that_has_rejoined_lists_both_sides_of_its_gap(site, is_told):
     service = mirrored(site)
     service.pay(5)
@@ -97,3 +101,19 @@ def test_a_crafted_run_costs_a_reader_little_more_than_its_size(site):
     times = (peak() - before) / len(content)
     crafted.unlink()
     expect(times < 3, "under three times its size", f"{times:.1f} times")
+
+
+@known_issue("with a segment for each payment, a recovery leaves a gap in a mirror's log")
+def test_a_mirror_with_the_shortest_segments_goes_on_across_a_recovery(site):
+    service = site.service(names=[*THREE, "mirror1"], snapshot_every=1)
+    for _ in range(30):
+        service.pay(2)
+    await_mirror(service)
+    after = service.seqno
+    require((recovery := service.recover()).ok, recovery)
+    for _ in range(20):
+        service.pay(2)
+    await_mirror(service)
+    service.stop("mirror1")
+    done, listed = lost_after(service.data("mirror1"), after)
+    expect(done.ok and listed == 40, "an unbroken log", f"{listed}, {done}")

@@ -14,6 +14,9 @@ command exits 1. The link comes from the operator's folder: the one named, or th
 its ancestors count there, and the link must be of this log's history: a model that attacked the fix gave a later recovery's seqno, and got a clean bill.
 Each unbroken stretch of a log is read, and a break matters only if it lies beyond the seqno.
 
+A model that wrote tests of the open issues found that `--after` passed over the copies which a node makes when it rejoins. On a mirror
+with a gap it listed one side, and exited 0. They are read too (`field/test_open_storage.py`).
+
 **Considered.** Having operators name the kept end instead hides lost payments where the kept tail was a deposed leader's. Asking the
 service needs the operator's key on a machine that must stay off the network.
 

@@ -129,7 +129,9 @@ impl Listing {
         let mark = HighWaterMark::read(&*disk)?;
         let known = known_on(&*disk)?;
         let (mut reached, mut furthest) = (None, after);
-        for source in with_moved_logs(&disk)? {
+        // A node that has run since may have only the copies of a log that it set aside.
+        let copies: Arc<dyn FileSource> = Arc::new(LostLogs(disk.clone()));
+        for source in with_moved_logs(&disk)?.into_iter().chain([copies]) {
             for tail in listing.stretches_on(&*source, after)? {
                 let identity = tail.head().key.fingerprint();
                 if mark.is_some_and(|mark| mark.identity == identity) {
