@@ -19,3 +19,24 @@ followed it, so those payments were probably in flight when the replicas were ki
 These runs have no mirrors, sites or approvals, so they do not show the waits that were added there: half a second for a dark mirror
 before a fence, a second for a dark node before a roll call, and a second, not a quarter, before a bank follows an approved recovery.
 Nor do they time `rehearse`, which now reads every segment's head, or storms of mirrors.
+
+## With pledges, notices and the search for a file's rows
+
+The same method, after those fixes. The host was busy during the later runs of the last three rows, for both programs.
+
+| | 0.3.0 | with the fixes | commit |
+| --- | --- | --- | --- |
+| p99 at 30,000 a second, ms | 29.7, 14.5, 16.6 | 15.1, 13.9, 14.3 | 5765971 |
+| peak, million a second | 1.13, 1.34, 1.24 | 1.16, 1.26, 1.19 | 5765971 |
+| the largest replica at that peak, MiB | 590, 548, 584 | 759, 795, 834 | 5765971 |
+| an old page just after it: p99, ms | 15.8, 9.4, 15.1 | 74.8, 28.2, 13.4 | 5765971 |
+| recovery under load, s | 1.43, 1.35, 3.04 | 1.33, 2.17, 1.68 | 611fbf4 |
+| cold reopen of 1 GB: seconds to the first payment | 0.42, 0.99, 0.47 | 0.46, 1.12, 0.57 | 611fbf4 |
+| the same, until all are open | 0.68, 1.03, 0.75 | 1.37, 2.27, 1.75 | 611fbf4 |
+
+The pledge's write does not show in the latency. The payments' runs took 4% more processor time, and a replica takes about 200 MiB more
+at the peak, probably for the index's new keys. After a cold reopen the first payment comes 0.04 to 0.13 s later, and **all replicas are
+open 0.7 to 1.2 s later**; the cause was not looked for.
+
+These runs have no archive either, so they do not show a lossless recovery's search of it, or the notice. A model, testing the clients,
+found once that a page by cursor takes 2.3 to 3.8 times the processor time, since its root is now proved.
