@@ -66,8 +66,14 @@ def test_a_lost_branchs_file_does_not_hide_a_missing_segment(site):
 def test_under_a_budget_a_replaced_disk_holds_the_state(site):
     service, archive = archived_service(site, snapshot_every=250, disk_budget="200GB")
     pay_into_archive(service, 2000)
-    newest = archive / f"snapshots/{max(sealed_ends(archive)):020}.snapshot"
-    require(within(LONG, newest.exists), "the archive lacks the newest snapshot")
+
+    def has_newest():
+        return (archive / f"snapshots/{max(sealed_ends(archive)):020}.snapshot").exists()
+
+    # The archive takes a snapshot only when the ledger has grown by a quarter since its last.
+    while not within(3, has_newest):
+        require(service.paid < 6000, "the archive lacks the newest snapshot")
+        pay_into_archive(service, 250)
     service.stop("replica3")
     empty(service.data("replica3"))
     service.start("replica3")

@@ -45,3 +45,9 @@ A model that reviewed the tests found that the field tests gave a node 10 s to s
 payments, while several tests ran at once. Those steps judge nothing, and now share the rig's one long limit. A payment that must
 succeed after a fault keeps its 15 s. A bound on how long a fork takes went for the same reason, and two Python tests have more
 patience for a call that must succeed. A second reader would have kept the old figures.
+
+## A snapshot that was not due
+
+`test_under_a_budget_a_replaced_disk_holds_the_state` waited in its set-up for the archive to take the newest snapshot, and once waited in vain.
+The archive takes one only when the ledger has grown by a quarter, so that depended on when it had taken the one before. The set-up now pays a
+segment at a time until the newest is there. What the test then requires is unchanged.
