@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from outages import replicas
-from rig import LONG, empty, expect, require, sealed_ends, within
+from rig import LONG, empty, expect, kedge, require, sealed_ends, within
 
 ROLLED, GOOD = replicas(4), "replica5"
 
@@ -70,6 +70,33 @@ def test_a_good_disk_that_returns_after_a_recovery_stops_the_service(
     service.pay(1)
     assert not within(6, lambda: any(map(has_stopped, ROLLED)))
     service.pay(1)
+
+
+@pytest.mark.parametrize("has_new_certificate", [False, True])
+def test_the_recovery_that_accepts_the_loss_ends_every_alarm_that_calls_for_it(
+    site, has_new_certificate
+):
+    service, fork = lose_payments_unsaid(site, 0)
+    if has_new_certificate:
+        shutil.copy(service.identity, service.node(GOOD) / "service.pem")
+    service.start(GOOD)
+
+    def alarmed():
+        statuses = {name: service.status(name) for name in service.names}
+        return {name for name, status in statuses.items() if "are lost" in str(status)}
+
+    require(within(LONG, lambda: alarmed() >= set(ROLLED)), "the service did not stop")
+    accepted = service.recover("--accept-loss-after", fork, "--onto", ",".join(service.names))
+    require(accepted.ok, accepted)
+    shutil.copy(service.identity, service.node(GOOD) / "service.pem")
+    service.pay(1)
+    for _ in range(2):
+        require(service.opens(LONG), "closed")
+        expect(within(LONG, lambda: not alarmed()), "no alarm of a loss", service.alarms())
+        service.stop(GOOD)
+        service.start(GOOD)
+    listed = kedge("lost", "--data", service.data(GOOD))
+    expect(listed.names("lost") and listed.names(fork + 90), "the lost payments", listed.text)
 
 
 def test_a_good_disk_that_lacks_the_segment_where_they_part_dates_the_loss_early(site):

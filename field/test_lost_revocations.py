@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 from operators import APPROVALS, CLEAN, add_clean_machines, await_archive, planned, settle
-from outages import WATCH, lose_disks
-from rig import LONG, SAMPLE, THREE, empty, expect, known_issue, within
+from outages import lose_disks, replicas
+from rig import LONG, SAMPLE, THREE, empty, expect, known_issue, require, within
 
 
 def listed(service, kind):
@@ -13,12 +13,7 @@ def listed(service, kind):
     return {node["name"] for node in answer.get(kind, [])}
 
 
-FORGETS = known_issue("a restart of the mirror ends its alarm, although the key is still listed")
-
-
-@pytest.mark.parametrize(
-    "mirror", ["answers", "returns later", pytest.param("restarts", marks=FORGETS)]
-)
+@pytest.mark.parametrize("mirror", ["answers", "returns later"])
 def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
     archive, away = site.dir / "store", site.dir / "away"
     archive.mkdir()
@@ -57,10 +52,91 @@ def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
         return is_named or service.ask("/v1/accounts/A", caller="stolen")[0] in (401, 403)
 
     expect(within(LONG, is_refused_or_named), "the key to be refused, or named", "neither")
-    if mirror == "restarts":
-        service.stop("mirror1")
-        service.start("mirror1")
-        expect(within(WATCH, is_refused_or_named), "the key to be named still", "no alarm")
+    if mirror != "answers":
+        expect_named_until_revoked(service, "mirror1", key)
+
+
+def expect_named_until_revoked(service, name, key):
+    def restart():
+        service.stop(name)
+        service.start(name)
+        require(within(LONG, lambda: service.is_current(name)), f"{name} did not come back")
+
+    def is_named():
+        return key in str(within(LONG, lambda: service.status(name))["alarms"])
+
+    service.pay(1)
+    restart()
+    expect(is_named(), "the key to be named after a restart", service.status(name))
+    stolen = service.office / "stolen.pem"
+    service.operate("key", "revoke", stolen)
+    expect(within(LONG, lambda: not is_named()), "the alarm to end", service.status(name))
+    service.operate("key", "add", "--bank", "bank", stolen)
+    restart()
+    expect(not is_named(), "no alarm for a key that was listed on purpose", service.status(name))
+
+
+@pytest.mark.parametrize("witness", ["replica5", "spare1"])
+def test_a_node_that_returns_names_the_revocations_that_the_directory_lacks(site, witness):
+    service = site.service(names=(*replicas(5), "spare1"))
+    keys = {name: service.new_key(name) for name in ("stolen", "found", "brief")}
+
+    def add(name):
+        service.operate("key", "add", "--bank", "bank", service.office / f"{name}.pem")
+
+    add("stolen")
+    add("found")
+    service.pay(1)
+    backup = service.back_up(site.dir / "backup")
+    add("brief")
+    for name in keys:
+        service.operate("key", "revoke", service.office / f"{name}.pem")
+    add("found")
+    service.pay(1)
+    require(service.opens(LONG), "some node is behind")
+    service.kill()
+    others = [name for name in service.names if name != witness]
+    for name in others:
+        empty(service.data(name))
+    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    service.start(*others)
+    recovery = service.recover_as_advised("--onto", ",".join(replicas(5)))
+    require(recovery.ok, recovery)
+    shutil.copy(service.identity, service.node(witness) / "service.pem")
+    service.start(witness)
+
+    def named():
+        alarms = str(service.status(witness).get("alarms"))
+        return [name for name, key in keys.items() if key in alarms]
+
+    expect(within(LONG, lambda: named() == ["stolen"]), "the stolen key alone", named())
+    expect_named_until_revoked(service, witness, keys["stolen"])
+
+
+@known_issue(
+    "a mirror that is not given the new certificate cannot tell that a revocation was lost"
+)
+def test_a_lost_revocation_is_named_before_its_mirror_has_the_new_certificate(site):
+    service = site.service(names=(*THREE, "mirror1"))
+    key, stolen = service.new_key("stolen"), service.office / "stolen.pem"
+    service.operate("key", "add", "--bank", "bank", stolen)
+    service.pay(1)
+    backup = service.back_up(site.dir / "backup")
+    service.operate("key", "revoke", stolen)
+    service.pay(1)
+    settle(service)
+    service.stop("mirror1")
+    service.kill(*THREE)
+    for name in THREE:
+        empty(service.data(name))
+    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    service.start(*THREE)
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    service.start("mirror1")
+    asks = within(LONG, lambda: "put that certificate in its service.pem" in service.log("mirror1"))
+    require(asks, "the mirror does not ask for the certificate")
+    is_out = service.ask("/v1/accounts/A", caller="stolen", seconds=LONG)[0] == 401
+    expect(is_out or key in service.log("mirror1"), "the key to be refused, or named", "neither")
 
 
 def test_spares_that_ransomware_reached_are_removed(site):

@@ -40,7 +40,7 @@ found wrongly. Nothing that survives knows of those payments, and the bank halts
 
 An accepted loss lists a revoked key again. **No fix exists** once the recovery is over: the revocation is under the retired key,
 which a thief may hold, and repeating it unasked would let him revoke anybody. The node's alarm now names each key and node that its
-lost branch shut out. **Test:** `test_lost_revocations.py`.
+lost branch shut out, [until that is done again](alarms-about-losses.md). **Test:** `test_lost_revocations.py`.
 
 ## Not fixed
 
@@ -53,7 +53,6 @@ These were found too late to try a fix. Each has a test that is expected to fail
 | how it shows | cause |
 | --- | --- |
 | History that a mirror holds is unreadable after a killed run and the loss of the backup | what that run sealed leads as far, so the mirror is not read |
-| A restart ends the alarm about a lost revocation | alarms about an accepted loss are kept in memory |
 
 ## Cost
 

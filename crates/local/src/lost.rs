@@ -2,12 +2,12 @@
 //!
 //! This is the only way in which such a log leaves a disk. [`kedge_rules::ended`] says why.
 
+mod alarms;
 mod listing;
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use kedge_books::Change;
 use kedge_rules::discard;
 use kedge_rules::ended::{self, Fate};
 use kedge_store::{
@@ -16,8 +16,8 @@ use kedge_store::{
 };
 use kedge_trust::{Checkpoint, Epoch, Fingerprint, Link, Seqno};
 
+pub use self::alarms::Alarms;
 pub use self::listing::{Kept, Listing, Log, goes_on_from};
-use crate::changes::changes_of;
 
 /// An ended identity's log on this disk, as it compares with the ledger.
 pub(crate) struct EndedLog {
@@ -178,32 +178,34 @@ impl EndedLog {
         matches!(self.fate, Fate::WrittenOff | Fate::Hidden)
     }
 
-    /// Keeps what the ledger lacks, and gives the alarm if that is news.
-    pub fn set_aside(&self, disk: &dyn Disk) -> Result<Option<String>> {
-        let branch = &self.branch;
+    /// Keeps what the ledger lacks, and gives the alarms that are news and end with the process. The
+    /// others are raised by the next [review](Alarms::review).
+    pub fn set_aside(&self, disk: &dyn Disk) -> Result<Vec<String>> {
+        let (branch, mut news) = (&self.branch, Vec::new());
         let noted = LostBranch::read(disk, &branch.identity)?;
         // A crash in the midst of its removal leaves only the end of a log that was copied whole.
         if (noted.as_ref())
             .is_some_and(|it| it == branch || (it.is_exact && it.last >= branch.last))
         {
-            return Ok(None);
+            return Ok(news);
         }
         if self.is_lost() {
+            news.extend(alarms::note_revocations(disk, branch)?);
             branch.write(disk)?;
         } else if let Some(noted) = noted.filter(|_| branch.is_exact) {
             noted.withdraw(disk)?;
         }
-        Ok(match self.is_lost() && branch.committed > branch.after {
-            true => Some(alarm(branch) + &revocations(disk, branch)),
-            false => (self.is_damaged && self.is_behind_loss).then(|| {
-                format!(
-                    "this node's log of identity {} is damaged, and may hold transactions whose loss \
-                     the operators accepted. Its files are kept, and `kedge lost --data DIR` names \
-                     them. A restart of the node ends this alarm",
-                    branch.identity
-                )
-            }),
-        })
+        if self.is_lost() && branch.committed > branch.after {
+            news.extend(branch.is_accepted.then(|| alarms::of_branch(branch)));
+        } else if self.is_damaged && self.is_behind_loss {
+            news.push(format!(
+                "this node's log of identity {} is damaged, and may hold transactions whose loss \
+                 the operators accepted. Its files are kept, and `kedge lost --data DIR` names \
+                 them. A restart of the node ends this alarm",
+                branch.identity
+            ));
+        }
+        Ok(news)
     }
 
     /// Clears the log away, once it has been [set aside](Self::set_aside) and no recovery can ask
@@ -215,7 +217,7 @@ impl EndedLog {
 }
 
 /// Sets aside what `disk` holds beyond `links`, on a node that cannot read the ledger which they led
-/// to. Gives any new alarms. The logs stay where they are. Blocks.
+/// to. Gives any new alarms that need no [review](Alarms::review). The logs stay where they are. Blocks.
 pub fn note_beyond(disk: &dyn Disk, links: &[Link]) -> Result<Vec<String>> {
     note_beyond_given(disk, links, &[])
 }
@@ -252,74 +254,6 @@ pub fn note_beyond_given(
     answers: &[(Checkpoint, bool)],
 ) -> Result<Vec<String>> {
     let logs = compare(disk, links, &|own| answer(answers, own))?;
-    let alarms = logs.iter().map(|log| log.set_aside(disk).transpose());
-    alarms.flatten().collect()
-}
-
-/// The alarms that outlast a restart: those for losses that nobody has accepted. Blocks.
-pub fn alarms(disk: &dyn FileSource) -> Vec<String> {
-    match LostBranch::list(disk) {
-        Ok(branches) => (branches.iter().filter(|it| !it.is_accepted).map(alarm)).collect(),
-        Err(error) => vec![format!("cannot tell what this node has set aside: {error}")],
-    }
-}
-
-/// Names the keys and nodes that a lost `branch` shut out.
-///
-/// A stolen key is revoked, and only a mirror that is down hears of it. The recovery lists the key
-/// again. Nothing can repeat the revocation unasked, since a retired key's signature proves nothing.
-fn revocations(disk: &dyn FileSource, branch: &LostBranch) -> String {
-    let (mut revoked, log) = (Vec::new(), Tail::read(disk, &branch.identity));
-    let read = log.and_then(|log| {
-        let Some(log) = log else { return Ok(()) };
-        listing::read_after(disk, &log, branch.after, |_, block| {
-            let lost = changes_of(block)
-                .into_iter()
-                .filter(|(at, _)| *at > branch.after);
-            revoked.extend(lost.filter_map(|(_, change)| match change {
-                Change::RevokeKey { key } => Some(format!("the key {key}")),
-                Change::RemoveReplica { name }
-                | Change::RemoveSpare { name }
-                | Change::RemoveMirror { name } => Some(format!("the node {name}")),
-                _ => None,
-            }));
-            Ok::<_, Error>(())
-        })
-    });
-    let mut words = String::new();
-    if !revoked.is_empty() {
-        words += &format!(
-            ". The lost part revoked {}: do that again for any that `kedge directory` still lists",
-            revoked.join(", ")
-        );
-    }
-    if let Err(error) = read {
-        words += &format!(". It could not be searched for revocations: {error}");
-    }
-    words
-}
-
-fn alarm(branch: &LostBranch) -> String {
-    let LostBranch {
-        identity,
-        after,
-        committed,
-        ..
-    } = branch;
-    let held = format!(
-        "this node holds a ledger of identity {identity} that was committed up to seqno \
-         {committed}, and the service went on from seqno {after} without the rest"
-    );
-    match branch.is_accepted {
-        true => format!(
-            "{held}, as the operators accepted. `kedge lost --data DIR` lists it for the banks. \
-             A restart of the node ends this alarm"
-        ),
-        false => format!(
-            "committed transactions are lost: {held}. No recovery admits that, so it counted disks \
-             that were rolled back. `kedge lost --data DIR` lists them. Once every bank has \
-             reconciled, move {} out of the data directory and restart the node",
-            branch.file()
-        ),
-    }
+    let alarms = logs.iter().map(|log| log.set_aside(disk));
+    Ok(alarms.collect::<Result<Vec<_>>>()?.concat())
 }

@@ -14,6 +14,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kedge_books::Directory;
 use kedge_local::lost;
 use kedge_store::snapshot;
 use kedge_store::{
@@ -40,6 +41,7 @@ pub(super) struct Log {
     writing: Mutex<Writing>,
     noting: Mutex<()>,
     alarms: Mutex<Alarms>,
+    lost: lost::Alarms,
 }
 
 #[derive(Default)]
@@ -95,20 +97,17 @@ struct Alarms {
 
 impl Log {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let alarms = Mutex::new(Alarms {
-            set_aside: lost::alarms(&*disk).into_iter().collect(),
-            ..Alarms::default()
-        });
         let snapshots = snapshot::list(&*disk).unwrap_or_default();
         let writing = Mutex::new(Writing {
             base: snapshots.first().map(|oldest| oldest.seqno),
             ..Writing::default()
         });
         Self {
+            lost: lost::Alarms::read(&*disk),
             disk,
             writing,
             noting: Mutex::default(),
-            alarms,
+            alarms: Mutex::default(),
         }
     }
 
@@ -119,6 +118,7 @@ impl Log {
             .iter()
             .chain(alarms.failure.as_ref().or(alarms.sync_failure.as_ref()))
             .cloned()
+            .chain(self.lost.list())
             .collect()
     }
 
@@ -345,9 +345,13 @@ impl Log {
         }
     }
 
-    /// Sets aside what the log holds beyond the history that `links` led to.
-    pub fn reconcile(&self, links: impl FnOnce() -> Vec<Link>) {
+    /// Sets aside what the log holds beyond the history that `links` led to, and reviews the alarms
+    /// about that by its `directory`.
+    pub fn reconcile(&self, links: impl FnOnce() -> Vec<Link>, directory: &Directory) {
         if self.writing.lock().is_reconciled {
+            if self.lost.are_raised() {
+                self.lost.review(&*self.disk, &[], Some(directory));
+            }
             return;
         }
         let links = links();
@@ -368,6 +372,7 @@ impl Log {
             Ok(())
         };
         self.report(reconcile());
+        self.lost.review(&*self.disk, &links, Some(directory));
     }
 
     /// Only a log without a gap can be compared, so what lies before one is kept unexamined.

@@ -302,7 +302,7 @@ impl Mirror {
             let own = self.books.applied().filter(Applied::is_own);
             offload(move || {
                 home.log.sync();
-                own.inspect(|own| home.log.reconcile(|| own.links()));
+                own.inspect(|own| home.log.reconcile(|| own.links(), &own.directory));
             })
             .await;
         }

@@ -45,9 +45,14 @@ pub fn fate(shared: Seqno, (committed, last): (Seqno, Seqno), accepted: Option<S
     }
 }
 
-/// Whether no link since an identity records the loss of what followed `shared` in it. `accepted`
-/// has what each of those links does record, and is empty if the identity is no ancestor.
+/// Whether a link since an identity records the loss of what followed `shared` in it. `accepted` has
+/// what each of those links does record, and is empty if the identity is no ancestor.
+pub fn is_recorded(shared: Seqno, accepted: impl Iterator<Item = Option<Seqno>>) -> bool {
+    accepted.flatten().any(|after| after <= shared)
+}
+
+/// Whether the identity is an ancestor, and its loss is not [recorded](is_recorded).
 pub fn is_unrecorded(shared: Seqno, accepted: impl Iterator<Item = Option<Seqno>>) -> bool {
     let mut accepted = accepted.peekable();
-    accepted.peek().is_some() && accepted.flatten().all(|after| after > shared)
+    accepted.peek().is_some() && !is_recorded(shared, accepted)
 }

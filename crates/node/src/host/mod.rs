@@ -67,6 +67,9 @@ pub(crate) struct Host {
     /// The clearance under the one identity that has any.
     clearance: watch::Sender<Option<(Fingerprint, Clearance)>>,
     alarms: Mutex<Vec<String>>,
+    /// Those about a loss that the anchor's history does not admit. They end with that anchor.
+    loss_alarms: Mutex<Vec<String>>,
+    pub lost_branches: kedge_local::lost::Alarms,
     pub failure: watch::Sender<Option<Refusal>>,
 }
 
@@ -96,14 +99,13 @@ impl Host {
             peers: Mutex::default(),
             clearance: watch::Sender::new(None),
             alarms: Mutex::default(),
+            loss_alarms: Mutex::default(),
+            lost_branches: kedge_local::lost::Alarms::read(&*setup.disk),
             failure: watch::Sender::new(None),
             setup,
         };
         if let Some(damage) = &host.durable_state.damage {
             host.alarm(damage.clone());
-        }
-        for lost in kedge_local::lost::alarms(&*host.setup.disk) {
-            host.alarm(lost);
         }
         Ok(host)
     }
@@ -220,6 +222,7 @@ impl Host {
     }
 
     pub fn set_anchor(&self, anchor: &Anchor) {
+        self.loss_alarms.lock().clear();
         let durable_state = self.durable_state.get();
         self.peers
             .lock()
@@ -239,8 +242,18 @@ impl Host {
         alarms::add(&mut self.alarms.lock(), what);
     }
 
+    pub fn alarm_of_loss(&self, what: String) {
+        let mut raised = self.loss_alarms.lock();
+        if !raised.contains(&what) {
+            tracing::error!("alarm: {what}");
+            alarms::add(&mut raised, what);
+        }
+    }
+
     pub fn alarms(&self) -> Vec<String> {
-        self.alarms.lock().clone()
+        let of_loss = self.loss_alarms.lock().clone();
+        let others = self.alarms.lock().clone();
+        [self.lost_branches.list(), of_loss, others].concat()
     }
 
     pub fn has_failed(&self) -> bool {

@@ -189,6 +189,7 @@ impl Replica {
         offload(move || {
             let noted = lost::note_beyond_given(&*host.setup.disk, &links, &answers);
             (noted.unwrap_or_else(failed).into_iter()).for_each(|alarm| host.alarm(alarm));
+            host.lost_branches.review(&*host.setup.disk, &links, None);
         })
         .await;
     }

@@ -146,7 +146,8 @@ pub async fn settle_doubts(replica: &Replica, running: &Running) {
 }
 
 /// Has the ledger compare what the disk holds of earlier identities with its own history, once the
-/// replica is open and until that history can be read. Never returns.
+/// replica is open and until that history can be read. Then ends its alarms when they are answered.
+/// Never returns.
 pub async fn compare_ended(replica: &Replica, running: &Running) {
     let (ledger, mut changes) = (&running.engine.core.ledger, replica.host.watch_clearance());
     if !ledger.chain.links().is_empty() {
@@ -156,6 +157,7 @@ pub async fn compare_ended(replica: &Replica, running: &Running) {
         let mut wait = RETRY;
         loop {
             let is_exact = ledger.compare_ended(running.maintenance.history()).await;
+            review_alarms(running).await;
             for ended in (running.counted_for.iter()).filter(|_| is_exact || wait > PATIENCE) {
                 if let Some(loss) = hidden_loss(replica, *ended).await {
                     hear_of_hidden(replica, replica.host.setup.key, *ended, loss).await;
@@ -167,8 +169,21 @@ pub async fn compare_ended(replica: &Replica, running: &Running) {
             sleep(wait).await;
             wait = LONGEST_RETRY.min(wait * 2);
         }
+        while replica.host.lost_branches.are_raised() {
+            sleep(LOOK_INTERVAL).await;
+            review_alarms(running).await;
+        }
     }
     std::future::pending().await
+}
+
+async fn review_alarms(running: &Running) {
+    let core = running.engine.core.clone();
+    offload(move || {
+        let (host, directory) = (&core.host, core.directory.load_full());
+        (host.lost_branches).review(&*host.setup.disk, core.chain.links(), Some(&directory));
+    })
+    .await;
 }
 
 /// Tells every other replica, again and again, since some may be down. Never returns.
@@ -255,7 +270,5 @@ pub async fn hear_of_hidden(
          that. `kedge lost --data DIR` on {0} lists them for the banks",
         loss.witness, loss.through, loss.after
     );
-    if !replica.host.alarms().contains(&alarm) {
-        replica.host.alarm(alarm);
-    }
+    replica.host.alarm_of_loss(alarm);
 }

@@ -173,7 +173,7 @@ impl Replica {
              data directory, then run the recover command, which says how",
             known.witness, known.through, known.after
         );
-        self.host.alarm(message.clone());
+        self.host.alarm_of_loss(message.clone());
         self.wait_because(Refusal::recovering(message));
         loss::spread(self, identity, &known).await;
     }

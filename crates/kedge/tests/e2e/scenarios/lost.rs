@@ -81,15 +81,25 @@ fn a_loss_that_no_link_admits_stops_the_service_and_is_listed() {
             (cluster.status(&node)?["state"] == "recovering").then_some(())
         });
     }
+    cluster.node(&good.name).kill();
+    assert_eq!(return_with_the_new_certificate(&cluster, &good), alarm);
+    assert_eq!(lost(&good, "")["branches"][0]["accepted"], false);
+
     recover(&cluster, &format!("--accept-loss-after {fork}"));
     witness.pay(SNAPSHOT_EVERY);
     cluster.settle();
     witness.check();
     cluster.node(&good.name).kill();
-    assert_eq!(return_with_the_new_certificate(&cluster, &good), alarm);
+    fs::copy(cluster.identity(), good.data.with_file_name("service.pem")).unwrap();
+    cluster.start(slice::from_ref(&good));
+    eventually("no alarm says that the loss is not admitted", || {
+        let status = cluster.status(&good)?;
+        (status["state"] == "open" && !status["alarms"].to_string().contains("are lost"))
+            .then_some(())
+    });
     let listed = lost(&good, "--bank bank01");
     assert_eq!(listed["count"], LOST, "{listed}");
-    assert_eq!(listed["branches"][0]["accepted"], false);
+    assert_eq!(listed["branches"][0]["accepted"], true);
     let transactions = listed["transactions"].as_array().unwrap();
     assert!(
         transactions
