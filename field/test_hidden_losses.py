@@ -10,13 +10,14 @@ from rig import LONG, empty, expect, kedge, require, sealed_ends, within
 ROLLED, GOOD = replicas(4), "replica5"
 
 
-def lose_payments_unsaid(site, paid_since, **settings):
+def lose_payments_unsaid(site, paid_since, spares=(), **settings):
     """Gives the service, and the last seqno before the payments that are lost."""
-    service = site.service(names=replicas(5), **settings)
+    service = site.service(names=[*replicas(5), *spares], **settings)
+    rolled = [*ROLLED, *spares]
     service.pay(1)
     require(service.opens(LONG), "some replica is behind")
     service.kill()
-    for name in ROLLED:
+    for name in rolled:
         shutil.copytree(service.node(name), site.dir / name)
     service.start()
     require(service.opens(LONG), "closed")
@@ -27,10 +28,10 @@ def lose_payments_unsaid(site, paid_since, **settings):
     require(not settings or within(LONG, lambda: sealed_ends(service.data(GOOD))), "nothing sealed")
 
     service.kill()
-    for name in ROLLED:
+    for name in rolled:
         shutil.rmtree(service.node(name))
         shutil.copytree(site.dir / name, service.node(name))
-    service.start(*ROLLED)
+    service.start(*rolled)
     if paid_since:
         service.pay(paid_since)
     require(service.recover().ok, "no recovery")
@@ -97,6 +98,20 @@ def test_the_recovery_that_accepts_the_loss_ends_every_alarm_that_calls_for_it(
         service.start(GOOD)
     listed = kedge("lost", "--data", service.data(GOOD))
     expect(listed.names("lost") and listed.names(fork + 90), "the lost payments", listed.text)
+
+
+@pytest.mark.parametrize("has_new_certificate", [False, True])
+def test_a_good_disk_whose_seat_went_to_a_spare_finds_the_loss(site, has_new_certificate):
+    service, fork = lose_payments_unsaid(site, 200, spares=["spare1"])
+    require(GOOD not in within(LONG, lambda: service.status("replica1"))["voters"], "it has a seat")
+    if has_new_certificate:
+        shutil.copy(service.identity, service.node(GOOD) / "service.pem")
+    service.start(GOOD)
+    said = f"went on from seqno {fork} without the rest. No recovery admits that"
+    expect(within(LONG, lambda: said in service.log(GOOD)), "an alarm", service.log(GOOD)[-300:])
+    listed = kedge("lost", "--data", service.data(GOOD))
+    expect(listed.ok and listed.json["count"] == 90, "the 90 lost payments", listed.text[-400:])
+    service.pay(1)
 
 
 def test_a_good_disk_that_lacks_the_segment_where_they_part_dates_the_loss_early(site):

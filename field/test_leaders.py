@@ -4,6 +4,7 @@ import shutil
 import time
 import tomllib
 
+import pytest
 from disks import hang_disks, slow_disks, use_faulty_disks
 from outages import expect_payments, leader_first, lose, replicas, takes_payments
 
@@ -14,6 +15,21 @@ def test_a_leader_that_reaches_a_minority_gives_way(isolated_site):
     leader, between, *far = filter(service.is_running, leader_first(service))
     isolated_site.network.cut(service.ports_of(leader), service.ports_of(*far))
     expect_payments(service, between, *far)
+
+
+@pytest.mark.parametrize("fault", ["a crash", "a disk that hangs"])
+def test_a_leader_gives_way_if_one_of_its_bare_majority_cannot_store(isolated_site, fault):
+    use_faulty_disks(isolated_site)
+    service = isolated_site.service(names=replicas(7))
+    leader, odd, *others = leader_first(service)
+    if fault == "a crash":
+        service.kill(odd)
+    else:
+        hang_disks(service, odd)
+    isolated_site.network.cut(service.ports_of(leader), service.ports_of(*others[:3]))
+    if fault == "a crash":
+        service.start(odd)
+    expect_payments(service, leader, *others)
 
 
 def test_a_leader_that_reaches_too_few_sites_gives_way(isolated_site):

@@ -1,7 +1,7 @@
 """Known issues: replicas start again with their disks, and the service does not take them back."""
 
 from outages import WATCH, expect_payments, lose, replicas
-from rig import LONG, SAMPLE, expect, known_issue
+from rig import SAMPLE, known_issue
 
 
 @known_issue("with one of seven down, three that crash together stay out until it returns")
@@ -29,12 +29,3 @@ def test_a_needed_sites_only_node_rejoins_after_a_crash(site):
     service.kill("replica5")
     service.start("replica5")
     expect_payments(service, *replicas(5), seconds=WATCH)
-
-
-@known_issue("a removal through the API may leave too few disks to reopen after a restart")
-def test_the_service_itself_refuses_a_removal_that_leaves_too_few_disks(site):
-    service = site.service(names=replicas(5))
-    lose(service, "replica5")
-    changes = [{"remove_replica": {"name": "replica4"}}]
-    status, _ = service.ask("/v1/directory", {"changes": changes}, "operator", LONG)
-    expect(status == 400, "a refusal", status)

@@ -55,6 +55,24 @@ def test_a_removal_that_leaves_too_few_disks_needs_force(site):
     service.pay(1)
 
 
+def test_the_service_itself_refuses_a_removal_that_leaves_too_few_disks(site):
+    service = site.service(names=[f"replica{n}" for n in range(1, 6)])
+    service.kill("replica5")
+    service.pay(1)
+
+    def remove(name, **headers):
+        changes = {"changes": [{"remove_replica": {"name": name}}]}
+        return service.ask("/v1/directory", changes, "operator", LONG, headers)
+
+    status, reply = remove("replica4")
+    expect(status == 400 and reply["error"]["code"] == "change_refused", "a refusal", reply)
+    assert "replica5" in reply["error"]["message"]
+    assert remove("replica4", **{"Kedge-Force": "true"})[0] == 200
+    assert remove("replica4")[0] == 200
+    assert remove("replica5")[0] == 200
+    service.pay(1)
+
+
 def test_one_request_replaces_the_only_replica_of_a_site_that_is_needed(site):
     service = site.service(names=dict(zip(THREE, "abc", strict=True)), sites_needed=3)
     service.sites["replica4"] = "c"

@@ -5,6 +5,7 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | A partial cut left the leader without a majority, or without enough sites. | Its heartbeats held back the votes that the others needed. | It hands over to a current voter that reaches enough, if it does not itself. |
+| The same, where the leader reached a bare majority of which one had restarted, or had a disk that hung. | That one answered the leader's ping, so the leader found that it reached enough. | A node answers only if it is cleared and its disk works, and a leader no longer counts a follower that syncs nothing. |
 | The leader's disk hung. | The followers committed without it until its memory was full. | It hands over once it has synced nothing for five seconds. |
 | Nobody could call the leader. | Nothing acted on that. | Idle nodes ask it for a commit point every second. It hands over once none has for five. |
 | With syncs of 250 ms nobody was elected. | Each election was overtaken by the next. | A voter turns new candidates away for a few times as long as its last vote took to store, and for longer the later they come in order. |

@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | The only replica was replaced, or all seven in one request. The old ones erased their keys, and no node could read earlier payments. | A newcomer counted once it had a snapshot. | A working replica keeps its vote, and no replica is told to erase its keys, until a majority of those that stay have verified its history, on their disks or in the archive. |
 | The last replica could be removed, and every key was then unknown. | No check. | The leader refuses it. The executor is unchanged, so that replicas of both releases agree. |
-| A removal beside a replica that was down left four voters with three disks that count. One crash closed the service. | No check. | `kedge replica remove` refuses, unless `--force`. |
+| A removal beside a replica that was down left four voters with three disks that count. One crash closed the service. | No check. The first fix put one in the command, which a request to `/v1/directory` went round. | The replica that takes the request calls the roll and refuses, unless it is forced. |
 | An approved replacement of the one replica of a needed site closed the service. | The change waited for the newcomer's site, and the newcomer for the change. | A replica is fed once a majority has its listing, as a spare was. |
 | A removed spare was fed for as long as a replacement waited. | Listeners were dropped last. | They are dropped first. |
 | A replica that was removed while paused kept its keys. | It was told once, whether or not it heard. | It is told until it answers. |
@@ -16,7 +16,7 @@
 A thief who answers for a removed replica cannot keep its vote by claiming history, unless a majority of the others really lack
 some. A recovery ends that too.
 
-**Cost.** A replacement returns later where few replicas stay. A removed machine that never answers is called every five seconds
+**Cost.** A removal waits a second for each roll that a dark replica misses, and a refusal takes three. A replacement returns later where few replicas stay. A removed machine that never answers is called every five seconds
 until the next recovery.
 
 **Tests.** `field/test_removals.py`.

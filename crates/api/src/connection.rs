@@ -25,8 +25,8 @@ use kedge_books::Principal;
 use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint};
 use kedge_wire::{
-    CHECKPOINT_HEADER, PRECONDITION_HEADER, SIGNED_CHECKPOINT_HEADER, checkpoint_from_header,
-    checkpoint_to_header,
+    CHECKPOINT_HEADER, FORCE_HEADER, PRECONDITION_HEADER, SIGNED_CHECKPOINT_HEADER,
+    checkpoint_from_header, checkpoint_to_header,
 };
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -34,7 +34,7 @@ use tokio_util::sync::CancellationToken;
 use super::caller::{HungUp, ProvenKey};
 use super::error::ApiError;
 use super::shares::{Holder, Portion};
-use super::writes::GivenPrecondition;
+use super::writes::{Forced, GivenPrecondition};
 use super::{Api, body, https_threads, routes};
 
 pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -198,6 +198,9 @@ impl Connection {
         if let Some(header) = head.headers.get(PRECONDITION_HEADER) {
             let text = header.to_str().unwrap_or_default();
             (request.extensions_mut()).insert(GivenPrecondition(text.parse()));
+        }
+        if (head.headers.get(FORCE_HEADER)).is_some_and(|value| value == "true") {
+            request.extensions_mut().insert(Forced);
         }
         request.extensions_mut().insert(ProvenKey(self.key));
         request

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kedge_books::{Precondition, Principal, Request};
+use kedge_books::{Change, Precondition, Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
 use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
@@ -77,6 +77,11 @@ pub trait Service: Send + Sync + 'static {
     /// The version of the newest policy in that lineage, if there is one.
     fn policy_version(&self) -> Option<u64> {
         None
+    }
+
+    /// Refuses `changes` that would leave too few replicas at work to reopen after a restart.
+    async fn check_removals(&self, _changes: &[Change]) -> Result<(), Refusal> {
+        Ok(())
     }
 
     /// Applies a request. `Ok` is the acknowledgement. After `outcome_unknown` it may have been

@@ -38,6 +38,10 @@ type Parser = fn(&Principal, &[u8]) -> Result<Request, ApiError>;
 #[derive(Clone)]
 pub(super) struct GivenPrecondition(pub(super) Result<Precondition, &'static str>);
 
+/// Marks a request with [`kedge_wire::FORCE_HEADER`].
+#[derive(Clone)]
+pub(super) struct Forced;
+
 /// Who may make a kind of write.
 #[derive(Clone, Copy)]
 pub(super) enum Writer {
@@ -127,7 +131,8 @@ pub(super) async fn acknowledge(
 
 /// Adds and revokes keys and nodes: all of the changes, or none.
 #[utoipa::path(post, path = "/v1/directory", tag = "operator", request_body = ChangesRequest,
-    params(("Kedge-Precondition" = Option<String>, Header, nullable = false, description = "`new`, and then each `error.precondition`")),
+    params(("Kedge-Precondition" = Option<String>, Header, nullable = false, description = "`new`, and then each `error.precondition`"),
+        ("Kedge-Force" = Option<bool>, Header, nullable = false, description = "Remove a replica even if too few would be at work to reopen after a restart")),
     responses((status = 200, body = Applied)))]
 pub(super) async fn change_directory(
     State(api): State<Arc<Api>>,
@@ -157,6 +162,7 @@ async fn write(
     parse: Parser,
 ) -> Result<Response, ApiError> {
     let precondition = http.extensions().get().map(|GivenPrecondition(it)| *it);
+    let is_forced = http.extensions().get::<Forced>().is_some();
     let (caller, json) = receive(api, http, writer).await?;
     let precondition = precondition.transpose().map_err(ApiError::malformed)?;
     let request = if json.len() <= INLINE_BYTES {
@@ -165,6 +171,11 @@ async fn write(
         let principal = caller.principal.clone();
         offload(move || parse(&principal, &json)).await?
     };
+    if let Request::Changes(changes) = &request
+        && !is_forced
+    {
+        api.service.check_removals(changes).await?;
+    }
     let items = request.items();
     let place = match &request {
         Request::Payments(batch) => Some((batch.channel().to_owned(), batch.sequence())),

@@ -13,8 +13,8 @@ use hyper::{Request, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, certificate_fingerprint};
 use kedge_wire::{
-    CHECKPOINT_HEADER, Gathered, POLICY_HEADER, PRECONDITION_HEADER, Problem, ProblemBody,
-    SIGNED_CHECKPOINT_HEADER, checkpoint_from_header, checkpoint_to_header,
+    CHECKPOINT_HEADER, FORCE_HEADER, Gathered, POLICY_HEADER, PRECONDITION_HEADER, Problem,
+    ProblemBody, SIGNED_CHECKPOINT_HEADER, checkpoint_from_header, checkpoint_to_header,
 };
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::time::timeout;
@@ -164,6 +164,9 @@ impl Connection {
         }
         if let Some(precondition) = body.as_ref().and_then(Write::precondition) {
             request = request.header(PRECONDITION_HEADER, precondition);
+        }
+        if body.as_ref().is_some_and(|it| it.is_forced) {
+            request = request.header(FORCE_HEADER, "true");
         }
         let request = request.body(Full::new(body.map(|it| it.json).unwrap_or_default()));
         let response =

@@ -131,6 +131,7 @@ pub struct Client {
     places: Arc<Mutex<Places>>,
     _last_save: Arc<LastSave>,
     patience: Duration,
+    is_forced: bool,
 }
 
 impl Client {
@@ -142,7 +143,15 @@ impl Client {
             route: Arc::new(route),
             places: Arc::default(),
             patience: settings.patience,
+            is_forced: false,
         })
+    }
+
+    /// If `is_forced`, this client's changes remove a replica even if too few would be at work to
+    /// reopen after a restart.
+    #[must_use]
+    pub fn forcing(self, is_forced: bool) -> Self {
+        Self { is_forced, ..self }
     }
 
     /// The service's certificate as this client has it now.

@@ -70,7 +70,7 @@ impl Client {
         let (mut in_doubt, mut pauses) = (false, Pauses::default());
         let mut request = Request {
             path,
-            body: body.map(|json| Write::new(path, json)),
+            body: body.map(|json| Write::new(path, json, self.is_forced)),
             hold,
             grace: Duration::ZERO,
             is_repeated: false,
@@ -165,7 +165,10 @@ impl Client {
     ) -> JoinSet<Option<Bytes>> {
         let limit = self.patience.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
         let ask = |address| {
-            let (transport, body) = (self.route.transport.clone(), Write::new(path, body.clone()));
+            let (transport, body) = (
+                self.route.transport.clone(),
+                Write::new(path, body.clone(), false),
+            );
             async move {
                 let on = timeout(2 * SHORTEST_ATTEMPT, transport.checked(&address))
                     .await
@@ -193,7 +196,7 @@ impl Client {
             true => self.patience.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT),
             false => SHORTEST_ATTEMPT,
         };
-        let mut body = body.map(|json| Write::new(path, json));
+        let mut body = body.map(|json| Write::new(path, json, self.is_forced));
         let exchange = async {
             let link = transport.verified(&address, writes).await?;
             is_sent = true;

@@ -13,12 +13,17 @@ const CONDITIONAL: [&str; 2] = ["/v1/account-changes", "/v1/directory"];
 pub(crate) struct Write {
     pub(crate) json: Bytes,
     precondition: Option<Precondition>,
+    pub(crate) is_forced: bool,
 }
 
 impl Write {
-    pub(crate) fn new(path: &str, json: Bytes) -> Self {
+    pub(crate) fn new(path: &str, json: Bytes, is_forced: bool) -> Self {
         let precondition = CONDITIONAL.contains(&path).then_some(Precondition::NEW);
-        Self { json, precondition }
+        Self {
+            json,
+            precondition,
+            is_forced,
+        }
     }
 
     pub(crate) fn precondition(&self) -> Option<HeaderValue> {

@@ -16,7 +16,7 @@ use kedge_books::{Member, Principal};
 use kedge_follower::{Node, Refused};
 use kedge_peer::{self as peer, Dialer, Limits, Network, Stream};
 use kedge_protocol::Refusal;
-use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Seqno};
 use kedge_wire::{SignedCheckpoint, from_json};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,9 @@ enum Question {
     Checkpoint(Option<Seqno>),
     /// Whether the key has that role now. Release 0.3.0 hangs up on this.
     Lists(Fingerprint, Principal),
+    /// Whether the history holds a checkpoint, for a replica of that earlier identity which is listed
+    /// no more. It learns nothing of what came after. Release 0.3.0 hangs up on this.
+    Holds(Fingerprint, Checkpoint),
 }
 
 type Answer = Result<Bytes, Refusal>;
@@ -77,19 +80,59 @@ async fn answer(
         // A spare that is only prepared, and a replica that a recovery left behind, are not listed.
         (Question::Lineage(from), _) => lineages.json(&key, || service.lineage(Some(from))).await,
         (Question::Lists(key, role), _) => Ok(service.lists(&key, &role).await?.to_string().into()),
-        (Question::Checkpoint(_), Ok(None)) => Err(Refusal::new(
-            Code::UnknownKey,
-            format!("the key {key} is not listed"),
-        )),
-        (Question::Checkpoint(from), Ok(Some(caller))) => {
-            let query = Query::History(HistoryQuery::Checkpoint(from));
-            Ok(service
-                .query(caller, query)
-                .await?
-                .into_body()
-                .unwrap_or_default())
+        (Question::Holds(earlier, seen), _) => {
+            let is_held = holds(&*service, (key, earlier), seen).await?;
+            Ok(is_held.to_string().into())
         }
+        (Question::Checkpoint(_), Ok(None)) => Err(unlisted(key)),
+        (Question::Checkpoint(from), Ok(Some(caller))) => checkpoint(&*service, caller, from).await,
         (Question::Checkpoint(_), Err(closed)) => Err(closed),
+    }
+}
+
+fn unlisted(key: Fingerprint) -> Refusal {
+    Refusal::new(Code::UnknownKey, format!("the key {key} is not listed"))
+}
+
+async fn checkpoint(service: &dyn Service, caller: Principal, from: Option<Seqno>) -> Answer {
+    let query = Query::History(HistoryQuery::Checkpoint(from));
+    let answer = service.query(caller, query).await?;
+    Ok(answer.into_body().unwrap_or_default())
+}
+
+/// Rolled-back machines pay on, and a recovery gives the good one's seat to a spare. If that one could
+/// not compare roots, it would find nothing lost, and its disk would be wiped.
+async fn holds(
+    service: &dyn Service,
+    (key, earlier): (Fingerprint, Fingerprint),
+    seen: Checkpoint,
+) -> Result<bool, Refusal> {
+    let lineage = service.lineage(Some(earlier))?;
+    let mut rostered = (lineage.rosters.iter()).flat_map(|it| &it.statement.replicas);
+    let asker = (rostered.find(|it| it.key == key)).ok_or_else(|| unlisted(key))?;
+    let caller = Principal::Replica(asker.name.clone());
+    let shown = match checkpoint(service, caller, Some(seen.seqno)).await {
+        Ok(json) => from_json(&json).map_err(|_| Unanswered(None)),
+        Err(refusal) => Err(Unanswered(Some(refusal.code))),
+    };
+    let anchor = Anchor::from_pem(lineage.certificate.as_bytes()).ok();
+    let lacks = anchor.and_then(|anchor| shows_lacking(shown, &anchor, Some(seen)).ok());
+    (lacks.map(|lacks| !lacks)).ok_or_else(|| Refusal::catching_up("it cannot compare that now"))
+}
+
+/// Whether the answer to a question for a checkpoint shows that the history lacks `seen`.
+pub(super) fn shows_lacking(
+    shown: Result<SignedCheckpoint, Unanswered>,
+    anchor: &Anchor,
+    seen: Option<Checkpoint>,
+) -> Result<bool, Unanswered> {
+    match shown {
+        Ok(signed) if Checkpoint::verify(&signed.signed, anchor).is_ok() => {
+            Ok(seen.is_some_and(|seen| signed.holding(&seen, anchor).is_err()))
+        }
+        Ok(_) => Err(Unanswered(None)),
+        Err(Unanswered(Some(Code::HistoryDiverged))) => Ok(true),
+        Err(unanswered) => Err(unanswered),
     }
 }
 
@@ -142,6 +185,10 @@ impl Inquiry {
 
     pub(super) async fn lists(&self, key: Fingerprint, role: Principal) -> Option<bool> {
         self.ask(Question::Lists(key, role)).await.ok()
+    }
+
+    pub(super) async fn holds(&self, earlier: Fingerprint, seen: Checkpoint) -> Option<bool> {
+        self.ask(Question::Holds(earlier, seen)).await.ok()
     }
 
     async fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T, Unanswered> {

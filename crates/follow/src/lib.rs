@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 pub use self::inquiry::unless_inquiry;
-use self::inquiry::{Inquiry, Unanswered};
+use self::inquiry::{Inquiry, Unanswered, shows_lacking};
 pub use self::key_check::KeyCheck;
 pub use self::pins::{read_parent, write_parent};
 pub use self::witness::{Testimony, testimony};
@@ -198,29 +198,46 @@ impl Search {
         None
     }
 
-    /// Whether the successor's history holds `seen`, if any of its replicas says.
-    pub async fn holds(&self, successor: &Successor, seen: Checkpoint) -> Option<bool> {
-        let replicas = members(successor.followed.roster());
+    /// Whether the history that `followed` has gone on with holds `seen`, from this node's log of an
+    /// `earlier` identity, if any of its replicas says.
+    pub async fn holds(
+        &self,
+        followed: &Followed,
+        earlier: Fingerprint,
+        seen: Checkpoint,
+    ) -> Option<bool> {
+        let replicas = members(followed.roster());
         let ask = async |replica: &Member| {
             let inquiry = Inquiry::of_holder(self.network.clone(), replica.clone());
-            lacks(&inquiry, successor.followed.anchor(), Some(seen)).await
+            match lacks(&inquiry, followed.anchor(), Some(seen)).await {
+                Err(Stop::Later(Unanswered(Some(Code::UnknownKey)))) => {
+                    inquiry.holds(earlier, seen).await
+                }
+                lacks => lacks.ok().map(|lacks| !lacks),
+            }
         };
         let (mut turns, mut race) = (self.in_turn(&replicas), Race::new(HEAD_START));
         loop {
-            if let Ok(lacks) = race.next(|| turns.next().map(ask)).await? {
-                return Some(!lacks);
+            if let Some(is_held) = race.next(|| turns.next().map(ask)).await? {
+                return Some(is_held);
             }
         }
     }
 
-    /// The links that lead from an `earlier` identity to the one that is held, if any node has them.
-    pub async fn links_since(&self, nodes: &[Member], earlier: Fingerprint) -> Option<Vec<Link>> {
+    /// The links that lead from an `earlier` identity to the one that is held, if any node has them,
+    /// and who speaks for that one, if its certificate shows it.
+    pub async fn links_since(
+        &self,
+        nodes: &[Member],
+        earlier: Fingerprint,
+    ) -> Option<(Vec<Link>, Option<Followed>)> {
         let ask = async |node: &Member| {
             let inquiry = Inquiry::of_anyone_at(self.network.clone(), node.clone());
-            let links = inquiry.lineage_from(earlier).await?.links;
-            let back_to = Epoch(links.first()?.claims().epoch.0.checked_sub(1)?);
-            let chain = Chain::walk(&self.held, &links, back_to).ok()?;
-            (chain.key_of(back_to)?.fingerprint() == earlier).then(|| chain.links().to_vec())
+            let lineage = inquiry.lineage_from(earlier).await?;
+            let back_to = Epoch(lineage.links.first()?.claims().epoch.0.checked_sub(1)?);
+            let chain = Chain::walk(&self.held, &lineage.links, back_to).ok()?;
+            (chain.key_of(back_to)?.fingerprint() == earlier)
+                .then(|| (chain.links().to_vec(), lineage.accept(&self.held).ok()))
         };
         let asked = FuturesUnordered::from_iter(nodes.iter().map(ask));
         asked.filter_map(std::future::ready).next().await
@@ -335,14 +352,8 @@ async fn lacks(
     anchor: &Anchor,
     seen: Option<Checkpoint>,
 ) -> Result<bool, Stop<Unanswered>> {
-    match replica.checkpoint(seen.map(|seen| seen.seqno)).await {
-        Ok(signed) if Checkpoint::verify(&signed.signed, anchor).is_ok() => {
-            Ok(seen.is_some_and(|seen| signed.holding(&seen, anchor).is_err()))
-        }
-        Ok(_) => Err(Stop::Later(Unanswered(None))),
-        Err(Unanswered(Some(Code::HistoryDiverged))) => Ok(true),
-        Err(unanswered) => Err(Stop::Later(unanswered)),
-    }
+    let shown = replica.checkpoint(seen.map(|seen| seen.seqno)).await;
+    shows_lacking(shown, anchor, seen).map_err(Stop::Later)
 }
 
 /// A pinned policy counts only beside a pinned roster.

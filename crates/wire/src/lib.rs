@@ -27,6 +27,8 @@ pub use status::*;
 
 /// Keeps a late attempt at a change from undoing a later change. See [`kedge_books::Precondition`].
 pub const PRECONDITION_HEADER: &str = "kedge-precondition";
+/// With `true`, a replica is removed even if too few would be at work to reopen after a restart.
+pub const FORCE_HEADER: &str = "kedge-force";
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// The most transactions in one page.

@@ -33,6 +33,9 @@ pub struct Changer {
     pub connection: Connection,
     #[arg(skip)]
     has_changed: AtomicBool,
+    /// See [`Client::forcing`].
+    #[arg(skip)]
+    pub is_forced: bool,
 }
 
 impl Changer {
@@ -98,7 +101,7 @@ impl Changer {
     }
 
     async fn request(&self, changes: &[Change]) -> anyhow::Result<()> {
-        let client = self.connection.client()?;
+        let client = self.connection.client()?.forcing(self.is_forced);
         let short = self.leader_short_of_sites(&client, changes).await?;
         let mut request = changes.to_vec();
         if let Some(path) = &self.approved {

@@ -8,11 +8,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
-use kedge_client::wire::{Role, Status};
+use kedge_client::wire::Role;
 use kedge_client::{Change, Client, Member};
-use kedge_rules::quorum::Quorum;
-use kedge_rules::removal;
-use kedge_store::ReplicaId;
 use kedge_trust::Code;
 use serde_json::json;
 
@@ -79,11 +76,12 @@ pub enum Mirror {
 impl Replica {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let is_checked = matches!(self, Self::Remove { force: false, .. });
-        let (old, new, changer) = match self {
+        let (old, new, mut changer) = match self {
             Self::Add { name, changer } => (None, Some(name), changer),
             Self::Remove { name, changer, .. } => (Some(name), None, changer),
             Self::Replace { old, new, changer } => (Some(old), Some(new), changer),
         };
+        changer.is_forced = !is_checked;
         let connection = &changer.connection;
         anyhow::ensure!(old != new, "a replica cannot replace itself");
         let client = connection.client()?;
@@ -119,9 +117,6 @@ impl Replica {
             }
         }
         let removing = old.clone().filter(|name| find(&listed, name).is_ok());
-        if let Some(name) = removing.as_ref().filter(|_| is_checked) {
-            check_disks_left(&client, &listed, name).await?;
-        }
         let mut removing = removing.map(|name| Change::RemoveReplica { name });
         // One approval serves one request, so an approved replacement is asked for all at once.
         let at_once = changer.only_plans() || changer.is_approved();
@@ -157,33 +152,6 @@ impl Replica {
             format_args!("The voters are {}.", voters.join(", ")),
         )
     }
-}
-
-/// Refuses a removal after which one more restart could close the service until a recovery.
-async fn check_disks_left(
-    client: &Client,
-    listed: &[Member],
-    leaving: &str,
-) -> Result<(), Refusal> {
-    let id = |member: &Member| ReplicaId::of(&member.key);
-    let statuses = join_all(listed.iter().map(|replica| client.status(&replica.url))).await;
-    let idle = (listed.iter().zip(statuses))
-        .filter(|(_, status)| !status.as_ref().is_ok_and(Status::serves));
-    let idle = Vec::from_iter(idle.map(|(replica, _)| replica));
-    let staying = listed.iter().filter(|replica| replica.name != leaving);
-    let now = Quorum::new([listed.iter().map(id).collect()]);
-    let next = Quorum::new([staying.map(id).collect()]);
-    let works = |voter: &ReplicaId| idle.iter().all(|replica| id(replica) != *voter);
-    if idle.is_empty() || !removal::leaves_too_few_disks(&now, &next, works) {
-        return Ok(());
-    }
-    let message = format!(
-        "without {leaving}, too few replicas would be at work to reopen after a restart. These are \
-         not at work: {}. Start, replace or remove them first. If {leaving} must go now, as when its \
-         keys are stolen, add --force",
-        Vec::from_iter(idle.iter().map(|replica| replica.name.as_str())).join(", ")
-    );
-    Err(Refusal::new(Code::ChangeRefused, message))
 }
 
 /// Waits until the leader's voters are as wanted. Catching up takes as long as it takes.

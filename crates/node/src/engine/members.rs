@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kedge_books::Member;
-use kedge_protocol::{CallRoll, Request as _};
+use kedge_books::{Change, Directory, Member};
+use kedge_protocol::{CallRoll, Refusal, Request as _};
 use kedge_rules::quorum::Quorum;
+use kedge_rules::removal;
 use kedge_store::{Membership, ReplicaId};
-use kedge_trust::{Roster, RosterEntry};
+use kedge_trust::{Code, Roster, RosterEntry};
 use openraft::ChangeMembers;
 use tokio::time::sleep;
 
@@ -25,6 +26,8 @@ use super::sequencer::Proposal;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A replica that is only busy may miss one.
+const ROLLS_BEFORE_REFUSAL: usize = 3;
 
 pub async fn run(engine: Arc<Engine>) {
     let mut handover = Handover::default();
@@ -149,6 +152,40 @@ async fn would_work(
         .filter_map(|(id, ok)| ok.then_some(id))
         .collect();
     Quorum::new([voters.clone()]).may_commit(|id| working.contains(id))
+}
+
+impl Engine {
+    /// Refuses `changes` after which one more restart could close the service until a recovery. A
+    /// replica that they add counts, since none that works leaves before that one votes.
+    pub async fn check_removals(&self, changes: &[Change]) -> Result<(), Refusal> {
+        // With too few sites nothing is confirmed, and the request may be the one to mend that.
+        let _ = self.catch_up().await;
+        let listed = self.core.directory.load_full();
+        let mut after = Directory::clone(&listed);
+        for change in changes {
+            let _the_leader_judges_that = after.apply(change);
+        }
+        let quorum = |of: &Directory| Quorum::new([by_id(of.replicas()).into_keys().collect()]);
+        let (now, next) = (quorum(&listed), quorum(&after));
+        let mut idle = Vec::from_iter(listed.replicas());
+        for _ in 0..ROLLS_BEFORE_REFUSAL {
+            let mut work = join_all(idle.iter().map(|it| is_cleared(self, it)))
+                .await
+                .into_iter();
+            idle.retain(|_| work.next() == Some(false));
+            let works = |id: &ReplicaId| idle.iter().all(|it| ReplicaId::of(&it.key) != *id);
+            if idle.is_empty() || !removal::leaves_too_few_disks(&now, &next, works) {
+                return Ok(());
+            }
+        }
+        let message = format!(
+            "too few replicas would be at work to reopen after a restart. These are not at work: {}. \
+             Start, replace or remove them first. If a replica must go now, as when its keys are \
+             stolen, add --force, or the header `Kedge-Force: true`",
+            Vec::from_iter(idle.iter().map(|replica| replica.name.as_str())).join(", ")
+        );
+        Err(Refusal::new(Code::ChangeRefused, message))
+    }
 }
 
 async fn is_cleared(engine: &Engine, member: &Member) -> bool {

@@ -30,6 +30,7 @@ const LEAST_GAIN: Duration = Duration::from_millis(2);
 /// A leader that has been neither given work nor asked for a commit point for this long cannot be called.
 const UNCALLED: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const HUNG_DISK: Duration = Duration::from_secs(5);
 
 pub async fn run(engine: Arc<Engine>) {
     let (mut streak, mut seen, mut last_use) = (0, None, Instant::now());
@@ -60,7 +61,10 @@ async fn better_voter(engine: &Engine, is_uncalled: bool) -> Option<(ReplicaId, 
     if !engine.is_leading() {
         return None;
     }
-    let serves = engine.has_majority() && engine.shortfall().is_none();
+    let quorum = engine.log_summary().quorum;
+    let serves = engine.has_majority()
+        && engine.shortfall().is_none()
+        && !core.log.release.lacks_disks(&quorum);
     let trouble = (core.log.release.is_stuck().then_some("its disk hangs"))
         .or(is_uncalled.then_some("no other node seems able to call it"));
     let own_site = directory.named_site(&core.host.setup.name);
@@ -69,7 +73,7 @@ async fn better_voter(engine: &Engine, is_uncalled: bool) -> Option<(ReplicaId, 
         return None;
     }
     let applied = core.applied.borrow().entry;
-    let voters = engine.log_summary().quorum.after_change();
+    let voters = quorum.after_change();
     let call = CommitTime.under(core.identity);
     let ask = async |voter: &Member| {
         let id = ReplicaId::of(&voter.key);
@@ -96,10 +100,25 @@ async fn better_voter(engine: &Engine, is_uncalled: bool) -> Option<(ReplicaId, 
 }
 
 impl Engine {
+    /// For how long the disk has kept a write waiting, if that makes it of no help to a commit.
+    pub fn hung_for(&self) -> Option<Duration> {
+        Some(self.core.ledger.writer.waited()).filter(|waited| *waited >= HUNG_DISK)
+    }
+
+    /// Refuses unless this node could help to commit a block.
+    ///
+    /// A leader reaches three of six, and one of those has restarted. If that one counted, the leader
+    /// would stay, commit nothing, and so never vouch for it.
+    pub fn ping(&self) -> Result<(), Refusal> {
+        (self.core.clearance() == Clearance::Cleared && self.hung_for().is_none())
+            .then_some(())
+            .ok_or_else(|| Refusal::catching_up("this node could not store a block now"))
+    }
+
     /// How long this replica would wait for the network, for each block, if it led.
     pub async fn commit_time(&self) -> Result<Duration, Refusal> {
         let unfit = || Refusal::catching_up("this replica could not lead now");
-        if self.core.clearance() != Clearance::Cleared || self.core.signer().is_none() {
+        if self.ping().is_err() || self.core.signer().is_none() {
             return Err(unfit());
         }
         let (membership, sites) = (self.membership(), Sites::of(&self.core.directory.load()));

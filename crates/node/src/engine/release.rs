@@ -238,6 +238,12 @@ impl Release {
         Some(self.led.lock().directory.as_ref()?.0.clone())
     }
 
+    /// Whether the voters that have answered lately, with disks that do not hang, are no majority.
+    pub fn lacks_disks(&self, quorum: &Quorum) -> bool {
+        let led = self.led.lock();
+        !quorum.may_commit(|id| *id == self.own || led.is_answering(id))
+    }
+
     /// Whether too few sites have answered lately, however new this leader is.
     pub fn lacks_sites(&self) -> bool {
         self.led.lock().lacks_sites(self.own)

@@ -275,7 +275,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
                 .sign_evidence(inclusion)
                 .map(|receipt| receipt.to_bytes()),
         ),
-        ServiceCall::Ping(_) => Ping::reply(Ok(())),
+        ServiceCall::Ping(_) => Ping::reply(engine.ping()),
         ServiceCall::CommitTime(_) => CommitTime::reply(engine.commit_time().await),
         ServiceCall::Confirm(Confirm(time)) => Confirm::reply(engine.confirm_to(time.0).await),
         ServiceCall::Evidence(OwnEvidence(seqno)) => OwnEvidence::reply(Ok(engine

@@ -22,7 +22,7 @@ use kedge_rules::discard;
 use kedge_rules::safeguards::Safeguard;
 use kedge_store::{Entry, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, BlockHeader, Checkpoint, Lineage, Link, Pins};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Fingerprint, Followed, Lineage, Link, Pins};
 use tokio::time::sleep;
 
 use super::operators::changes_in;
@@ -45,7 +45,7 @@ impl Replica {
     /// Looks for a successor of `anchor`, for as long as that is the anchor.
     pub(super) async fn follow(self: &Arc<Self>, anchor: &Anchor) -> Infallible {
         let (search, mut applied) = (self.search_for_successor(anchor), None);
-        let mut has_compared = false;
+        let (mut has_compared, mut has_noted) = (false, false);
         for turn in 1.. {
             sleep(LOOK_EVERY).await;
             let mut commits = false;
@@ -72,31 +72,41 @@ impl Replica {
             if found.is_none() && commits {
                 self.heed_witnesses(anchor).await;
             }
-            let mut trouble = None;
+            let (mut trouble, mut went_on) = (None, None);
             if let Some(found) = found {
                 trouble = self.adopt(anchor, &search, &found).await.err();
                 if !has_compared && (trouble.is_some() || search.halt().is_some()) {
-                    let (held, is_whole) = match trouble {
-                        Some(_) => (Vec::new(), true),
-                        None => self.compare_with(&search, &found).await,
-                    };
-                    has_compared = is_whole;
-                    if is_whole || turn % COMPARISONS_TRIED == 0 {
-                        self.set_aside_beyond(found.lineage.links, held).await;
-                    }
+                    let is_left_out = trouble.is_some();
+                    let (links, followed) = (found.lineage.links, Some(found.followed));
+                    went_on = Some((anchor.fingerprint(), links, followed, is_left_out));
                 }
             }
             // It was given the new certificate by hand, and may have no place under it.
             let earlier = (self.host.durable_state.get().opened)
                 .filter(|opened| *opened != anchor.fingerprint() && self.running().is_none());
-            if let Some(earlier) = earlier.filter(|_| !has_compared)
+            if let Some(earlier) = earlier.filter(|_| !has_compared && went_on.is_none())
                 && self.host.setup.vault.get(&anchor.fingerprint()).is_none()
-                && let Some(links) = search
+                && let Some((links, followed)) = search
                     .links_since(&self.with_noted_mirrors(nodes).await, earlier)
                     .await
             {
-                has_compared = true;
-                self.set_aside_beyond(links, Vec::new()).await;
+                went_on = Some((earlier, links, followed, true));
+            }
+            if let Some((earlier, links, followed, is_left_out)) = went_on {
+                // Replicas of release 0.3.0 never answer one that is left out.
+                let is_due = turn % COMPARISONS_TRIED == 0 || is_left_out && !has_noted;
+                if is_due || !is_left_out {
+                    let mut held = Answers::new();
+                    if let Some(followed) = &followed {
+                        (held, has_compared) = self
+                            .compare_with(&search, (earlier, &links, followed))
+                            .await;
+                    }
+                    if is_due || has_compared {
+                        has_noted = true;
+                        self.set_aside_beyond(links, held).await;
+                    }
+                }
             }
             (search.alarm().into_iter()).for_each(|alarm| self.host.alarm(alarm));
             let trouble = trouble.map(|why| why.message);
@@ -160,14 +170,18 @@ impl Replica {
     ///
     /// Rolled-back disks pay more than they lost, and are then recovered. The link ends beyond the
     /// good disk's log, and shows nothing of what that holds.
-    async fn compare_with(&self, search: &Search, found: &Successor) -> (Answers, bool) {
+    async fn compare_with(
+        &self,
+        search: &Search,
+        (earlier, links, followed): (Fingerprint, &[Link], &Followed),
+    ) -> (Answers, bool) {
         let mut answers = Answers::new();
         while answers.len() < MOST_COMPARED {
-            let (host, links) = (self.host.clone(), found.lineage.links.clone());
+            let (host, links) = (self.host.clone(), links.to_vec());
             let known = answers.clone();
             let next = offload(move || lost::next_to_compare(&*host.setup.disk, &links, &known));
             let Ok(Some(own)) = next.await else { break };
-            match search.holds(found, own).await {
+            match search.holds(followed, earlier, own).await {
                 Some(is_held) => answers.push((own, is_held)),
                 None => return (answers, false),
             }

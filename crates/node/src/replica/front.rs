@@ -1,12 +1,11 @@
 //! A replica as its callers see it. It answers only while it is open: verified, and cleared.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use kedge_api::query::{self, Answer, Query};
 use kedge_api::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
-use kedge_books::{Directory, Precondition, Principal, Request, View};
+use kedge_books::{Change, Directory, Precondition, Principal, Request, View};
 use kedge_follow as follow;
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::{Refusal, Reply};
@@ -16,9 +15,6 @@ use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
 use super::maintenance::describe_archive;
 use super::{Replica, Running};
 use crate::engine::Engine;
-
-/// A disk that keeps one write waiting this long is of no help to a commit.
-const HUNG_DISK: Duration = Duration::from_secs(5);
 
 impl query::ReadState for Engine {
     async fn read<T: Send>(&self, read: impl FnOnce(&View) -> T + Send) -> T {
@@ -55,8 +51,7 @@ impl Running {
 
     /// The others may commit without this replica, which then answers as if all were well.
     fn hung_disk(&self) -> Option<String> {
-        let waited = self.engine.core.ledger.writer.waited();
-        (waited >= HUNG_DISK).then(|| {
+        self.engine.hung_for().map(|waited| {
             format!(
                 "the disk has not finished a write for {} s, so this node stores no payment; mend \
                  or replace it",
@@ -224,6 +219,14 @@ impl Service for Replica {
         let (directory, running) = (self.known_directory()?, self.running()?);
         let policy = directory.lineage().policy_of(&running.engine.core.identity);
         policy.map(|policy| policy.version)
+    }
+
+    async fn check_removals(&self, changes: &[Change]) -> Result<(), Refusal> {
+        let is_removal = |change: &Change| matches!(change, Change::RemoveReplica { .. });
+        match changes.iter().any(is_removal) {
+            true => self.open()?.engine.check_removals(changes).await,
+            false => Ok(()),
+        }
     }
 
     async fn submit_with(
