@@ -138,3 +138,24 @@ def test_an_account_that_is_often_named_and_never_moves_has_a_past(site):
     require(is_indexed(service), "no index")
     account = service.ask(f"/v1/accounts/T?as_of={mark}", seconds=LONG)[1]
     expect(account.get("balance") == 1, "a balance of 1", account)
+
+
+def test_a_cursor_at_the_end_of_a_lost_segment_reads_on(site):
+    service = site.service(names=ONE)
+    _, lost, _, _ = (post(service, [payment("A", "B")] * 1000) for _ in range(4))
+    data = service.data("replica1")
+
+    def starts_without_it():
+        saved = service.status("replica1").get("snapshot_seqno") or 0
+        return saved > lost and lost in sealed_ends(data)
+
+    require(within(LONG, starts_without_it), "no later snapshot")
+    cursor = service.ask(f"/v1/transactions?from={lost}&limit=1", seconds=LONG)[1]["cursor"]
+    service.stop()
+    next(data.glob(f"ledger/*-{lost:020}-*")).unlink()
+    service.start()
+
+    by_seqno = service.ask(f"/v1/transactions?limit=5&from={lost + 1}", seconds=20)
+    expect(by_seqno[0] == 200, "a page by seqno", by_seqno)
+    status, reply = service.ask(f"/v1/transactions?limit=5&cursor={cursor}", seconds=5)
+    expect(reply.get("transactions") == by_seqno[1]["transactions"], "that page", (status, reply))

@@ -10,7 +10,7 @@ Before the ledger had passed it, the cursor got `history_lost` with the ledger's
 which names no seqno. A cursor of release 0.3.0 has no root, and is refused only while the ledger is short of it.
 
 **Cost.** A page by cursor takes a second read, with a consistency proof, unless the ledger has not moved.
-It is a 503 if the cursor's last transaction is in a segment that cannot be read.
+It is a 503 if the cursor's last transaction is within a segment that cannot be read.
 
 **Test.** `field/test_cursors_after_a_rollback.py`.
 

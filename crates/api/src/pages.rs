@@ -1,5 +1,6 @@
 //! `GET /v1/transactions`: a page of the ledger, and the feed that waits for one.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,10 +59,13 @@ pub(super) async fn transactions(
                 page.start = Start::Cursor(place.proved());
                 continue;
             }
-            (Answer::HistoryLost(_), Some(Place { cursor, .. }), _)
-                if cursor.was_read_under(api.service.status().fingerprint) =>
+            (Answer::HistoryLost(loss), Some(place), _)
+                if place
+                    .cursor
+                    .was_read_under(api.service.status().fingerprint)
+                    || parted_before(&api, &mut caller, place, loss.after).await? =>
             {
-                return Err(cursor.diverged().into());
+                return Err(place.cursor.diverged().into());
             }
             // Every disk is rolled back, and the ledger grows past the reader's place again. It would
             // keep payments that no longer exist, and miss those that took their seqnos.
@@ -117,6 +121,11 @@ async fn is_kept(api: &Api, caller: &mut Caller, place: Place) -> Result<bool, A
         Ok(answer) => answer.into_body()?,
         Err(error) => match Code::named(&error.0.code) {
             Code::HistoryDiverged | Code::BadRequest => return Ok(false),
+            // No proof starts in a lost segment, but the next one has the root at which that ended.
+            Code::HistoryUnread => {
+                let here = place_after(api, caller, place, seen.seqno).await?;
+                return here.checkpoint().map(|here| here == seen).ok_or(error);
+            }
             _ => return Err(error),
         },
     };
@@ -124,6 +133,39 @@ async fn is_kept(api: &Api, caller: &mut Caller, place: Place) -> Result<bool, A
         seqno, root, proof, ..
     } = read(&body)?;
     Ok(Checkpoint { seqno, root }.holds(&seen, &proof).is_ok())
+}
+
+/// Whether a reader that has passed `kept` was on another history there. Times never decrease
+/// along one, so it was if the ledger's `kept` is later than the last that it read.
+///
+/// Every disk is rolled back, the ledger grows again, and a loss is accepted. Told to undo only what
+/// follows that loss, the reader would keep payments that the rollback took.
+async fn parted_before(
+    api: &Api,
+    caller: &mut Caller,
+    place: Place,
+    kept: Seqno,
+) -> Result<bool, ApiError> {
+    Ok(
+        place.time().is_some()
+            && place_after(api, caller, place, kept).await?.time() > place.time(),
+    )
+}
+
+/// Where `reader` would stand in this ledger after `seqno`, which an empty page gives.
+async fn place_after(
+    api: &Api,
+    caller: &mut Caller,
+    reader: Place,
+    seqno: Seqno,
+) -> Result<Place, ApiError> {
+    let empty = HistoryQuery::Page(PageQuery {
+        start: Start::Cursor(reader.moved_after(seqno)),
+        limit: 0,
+        filter: Filter::default(),
+    });
+    let page: Page = read(&ask(api, caller, Query::History(empty)).await?.into_body()?)?;
+    page.cursor.parse().map_err(unreadable)
 }
 
 /// Puts back the losses that the first read passed, since a read by cursor names none.
@@ -144,8 +186,12 @@ fn with_losses(mut answer: Answer, losses: Vec<PassedLoss>) -> Result<Answer, Ap
 
 /// A mirror has its answers from a replica.
 fn read<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
-    let unreadable = |why| format!("this node cannot read a replica's answer; try another: {why}");
-    from_json(body).map_err(|why| ApiError::new(Code::CatchingUp, unreadable(why)))
+    from_json(body).map_err(unreadable)
+}
+
+fn unreadable(why: impl Display) -> ApiError {
+    let message = format!("this node cannot read a replica's answer; try another: {why}");
+    ApiError::new(Code::CatchingUp, message)
 }
 
 fn wait(seconds: Option<f64>) -> Result<Duration, ApiError> {

@@ -5,13 +5,14 @@
 //! the identity under which it was read, and that identity's successor says where it ended.
 //! A successor may also have kept more than it can vouch for. So the cursor that a reader is given
 //! has the root of what it has read, by which it goes on if that is all there. That root also
-//! shows a rollback of every disk, which leaves the identity as it was.
+//! shows a rollback of every disk, which leaves the identity as it was. Its time shows one
+//! that lies before a recorded loss, when the root would differ either way.
 
 use std::fmt;
 use std::str::FromStr;
 
 use kedge_protocol::Refusal;
-use kedge_trust::{Checkpoint, Code, Endorsement, Epoch, Fingerprint, Hash, Link, Seqno};
+use kedge_trust::{Checkpoint, Code, Endorsement, Epoch, Fingerprint, Hash, Link, Seqno, Time};
 use serde::{Deserialize, Serialize};
 
 /// Banks store cursors, so these fields and their order are a format.
@@ -28,12 +29,14 @@ pub struct Cursor {
     uncut: Seqno,
 }
 
-/// A cursor as a reader has it. Release 0.3.0 gives no root, and passes over one.
+/// A cursor as a reader has it. Release 0.3.0 gives no root or time, and passes over them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Place {
     pub cursor: Cursor,
     /// The ledger's at the last seqno that the reader has been told about.
     pub(super) root: Option<Hash>,
+    /// That transaction's. It is given only with a root.
+    pub(super) time: Option<Time>,
 }
 
 const VERSION: u8 = 1;
@@ -76,10 +79,15 @@ impl Lineage<'_> {
         self.epoch.0.saturating_sub(self.links.len() as u64) <= epoch.0
     }
 
-    pub fn check(&self, cursor: &Cursor) -> Result<(), Loss> {
+    /// Where the next page starts, or what the reader has lost.
+    pub fn check(&self, cursor: &Cursor) -> Result<Result<Seqno, Loss>, Refusal> {
         let mut claims = self.links.iter().map(Link::claims);
         let kept = match claims.find(|claims| claims.epoch.0 - 1 == cursor.epoch.0) {
             Some(successor) if short(successor.previous.fingerprint()) == cursor.identity => {
+                // A recovery that knew of no loss cannot say where this one began.
+                if successor.lost_after().is_none() && cursor.seen > successor.last {
+                    return Err(cursor.diverged());
+                }
                 Loss::at(successor)
             }
             // Its own identity is short of it only if every disk was rolled back. That may have
@@ -100,7 +108,9 @@ impl Lineage<'_> {
                 }
             }
         };
-        (cursor.seen <= kept.after).then_some(()).ok_or(kept)
+        Ok((cursor.seen <= kept.after)
+            .then_some(cursor.next)
+            .ok_or(kept))
     }
 
     /// Oldest first, and so lowest first.
@@ -161,6 +171,18 @@ impl Place {
             ..self.cursor
         }
     }
+
+    /// The same, moved to just after `seqno`.
+    pub(crate) fn moved_after(&self, seqno: Seqno) -> Cursor {
+        Cursor {
+            next: seqno.next(),
+            ..self.proved()
+        }
+    }
+
+    pub(crate) fn time(&self) -> Option<Time> {
+        self.time
+    }
 }
 
 fn short(identity: Fingerprint) -> [u8; 8] {
@@ -177,7 +199,14 @@ fn check_bytes(fields: &[u8]) -> [u8; CHECK_BYTES] {
 impl fmt::Display for Place {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut fields = postcard::to_stdvec(&self.cursor).expect("a cursor is plain data");
-        fields.extend(self.root.iter().flat_map(|root| root.0));
+        if let Some(root) = self.root {
+            fields.extend(root.0);
+            fields.extend(
+                self.time
+                    .iter()
+                    .flat_map(|time| time.millis().to_le_bytes()),
+            );
+        }
         // The letter keeps a spreadsheet from taking it for a number.
         write!(
             formatter,
@@ -196,9 +225,11 @@ impl FromStr for Place {
             let bytes = hex::decode(text.strip_prefix('c')?).ok()?;
             let (fields, check) = bytes.split_last_chunk()?;
             let (cursor, rest) = postcard::take_from_bytes::<Cursor>(fields).ok()?;
-            let root = rest.first_chunk().copied().map(Hash);
+            let (root, rest) = rest.split_first_chunk().unzip();
+            let (root, time) = (root.copied().map(Hash), rest.and_then(<[u8]>::first_chunk));
+            let time = time.map(|millis| Time::from_millis(u64::from_le_bytes(*millis)));
             let is_whole = *check == check_bytes(fields) && cursor.version == VERSION;
-            is_whole.then_some(Self { cursor, root })
+            is_whole.then_some(Self { cursor, root, time })
         };
         read().ok_or("the cursor is not one that a page gave; pass it exactly as it came")
     }
@@ -217,8 +248,9 @@ mod tests {
             end: Seqno(500),
         };
         let cursor = lineage.cursor(Seqno(301));
-        for root in [None, Some(Hash([9; 32]))] {
-            let place = Place { cursor, root };
+        let (root, time) = (Some(Hash([9; 32])), Some(Time::from_millis(1 << 40)));
+        for (root, time) in [(None, None), (root, None), (root, time)] {
+            let place = Place { cursor, root, time };
             let stored = place.to_string();
             assert_eq!(stored[..33], *"c01ad02ac02030707070707070707ac02");
             assert_eq!(stored.parse(), Ok(place));

@@ -154,7 +154,14 @@ impl Ledger {
             // Without a root a cursor only errs early, which is no reason to refuse the page.
             seen => self.history.root_at(seen).ok().flatten(),
         });
-        Place { cursor, root }
+        // A feed at the ledger's end does not wait for the archive.
+        let time = root.and_then(|_| match cursor.seen {
+            seen if seen == self.history.seqno() => {
+                self.history.on_own_disk().time_of(seen).ok()?
+            }
+            seen => self.history.time_of(seen).ok()?,
+        });
+        Place { cursor, root, time }
     }
 
     fn select(
@@ -255,7 +262,7 @@ impl Ledger {
         Ok(match (start, reader) {
             (Start::Cursor(cursor), _) => {
                 let links = self.links_back_to(cursor.epoch())?;
-                self.lineage(&links).check(&cursor).map(|()| cursor.next)
+                self.lineage(&links).check(&cursor)?
             }
             (Start::From(from), Some(bank)) if from > Seqno(1) => {
                 let links = self.links_back_to(Epoch(0))?;

@@ -56,8 +56,27 @@ impl History {
         Ok(Consistency::Proof(proof))
     }
 
-    /// The root that the ledger had at a size from which [`History::consistency`] gives a proof.
+    /// The root that the ledger had at a size from which [`History::consistency`] gives a proof,
+    /// or at which a segment ends that cannot be read.
     pub fn root_at(&self, size: Seqno) -> Result<Option<Hash>, Error> {
+        self.root_by_last(size)
+            .or_else(|unread| self.root_by_next(size).map(Some).ok_or(unread))
+    }
+
+    /// The root from which the next segment starts, if one does at that size.
+    fn root_by_next(&self, size: Seqno) -> Option<Hash> {
+        let start = match &self.open.head().start {
+            start if start.seqno() == size => start.clone(),
+            _ => {
+                let segment = self.reader().segment(&self.sealed_top(), size.next());
+                segment.ok()?.start().frontier().clone()
+            }
+        };
+        let is_salted = Transaction::is_salted(&self.leaf(size.next()).ok()??);
+        (start.seqno() == size && is_salted).then(|| start.root())
+    }
+
+    fn root_by_last(&self, size: Seqno) -> Result<Option<Hash>, Error> {
         Ok(match self.inclusion(size)? {
             Some(last) if self.is_salted_at(size)? => {
                 let hash = merkle::leaf_hash(&last.leaf);
