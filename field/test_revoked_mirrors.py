@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from bank_programs import Desk
-from rig import LONG, THREE, program, require, within
+from rig import LONG, THREE, expect, program, require, within
 from test_client_doubts import lying, stolen
 
 from kedge import Unavailable
@@ -17,6 +17,17 @@ import json, sys
 from kedge import Client
 with Client(**json.loads(sys.argv[1])) as bank:
     print(json.dumps({"balance": bank.account("B").balance}))
+"""
+
+BARE_READER = """
+import json, sys
+sys.modules["cryptography"] = None
+from kedge import Client, KedgeError
+try:
+    with Client(**json.loads(sys.argv[1])) as bank:
+        print(bank.account("B").balance)
+except KedgeError as error:
+    print(repr(error))
 """
 
 
@@ -54,3 +65,26 @@ def test_a_bank_that_reaches_only_a_mirror_reads_there(isolated_site):
         [sys.executable, "-c", READER, json.dumps(desk.settings(), default=str)],
     ):
         assert json.loads(subprocess.check_output(reader, group=group))["balance"] == 3
+
+
+def test_python_without_its_dependencies_does_not_believe_a_revoked_mirror(site):
+    service = site.service(names=(*THREE, "mirror1"))
+    desk, files = Desk(service, site.dir / "desk", THREE), stolen(service, "mirror1", site.dir)
+    forged = service.ask("/v1/accounts/B", seconds=LONG)[1] | {"balance": 777}
+    status = within(LONG, lambda: service.status("mirror1"))
+    service.operate("mirror", "revoke", "mirror1")
+    service.kill()
+
+    with lying(*files, lambda _, path: (200, forged if "/accounts/" in path else status)) as url:
+        settings = json.dumps(desk.settings(urls=[url], patience=5), default=str)
+        read = subprocess.check_output([sys.executable, "-c", BARE_READER, settings], text=True)
+    expect("does not say that it is a replica" in read, "no balance", read)
+
+
+def test_python_without_its_dependencies_passes_a_mirror_for_a_replica(site):
+    service = site.service(names=(*THREE, "mirror1"))
+    service.pay(3)
+    desk = Desk(service, site.dir / "desk", ("mirror1", *THREE))
+    settings = json.dumps(desk.settings(), default=str)
+    read = subprocess.check_output([sys.executable, "-c", BARE_READER, settings], text=True)
+    expect(read.strip() == "3", "the balance", read)

@@ -14,7 +14,12 @@ replica, so a bank that reaches only mirrors loses nothing. With no proof the mi
 | Certificates that expire | They would make reads depend on clocks, and those already issued would last |
 
 **Cost.** Three confirmed round trips from the mirror to a replica, for each connection and minute. A new signed
-statement and a new call. Until the mirrors and replicas are upgraded, an upgraded client reads at replicas only. The
-Python client without its dependencies verifies no signature, and is not protected.
+statement and a new call. Until the mirrors and replicas are upgraded, an upgraded client reads at replicas only.
+
+## Python without its dependencies
+
+It verifies no signature but the handshake's, so it still believed the thief. A replica's certificate now has the subject `Kedge replica`, and that
+client calls no other node. Marking the mirrors' would have left those already issued. Checking the first roster by its hash needs no library, but would
+end at the first change of replicas. It costs that client the mirrors, and replicas that are not upgraded.
 
 **Tests.** `field/test_revoked_mirrors.py`, `crates/client/tests/calls/checkpoints.rs`.

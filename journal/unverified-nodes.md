@@ -15,7 +15,6 @@ to a write from another node than a replica moves the call on. Before it reads f
 replica `GET /v1/nodes/KEY`. Listing mirrors in the signed policy was not tried: the thief could serve an old one.
 
 **Cost.** One more connection for each connection to a mirror, again each minute, and a second's wait if every replica
-is dark. A client that reaches no replica, or only those of release 0.3.0, believed the mirror, until [mirrors brought the proof](revoked-mirrors.md). The Python
-client without its dependencies still does, since it cannot tell a mirror from a replica.
+is dark. A client that reaches no replica, or only those of release 0.3.0, believed the mirror, until [mirrors brought the proof](revoked-mirrors.md).
 
 **Tests.** `field/test_client_doubts.py`, `crates/client/tests/calls/checkpoints.rs`.

@@ -35,6 +35,8 @@ ATTEMPTS = 3
 """A check is overtaken when another adopts the successor first, or a late reply is stored."""
 LONGEST_REFUSAL = 2.0
 """A balancer leaves an open connection where it is, even at a replica that is cut off."""
+REPLICA = ((("commonName", "Kedge replica"),),)
+"""The subject of the certificate that a holder of the service key issues to itself."""
 
 
 class Disqualified(Exception):
@@ -230,6 +232,13 @@ class Check:
                 advice = f"{why}, so after a recovery put the new one in {self._file}"
                 raise NotSent(f"{error}; {advice}") from error
             self._open(None)
+        # A mirror's certificate outlasts its revocation, and a thief of its key gives any balance.
+        if held.has_unread_roster and self.link and self.link.subject != REPLICA:
+            self.close()
+            raise NotSent(
+                f"the certificate of {self.url} does not say that it is a replica, and "
+                f"{CANNOT_FOLLOW}. Call a replica, or install the package's dependencies"
+            )
         return self._under == held
 
     def _open(self, identity: Identity | None) -> None:

@@ -148,6 +148,8 @@ class Link:
             raise kind(f"{url}: {error}") from error
         beat()
         self.certificate: bytes = self._http.sock.getpeercert(binary_form=True) or b""
+        self.subject = (self._http.sock.getpeercert() or {}).get("subject")
+        """None unless the certificate has verified."""
 
     def __enter__(self) -> Self:
         return self

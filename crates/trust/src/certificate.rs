@@ -246,9 +246,19 @@ impl ServiceKey {
     /// A DER server certificate for a node's own key, which chains to [`ServiceKey::certificate`].
     /// Each host is a DNS name or an IP address.
     pub fn issue(&self, subject_spki_der: &[u8], hosts: &[String]) -> Result<Vec<u8>> {
+        self.issue_to("Kedge node", subject_spki_der, hosts)
+    }
+
+    /// The same for a replica, which holds this key itself. A client that can check no signature
+    /// beyond the handshake's tells it by its name from a mirror, whose key may have been revoked.
+    pub fn issue_own(&self, subject_spki_der: &[u8], hosts: &[String]) -> Result<Vec<u8>> {
+        self.issue_to("Kedge replica", subject_spki_der, hosts)
+    }
+
+    fn issue_to(&self, name: &str, subject_spki_der: &[u8], hosts: &[String]) -> Result<Vec<u8>> {
         let issue = || {
             let mut params = CertificateParams::new(hosts)?;
-            params.distinguished_name = common_name("Kedge node");
+            params.distinguished_name = common_name(name);
             params.is_ca = IsCa::ExplicitNoCa;
             params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];

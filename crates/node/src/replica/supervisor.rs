@@ -108,7 +108,7 @@ impl Replica {
     /// Shows callers a certificate from the anchor's key, or none.
     pub(super) fn certify(&self, key: Option<&ServiceKey>) {
         let setup = &self.host.setup;
-        let issue = |key: &ServiceKey| key.issue(&setup.spki, &setup.hosts);
+        let issue = |key: &ServiceKey| key.issue_own(&setup.spki, &setup.hosts);
         let issued = key
             .map(issue)
             .transpose()
