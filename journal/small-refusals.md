@@ -9,3 +9,9 @@ Found by models, testing the reads and the operator's tools.
 | After `policy --site "replica1=New York"`, `init --add` refused `cluster.toml` | Sites were checked as names of files, which they are not | The file takes what the ledger takes | `field/test_site_names.py` |
 
 **Cost.** A connection can hold 48 KiB more while a head arrives.
+
+## A head that is not read
+
+A model, testing the reads, found that a head over 64 KiB, or with over 100 headers, gets a 431 with no error body. The HTTP library writes that
+reply before any of Kedge's code sees the request, and has no hook for it. A higher limit only moves the line, and lets each connection hold more. So the API's page says what
+happens, and `test_a_head_that_is_not_read_gets_a_bare_431_and_applies_nothing` checks it.
