@@ -210,7 +210,7 @@ def test_rejected_rows_are_paid_as_they_were_saved(site, service, desk):
     padded = {"from": "P", "to": "B", "amount": 1, "currency": "EUR", "reference": " 007 "}
     files = {
         "address.csv": HEADER.replace(",", ";") + '\nP;B;1;EUR;"Acme, Inc.\n1, High St, Leeds"',
-        "twins.csv": HEADER + "\nA,P,1,EUR,funds\nP,B,1,EUR,fee\nP,B,1,EUR,fee",
+        "twins.csv": HEADER + "\nA,P,1,EUR,funds\nP,B,1,EUR,fee\nP,B,1,EUR,fee\n",
         "padded.json": json.dumps([padded]),
     }
     saved = site.dir / "rejected.csv"

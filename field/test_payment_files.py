@@ -2,7 +2,8 @@
 
 import re
 
-from rig import expect, known_issue
+import pytest
+from rig import expect, kedge
 
 HEADER = "from,to,amount,currency,reference"
 
@@ -29,19 +30,24 @@ def test_bad_row_in_a_file_with_windows_line_ends(site):
     expect(re.search(r"(line|row) 37\b", refusal.text), "a refusal that names line 37", refusal)
 
 
-def test_a_file_that_is_cut_off_in_an_amount(site):
+@pytest.mark.parametrize(
+    "whole",
+    ["from,to,currency,amount\nA,B,EUR,1250\n", f"{HEADER}\nA,B,1250,EUR,invoice 1250\n"],
+    ids=["amount", "reference"],
+)
+def test_a_file_that_is_cut_off_in_its_last_cell(site, whole):
+    """With a shorter reference the row is another, and the whole file would pay it again."""
     service, file = site.service(), site.dir / "run.csv"
-    file.write_text("from,to,currency,amount\nA,B,EUR,1250\n"[:-3])
+    file.write_text(whole[:-3])
     refusal = service.as_bank("pay", "--file", file)
     expect(refusal.names("end its last line"), "a refusal that says what to do", refusal)
-    file.write_text(f"{HEADER}\nA,B,1250,EUR,saved with no last line end")
-    expect(service.as_bank("pay", "--file", file).ok, "the usual order to be read", "a refusal")
+    file.write_text(whole)
+    expect(service.as_bank("pay", "--file", file).ok, "the whole file to be read", "a refusal")
     expect(service.balance() == 1250, "1250 to be paid", service.balance())
 
 
-@known_issue("it has the bytes of a whole file that was saved with no last line end")
-def test_a_file_that_is_cut_off_in_a_reference(site):
-    service, file = site.service(), site.dir / "run.csv"
-    file.write_text(f"{HEADER}\nA,B,1,EUR,invoice 1250\n"[:-3])
-    service.as_bank("pay", "--file", file)
-    expect(service.balance() == 0, "nothing to be paid", service.balance())
+def test_a_file_of_accounts_that_is_cut_off_in_an_id(site):
+    service, file = site.service(), site.dir / "accounts.csv"
+    file.write_text("bank,currency,id\nbank,EUR,P1250\n"[:-3])
+    refusal = kedge("open-accounts", "--file", file, "--dir", service.office)
+    expect(refusal.names("end its last line"), "a refusal that says what to do", refusal)

@@ -18,9 +18,11 @@ cell was no fix, for the same reason. It costs a `'` in text such as `a; -5`. Th
 end. RFC 4180 allows that, and so do editors and any program that joins its lines. The bytes are the same, so a reader must refuse
 both or neither.
 
-A file of payments now refuses both if that cell is an amount or an account, and says to end the last line. The cost falls only on
-files whose columns are not in the manual's order. The test is `test_a_file_that_is_cut_off_in_an_amount`.
+Both are refused, with the advice to end the last line, if that cell could mean something else: an amount, an account, a reference, or any cell of a new account.
 
-Demanding every last line end would refuse ordinary files as people save them. So a file that is cut off in a reference still
-reads as whole, and pays the right money under a shorter text; `test_a_file_that_is_cut_off_in_a_reference` is marked as a known issue. A cut
-currency is refused or rejected. A cut at a line end, which only leaves rows out, cannot be seen by any rule; JSON shows every cut.
+References were let through at first, because files are often saved so, and the right money moves. But the row is then another: when the whole
+file comes, that row is paid again. A refusal costs a line end, and a program that joins its lines must be changed once. The tests are
+`test_a_file_that_is_cut_off_in_its_last_cell` and `test_a_file_of_accounts_that_is_cut_off_in_an_id`.
+
+A payment's cut currency is refused or rejected. A cut at a line end leaves a whole file of fewer rows, which no rule can see. Each is
+paid rightly, and the whole file is then refused with the lines that were paid. JSON shows every cut.

@@ -24,8 +24,8 @@ const QUOTED_CHARS: usize = 80;
 pub trait Row: DeserializeOwned {
     /// The API's field names. A file has them in any order, and may leave out those with defaults.
     const COLUMNS: &[(&str, Cell)];
-    /// Those in which the beginning of a cell, taken for all of it, moves the wrong money, or freezes the
-    /// wrong account.
+    /// Those in which the beginning of a cell, taken for all of it, is valid and means something else.
+    /// A row whose reference was cut is also paid again when the whole file comes.
     const NEVER_CUT: &[&str] = &[];
 
     fn check(&self) -> anyhow::Result<()> {
@@ -48,7 +48,7 @@ impl Row for Payment {
         ("currency", Cell::Text),
         ("reference", Cell::Text),
     ];
-    const NEVER_CUT: &[&str] = &["from", "to", "amount"];
+    const NEVER_CUT: &[&str] = &["from", "to", "amount", "reference"];
 
     fn check(&self) -> anyhow::Result<()> {
         Ok(self.borrowed().check()?)
@@ -62,6 +62,7 @@ impl Row for NewAccount {
         ("currency", Cell::Text),
         ("credit_limit", Cell::Amount),
     ];
+    const NEVER_CUT: &[&str] = &["id", "bank", "currency", "credit_limit"];
 
     /// An account is never closed, so an id that nobody could type again is refused.
     fn check(&self) -> anyhow::Result<()> {
@@ -84,7 +85,7 @@ impl Row for AccountChange {
         ("credit_limit", Cell::Amount),
         ("frozen", Cell::YesOrNo),
     ];
-    const NEVER_CUT: &[&str] = &["id"];
+    const NEVER_CUT: &[&str] = &["id", "credit_limit"];
 
     fn check(&self) -> anyhow::Result<()> {
         Ok(AccountChange::check(self)?)
@@ -421,8 +422,8 @@ mod tests {
         assert_eq!(plain.as_ref().unwrap()[0].from, "007");
         for saved in [
             "FROM;To;Amount;CURRENCY;Reference\r\n007;B;1250;EUR;a, b\r\n;;;;\r\n",
-            "sep=;\r\nfrom;to;amount;currency;reference\r\n007;B;1250;EUR;a, b",
-            "from\tto\tamount\tcurrency\treference\n007\tB\t0001250\tEUR\ta, b",
+            "sep=;\r\nfrom;to;amount;currency;reference\r\n007;B;1250;EUR;\"a, b\"",
+            "from\tto\tamount\tcurrency\treference\n007\tB\t0001250\tEUR\ta, b\n",
             ",,,,\n\nfrom, to, amount, currency,reference\n007 , B\u{a0}, 1250, EUR,\"a, b\"\n,,\n",
             ",reference,currency,amount,to,from,\r,\"a, b\",EUR,\"1250\",B,007,\r",
         ] {
@@ -458,9 +459,10 @@ mod tests {
     }
 
     #[test]
-    fn an_amount_or_an_account_is_never_read_in_part() {
+    fn a_cell_is_never_read_in_part() {
         for file in [
             "from,to,currency,amount\r\nA,B,EUR,1250\r\n",
+            "from,to,amount,currency,reference\nA,B,1,EUR,invoice 1250\n",
             "amount,currency,from,to\n1,EUR,A,B12\n",
             "amount;currency;to;from\r1;EUR;\"B\";A12\r",
         ] {
