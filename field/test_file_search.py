@@ -197,3 +197,27 @@ def test_a_file_is_paid_while_only_a_follower_can_read_the_archive(site):
     desk, words = Desk(site, service), ("--file", payment_file(site.dir / "day.csv", ["day"]))
     # The follower may not have caught up at first.
     expect(within(LONG, lambda: desk.pay(*words).ok), "a payment", "none")
+
+
+def test_rot_beside_an_old_file_stops_that_file_alone(site):
+    """The hole takes the end of the file's request."""
+    service = site.service(names=ONE, snapshot_every=10_000)
+    desk, data = Desk(site, service), service.data("replica1")
+    old, new = (("--file", payment_file(site.dir / it, invoices(5000, it))) for it in "ab")
+    require(desk.pay(*old).ok, "the old file")
+    post(service, [payment("A", "B", "after")] * 100)
+    ends = [post(service, [payment("A", "B")] * 8000) for _ in range(4)]
+    is_saved = lambda: (service.status("replica1").get("snapshot_seqno") or 0) > ends[0]  # noqa: E731
+    require(within(LONG, is_saved), "no later snapshot")
+    with a_week_later(service):
+        service.stop()
+        segment = next(it for it in data.glob("ledger/*.segment") if b"a 2500" in it.read_bytes())
+        rotten = bytearray(segment.read_bytes())
+        rotten[rotten.index(b"after")] ^= 1
+        segment.chmod(0o600)
+        segment.write_bytes(rotten)
+        service.start()
+        before, done = service.balance(), desk.pay(*old)
+        expect(code(done) == "history_unread", "a refusal", done.text[:500])
+        expect((done := desk.pay(*new)).ok, "another file to be paid", done.text[:500])
+        expect_paid(service, before + 5000)

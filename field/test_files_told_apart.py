@@ -16,7 +16,7 @@ from desk import (
     ledger,
     payment_file,
 )
-from rig import expect, known_issue, release, require
+from rig import LONG, expect, release, require
 from test_paying_storm import Storm
 from test_times import clocks_off_by
 
@@ -122,7 +122,6 @@ def test_equal_rows_that_were_rejected_in_two_requests(site, service, desk):
     expect_paid(service, REQUEST + 3)
 
 
-@known_issue("the lost payment's number is given out again, and its rerun reports the new one")
 def test_an_equal_payment_on_a_named_channel_after_an_accepted_loss(site):
     storm, words = Storm(site, 0), (*ONE, "--channel", "desk")
     desk, backup = storm.desks[0], storm.service.back_up(site.dir / "backup")
@@ -130,6 +129,40 @@ def test_an_equal_payment_on_a_named_channel_after_an_accepted_loss(site):
     storm.lose(backup)
     require(lost.ok and desk.pay(*words).ok, "a payment before the loss, and one after")
     expect_paid(storm.service, 1 + desk.pay(*words, *advice(lost.text)).ok)
+
+
+def test_numbers_on_a_named_channel_across_two_losses(site):
+    """A number reports what was kept, and sends what was lost unless another may have it now."""
+    storm, words, paid = Storm(site, 0), (*ONE, "--channel", "desk"), 0
+    desk, other = storm.desks
+    for name in ("first", "second"):
+        kept = desk.pay(*words)
+        backup = storm.service.back_up(site.dir / name)
+        lost = [advice(desk.pay(*words).text) for _ in range(3)]
+        storm.lose(backup)
+        expect(desk.pay(*words, *advice(kept.text)).json == kept.json, "what was kept", kept)
+        expect(desk.pay(*words, *lost[0]).ok, "the first that was lost to be sent", lost)
+        # It uses up the second's number, and holds the third's.
+        held = other.cut_short(*words)
+        codes = [code(desk.pay(*words, *flags)) for flags in lost]
+        expect(codes == [None, "sequence_conflict", "sequence_conflict"], "two refusals", codes)
+        expect(other.pay(*words, *held).ok, "the other desk's payment", held)
+        expect(not desk.pay(*ONE, *held).ok, "a refusal without the channel", held)
+        expect_paid(storm.service, paid := paid + 3)
+
+
+def test_a_lane_is_not_used_again_after_an_accepted_loss(site):
+    """The bank has all its lanes, so each new desk takes one of them."""
+    storm, row = Storm(site, 0), {"from": "A", "to": "X", "amount": 1, "currency": "EUR"}
+    lanes = [f"command-line-{100_000_000 + 16 * each}" for each in range(256)]
+    for lane in lanes:
+        request = {"channel": lane, "sequence": 1, "payments": [row]}
+        require(storm.service.ask("/v1/payments", request, seconds=LONG)[0] == 200, "a lane")
+    desk, other = storm.desks
+    require(desk.pay(*ONE).json["channel"] in lanes, "a lane to be used again")
+    storm.lose(storm.service.back_up(site.dir / "backup"))
+    used = {it.pay(*ONE).json["channel"] for it in (desk, other)}
+    expect(used.isdisjoint(lanes), "lanes that no lost payment had", used)
 
 
 def test_runs_of_again_that_a_loss_took_are_each_sent_again(site):
@@ -194,3 +227,13 @@ def test_again_goes_on_past_another_file_that_shares_a_row(site, service, desk):
     done = trap.run.outcome()
     expect(done.ok, "the long file to be paid", done)
     expect_paid(service, REQUEST + 2)
+
+
+def test_a_rerun_of_again_that_is_overtaken_by_its_own_rest(site, service, desk):
+    words = (*file(site, "long", [*STANDING, "last"]), "--again")
+    trap = desk.trapped(*words, *desk.cut_short(*words, at=2))
+    require(Desk(site, service, "other").pay(*file(site, "rest", ["last"])).ok, "its rest")
+    trap.open()
+    done = trap.run.outcome()
+    expect(code(done) == "already_sent", "a refusal", done.text[:500])
+    expect_paid(service, REQUEST + 1)

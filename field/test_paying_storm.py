@@ -168,14 +168,16 @@ class Storm:
         """Each is an equal payment, and is due."""
         self.begin_round()
         words, desks = (*ONE, *flags), [self.random.choice(self.desks) for _ in faults]
-        backup = "loss" in faults and self.service.back_up(self.site.dir / "singles")
+        backup = "loss" in faults and self.service.back_up(self.site.dir / f"singles{self.start}")
         runs = [(it, self.suffer(it, words, what)) for it, what in zip(desks, faults, strict=True)]
         if backup:
             self.lose(backup)
         told = set()
         for desk, done in self.random.sample(runs, len(runs)):
-            if code(done) == "unavailable" or (backup and done.ok):
-                done = desk.pay(*words, *advice(done.text) * done.ok)
+            # One that is killed may have printed its result first.
+            is_told = "results" in done.json and code(done) is None
+            if code(done) == "unavailable" or (backup and is_told):
+                done = desk.pay(*words, *advice(done.text) * is_told)
             told.add(self.finish(desk, words, done).json["results"][0]["seqno"])
             self.release()
         counts = len(told), self.settled()[""]
@@ -201,4 +203,5 @@ def test_every_equal_payment_that_is_due_is_made(site, seed):
     storm.singles_round(mixed([*mild, *mild, "outage"], 9))
     storm.singles_round(mixed([*mild, "outage"], 5), "--channel", "both")
     storm.singles_round(mixed([*mild, "loss"], 5))
+    storm.singles_round(mixed([*mild, "loss"], 5), "--channel", "both")
     require(storm.service.opens(LONG), "the service did not open again")

@@ -29,6 +29,9 @@ A rerun of `--again` is refused if another file has since paid one of the rows t
 attacking this, had a running command stop half paid for that reason, and was advised to type the same again. A command that is under way now goes
 on, and the refusal says from which line to make a new file.
 
+Another model found that any conflict counted as being under way. A rerun that another desk overtook with the very rest of its file, before
+it had got a request in, paid that rest again. Only an answer to its own rows counts now (`test_a_rerun_of_again_that_is_overtaken_by_its_own_rest`).
+
 | tried on paper | why not |
 | --- | --- |
 | end every file with a short request | tells a finished file from a longer one, but not two that are cut short |
@@ -43,9 +46,7 @@ on, and the refusal says from which line to make a new file.
 when a desk first uses a named channel, after a reboot or a recovery, and whenever another has used it since. `--again` with no number refuses
 while the file's last run is unfinished, where 0.3.0 finished that run.
 
-**What is left.** A number on a named channel is the channel's own, as programs written for 0.3.0 expect. After an accepted loss a new equal
-payment can take one that was printed before it, and the old one's rerun then reports the new one. A number that held the epoch and the seqno of
-the request before would be exact, but `sequence` would then no longer be the one that the ledger lists, which is what `--channel` is given for. A desk that runs 0.3.0 writes no labels.
+**What is left.** A desk that runs 0.3.0 writes no labels.
 
 **Tests.** `field/test_files_told_apart.py`; `test_a_daily_file_whose_first_request_never_changes`; the storm's
 `test_every_equal_payment_that_is_due_is_made`; and `plan/tests.rs`, which interleaves runs against a model ledger.

@@ -38,7 +38,6 @@ something is unread (`test_a_file_is_paid_while_only_a_follower_can_read_the_arc
 0.3.0's files serve for accounts and references meanwhile. A file's rows cross the link twice. A replica of 0.3.0 has no search,
 so there the command reads all of the bank's five days. The figures are in `docs/performance/banks.md`.
 
-**What is left.** A file that 0.3.0 sent padded, and that comes back without the spaces after five days, is not known: its channel is named by
-the padded text. A bank with a file in a segment that is lost for good must give `--again` for each new file.
+**What is left.** A bank with a file in a segment that is lost for good must give `--again` for each new file.
 
 **Tests.** `field/test_file_search.py`, and `test_last_weeks_file_with_padded_references`.

@@ -20,7 +20,7 @@ use anyhow::{Context, bail};
 use kedge_books::limits::MAX_CHANNELS;
 use kedge_client::wire::files;
 use kedge_client::{Client, Error, Payment, Settings};
-use kedge_trust::{Code, Hash};
+use kedge_trust::{Code, Fingerprint, Hash};
 use rand::seq::IndexedRandom;
 use serde_json::json;
 
@@ -32,6 +32,10 @@ const LANE_LENGTH: u64 = 10_000_000;
 const MOST_LANES: usize = 256;
 /// So does one with this many channels, since its gateways may need the rest.
 const MOST_CHANNELS: usize = MAX_CHANNELS * 3 / 4;
+/// Lanes are divided among so many epochs in turn.
+const GENERATIONS: u64 = 16;
+/// Even then each of those has this many, so that commands which run at once seldom meet.
+const LEAST_LANES: usize = 16;
 
 /// A lane and a number on it, as one number for `--sequence`. It is good on any machine.
 #[derive(Clone, Copy)]
@@ -55,6 +59,10 @@ impl Ticket {
 
     pub fn sequence(self) -> u64 {
         self.0 % LANE_LENGTH
+    }
+
+    fn generation(self) -> u64 {
+        self.0 / LANE_LENGTH % GENERATIONS
     }
 }
 
@@ -100,7 +108,9 @@ impl Desk {
     /// A number that no other command has, or will have.
     pub async fn ticket(&self, client: &Client) -> Result<Ticket, Error> {
         while let Some(free) = self.take(LANE_PREFIX).and_then(Ticket::parse) {
-            if client.sequence(&free.channel()).await? + 1 == free.sequence() {
+            if client.sequence(&free.channel()).await? + 1 == free.sequence()
+                && free.generation() == generation(client)
+            {
                 return Ok(free);
             }
         }
@@ -111,8 +121,15 @@ impl Desk {
             });
             let lanes = Vec::from_iter(lanes);
             let is_full = lanes.len() >= MOST_LANES || channels.len() >= MOST_CHANNELS;
-            let Some((channel, next)) = lanes.choose(&mut rand::rng()).filter(|_| is_full) else {
-                let new = Ticket(rand::random_range(LANES) * LANE_LENGTH + 1);
+            let (now, has_room) = (generation(client), channels.len() < MAX_CHANNELS);
+            let used = lanes
+                .iter()
+                .filter(|it| it.1.generation() == now || !has_room);
+            let used = Vec::from_iter(used);
+            let is_full = is_full && (used.len() >= LEAST_LANES || !has_room);
+            let Some((channel, next)) = used.choose(&mut rand::rng()).filter(|_| is_full) else {
+                let lane = rand::random_range(LANES) / GENERATIONS * GENERATIONS + now;
+                let new = Ticket(lane * LANE_LENGTH + 1);
                 match lanes.iter().any(|(channel, _)| **channel == new.channel()) {
                     true => continue,
                     false => return Ok(new),
@@ -131,12 +148,12 @@ impl Desk {
 
     /// The number that an earlier command left on a named channel. None outlasts a recovery, after
     /// which another desk may come by the same.
-    pub fn take_on(&self, client: &Client, channel: &str) -> Option<u64> {
-        self.take(&named(client, channel))
+    pub fn take_on(&self, identity: Fingerprint, channel: &str) -> Option<u64> {
+        self.take(&named(identity, channel))
     }
 
-    pub fn leave_on(&self, client: &Client, channel: &str, next: u64) {
-        self.put(&named(client, channel), next);
+    pub fn leave_on(&self, identity: Fingerprint, channel: &str, next: u64) {
+        self.put(&named(identity, channel), next);
     }
 
     /// Only one command can remove a file.
@@ -178,27 +195,38 @@ impl Desk {
     }
 }
 
-fn named(client: &Client, channel: &str) -> String {
-    short_hash(json!([client.anchor().fingerprint(), channel])) + "-"
+fn named(identity: Fingerprint, channel: &str) -> String {
+    short_hash(json!([identity, channel])) + "-"
+}
+
+/// That of the lanes on which the service's present identity gives out numbers.
+///
+/// A recovery loses a lane's last payments, and its numbers go to new ones. A lost payment is run
+/// again with its ticket, and hears "settled" of a new one that is equal.
+fn generation(client: &Client) -> u64 {
+    (client.anchor().minted_for()).map_or(0, |(_, epoch)| epoch.0 % GENERATIONS)
 }
 
 /// Uses up a number with a request that equals no other and is always rejected, so that none which
 /// is still on its way can be applied. False if another request had the number first.
 pub async fn void(client: &Client, channel: &str, sequence: u64) -> Result<bool, Error> {
+    let account = format!("kedge pay {:x}", rand::random::<u128>());
     let payment = Payment {
-        from: "kedge pay".into(),
-        to: "kedge pay".into(),
+        from: account.clone(),
+        to: account,
         amount: 1,
         currency: "XXX".into(),
-        reference: format!(
-            "not a payment: uses up a number ({:x})",
-            rand::random::<u128>()
-        ),
+        reference: void_reference(channel),
     };
     match client.pay(channel, sequence, &[payment]).await {
         Err(error) if error.code() == Code::SequenceConflict => Ok(false),
         answer => answer.map(|_| true),
     }
+}
+
+/// Every release must write it alike, since [`named`](super::named) looks for it.
+pub fn void_reference(channel: &str) -> String {
+    format!("not a payment: uses up a number on {channel}")
 }
 
 fn short_hash(fields: serde_json::Value) -> String {

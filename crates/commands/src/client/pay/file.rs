@@ -10,9 +10,10 @@ use kedge_trust::{Code, Seqno};
 use serde_json::json;
 
 use super::desk::{self, Desk};
-use super::label::{Labels, hash_of};
-use super::plan::{Asked, Channel, FORMER, Plan, SHARED, Step, plan, runs};
+use super::label::Labels;
+use super::plan::{Asked, Channel, FORMER, Holds, Plan, SHARED, Step, plan, runs};
 use super::record::Reader;
+use super::respelled;
 use super::results::Results;
 use super::turn::Turn;
 use crate::output::{Output, Refusal};
@@ -31,14 +32,16 @@ pub async fn pay(
     results: &mut Results<'_>,
     out: Output,
 ) -> anyhow::Result<()> {
-    // Where 0.3.0 and earlier releases sent this file, unless they were given a channel.
-    let own = format!("file-{}", hash_of(results.payments.iter().cloned()));
+    let own = respelled::channel_of(results.payments.iter().cloned());
     let named = named.filter(|name| ![SHARED_CHANNEL, &own].contains(name));
     let names = [Some(SHARED_CHANNEL), named, Some(&own)];
     let channels = names.into_iter().flatten().map(|name| Channel {
         name: name.into(),
         last: 0,
-        is_own: name == own,
+        holds: match name == own {
+            true => Holds::ThisFile,
+            false => Holds::AnyFile,
+        },
     });
     let requests = &requests(results.payments);
     let labels = &Labels::new(requests);
@@ -130,11 +133,12 @@ impl Sender<'_> {
             }
             // Whatever this attempt meets, an earlier run's may be on its way under that number.
             results.in_doubt = true;
+            let known = results.answers.len();
             if self.send_rest(channel, run, sent, results).await? {
                 results.in_doubt = false;
                 return Ok(());
             }
-            asked.is_under_way = true;
+            asked.is_under_way |= results.answers.len() > known;
             may_try = self.turn.note_overtaken().await?;
         }
     }
@@ -221,7 +225,7 @@ fn refusal(step: Step, asked: Asked, results: &Results<'_>, new_run: u64) -> Ref
              paid now. {}--sequence {first} {}sends the rest. Only if all are due once more, give \
              --again with the number {new_run}",
             results.answers.len(),
-            match channel.starts_with(FILE_CHANNELS) {
+            match channel == SHARED_CHANNEL || (asked.again && channel.starts_with(FILE_CHANNELS)) {
                 true => "",
                 false => "It may be another file's, which began alike. If it is this one's, ",
             },

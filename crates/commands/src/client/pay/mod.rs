@@ -7,8 +7,10 @@
 mod desk;
 mod file;
 mod label;
+mod named;
 mod plan;
 mod record;
+mod respelled;
 mod results;
 mod search;
 mod single;

@@ -49,8 +49,16 @@ pub struct Channel {
     pub name: String,
     /// The number of its last request, read before any of the payments.
     pub last: u64,
-    /// Whether it is named by this file's hash, and so carries no other.
-    pub is_own: bool,
+    pub holds: Holds,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Holds {
+    AnyFile,
+    /// It is named by the hash of this file, or of a copy that was saved otherwise.
+    ThisFile,
+    /// It is that of a file that was cut short, and began as this one does.
+    OneAlike,
 }
 
 pub struct Request {
@@ -70,7 +78,7 @@ pub struct Asked {
     pub again: bool,
     /// Whether the flag was given all the same, so that the number can only be 0.3.0's.
     pub is_former: bool,
-    /// Whether this command has begun to send. Nobody pays the rest of a file that is still going.
+    /// Whether this command has got a request in. Nobody pays the rest of a file that is still going.
     pub is_under_way: bool,
     /// The number, if it is one that a labelled run of this file may have.
     pub run: Option<u64>,
@@ -195,7 +203,7 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     if let Some(run) = runs.pop().filter(|run| !is_finished(run)) {
         let first = run.requests[0];
         // Last week's equal file is another. So may be one that 0.3.0 sent on a named channel.
-        let is_this_one = record.channels[first.channel].is_own
+        let is_this_one = record.channels[first.channel].holds == Holds::ThisFile
             || (run.number.is_some() && record.is_recent(&first.rows[0].1));
         let mut plan = go_on(run, &[]);
         if !is_this_one && !matches!(plan.step, Step::Settled(_)) {
@@ -303,7 +311,7 @@ fn settled(
 impl Channel {
     /// Whether a run of 0.3.0 on it would be known after five days.
     pub fn may_have_old_run(&self, asked: Asked) -> bool {
-        self.last > 0 && (self.is_own || asked.sequence.is_some())
+        self.last > 0 && (self.holds != Holds::AnyFile || asked.sequence.is_some())
     }
 }
 

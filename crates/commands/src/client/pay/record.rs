@@ -9,10 +9,8 @@ use kedge_trust::{Code, Seqno, Time};
 
 use super::label::{self, Labels};
 use super::plan::{self, Asked, Channel, Record, Request, SHARED, Step, Value};
+use super::respelled;
 use super::search::{self, Span, compared};
-
-/// How many of its rows lead to a file that is older than five days, and has no labels.
-const PROBES: usize = 8;
 
 pub struct Reader<'a> {
     client: &'a Client,
@@ -79,6 +77,11 @@ impl<'a> Reader<'a> {
             let step = plan::plan(&self.parts, &self.record, asked).step;
             if !asked.has_number() && matches!(step, Step::Sent | Step::Settled(_)) {
                 return Ok(());
+            }
+            if end.can_search {
+                let mut found = respelled::channels(self.client, self.requests).await?;
+                found.retain(|it| self.record.channels.iter().all(|own| own.name != it.name));
+                self.record.channels.extend(found);
             }
         }
         if let Some(begun) = self.beginning(asked).await?
@@ -171,12 +174,13 @@ impl<'a> Reader<'a> {
     async fn note_unread(&mut self, unread: Vec<Unread>, asked: Asked) -> Result<(), Error> {
         let record = &mut self.record;
         let (shared, others) = record.channels.split_first().expect("it is the first");
+        let is_own = |row| self.values.contains_key(&compared(row));
         let holes = BTreeMap::from_iter(unread.into_iter().map(|it| ((it.first, it.last), it)));
         for hole in holes.into_values() {
             let (channel, all) = ((&*shared.name, shared.last), Span::Since(Time::UNSET));
             if hole.until.is_none_or(|until| until >= record.since)
                 || others.iter().any(|it| it.may_have_old_run(asked))
-                || !search::has_none_in(self.client, channel, &all, hole).await?
+                || !search::has_none_in(self.client, channel, &all, hole, is_own).await?
             {
                 record.unread.push(hole.first..=hole.last);
             }
@@ -234,13 +238,8 @@ impl<'a> Reader<'a> {
             Some(_) => Time::UNSET,
         };
         let rows = self.requests[0];
-        let wanted = if asked.again && !is_new_run {
-            0
-        } else {
-            PROBES
-        };
-        let places =
-            BTreeSet::from_iter((0..wanted).map(|at| at * (rows.len() - 1) / (PROBES - 1)));
+        let places = search::probes(rows.len()).filter(|_| !asked.again || is_new_run);
+        let places = BTreeSet::from_iter(places);
         let probes = BTreeSet::from_iter(places.iter().map(|&at| self.parts[0][at]));
         let which = SearchRequest {
             payments: places.iter().map(|&at| rows[at].clone()).collect(),

@@ -12,6 +12,8 @@ use kedge_trust::{Code, Seqno, Time};
 
 /// In milliseconds. Spans a long weekend, and stops short of last week's run of the same rows.
 const LATELY: u64 = 5 * 24 * 60 * 60 * 1000;
+/// How many of its rows lead to a file that is older than five days, and has no labels.
+const PROBES: usize = 8;
 
 /// Is shown each payment that a search meets, perhaps more than once.
 pub type Note<'a> = &'a mut (dyn FnMut(&RecordedPayment, PaymentResult) + Send);
@@ -29,6 +31,8 @@ pub struct End {
     /// Five days before its time.
     pub lately: Time,
     pub beyond: Span,
+    /// False for a replica that can only list all of the bank's payments.
+    pub can_search: bool,
 }
 
 /// A payment as it is compared.
@@ -41,13 +45,16 @@ pub fn compared(mut payment: Payment) -> Payment {
 /// so would any bank once the ledger's time had leapt. So the earlier of the two counts.
 pub async fn end(client: &Client) -> anyhow::Result<End> {
     let now = Time::from(SystemTime::now());
-    let (time, cursor) = match client.search(&SearchRequest::default()).await {
+    let found = client.search(&SearchRequest::default()).await;
+    let can_search = found.is_ok();
+    let (time, cursor) = match found {
         Err(error) if is_former(&error) => former::end(client, now).await?,
         found => found.map(|it| (it.time.unwrap_or(Time::UNSET), Some(it.cursor)))?,
     };
     Ok(End {
         lately: Time::from_millis(time.min(now).millis().saturating_sub(LATELY)),
         beyond: Span::Beyond(cursor),
+        can_search,
     })
 }
 
@@ -120,13 +127,18 @@ pub async fn first_use(client: &Client, channel: &str, lately: Time) -> Result<T
     Ok(since)
 }
 
-/// Whether the `last` requests of a files' channel all lie outside `hole`. They are numbered without
-/// a gap, so they do if the last before it and the first after it are neighbours.
+/// Whether `hole` has no part of a request on a files' channel whose rows may all be `sought`. The
+/// `last` requests are numbered without a gap, so none lies within it if the last before it and the
+/// first after it are neighbours.
+///
+/// Rot takes a few hundred seqnos, so those two may reach into it. Last month's file begins before
+/// it, is not found whole, and would be paid again.
 pub async fn has_none_in(
     client: &Client,
     (channel, last): (&str, u64),
     span: &Span,
     hole: Unread,
+    sought: impl Fn(Payment) -> bool,
 ) -> Result<bool, Error> {
     let (mut before, mut after) = (0, last + 1);
     while before + 1 < after {
@@ -138,7 +150,28 @@ pub async fn has_none_in(
             _ => return Ok(false),
         }
     }
+    let edges = [(before, Seqno(hole.first.0 - 1)), (after, hole.last.next())];
+    for (sequence, edge) in edges.into_iter().filter(|it| (1..=last).contains(&it.0)) {
+        let rows = request(client, (channel, sequence), span, false).await?;
+        if rows.contains_key(&edge) && rows.into_values().all(&sought) {
+            return Ok(false);
+        }
+    }
     Ok(true)
+}
+
+/// The failure of a search for one payment that met `hole`.
+pub fn unknown(hole: &Unread) -> Error {
+    let last = format!(
+        "the service cannot read the seqnos from {} to {}, which may hold this payment",
+        hole.first, hole.last
+    );
+    Error::OutcomeUnknown { last }
+}
+
+/// The places of the few rows by which a request of so many is looked for in all of history.
+pub fn probes(rows: usize) -> impl Iterator<Item = usize> {
+    (0..PROBES).map(move |at| at * (rows - 1) / (PROBES - 1))
 }
 
 impl Span {

@@ -11,6 +11,7 @@ use kedge_client::{Client, Error, Payment};
 use kedge_trust::{Code, Time};
 
 use super::desk::{self, Desk, Ticket};
+use super::named::{self, Named};
 use super::results::Results;
 use super::search::{self, Span};
 use crate::output::{Output, Refusal};
@@ -33,11 +34,11 @@ struct Place {
 }
 
 impl Place {
-    fn on(channel: &str, sequence: u64) -> Self {
+    fn on(channel: &str, number: u64) -> Self {
         Self {
             channel: channel.into(),
-            sequence,
-            number: sequence,
+            sequence: Named::parse(number).map_or(number, Named::sequence),
+            number,
         }
     }
 }
@@ -65,7 +66,8 @@ impl Single<'_> {
         };
         let _turn = self.desk.turn(self.client, channel).await?;
         let (next, started) = (self.client.sequence(channel).await? + 1, Instant::now());
-        let mut own = (self.desk.take_on(self.client, channel)).filter(|own| *own == next);
+        let mut identity = self.client.anchor().fingerprint();
+        let mut own = (self.desk.take_on(identity, channel)).filter(|own| *own == next);
         loop {
             let next = match own.take() {
                 Some(next) => next,
@@ -74,11 +76,13 @@ impl Single<'_> {
                 None => {
                     let next = self.client.sequence(channel).await? + 1;
                     own = (desk::void(self.client, channel, next).await?).then_some(next + 1);
+                    identity = self.client.anchor().fingerprint();
                     continue;
                 }
             };
-            if self.send(&Place::on(channel, next), true, results).await? {
-                self.desk.leave_on(self.client, channel, next + 1);
+            let place = Place::on(channel, named::number(identity, next));
+            if self.send(&place, true, results).await? {
+                self.desk.leave_on(identity, channel, next + 1);
                 return Ok(());
             }
             results.request = None;
@@ -92,6 +96,14 @@ impl Single<'_> {
         number: u64,
         results: &mut Results<'_>,
     ) -> anyhow::Result<()> {
+        let given = Named::parse(number);
+        if given.is_some() && named.is_none() {
+            let message = format!(
+                "{number} is the number of a payment on a named channel, so nothing was sent. Add \
+                 the --channel that it was printed with"
+            );
+            bail!(Refusal::new(Code::BadRequest, message));
+        }
         let place = match Ticket::parse(number) {
             Some(ticket) => ticket.into(),
             None => Place::on(named.unwrap_or(DEFAULT_CHANNEL), number),
@@ -100,7 +112,11 @@ impl Single<'_> {
         if named.is_none() && place.sequence == number {
             self.check_is_not_a_lanes(number).await?;
         }
-        if !self.send(&place, false, results).await? {
+        let is_lost = match given {
+            Some(given) => given.is_lost(self.client, &place.channel).await?,
+            None => false,
+        };
+        if is_lost || !self.send(&place, false, results).await? {
             let message = format!(
                 "the ledger has no such payment as request {number}, and that number cannot be \
                  taken now. If it is the last that was printed for this payment, nothing was paid: \
@@ -210,12 +226,7 @@ impl Single<'_> {
         };
         let unread = search::find(self.client, [which], &Span::Since(since), &mut note).await?;
         match unread.first() {
-            Some(hole) if found.is_none() => Err(Error::OutcomeUnknown {
-                last: format!(
-                    "the service cannot read the seqnos from {} to {}, which may hold this payment",
-                    hole.first, hole.last
-                ),
-            }),
+            Some(hole) if found.is_none() => Err(search::unknown(hole)),
             _ => Ok(found),
         }
     }

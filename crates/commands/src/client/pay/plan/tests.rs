@@ -62,7 +62,10 @@ impl Ledger {
         let channel = |name: &str| Channel {
             name: name.into(),
             last: 0,
-            is_own: name == "own",
+            holds: match name {
+                "own" => Holds::ThisFile,
+                _ => Holds::AnyFile,
+            },
         };
         let mut record = Record {
             channels: vec![channel("shared"), channel("own")],

@@ -1,0 +1,85 @@
+//! The number that is printed for a payment on a channel that the user names.
+//!
+//! A recovery loses request 7. A new, equal payment is given 7 again. The first is run again with
+//! its number, and hears "settled" of the second. So the number also says under which identity it
+//! was given out.
+//!
+//! Under each identity, the first command on a channel [uses up](desk::void) a number, and all
+//! others come after that. So a number is still its payment's unless a lower one has been used up
+//! since its identity ended.
+
+use std::ops::Range;
+
+use kedge_books::RecordedPayment;
+use kedge_client::wire::{PaymentResult, SearchRequest};
+use kedge_client::{Client, Error};
+use kedge_trust::{Fingerprint, Time};
+
+use super::desk;
+use super::search::{self, Span};
+
+/// With these two a number has 15 digits, and so is no lane's or run's.
+const IDENTITIES: Range<u64> = 100_000..1_000_000;
+const CHANNEL_LENGTH: u64 = 1_000_000_000;
+
+/// An identity and a sequence, as one number for `--sequence`.
+#[derive(Clone, Copy)]
+pub struct Named(u64);
+
+/// The number to print. Only a gateway's channel is too long for more than its sequence.
+pub fn number(identity: Fingerprint, sequence: u64) -> u64 {
+    match sequence < CHANNEL_LENGTH {
+        true => short(identity) * CHANNEL_LENGTH + sequence,
+        false => sequence,
+    }
+}
+
+impl Named {
+    pub fn parse(number: u64) -> Option<Self> {
+        let is_valid = IDENTITIES.contains(&(number / CHANNEL_LENGTH));
+        (is_valid && !number.is_multiple_of(CHANNEL_LENGTH)).then_some(Self(number))
+    }
+
+    pub fn sequence(self) -> u64 {
+        self.0 % CHANNEL_LENGTH
+    }
+
+    /// Whether a loss has taken the request before it, and so this one if it was ever applied.
+    pub async fn is_lost(self, client: &Client, channel: &str) -> Result<bool, Error> {
+        // Read first: the search then covers every number below this one.
+        if client.sequence(channel).await? + 1 < self.sequence() {
+            return Ok(true);
+        }
+        let is_its = |identity| short(identity) == self.0 / CHANNEL_LENGTH;
+        if is_its(client.anchor().fingerprint()) {
+            return Ok(false);
+        }
+        // The first identity is not listed, and neither is one that was abandoned.
+        let recoveries = client.recoveries().await?;
+        let began = recoveries.iter().position(|it| is_its(it.fingerprint));
+        let Some(ended) = recoveries.get(began.map_or(0, |at| at + 1)) else {
+            return Ok(false);
+        };
+        let (reference, mut is_lost) = (desk::void_reference(channel), false);
+        let which = SearchRequest {
+            references: vec![reference.clone()],
+            ..SearchRequest::default()
+        };
+        let mut note = |sent: &RecordedPayment, result: PaymentResult| {
+            is_lost |= (&*sent.channel, &sent.reference) == (channel, &reference)
+                && sent.sequence < self.sequence()
+                && result.seqno > ended.last;
+        };
+        let since = Span::Since(ended.time.unwrap_or(Time::UNSET));
+        let unread = search::find(client, [which], &since, &mut note).await?;
+        match unread.iter().find(|hole| hole.last > ended.last) {
+            Some(hole) if !is_lost => Err(search::unknown(hole)),
+            _ => Ok(is_lost),
+        }
+    }
+}
+
+fn short(identity: Fingerprint) -> u64 {
+    let head = u64::from_le_bytes(*identity.0.first_chunk().expect("a fingerprint is longer"));
+    IDENTITIES.start + head % (IDENTITIES.end - IDENTITIES.start)
+}

@@ -1,0 +1,50 @@
+"""A file that 0.3.0 sent with padded references comes back trimmed, after more than five days."""
+
+import json
+
+from desk import REQUEST, Desk, a_week_later, advice, code, invoices, payment_file
+from rig import expect, release, require
+
+
+def padded(path, references):
+    row = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
+    path.write_text(json.dumps([row | {"reference": f"{it}  "} for it in references]))
+    return "--file", path
+
+
+def trimmed(site, references):
+    return "--file", payment_file(site.dir / "trimmed.csv", references)
+
+
+def test_a_whole_file_is_refused_and_its_like_is_paid(site):
+    short, long = ["rent"], invoices(REQUEST + 1)
+    with release("0.3.0"):
+        service = site.service(names=["replica1"], snapshot_every=200_000)
+        desk = Desk(site, service)
+        for rows in (short, long):
+            require(desk.pay(*padded(site.dir / "day.json", rows)).ok, "the first run")
+    with a_week_later(service):
+        before = service.balance()
+        for rows in (short, long):
+            done = desk.pay(*trimmed(site, rows))
+            expect(code(done) == "already_sent", "the same file to be refused", done.text[:500])
+            shown = desk.pay(*trimmed(site, rows), *advice(done.text))
+            expect(shown.ok and len(shown.json["results"]) == len(rows), "its results", rows[0])
+        expect(service.balance() == before, "nothing to move", service.balance() - before)
+        for rows in ([*short, "fee"], long[:REQUEST]):
+            expect(desk.pay(*trimmed(site, rows)).ok, "another file to be paid", rows[-1])
+
+
+def test_a_file_that_was_cut_short_is_finished_by_its_number(site):
+    rows = invoices(REQUEST + 1)
+    with release("0.3.0"):
+        service = site.service(names=["replica1"], snapshot_every=200_000)
+        desk = Desk(site, service)
+        desk.cut_short(*padded(site.dir / "day.json", rows), at=2)
+    with a_week_later(service):
+        before, done = service.balance(), desk.pay(*trimmed(site, rows))
+        expect(code(done) == "already_sent", "a refusal", done.text[:500])
+        expect(done.names("It may be another file's"), "a warning", done.text[:500])
+        expect(desk.pay(*trimmed(site, rows), *advice(done.text)).ok, "the advice to work", "no")
+        expect(code(desk.pay(*trimmed(site, rows))) == "already_sent", "a refusal", "none")
+        expect(service.balance() == before + 1, "the last row", service.balance() - before)
