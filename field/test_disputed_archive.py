@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 from network import private_network
-from operators import await_archive, kept, loss_after, settle, take_images
+from operators import await_archive, kept, loss_after, settle, take_images, warnings
 from outages import lose_disks, repeat_until_done
-from rig import LONG, THREE, expect, kedge, require, within
+from rig import LONG, THREE, expect, kedge, known_issue, require, within
 from test_rival_histories import archived_service
 
 
@@ -82,6 +82,15 @@ def test_with_all_else_lost_the_loss_begins_before_a_clones_payments_and_a_floor
     expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)
     assert loss_after(recovery) == last
     service.pay(1)
+
+
+@known_issue("with only the archive left, a clone's longer history is taken for the real one")
+def test_with_all_else_lost_a_clones_payments_stay_out_unasked(isolated_site):
+    service = after_a_clone(isolated_site, 200)
+    lose_disks(service, *THREE)
+    recovery = service.recover_as_advised()
+    require(recovery.ok and "history_diverged" in warnings(recovery), recovery.text)
+    expect(kept(service) == service.paid, f"{service.paid} payments", kept(service))
 
 
 @pytest.mark.parametrize("way_on", ["archive init", "--without-archive"])

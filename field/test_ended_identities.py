@@ -5,8 +5,9 @@ import signal
 
 import pytest
 from bank_programs import APPROVALS, recover_approved
-from outages import lose_disks
-from rig import LONG, THREE, expect, known_issue, require, within
+from operators import CLEAN, add_clean_machines, change, directory, killed_recovery, planned
+from outages import lose_disks, repeat_until_done
+from rig import LONG, THREE, expect, kedge, known_issue, require, within
 
 NEW = ("spare1", "spare2", "spare3")
 # A roll call that may be held at all is over in about a second.
@@ -42,8 +43,8 @@ def recover_elsewhere(service, archive, is_approved=False):
     service.identity = old
 
 
-def answering(service):
-    return [name for name in THREE if service.call(name, "/v1/accounts/B")[0] == 200]
+def answering(service, names=THREE):
+    return [name for name in names if service.call(name, "/v1/accounts/B")[0] == 200]
 
 
 @pytest.mark.parametrize("settings", [{}, TWO_OPERATORS, APPROVALS], ids=["one", "two", "followed"])
@@ -73,9 +74,18 @@ def test_lost_replicas_stay_shut_although_they_cannot_read_the_archive(site):
     expect(not stale, "no answer under the ended identity", stale)
 
 
-@known_issue("a second loss, before the archive is back, displaces the first recovery's notice")
-def test_a_notice_outlasts_a_second_loss_while_the_archive_is_away(site):
+def expect_shut(service, *names):
+    """These lost replicas return, and find only the archive."""
+    service.start(*names)
+    stale = within(WATCH, lambda: answering(service, names))
+    expect(not stale, "no answer under the ended identity", stale)
+    assert within(LONG, lambda: all(service.status(n).get("state") == "recovering" for n in names))
+
+
+@pytest.mark.parametrize("kept_by", ["a machine", "the operator's folder"])
+def test_a_notice_outlasts_a_second_loss_while_the_archive_is_away(site, kept_by):
     service, archive = archived_service(site)
+    old = shutil.copy(service.identity, site.dir / "old.pem")
     first = service.status("replica1")["fingerprint"]
     service.kill()
     archive.rename(site.dir / "away")
@@ -85,14 +95,110 @@ def test_a_notice_outlasts_a_second_loss_while_the_archive_is_away(site):
     require(service.recover_as_advised(*flags).ok, "no recovery")
     service.pay(1)
     require(within(LONG, lambda: service.is_current("spare1")), "spare1 lags")
-    lose_disks(service, *NEW[1:])
+    if kept_by == "a machine":
+        lose_disks(service, *NEW[1:])
+        for note in service.office.glob("service.recovery-*.json"):
+            note.unlink()
+    else:
+        backup = site.dir / "backup"
+        repeat_until_done(kedge, "backup", "--data", service.data("spare1"), "--to", backup)
+        lose_disks(service, *NEW)
+        shutil.copytree(backup, service.data("spare1"), dirs_exist_ok=True)
     require(service.recover_as_advised(*flags).ok, "no second recovery")
 
     shutil.rmtree(archive, ignore_errors=True)
     (site.dir / "away").rename(archive)
     require(within(LONG, lambda: notices(archive)), "no notice at all")
-    is_posted = within(WATCH, (archive / f"kedge-archive-ended-{first}").exists)
+    is_posted = within(LONG, (archive / f"kedge-archive-ended-{first}").exists)
     expect(is_posted, "the first identity's notice", notices(archive))
+    service.kill(*NEW)
+    service.identity = old
+    expect_shut(service, *THREE)
+
+
+def test_a_new_plan_gives_notice_of_what_the_killed_one_ended(site):
+    service, archive = archived_service(site, **TWO_OPERATORS)
+    old = shutil.copy(service.identity, site.dir / "old.pem")
+    first = service.status("replica1")["fingerprint"]
+    service.kill(*THREE)
+    onto = ("--onto", ",".join(NEW))
+    killed_recovery(service, "publish", "--approved", planned(service, "--accept-loss", *onto)[1])
+    recover_approved(service, *onto)
+    is_posted = within(LONG, (archive / f"kedge-archive-ended-{first}").exists)
+    expect(is_posted, "the first identity's notice", notices(archive))
+    service.kill(*NEW)
+    service.identity = old
+    expect_shut(service, *THREE)
+
+
+def test_a_successor_that_two_operators_have_abandoned_stays_shut(site):
+    service, archive = archived_service(site, **TWO_OPERATORS)
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    service.kill(*THREE)
+    recover_elsewhere(service, archive, is_approved=True)
+    service.identity = shutil.copy(service.office / "service.pem", site.dir / "second.pem")
+    second = service.status("spare1")["fingerprint"]
+    service.kill(*NEW)
+    add_clean_machines(service)
+    flags = ("--identity", first, "--supersede", second, "--onto", ",".join(CLEAN))
+    last = service.recover("--dry-run", *flags).json["error"]["last"]
+    dry_run, plan = planned(service, "--accept-loss-after", last, *flags)
+    require(dry_run.ok, dry_run)
+    recovery = service.recover("--identity", first, "--approved", plan)
+    require(recovery.ok, recovery)
+    require(within(LONG, (archive / f"kedge-archive-ended-{second}").exists), "no notice")
+    service.kill(*CLEAN)
+    expect_shut(service, *NEW)
+
+
+@known_issue("a notice ends nothing if the lost part revoked its signer, or made its plan lapse")
+@pytest.mark.parametrize("changed", ["the operator", "the version"])
+def test_lost_replicas_stay_shut_although_the_lost_part_changed_the_directory(site, changed):
+    is_approved = changed == "the version"
+    service, archive = archived_service(site, **(TWO_OPERATORS if is_approved else {}))
+    before = shutil.copytree(archive, site.dir / "before")
+    service.new_key("next")
+    new = service.office / "next.pem"
+
+    def knows(name):
+        return service.call(name, "/v1/status", caller="next")[0] == 200
+
+    if is_approved:
+        change(service, "bank", "add", "next", new)
+    else:
+        service.operate("key", "rotate", service.office / "operator.pem", new)
+    require(within(LONG, lambda: all(map(knows, THREE))), "the replicas lag")
+    service.kill(*THREE)
+    shutil.rmtree(archive)
+    before.rename(archive)
+    recover_elsewhere(service, archive, is_approved)
+    service.kill(*NEW)
+    service.start(*THREE)
+    stale = within(WATCH, lambda: answering(service))
+    expect(not stale, "no answer under the ended identity", stale)
+
+
+def test_lost_replicas_that_reopened_without_the_archive_stop_once_it_is_back(site):
+    service, archive = archived_service(site, **APPROVALS)
+    version = directory(service)["version"]
+    noted = [service.data(name) / "notice-version" for name in THREE]
+    within(LONG, lambda: all(path.exists() for path in noted))
+    service.kill(*THREE)
+    recover_elsewhere(service, archive, is_approved=True)
+    service.kill(*NEW)
+    archive.rename(site.dir / "away")
+    service.start(*THREE)
+    require(
+        within(LONG, lambda: directory(service).get("version", 0) > version), "they did not reopen"
+    )
+    shutil.rmtree(archive, ignore_errors=True)
+    (site.dir / "away").rename(archive)
+
+    def is_fenced(name):
+        return service.status(name).get("state") == "recovering"
+
+    stopped = within(LONG, lambda: sum(map(is_fenced, THREE)) >= 2)
+    expect(stopped, "the ended identity to stop", answering(service))
 
 
 def test_replicas_that_were_only_out_of_reach_stop_by_themselves(site):

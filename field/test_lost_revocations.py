@@ -3,9 +3,9 @@
 import shutil
 
 import pytest
-from operators import APPROVALS, CLEAN, add_clean_machines, await_archive, planned, settle
+from operators import APPROVALS, CLEAN, FIVE, add_clean_machines, await_archive, planned, settle
 from outages import lose_disks, replicas
-from rig import LONG, SAMPLE, THREE, empty, expect, known_issue, require, within
+from rig import LONG, SAMPLE, THREE, empty, expect, known_issue, release, require, within
 
 
 def listed(service, kind):
@@ -153,3 +153,21 @@ def test_spares_that_ransomware_reached_are_removed(site):
     expect(recovery.ok, "a recovery", recovery)
     left = listed(service, "spares") & reached
     expect(not left, "no spare that was reached", left)
+
+
+def test_replicas_of_the_last_release_leave_a_lost_spare_listed_and_that_is_said(site):
+    with release("0.3.0"):
+        service = site.service(names=[*FIVE, "spare1", "spare2"])
+        service.pay(10)
+        settle(service)
+    service.kill("replica5", "spare2")
+    require(within(LONG, lambda: service.recover("--dry-run").ok), "no dry run")
+    dry_run, recovery = service.recover("--dry-run"), service.recover()
+    require(recovery.ok, recovery)
+    left = listed(service, "spares")
+    expect(
+        recovery.json["lost"] == ["replica5"] and left == {"spare2"}, left, recovery.json["lost"]
+    )
+    expect(dry_run.names("STAYS LISTED") and recovery.names("STAYS LISTED"), "a warning", dry_run)
+    service.operate("spare", "remove", "spare2")
+    assert not listed(service, "spares")

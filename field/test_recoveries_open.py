@@ -122,11 +122,14 @@ def test_files_beyond_a_gap_leave_the_history_before_it(site):
     # The newest segment goes up first, and that is all that followed the outage.
     (newest,) = service.data("replica1").glob(f"ledger/*-{ends[-1]:020}-*.segment")
     shutil.copy(newest, archive / "ledger")
+    drill = kedge("rehearse", "--archive", archive, "--identity", service.identity)
     for name in THREE:
         empty(service.data(name))
     service.start()
     recovery = service.recover_as_advised()
     expect(recovery.ok and recovery.json["seqno"] >= ends[0], "the first segment", recovery)
+    is_foretold = drill.names(f"up to seqno {recovery.json['seqno']} do restore")
+    expect(not drill.ok and is_foretold, "a drill that fails, and names what is kept", drill.text)
 
 
 @pytest.mark.parametrize("is_refreshed", [False, True])
@@ -232,3 +235,22 @@ def test_newest_certificate_recovers_although_the_archive_missed_its_opening(sit
     recovery = service.recover_as_advised()
     expect(recovery.ok and kept(service) == 2500, "every archived payment", recovery)
     require(within(LONG, service.is_archived), "the archive did not catch up")
+
+
+def test_a_full_replay_that_lacks_a_segment_is_refused_before_the_fence(site):
+    service = site.service()
+    service.pay(3500)
+
+    def has_snapshot(name):
+        return (service.status(name).get("snapshot_seqno") or 0) > 3000
+
+    require(within(LONG, lambda: all(map(has_snapshot, THREE))), "no snapshot")
+    service.stop()
+    for name in THREE:
+        min(service.data(name).glob("ledger/*.segment")).unlink()
+    service.start()
+    service.pay(1)
+    for flags in (["--dry-run"], []):
+        refused = service.recover("--full-replay", *flags)
+        expect(not refused.ok and refused.names("leave out --full-replay"), "a refusal", refused)
+    expect(service.try_to_pay(seconds=LONG), "a service that still pays", "a closed one")

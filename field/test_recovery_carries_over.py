@@ -3,9 +3,23 @@
 import shutil
 import time
 
-from operators import CLEAN, loss_after, settle
+import pytest
+from operators import (
+    APPROVALS,
+    CLEAN,
+    await_archive,
+    code,
+    copy_office,
+    directory,
+    kept,
+    loss_after,
+    planned,
+    put_office_back,
+    rotate_operator,
+    settle,
+)
 from outages import leader_first, lose_disks, repeat_until_done, takes_payments
-from rig import LONG, THREE, expect, kedge, known_issue, require
+from rig import LONG, THREE, expect, kedge, known_issue, require, within
 from test_final_times import balance_at, stamp
 from test_mirror_disasters import (
     await_mirror,
@@ -83,3 +97,39 @@ def test_the_kept_opening_is_used_although_a_mirrors_snapshot_would_do(site):
     expect_all_kept(service)
     readable = service.payments_from(1, LONG)
     expect(readable == (service.paid, 200), "all of the history", readable)
+
+
+@pytest.mark.parametrize("way_on", ["another key", "the loss"])
+def test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead(site, way_on):
+    archive = site.dir / "store"
+    archive.mkdir()
+    service = mirrored(site, archive=archive, **APPROVALS)
+    service.pay(100)
+    await_archive(service)
+    service.prepare(*CLEAN)
+    older, before = copy_office(service, "older"), shutil.copytree(archive, site.dir / "before")
+    revoked = rotate_operator(service)
+    service.pay(300)
+    await_mirror(service)
+    service.kill(*THREE)
+    shutil.rmtree(archive)
+    before.rename(archive)
+    put_office_back(service, older)
+    service.start(*CLEAN)
+
+    def is_refused():
+        dry_run = service.recover("--dry-run", "--plan", site.dir / "plan.json", "--accept-loss")
+        return code(dry_run) == "not_admitted" and dry_run.names("mirror1: ") and dry_run
+
+    refused = within(LONG, is_refused)
+    expect(refused, "a refusal that names the mirror", "a plan")
+    if way_on == "the loss":
+        dry_run, plan = planned(service, "--accept-loss-after", refused.json["error"]["last"])
+        assert dry_run.ok and service.recover("--approved", plan).ok
+        return
+    for kind in ("pem", "key"):
+        listed = service.office / f"operators/operator2.{kind}"
+        shutil.copy(listed, service.office / f"operator.{kind}")
+    recovery = service.recover("--approved", planned(service, "--accept-loss")[1])
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+    assert revoked not in directory(service)["operator"]

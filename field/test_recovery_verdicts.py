@@ -1,11 +1,23 @@
 """A recovery says no more, and no less, of a loss than it has verified."""
 
+import shutil
 import time
 
+import pytest
 from bank_programs import PAY, Desk, go_back_to, image_of
-from operators import loss_after, settle
+from operators import (
+    CLEAN,
+    add_clean_machines,
+    await_archive,
+    change,
+    directory,
+    kept,
+    killed_recovery,
+    loss_after,
+    settle,
+)
 from outages import leader_first, lose, replicas
-from rig import LONG, expect, require, within
+from rig import LONG, THREE, expect, require, within
 
 from kedge import Payment
 
@@ -50,6 +62,31 @@ def test_an_idle_banks_lost_payments_are_not_called_found(isolated_site):
     expect(True not in verdicts(dry_run), "no word that its payments are found", verdicts(dry_run))
 
 
+@pytest.mark.parametrize("survivor", ["a replica", "mirror1"])
+def test_a_bank_that_called_a_cut_off_node_and_paid_on_is_not_called_found(isolated_site, survivor):
+    service = isolated_site.service(names=[*THREE, "mirror1"])
+    survivor = leader_first(service)[-1] if survivor == "a replica" else survivor
+    lost = [name for name in service.names if name != survivor]
+    desk = Desk(service, isolated_site.dir / "desk", [service.leader()])
+    require(desk.run(*PAY).ok, "no payment")
+    service.pay(1)
+    settle(service)
+    isolated_site.network.cut(service.ports_of(survivor), service.ports_of(*lost))
+    desk.urls = [f"https://127.0.0.1:{service.ports[survivor]}"]
+    # Longer than either kind of node takes to find the service stopped.
+    for _ in range(3):
+        time.sleep(1)
+        desk.run("accounts", timeout=1)
+    paying = [name for name in lost if name in THREE]
+    with Desk(service, isolated_site.dir / "gateway", paying).client() as gateway:
+        gateway.channel("gateway").pay([Payment("A", "B", 1, "EUR")] * 100)
+    service.kill(*lost)
+    add_clean_machines(service)
+    for _ in range(2):
+        said = within(LONG, lambda: verdicts(service.recover("--dry-run")))
+        expect(said == [None], "no word on its payments", said)
+
+
 def test_a_bank_that_calls_after_the_disaster_has_its_payments_found(site):
     service = site.service()
     *lost, survivor = leader_first(service)
@@ -90,3 +127,44 @@ def test_disks_that_stopped_cleanly_during_an_election_lose_nothing(site):
     service.start(leader, *followers)
     recovery = service.recover_as_advised("--disks-intact")
     expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery.text[:400])
+
+
+def test_a_backup_from_when_two_operators_were_needed_is_named_before_any_fence(site):
+    (site.dir / "store").mkdir()
+    service = site.service(archive=site.dir / "store", operators=3, operators_needed=2)
+    service.pay(10)
+    backup = service.back_up(site.dir / "backup")
+    change(service, "key", "require", 1)
+    service.pay(10)
+    await_archive(service)
+    service.kill()
+    service.prepare(*CLEAN)
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start(*CLEAN)
+    accepted = "--accept-loss-after", service.recover("--dry-run").json["error"]["last"]
+    for refused in (service.recover("--dry-run", *accepted), service.recover(*accepted)):
+        is_named = refused.names(f"{CLEAN[0]} missed changes")
+        expect(not refused.ok and is_named, "a refusal that names the machine", refused)
+    assert not any((service.node(name) / "marks").exists() for name in CLEAN), "a fence"
+    service.stop(CLEAN[0])
+    service.start(CLEAN[0], flags=["--hold"])
+    recovery = service.recover(*accepted)
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+    assert len(directory(service)["operator"]) == 3
+
+
+def test_an_unsigned_recovery_that_was_never_reported_halts_banks_and_the_dry_run_says_so(site):
+    service = site.service(names=replicas(5))
+    service.pay(10)
+    settle(service)
+    service.kill()
+    running = replicas(3)
+    service.start(*running, flags=["--hold"])
+    killed_recovery(service, "publish", "--disks-intact", "--onto", ",".join(running))
+    for name in running:
+        shutil.copy(service.identity, service.node(name) / "service.pem")
+    service.pay(1)
+    settle(service, *running)
+    said, done = service.recover("--dry-run"), service.recover()
+    require(said.ok and done.ok, f"{said}, {done}")
+    expect(said.json["following"] == done.json["following"], done.json["following"], said.json)

@@ -16,10 +16,22 @@ from operators import (
     loss_after,
     planned,
     settle,
+    warnings,
 )
-from outages import WATCH, lose_disks, repeat_until_done
-from rig import LONG, SAMPLE, THREE, expect, kedge, known_issue, open_segment, require, within
-from test_mirror_disasters import await_mirror, mirrored
+from outages import lose_disks, repeat_until_done
+from rig import (
+    LONG,
+    SAMPLE,
+    THREE,
+    expect,
+    kedge,
+    known_issue,
+    open_segment,
+    release,
+    require,
+    within,
+)
+from test_mirror_disasters import await_mirror, lose_replicas, mirrored, without_the_mirror
 
 
 def plan_hash(plan):
@@ -98,25 +110,58 @@ def test_a_third_plan_says_whether_banks_follow(site):
     expect(said == done, said, done)
 
 
-def test_a_plan_that_finishes_an_attempt_runs_although_a_mirror_has_returned(site):
+def archive_behind_a_mirror(site, **settings):
+    """All is down but clean machines. Only the mirror has the last 300 payments."""
     (site.dir / "store").mkdir()
-    service = mirrored(site, archive=site.dir / "store", **APPROVALS)
+    service = mirrored(site, archive=site.dir / "store", **settings)
     service.pay(100)
     settle(service)
     await_archive(service)
     archive = (site.dir / "store").rename(site.dir / "away")
     service.pay(300)
     await_mirror(service)
+    point = service.ask("/v1/checkpoint?from=1", seconds=LONG)[1]
+    receipt = service.as_bank("receipt", service.seqno, "--out", site.dir / "last.receipt")
+    require(receipt.ok, receipt)
     service.kill()
     shutil.rmtree(site.dir / "store", ignore_errors=True)
     archive.rename(site.dir / "store")
     add_clean_machines(service)
-    dry_run, first = planned(service, "--accept-loss")
+    return service, f"{point['seqno']}:{point['root']}"
+
+
+def named_successor(service, *flags):
+    """That of the refusal which a dry run and a run both give, having published nothing."""
+    before = service.identity.read_text()
+    for refused in (service.recover("--dry-run", *flags), service.recover(*flags)):
+        successor = re.search(r"--supersede (\w{64})", refused.text)
+        expect(not refused.ok and successor, "a refusal that names the way on", refused)
+    assert service.identity.read_text() == before
+    return successor[1]
+
+
+def test_a_rerun_drops_nothing_that_a_mirror_has_returned_with(site):
+    service, floor = archive_behind_a_mirror(site)
+    accepted = "--accept-loss-after", service.recover("--dry-run").json["error"]["last"]
+    killed_recovery(service, "record", *accepted)
+    service.start("mirror1")
+    for flags in (("--floor", floor), ("--receipts", site.dir / "last.receipt"), ()):
+        successor = named_successor(service, *accepted, *flags)
+    recovery = service.recover_as_advised("--supersede", successor)
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+
+
+def test_a_new_plan_keeps_what_a_mirror_has_returned_with(site):
+    service, _ = archive_behind_a_mirror(site, **APPROVALS)
+    first = planned(service, "--accept-loss")[1]
     killed_recovery(service, "record", "--approved", first)
     service.start("mirror1")
-    flags = ("--accept-loss-after", loss_after(dry_run), "--supersede", plan_hash(first))
+    successor = named_successor(service, "--approved", first)
+    flags = ("--supersede", successor)
+    flags += "--accept-loss-after", service.recover("--dry-run", *flags).json["error"]["last"]
     recovery = service.recover("--approved", replanned(service, *flags, after=first)[1])
-    expect(recovery.ok, "the run that the dry run planned", recovery)
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+    assert recovery.json["following"] == "approved"
 
 
 def test_the_opening_is_handed_in_again_if_its_copy_is_lost(site):
@@ -138,7 +183,6 @@ def test_the_opening_is_handed_in_again_if_its_copy_is_lost(site):
     expect(recovery.ok, "a recovery", recovery)
 
 
-@known_issue("what a killed run sealed is restored in place of a mirror's whole log")
 def test_a_mirrors_history_is_kept_after_a_killed_run_and_the_loss_of_the_backup(site):
     service, backup = mirrored(site), site.dir / "backup"
     service.pay(2600)
@@ -158,5 +202,65 @@ def test_a_mirrors_history_is_kept_after_a_killed_run_and_the_loss_of_the_backup
     add_clean_machines(service, ["spare10"])
     successor = re.search(r"--supersede (\w{64})", service.recover_as_advised().text)
     require(successor and service.recover_as_advised("--supersede", successor[1]).ok, "no way on")
-    readable = service.payments_from(1, WATCH)
+    readable = service.payments_from(1, LONG)
     expect(readable == (service.paid, 200), "all of the history", readable)
+
+
+def test_a_rerun_names_the_hole_that_the_killed_run_left(site):
+    service = mirrored(site)
+    without_the_mirror(service, 2500)
+    lose_replicas(service)
+    service.start(*THREE)
+    last = service.recover("--dry-run").json["error"]["last"]
+    killed_recovery(service, "publish", "--accept-loss-after", last)
+    for done in (service.recover("--dry-run"), service.recover()):
+        expect(done.ok and "history_incomplete" in warnings(done), "the hole", done.text)
+
+
+def test_with_replicas_of_the_last_release_a_new_plan_is_shown_the_way_that_works(site):
+    with release("0.3.0"):
+        service = site.service(**APPROVALS)
+    desk = Desk(service, site.dir / "desk")
+    require(desk.run(*PAY).ok, "no payment")
+    service.pay(1)
+    settle(service)
+    first = planned(service)[1]
+    killed_recovery(service, "record", "--approved", first)
+    refused = service.recover("--dry-run", "--plan", site.dir / "refused.json")
+    successor = re.search(r"--supersede (\w{64})", refused.text)
+    expect(not refused.ok and successor, "a refusal that names the way on", refused)
+    expect_banks_to_follow(service, desk, "--supersede", successor[1], after=first)
+
+
+def expect_banks_to_follow(service, desk, *flags, after):
+    last = service.recover("--dry-run", *flags).json["error"]["last"]
+    plan = replanned(service, *flags, "--accept-loss-after", last, after=after)[1]
+    recovery = service.recover("--approved", plan, *flags)
+    expect(recovery.ok, "a recovery", recovery)
+    paid = desk.run(*PAY)
+    expect(paid.ok, "a bank that follows", paid)
+
+
+STRANDS = known_issue("no bank follows a new plan for a published identity that has not opened")
+
+
+@pytest.mark.parametrize("planned_from", ["the banks'", pytest.param("the newest", marks=STRANDS)])
+def test_banks_follow_a_new_plan_after_a_lossy_run_was_killed_at_publishing(site, planned_from):
+    service = site.service(names=[*THREE, "spare1", "spare2"], **APPROVALS)
+    desk = Desk(service, site.dir / "desk")
+    require(desk.run(*PAY).ok, "no payment")
+    service.pay(1)
+    settle(service)
+    service.kill(*THREE[1:])
+    first = planned(service, "--accept-loss")[1]
+    killed_recovery(service, "publish", "--approved", first)
+    dry_run, second = replanned(service, after=first)
+    require(dry_run.json["following"] == "by_hand", dry_run.json)
+    if planned_from == "the newest":
+        require(service.recover("--approved", second).ok, "no recovery")
+        paid = desk.run(*PAY)
+        expect(paid.ok, "a bank that follows", paid)
+    else:
+        assert dry_run.names("--identity")
+        flags = "--identity", desk.identity, "--supersede", dry_run.json["identity"]
+        expect_banks_to_follow(service, desk, *flags, after=second)

@@ -32,6 +32,7 @@ rules are in [the internals](../docs/internals/ledger-end.md#a-disputed-archive)
 
 **No fix exists** for the choice itself when only the archive is left: swap the two sides, and the archive has the same bytes. The
 recovery keeps the longer history, since a dropped payment cannot be brought back, and the operator decides.
+`test_with_all_else_lost_a_clones_payments_stay_out_unasked` shows it, and the test before it the way on.
 
 **Cost.** Each search reads the note, at once with its other first requests. The note has two more fields, which 0.3.0 passes over.
 While a note is open, a recovery with too few disks records its loss from the dispute, however long ago that was.

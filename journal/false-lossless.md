@@ -39,3 +39,7 @@ have made it. So its open segment is passed over with a warning, if it holds no 
 
 **No fix exists** for a stranger who pays on his import, or accepts a loss and replaces the operators. Root does just that when every key is lost,
 with nothing but the files, so no signature can be required. Passing over such a successor could drop real payments unsaid.
+
+Having an operator sign every opening would not help. It shows that a signed successor is real, and those are believed already. An
+unsigned one is a stranger's, or root's, or one that release 0.3.0 made, and the stranger runs the very commands that root does on the
+same files. So it must still stop a recovery. Requiring the signature would end the only way back from the loss of every key.

@@ -33,8 +33,7 @@ The tests are in `test_unfinished_recoveries.py`.
 | A loss that a bank had reconciled was NOT FOUND in the next disaster | the claim with which it halted stayed its highest | a claim lapses when the bank acknowledges a loss |
 | An idle bank's lost payments were "found" | its claim was from before them | only a bank that called a node after that last heard from a leader is found |
 
-The tests are in `test_recovery_verdicts.py`. A bank that calls a node which is cut off, and then pays through the others, can still be
-found wrongly. Nothing that survives knows of those payments, and the bank halts by its own checkpoint.
+The tests are in `test_recovery_verdicts.py`. A bank that calls a node which is cut off was [still found wrongly](dry-runs-that-claimed-too-much.md).
 
 ## A revocation that only a returning mirror knows
 
@@ -44,15 +43,24 @@ lost branch shut out, [until that is done again](alarms-about-losses.md). **Test
 
 ## Not fixed
 
-- A deposed leader's tail that a loss keeps can be dated before a time which the lost replicas made final. Its dates are signed,
-  nothing that survives knows that time, and dropping the tail could drop acknowledged payments.
-- A mirror's snapshot without its manifest cannot be sealed onward, and only a replica has the manifest.
+**A tail that a loss keeps can be dated before a time that was final.** A leader writes a payment dated 17:59, and is cut off. The others
+give a statement up to 18:00, and are then lost. Either they had the payment and committed it, or they never had it. The leader's disk is
+the same in both cases, and the statement lists the payment only in the first.
 
-These were found too late to try a fix. Each has a test that is expected to fail.
-
-| how it shows | cause |
+| the recovery | wrong in |
 | --- | --- |
-| History that a mirror holds is unreadable after a killed run and the loss of the backup | what that run sealed leads as far, so the mirror is not read |
+| keeps it, with its date | the second: it is on no statement |
+| keeps it, and dates it anew | the first: it is on two. Its date is signed, too |
+| drops it | the first: an acknowledged payment is lost |
+
+So no rule is right, and the one that keeps money where it was is taken. Making a time final only once every replica has stored it
+would prevent the case, and would stop statements whenever one is down. With no old replica left, nothing knows the final time at all.
+The operator's clock was considered as a floor for new payments; one that is far ahead would date every payment in the future, for good.
+
+**A mirror's snapshot without its manifest cannot be sealed onward.** Each manifest follows from the one before, and names offsets and
+hashes in earlier segments, which a mirror never has. Replicas of 0.3.0 have no call that gives it. A fresh manifest would differ from the
+hashes that the old identity signed in the mirror's log. And once the missing segments were put back, every audit and full replay would
+work out another manifest than the new identity signed, and refuse the ledger. Marking such a new start needs a new format.
 
 ## Cost
 

@@ -137,7 +137,7 @@ class SiteDisasters:
             for bank in offer["banks"]
             if bank["seen"] > end
             or bank["found"] is False
-            or (bank["seen"] > offer["last"] and bank["found"] is not True)
+            or (bank["seen"] > offer["last"] and bank["held"] is not True)
         ]
         stage.note("following", "the banks that a dry run names, with nothing lost", named, [])
         plan = operators.plan(operators.recover, "--accept-loss-after", offer["last"], *flags)

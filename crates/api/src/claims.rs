@@ -10,9 +10,16 @@ use kedge_trust::{Checkpoint, Fingerprint};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// The claims made while the node was under one identity. Only listed banks make them.
+/// A recovery's looks that are further apart than this are taken to be of different disasters.
+const LOOKS_APART: Duration = Duration::from_secs(15 * 60);
+
 #[derive(Default)]
-pub struct Claims(Mutex<(Option<Fingerprint>, BTreeMap<String, Claim>)>);
+pub struct Claims {
+    /// Those made while the node was under one identity. Only listed banks make them.
+    made: Mutex<(Option<Fingerprint>, BTreeMap<String, Claim>)>,
+    /// When a recovery first and last looked, in this disaster.
+    looks: Mutex<Option<(Instant, Instant)>>,
+}
 
 struct Claim {
     highest: Checkpoint,
@@ -33,7 +40,7 @@ impl Claims {
         (bank, claimed): (&str, Checkpoint),
         is_in_service: bool,
     ) {
-        let (under, banks) = &mut *self.0.lock();
+        let (under, banks) = &mut *self.made.lock();
         if under.replace(identity) != Some(identity) {
             banks.clear();
         }
@@ -53,7 +60,7 @@ impl Claims {
         identity: &Fingerprint,
         directory: Option<&Directory>,
     ) -> Vec<(String, Checkpoint)> {
-        let (under, banks) = &*self.0.lock();
+        let (under, banks) = &*self.made.lock();
         let stands = |(bank, claim): &(&String, &Claim)| {
             *under == Some(*identity) && claim.acknowledged >= acknowledged(directory, bank)
         };
@@ -63,14 +70,20 @@ impl Claims {
             .collect()
     }
 
-    /// The banks that have made a claim since the service was last heard from. Any other may have
-    /// gone on paying over a connection that it had open, and said nothing.
+    /// Notes a recovery's look, and gives the banks that have made a claim since an earlier one, with no
+    /// word from the service in between.
+    ///
+    /// A node is cut off, and a bank calls it. The bank then pays through the others, which are lost.
+    /// The node cannot tell when they stopped. Only the operator can, who sees to that before looking.
     pub fn late(&self, was_in_service_within: impl Fn(Duration) -> bool) -> Vec<String> {
-        let is_late = |at: Instant| !was_in_service_within(at.elapsed());
-        let (_, banks) = &*self.0.lock();
-        let late = banks
-            .iter()
-            .filter(|(_, it)| it.in_outage.is_some_and(is_late));
+        let (now, mut looks) = (Instant::now(), self.looks.lock());
+        let is_ongoing = |(first, last): &(Instant, Instant)| {
+            now - *last < LOOKS_APART && !was_in_service_within(now - *first)
+        };
+        let first = looks.filter(is_ongoing).map_or(now, |(first, _)| first);
+        *looks = Some((first, now));
+        let (_, banks) = &*self.made.lock();
+        let late = (banks.iter()).filter(|(_, it)| it.in_outage.is_some_and(|at| at > first));
         late.map(|(bank, _)| bank.clone()).collect()
     }
 }

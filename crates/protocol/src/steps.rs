@@ -87,6 +87,8 @@ pub struct SearchTerms {
     pub is_patient: bool,
     /// Enough disks count, so a later epoch matters only if it descends from the identity.
     pub has_disks: bool,
+    /// The mirrors are also read for early history that the other sources lack.
+    pub fills_gaps: bool,
 }
 
 /// Further sources for a [`Search`].
@@ -325,8 +327,9 @@ pub struct Open {
     pub first: bool,
     /// For a replica that was too slow for the delivery.
     pub lineage: Option<Lineage>,
-    /// For the archive, where replicas that the recovery did not reach will find it.
-    pub notice: Trailing<Served>,
+    /// This recovery's and those before it. They are for the archive, where replicas that those did not
+    /// reach will find them.
+    pub notices: Trailing<Vec<Served>>,
 }
 
 /// Answered once the replica has applied a committed entry of this identity. Changes nothing.
@@ -443,6 +446,8 @@ pub struct DiskDetails {
     pub outlook: Option<Outlook>,
     /// Its note of the operators. That of another identity has the seqno 0.
     pub operators: Option<OperatorsAt>,
+    /// Those of whom it needs more than one to have approved its fence.
+    pub approvers: Option<(BTreeSet<Fingerprint>, Threshold)>,
     /// The ways that it has noted from this identity to later ones, opened or not.
     pub onward: Vec<Lineage>,
     /// Whether it has ever been a replica or a spare.
@@ -457,7 +462,7 @@ pub struct DiskDetails {
     pub marked: Option<Checkpoint>,
     /// The latest time for which it knows a read to have been answered.
     pub time_floor: Option<Time>,
-    /// The banks that have made a claim since it last heard from a leader.
+    /// The banks that have made a claim since an earlier look, and since it last heard from a leader.
     pub late_claimants: Vec<String>,
 }
 

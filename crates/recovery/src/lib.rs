@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use kedge_books::{Change, Member, Proposal};
 use kedge_protocol::Refusal;
+use kedge_rules::notice::Served;
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link, OwnKey};
 
@@ -48,6 +49,8 @@ pub struct Plan {
     pub operator: Option<Fingerprint>,
     /// Its private half, which signs the notice of the recovery.
     pub own_key: Option<Arc<OwnKey>>,
+    /// The notices of the recoveries that led to the identity.
+    pub notices: Vec<Served>,
     /// The successors of the identity that were published to the operator, each with its link if
     /// that was kept.
     pub published: BTreeMap<Fingerprint, Option<Link>>,
@@ -118,6 +121,7 @@ impl Plan {
             removed: Vec::new(),
             operator: None,
             own_key: None,
+            notices: Vec::new(),
             published: BTreeMap::new(),
             unreported: None,
             opening: None,

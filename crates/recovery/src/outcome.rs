@@ -142,8 +142,10 @@ pub enum SourceKind {
 pub struct Claim {
     pub name: String,
     pub seen: Seqno,
-    /// Whether the chosen history holds it, if that was compared by its root. A bank that has not
-    /// called since the service stopped may have been told of more, so its payments are never found.
+    /// Whether the chosen history holds it, if that was compared by its root.
+    pub held: Option<bool>,
+    /// The same for the bank's payments. One that has not called since an earlier dry run may have been
+    /// told of more, so its payments are never found.
     pub found: Option<bool>,
 }
 
@@ -246,7 +248,7 @@ impl fmt::Display for Findings {
         if !found.is_empty() {
             writeln!(
                 f,
-                "Banks that have called since the service stopped, and whose claims are found: {found}."
+                "Banks that have called since an earlier dry run, and whose claims are found: {found}."
             )?;
         }
         if !unknown.is_empty() && self.may_lose {

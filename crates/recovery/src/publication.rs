@@ -4,6 +4,8 @@
 
 use kedge_books::Member;
 use kedge_protocol::steps::Prepared;
+use kedge_restore::Warning;
+use kedge_rules::notice::Served;
 use kedge_trust::{Completeness, Lineage, Link};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,10 @@ pub struct Publication {
     pub unreported: Option<Unreported>,
     /// Likewise, if the run minted it.
     pub opening: Option<Opening>,
+    /// Of the identities that were taken for lost on the way to this one. The next recovery hands them
+    /// on, since no archive may have had them before the machines that kept them were lost too.
+    #[serde(default)]
+    pub notices: Vec<Served>,
 }
 
 /// What a rerun needs to open a published identity, as the run that minted it would have.
@@ -46,7 +52,20 @@ pub struct Unreported {
     /// Whether too few replicas signed for some step, so that only its plan can lead the banks on.
     #[serde(default)]
     pub is_unsigned: bool,
+    /// Whether a later plan has taken that one's place, so that nothing can.
+    #[serde(default)]
+    pub is_stranded: bool,
     /// The names of the nodes that were dropped.
     pub lost: Vec<String>,
     pub sites_needed: u32,
+    /// What its searches found amiss with the history. A rerun has no need to search.
+    #[serde(default)]
+    pub warnings: Vec<Warning>,
+}
+
+impl Unreported {
+    /// Whether the replicas' word alone leads no bank this far.
+    pub fn needs_plan(&self) -> bool {
+        self.loss.is_some() || self.is_unsigned
+    }
 }

@@ -1,6 +1,7 @@
 //! Which machines vote under the new identity.
 
 use kedge_books::Member;
+use kedge_protocol::DiskReport;
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::Fingerprint;
@@ -30,9 +31,19 @@ pub struct Seating {
     pub kept_spares: Vec<Member>,
     /// Those that are dead or removed, where a replica that is so loses its seat.
     pub lost_spares: Vec<Fingerprint>,
+    /// The same, if they stay listed all the same.
+    pub unremoved_spares: Vec<Fingerprint>,
 }
 
 impl Seating {
+    /// Release 0.3.0 passes over the lost spares when it mints. Were they reported as removed, nobody
+    /// would remove them, and a thief would go on reading the ledger with their keys.
+    pub fn allow_for_minter(&mut self, report: Option<&DiskReport>) {
+        if report.is_some_and(|it| it.details().is_none()) {
+            self.unremoved_spares.append(&mut self.lost_spares);
+        }
+    }
+
     /// The new identity's replicas, if the directory lists `recovered`.
     ///
     /// Live replicas stay, and spares take the seats of dead ones. A dead one keeps its seat only if

@@ -88,6 +88,17 @@ pub enum Error {
         newest: Rejected,
     },
 
+    #[error(
+        "{cause}. The files up to seqno {kept} do restore, so a recovery would keep those payments. \
+         It would accept the loss of all that follows, unless seqnos {} to {} are put back",
+        gap.0, gap.1
+    )]
+    BeyondGap {
+        cause: Box<Error>,
+        gap: (Seqno, Seqno),
+        kept: Seqno,
+    },
+
     #[error("{file} rests on a segment that did not reach the archive: {cause}{way_back}")]
     Adrift {
         file: String,
@@ -135,7 +146,7 @@ impl Error {
             Error::Ledger(error) => error.code(),
             Error::NoLog { .. } | Error::CutShort { .. } => Code::LedgerDamaged,
             Error::Diverged { .. } => Code::LedgerDamaged,
-            Error::NoSnapshot { cause, .. } => cause.code(),
+            Error::NoSnapshot { cause, .. } | Error::BeyondGap { cause, .. } => cause.code(),
             Error::ReceiptNotInLedger { .. } => Code::ReceiptNotInLedger,
             Error::ReceiptInvalid { .. } => Code::ReceiptInvalid,
             Error::Adrift { cause, .. } => cause.code(),

@@ -34,12 +34,13 @@ pub use self::choose::signed_end;
 use self::choose::{Chosen, choose, logs_in};
 pub use self::disputed::Disputed;
 use self::known::Known;
+use self::mirror::Mirrored;
 pub use self::mirror_snapshot::MirrorSnapshot;
 use self::scan::Scan;
 pub use self::unread::Unread;
 use self::unread::Watched;
 use crate::branches::Trunk;
-use crate::missing::unlinked_history;
+use crate::missing::{known_gaps, last_gap, unlinked_history};
 use crate::own_log::without_a_log;
 use crate::{Error, Finished, Options, Sources, Warning, missing_history, restore};
 
@@ -94,6 +95,8 @@ pub struct Search {
     pub only_descendants: bool,
     /// The first seqno of a gap that no restore can cross. What begins beyond it is left out.
     pub gap: Option<Seqno>,
+    /// The disks may lack early history, which a mirror is then asked for.
+    pub fills_gaps: bool,
     /// Logs of the anchor's that this process has verified. They are no sources, and only spare reads.
     pub known: Vec<Tail>,
     /// Likewise the disk that holds the sealed segments before them.
@@ -188,6 +191,8 @@ pub fn furthest_with(
     warnings.extend(unread.iter().filter_map(Unread::warning));
     if chosen.snapshot.is_some() {
         warnings.extend(missing_history(sources, chosen.tail.head()));
+    } else if let Some(whole) = without_gaps(&chosen.tail, sources, (anchor, &known), search) {
+        chosen.tail = whole;
     }
     Ok(Furthest {
         lacks_open_segment: chosen.lacks_open_segment,
@@ -202,6 +207,23 @@ pub fn furthest_with(
         faults,
         is_noted,
     })
+}
+
+/// `tail`, from before every gap in the sealed ledger, if a mirror's log reaches back so far. A start
+/// with a gap before it might have no state to restore.
+///
+/// A run seals its last segment and is killed, and the machine with the backup is lost. That segment
+/// leads as far as the mirror. Were it taken alone, the history that only the mirror holds would be lost.
+fn without_gaps(
+    tail: &Tail,
+    sources: &Sources,
+    trusted: (&Anchor, &Known),
+    search: &Search,
+) -> Option<Tail> {
+    let mirrors = &search.mirrors.sources;
+    (search.fills_gaps && !mirrors.is_empty()).then_some(())?;
+    let (first, _) = *known_gaps(sources, tail.head()).first()?;
+    (mirrors.iter()).find_map(|it| Mirrored::reach_back(&**it, trusted, tail.clone(), first))
 }
 
 impl Fork {
@@ -252,7 +274,14 @@ pub fn drill(
 ) -> Result<Finished, Error> {
     let meter = Meter::default();
     let end = furthest(&sources.metered(&meter), anchor)?.whole(data)?;
-    let mut finished = restore(sources, anchor, &end.tail, options)?.finish(&end.tail)?;
+    let restored = restore(sources, anchor, &end.tail, options);
+    // With a choice of path, it may be only that path which the gap bars.
+    let is_chosen = options.full_replay || options.snapshot.is_some();
+    let restored = restored.map_err(|why| match is_chosen {
+        true => why,
+        false => before_gap(why, &end.tail, sources, anchor, options),
+    })?;
+    let mut finished = restored.finish(&end.tail)?;
     // The restore has counted the tail's bytes, and a read for each of its segments.
     finished.report.reads += meter.reads().saturating_sub(end.tail.segments.len() as u64);
     finished.report.warnings.splice(..0, end.warnings);
@@ -273,6 +302,45 @@ pub fn drill(
         (finished.report.warnings).push(Warning::new(Code::NotChecked, message));
     }
     Ok(finished)
+}
+
+/// Adds what a recovery would take in its place, if it was for a gap that `tail` could not be restored.
+fn before_gap(
+    cause: Error,
+    tail: &Tail,
+    sources: &Sources,
+    anchor: &Anchor,
+    options: &Options,
+) -> Error {
+    let gap_before = |error: &Error, tail: &Tail| {
+        let may_be_gap = error.code() == Code::LedgerDamaged;
+        may_be_gap.then(|| last_gap(sources, tail.head())).flatten()
+    };
+    let options = Options {
+        progress: options.progress.clone(),
+        ..Options::default()
+    };
+    let mut gap = gap_before(&cause, tail);
+    while let Some((first, last)) = gap {
+        let search = Search {
+            gap: Some(first),
+            ..Search::default()
+        };
+        let Ok(Furthest { tail, .. }) = furthest_with(sources, anchor, &search) else {
+            break;
+        };
+        match restore(sources, anchor, &tail, &options).and_then(|it| it.finish(&tail)) {
+            Ok(finished) => {
+                return Error::BeyondGap {
+                    cause: cause.into(),
+                    gap: (first, last),
+                    kept: finished.report.seqno,
+                };
+            }
+            Err(error) => gap = gap_before(&error, &tail).filter(|next| next.0 < first),
+        }
+    }
+    cause
 }
 
 /// Archives come last: a node's own disk is the better witness, and an object store need list

@@ -54,9 +54,14 @@ fn warning(sources: &Sources, gaps: impl IntoIterator<Item = (Seqno, Seqno)>) ->
 /// The first and last seqno of the newest gap before `head`, by names alone. `None` also if any source cannot be
 /// listed, since that one may fill it.
 pub fn last_gap(sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
+    known_gaps(sources, head).pop()
+}
+
+/// All such gaps, oldest first.
+pub(crate) fn known_gaps(sources: &Sources, head: &Head) -> Vec<(Seqno, Seqno)> {
     let list = |source: &Arc<dyn FileSource>| segment_names(&**source, Seqno(0)).collect();
     let names: Result<Vec<Vec<_>>, _> = read_all(&sources.sources, list).into_iter().collect();
-    gaps(names.ok()?.concat(), head).pop()
+    names.map_or(Vec::new(), |names| gaps(names.concat(), head))
 }
 
 fn gaps(names: Vec<SegmentName>, head: &Head) -> Vec<(Seqno, Seqno)> {

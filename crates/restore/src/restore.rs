@@ -87,6 +87,15 @@ pub fn restore(
     Ok(restored)
 }
 
+/// Refuses unless the sources have every segment before `tail`, as a full replay needs. It reads only
+/// their summaries.
+pub fn check_unbroken(sources: &Sources, anchor: &Anchor, tail: &Tail) -> Result<(), Error> {
+    prove_all(
+        &AnchoredLedger::open(sources, anchor, tail)?,
+        &Progress::default(),
+    )
+}
+
 struct Search<'a> {
     ledger: &'a AnchoredLedger,
     pieces: Pieces<'a>,

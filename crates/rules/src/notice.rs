@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use kedge_books::{Proposal, Threshold};
+use kedge_books::{Plan, Proposal, Threshold};
 use kedge_trust::{Fingerprint, Notice, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +29,16 @@ impl Served {
         (operators, threshold): (&BTreeSet<Fingerprint>, &Threshold),
     ) -> bool {
         let is_approved = |plan: &Proposal| {
-            plan.identity == *identity
-                && approvals::check_version(plan, Subject::Same, (threshold, false)).is_ok()
+            // A plan that abandons a successor is for its parent, from whose version the opening moved on.
+            let abandons =
+                matches!(&plan.plan, Plan::Recovery(it) if it.supersedes.contains(identity));
+            let version = threshold.version.saturating_sub(abandons.into());
+            let then = Threshold {
+                version,
+                ..*threshold
+            };
+            (plan.identity == *identity || abandons)
+                && approvals::check_version(plan, Subject::Same, (&then, false)).is_ok()
                 && approvals::approved(Some(plan), Subject::Same, (operators, threshold)).is_ok()
         };
         self.notice.statement.ended.contains(identity)
@@ -39,9 +47,30 @@ impl Served {
     }
 }
 
+/// The threshold by which a replica judges a notice, if it has `noted` one before its last reopenings.
+///
+/// The lost replicas start a moment before the archive's mount does. Their reopening moves the version
+/// on. If that made the notice's plan lapse, they would settle payments beside the successor for good.
+pub fn before_reopenings(now: Threshold, noted: Option<Threshold>) -> Threshold {
+    let is_only_reopened = |then: &Threshold| {
+        (then.needed, then.last) == (now.needed, now.last) && then.version <= now.version
+    };
+    noted.filter(is_only_reopened).unwrap_or(now)
+}
+
+/// `earlier`, and those of `later` that it lacks. Two that end one identity are both kept, since its
+/// replicas may know the signer or the plan of only one.
+pub fn merge(mut earlier: Vec<Served>, later: impl IntoIterator<Item = Served>) -> Vec<Served> {
+    for served in later {
+        if !earlier.contains(&served) {
+            earlier.push(served);
+        }
+    }
+    earlier
+}
+
 #[cfg(test)]
 mod tests {
-    use kedge_books::Plan;
     use kedge_trust::{OwnKey, RecoveryPlan};
 
     use super::*;
@@ -82,6 +111,18 @@ mod tests {
     }
 
     #[test]
+    fn a_reopening_makes_no_notice_lapse_and_an_approved_change_does() {
+        let at = |version, plan| Threshold {
+            needed: 2,
+            version,
+            last: Some(kedge_trust::Hash([plan; 32])),
+        };
+        assert_eq!(before_reopenings(at(7, 1), Some(at(5, 1))), at(5, 1));
+        assert_eq!(before_reopenings(at(7, 2), Some(at(5, 1))), at(7, 2));
+        assert_eq!(before_reopenings(at(7, 1), None), at(7, 1));
+    }
+
+    #[test]
     fn one_operator_alone_ends_nothing_where_two_are_needed() {
         let with = |identity, version, plan: fn(RecoveryPlan) -> Plan, signers: &[u8]| {
             let mut proposal = Proposal::new(identity, version, plan(RecoveryPlan::default()));
@@ -95,5 +136,13 @@ mod tests {
         assert!(!with(OWN, 4, Plan::Recovery, &[2, 3]));
         assert!(!with(OTHER, 5, Plan::Recovery, &[2, 3]));
         assert!(!with(OWN, 5, Plan::Drill, &[2, 3]));
+
+        let abandons = |mut plan: RecoveryPlan| {
+            plan.supersedes.insert(OWN);
+            Plan::Recovery(plan)
+        };
+        assert!(with(OTHER, 4, abandons, &[2, 3]));
+        assert!(!with(OTHER, 3, abandons, &[2, 3]));
+        assert!(!with(OTHER, 4, abandons, &[2]));
     }
 }

@@ -162,6 +162,7 @@ impl Recovery {
             published: published.successors_of(&anchor)?,
             unreported: note.unreported,
             opening: note.opening,
+            notices: note.notices,
             keep: Arc::new(move |identity, note| {
                 keep_note(&certificate, &identity, note)
                     .map_err(|error| Refusal::new(Code::IoError, format!("{error:#}")))
@@ -211,12 +212,14 @@ impl Recovery {
     pub fn import(&mut self, admissions: Vec<Change>) {
         self.plan.replicas = Some(self.plan.contacts.clone());
         self.plan.import = Some(admissions);
+        self.plan.notices.clear();
     }
 
     /// Makes it a drill on the replicas named, or else on the spares, or else on all that are listed.
     fn drill(&mut self) {
         let plan = &mut self.plan;
         (plan.drill, plan.unreported, plan.opening) = (true, None, None);
+        plan.notices.clear();
         plan.keep = Arc::new(|_, _| Ok(()));
         let unnamed = if plan.spares.is_empty() {
             &plan.contacts
@@ -351,7 +354,9 @@ impl Recovery {
         }
         let earlier = self.published.before(&self.plan.anchor.fingerprint());
         let lacks_ledger = refusal.is(Code::UnknownIdentity) || refusal.is(Code::LedgerDamaged);
-        if !lacks_ledger || refused.loss.is_some() || !earlier.exists() {
+        // Only the replay may have lacked something, and going back would abandon a sound identity.
+        let is_plain = refused.loss.is_none() && !self.plan.choices.full_replay;
+        if !lacks_ledger || !is_plain || !earlier.exists() {
             return refused;
         }
         let message = format!(

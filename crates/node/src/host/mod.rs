@@ -56,6 +56,8 @@ pub(crate) struct Host {
     pub pledged: Pledged,
     /// Held while the archive is read for a notice.
     pub notice_reader: Arc<tokio::sync::Mutex<()>>,
+    /// Since when it has shown none for this identity, at this version of the directory.
+    pub no_notice: Mutex<Option<(Fingerprint, u64, tokio::time::Instant)>>,
     pub time_floor: Arc<TimeFloor>,
     pub far_reads: Arc<FarReads>,
     pub addresses: Arc<AddressBook>,
@@ -91,6 +93,7 @@ impl Host {
             pledged: Pledged::read(setup.vault.clone(), |it| marks.voters(it).is_some()),
             marks,
             notice_reader: Arc::default(),
+            no_notice: Mutex::default(),
             time_floor: TimeFloor::read(setup.disk.clone()),
             far_reads: Arc::default(),
             addresses,

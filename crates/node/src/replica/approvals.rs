@@ -10,6 +10,7 @@ use kedge_protocol::steps::{LogEnd, Mint};
 use kedge_protocol::{CallRoll, Request as _, Roll};
 use kedge_protocol::{Minted, RecoveryStep, Successor};
 use kedge_restore::Finished;
+use kedge_rules::admission::OperatorsView;
 use kedge_rules::approvals::{self, Subject};
 use kedge_tasks::gather;
 use kedge_trust::{
@@ -28,6 +29,16 @@ fn not_approved(why: String) -> Refusal {
 }
 
 impl Replica {
+    /// The view by which this replica judges a plan, if it needs one.
+    pub(super) fn approvers(&self) -> Option<OperatorsView> {
+        // A drill stops nothing. Only its minter judges an approval, if it is given one.
+        let is_real = !self.host.setup.is_drill();
+        // So it is where root has named another operator. An import is the new service's to approve.
+        let is_overruled = self.named_by_root().is_some() && self.import.lock().is_none();
+        let is_real = is_real && (!is_overruled || self.open().is_ok());
+        (self.known_operators()).filter(|view| is_real && view.threshold.needed > 1)
+    }
+
     /// Refuses a step that stops or changes this replica, unless it follows an approved fence.
     pub(super) async fn check_approved(
         self: &Arc<Self>,
@@ -43,14 +54,9 @@ impl Replica {
         if !needs_approval {
             return Ok(());
         }
-        // A drill stops nothing. Only its minter judges an approval, if it is given one.
-        let is_real = !self.host.setup.is_drill();
-        // So it is where root has named another operator. An import is the new service's to approve.
-        let is_overruled = self.named_by_root().is_some() && self.import.lock().is_none();
-        let is_real = is_real && (!is_overruled || self.open().is_ok());
         // A replica that does not know how many operators are needed would take one for enough.
         self.own_view(self.anchor.load_full()).await;
-        let view = (self.known_operators()).filter(|view| is_real && view.threshold.needed > 1);
+        let view = self.approvers();
         let RecoveryStep::Fence(fence) = step else {
             let Some(view) = view else { return Ok(()) };
             let proposal = self

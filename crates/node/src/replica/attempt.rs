@@ -256,9 +256,7 @@ impl Attempt {
                 host.durable_state
                     .update(|state| state.note_lineage(lineage))?;
             }
-            if let Some(served) = &step.notice.0 {
-                super::notice::keep(&host, served)?;
-            }
+            super::notice::keep(&host, step.notices.0.unwrap_or_default())?;
             super::approvals::choose(&host, new.fingerprint())?;
             file.replace(&parents, &new)
         })

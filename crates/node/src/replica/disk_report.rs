@@ -93,6 +93,7 @@ impl Replica {
             has_served: durable_state.opened.is_some()
                 || operators.noted().is_some()
                 || operators.is_overruled(),
+            approvers: self.approvers().map(|view| (view.keys, view.threshold)),
             is_held: self.is_held(),
             is_import: self.import.lock().is_some(),
             is_own: durable_state.opened == Some(identity),

@@ -120,8 +120,16 @@ impl Replica {
     ) -> BTreeMap<ReplicaId, OperatorsView> {
         let call = &AskOperators.under(identity);
         let ask = async |peer: Member| {
-            let connection = self.host.connection(&peer);
-            (connection.id(), connection.ask(call, CONSULT_TIMEOUT).await)
+            let (connection, began) = (self.host.connection(&peer), Instant::now());
+            let mut view = connection.ask(call, CONSULT_TIMEOUT).await;
+            // A clean machine is turned away until the fence, and that connection swallows one more
+            // call. It would mint without the revocations that this peer alone knows of.
+            if view.as_ref().is_err_and(|why| why.is(Code::NoReply))
+                && began.elapsed() < CONSULT_TIMEOUT
+            {
+                view = connection.ask(call, CONSULT_TIMEOUT).await;
+            }
+            (connection.id(), view)
         };
         let asked = Vec::from_iter(peers.into_iter().map(ask));
         let views = gather(asked, enough, Duration::ZERO).await.answers;

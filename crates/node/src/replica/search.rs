@@ -16,8 +16,8 @@ use kedge_protocol::steps::{
 };
 use kedge_protocol::{Connection, Refusal, Request, Trailing};
 use kedge_restore::{
-    Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, furthest_with, holds,
-    last_gap, restore, verify_blocks,
+    Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, check_unbroken,
+    furthest_with, holds, last_gap, restore, verify_blocks,
 };
 use kedge_store::{
     Conflict, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, SegmentName, Tail,
@@ -192,6 +192,7 @@ impl Replica {
             supersedes: step.supersedes,
             gap: step.gap.0,
             only_descendants: step.terms.0.as_ref().is_some_and(|it| it.has_disks),
+            fills_gaps: step.terms.0.as_ref().is_some_and(|it| it.fills_gaps),
             known: self.verified_logs(&anchor),
             own_disk: Some(disk.clone()),
         };
@@ -389,6 +390,7 @@ impl Replica {
         // A receipt that a shorter log lacks would say nothing about the ledger.
         let mut log = (log.filter(|log| log.last_id() >= step.log.last()))
             .ok_or_else(|| Refusal::catching_up("this disk holds less than was looked at"))?;
+        let must_replay = step.choices.full_replay;
         let options = kedge_restore::Options {
             full_replay: false,
             ..step.choices.into_options()
@@ -416,6 +418,9 @@ impl Replica {
             && others.filter(|other| log.extend_back(other)).count() > 0
         {
             rehearsed = rehearse(&log);
+        }
+        if must_replay && rehearsed.is_ok() {
+            check_unbroken(&sources, &anchor, &log)?;
         }
         let (settings, outlook) = match rehearsed {
             Ok(directory) => {

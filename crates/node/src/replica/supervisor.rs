@@ -237,7 +237,7 @@ impl Replica {
             () = clearing::run(self, &running, handover.first) => None,
             () = self.tend_key(&engine, job) => None,
             () = loss::compare_ended(self, &running) => None,
-            () = notice::post(&engine) => None,
+            () = notice::run(&engine) => None,
             () = introduction::offer(self, &engine) => None,
             () = self.follow_operators(&engine) => None,
         };

@@ -201,6 +201,12 @@ impl Machine {
             chosen.warnings.extend(self.archive_warnings());
         }
         self.learn_directory(&chosen, is_fenced)?;
+        if let Fate::Unopened(successor) = &fate {
+            // Nothing is asked again before a recorded successor is published.
+            self.ask_listed_mirrors()?;
+            self.await_mirrors()?;
+            self.check_not_outlived(successor, &chosen)?;
+        }
         if plan.drill {
             let ((disks, of), after) = (choice::tally(&logs, &chosen.log), chosen.log.seqno);
             chosen.completeness = Completeness::Drill { disks, of, after };
@@ -212,7 +218,7 @@ impl Machine {
             return Err(self.ends_sooner(chosen.log.seqno).into());
         }
         if let Fate::Unopened(successor) = fate {
-            self.check_adoptable(&successor, (&chosen, is_whole))?;
+            self.check_adoptable(&successor, &chosen)?;
             if !is_whole {
                 self.check_finishable(&successor, is_fenced)?;
             }
@@ -314,6 +320,7 @@ impl Machine {
         let is_plain = lost.is_none()
             && self.partings_of_successors(fate).is_empty()
             && found.forks.is_empty()
+            && !self.is_key_in_doubt()
             && choice::lossless(&logs, true).is_none()
             && choice::lost_through(&logs, &found.log).is_none();
         let proposed = (self.is_dry_run && plan.proposes_loss && is_plain).then_some(last);

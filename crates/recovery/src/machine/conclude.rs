@@ -8,7 +8,7 @@ use kedge_books::Plan::Recovery;
 use kedge_protocol::steps::{AwaitArchive, AwaitLineage, AwaitOpen, Deliver, Open, Record};
 use kedge_protocol::{DiskReport, Refusal, Successor, Trailing};
 use kedge_rules::disks::Attestation;
-use kedge_rules::notice::Served;
+use kedge_rules::notice::{Served, merge};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, BanksFollow, Code, Lineage, Notice, Signed};
@@ -166,9 +166,14 @@ impl Machine {
         let is_kept = voters.may_commit(|id| round.answers.contains_key(id));
         require(is_kept || round.pending.is_empty())?;
         let unreported = self.done_so_far(&concluding);
+        self.unreported = Some(unreported.clone());
+        let notice = self.notice(&concluding.anchor);
+        let plan = Arc::make_mut(&mut self.plan);
+        plan.notices = merge(std::mem::take(&mut plan.notices), notice);
         let note = Publication {
+            notices: plan.notices.clone(),
             link: link_of(&concluding.successor).cloned(),
-            unreported: Some(unreported.clone()),
+            unreported: Some(unreported),
             opening: concluding.minted.clone().map(|minting| Opening {
                 parent: self.plan.anchor.pem().into(),
                 replicas: concluding.successor.replicas.clone(),
@@ -176,7 +181,6 @@ impl Machine {
                 minting,
             }),
         };
-        self.unreported = Some(unreported);
         self.emit(Action::Publish {
             note: note.into(),
             parent: self.plan.anchor.fingerprint(),
@@ -267,13 +271,13 @@ impl Machine {
             .filter(is_ready)
             .max_by_key(seats)
             .map(id_of);
-        let notice = self.notice(&concluding.anchor);
+        let notices = plan.notices.clone();
         for id in ids {
             let step = Open {
                 certificate: concluding.anchor.pem().into(),
                 first: Some(id) == first,
                 lineage: concluding.signed.clone(),
-                notice: Trailing(notice.clone()),
+                notices: Trailing(Some(notices.clone())),
             };
             self.ask(Topic::Open, [id], step);
         }

@@ -42,7 +42,11 @@ impl Machine {
             || self.plan.approval.is_some()
             || reports.values().any(|it| it.named_by_root.is_some())
             || (has_absent && self.plan.replicas.is_none());
-        let is_due = !self.plan.choices.receipts.is_empty() || (loaded.is_none() && is_needed);
+        // A full replay that meets a gap behind the fence would close a service that was healthy.
+        let must_replay = self.plan.choices.full_replay && self.plan.import.is_none();
+        let is_due = must_replay
+            || !self.plan.choices.receipts.is_empty()
+            || (loaded.is_none() && is_needed);
         self.recovered = loaded.or(self.recovered.take());
         if is_fenced || !is_due {
             return Ok(());
@@ -66,6 +70,15 @@ impl Machine {
         self.look_again_if_quiet(rehearsals, "restore the history")?;
         require(rehearsals.pending.is_empty())?;
         let Some(rehearsed) = rehearsals.answers.get(&choice.holder).cloned() else {
+            if let Some(why) = rehearsals
+                .refused(Obstacle::Damaged)
+                .filter(|_| must_replay)
+            {
+                let message = format!(
+                    "{why}.\nA full replay needs every segment. Put them back, or leave out --full-replay"
+                );
+                return Err(Refusal::new(why.code, message).into());
+            }
             // Any other failure may be this one disk's, which the others can make up for.
             let denial = rehearsals.refused(Obstacle::Receipt);
             return denial.map_or(Ok(()), |why| Err(why.clone().into()));

@@ -97,6 +97,9 @@ impl Machine {
         let is_disaster = gone.any(|old| members.iter().all(|one| one.key != old.key));
         let lost = spares.iter().filter(|one| is_disaster && is_gone(one));
         self.seating.lost_spares = lost.map(|one| one.key).collect();
+        for member in &members {
+            (self.seating).allow_for_minter(self.rounds.looks.answers.get(&id_of(member)));
+        }
         let grounds = (choice.completeness, &self.seating.lost_spares[..]);
         let dismissed = dismissed_spares((&choice.replicas, &spares), &members, grounds);
         let kept = spares.iter().filter(|spare| !dismissed.contains(spare));
@@ -124,6 +127,8 @@ impl Machine {
         if !self.is_dry_run || self.plan.approval.is_some() {
             self.check_approved()?;
         }
+        self.check_approvers(&choice, &members)?;
+        self.check_new_plan_can_finish(&choice, &members)?;
         if self.is_dry_run {
             let preview = self.preview(&choice, members);
             return Ok(self.end(Ending::Previewed(preview.into())));

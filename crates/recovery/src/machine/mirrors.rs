@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::{AskSource, Call, SourceReport};
+use kedge_store::ReplicaId;
 use kedge_trust::{BlockHeader, Checkpoint, Term};
 
 use super::{Machine, Step, Stop, Topic, require};
+use crate::outcome::names;
 use crate::{Health, Ids, Plan, id_of};
 
 /// A mirror cannot make the command compare more claims than this.
 pub const MOST_CLAIMS: usize = 256;
+const MOST_NAMED: usize = 8;
 
 /// What the identity signed, of all that a mirror says.
 #[derive(Clone, Copy)]
@@ -92,7 +95,44 @@ impl Machine {
         require(!self.rounds.mirrors.pending.iter().any(is_due))
     }
 
-    /// Whether `bank` has made a claim to some node since that last heard from a leader.
+    /// What to say of the mirrors that run, and will not talk to this key. They hang up on a stranger.
+    ///
+    /// The operator's key is rotated, and every replica is lost before the archive has that. A run with the
+    /// old key would take the mirrors for dead, drop what they hold, and bring the key back.
+    pub(super) fn unwilling_mirrors(&self) -> Option<String> {
+        let round = &self.rounds.mirrors;
+        let is_unwilling = |id: ReplicaId| {
+            round.refusals.contains_key(&id)
+                && !round.answers.contains_key(&id)
+                && matches!(self.health_of(&id), Health::Live | Health::Quiet)
+        };
+        let all = Vec::from_iter(
+            self.plan
+                .mirrors
+                .iter()
+                .filter(|it| is_unwilling(id_of(it))),
+        );
+        let more = if all.len() > MOST_NAMED {
+            " and more"
+        } else {
+            ""
+        };
+        (!all.is_empty()).then(|| {
+            format!(
+                "{}{more}: this mirror RUNS, but does not answer this key. It may know that the key is \
+                 revoked, and hold later payments. Put another operator's `certificate` and `key` in \
+                 operator.toml, and try again",
+                names(all.into_iter().take(MOST_NAMED))
+            )
+        })
+    }
+
+    /// No mirror knows a key that root has only just named.
+    pub(super) fn is_key_in_doubt(&self) -> bool {
+        self.unwilling_mirrors().is_some() && self.replacing_operator().is_none()
+    }
+
+    /// Whether `bank` has made a claim to some node since an earlier look at this disaster.
     pub(super) fn has_called_since(&self, bank: &str) -> bool {
         let looks = self.rounds.looks.answers.values();
         let on_nodes = looks.filter_map(|it| Some(&it.details()?.late_claimants));

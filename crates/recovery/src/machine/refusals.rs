@@ -52,19 +52,12 @@ impl Machine {
         (witness.and_then(|id| self.trouble_of(id, is_fenced))).map_or(Ok(()), Err)
     }
 
-    /// With too few disks, refuses while any machine has one that could yet take part. No loss is
-    /// offered or accepted then: the ledger on it may be whole.
-    ///
-    /// A removed replica has no say. Where no disk remembers its removal, it is one that the `found`
-    /// history does not list, while a majority of those that it does list take the operator's key.
-    pub(super) fn check_nothing_is_withheld(
-        &self,
-        found: Option<&Found>,
-        is_fenced: bool,
-    ) -> Result<(), Refusal> {
+    /// A removed replica has no say. Where no disk remembers its removal, it is one that is not among the
+    /// found history's `replicas`, while a majority of those take the operator's key.
+    fn with_a_say(&self, replicas: Option<&[Member]>, is_fenced: bool) -> Vec<&Member> {
         let reports = &self.reports(is_fenced).answers;
         let departed = BTreeSet::from_iter(reports.values().flat_map(|report| &report.departed));
-        let current = found.map(|found| Ids::from_iter(found.replicas.iter().map(id_of)));
+        let current = replicas.map(|all| Ids::from_iter(all.iter().map(id_of)));
         let current = current
             .filter(|ids| Quorum::new([ids.clone()]).may_elect(|id| reports.contains_key(id)));
         let has_left = |one: &Member| {
@@ -74,7 +67,61 @@ impl Machine {
             departed.contains(&one.key) || (is_unlisted && !self.plan.is_spare(&id_of(one)))
         };
         let has_say = |one: &&Member| !(has_left(one) && RemovedReplicasHaveNoVeto.is_kept());
-        let listed = self.plan.machines().filter(has_say);
+        self.plan.machines().filter(has_say).collect()
+    }
+
+    /// Refuses now if machines that cannot be done without would refuse their fences.
+    ///
+    /// A replica was down while two operators' keys were replaced. It turns down the new ones' approval,
+    /// when the others are fenced already. It cannot take a peer's word for them, or one operator with one
+    /// stolen replica would need nobody's approval.
+    pub(super) fn check_approvers(
+        &self,
+        choice: &Choice,
+        members: &[Member],
+    ) -> Result<(), Refusal> {
+        let (plan, looks, settings) = (&self.plan, &self.rounds.looks.answers, self.settings());
+        let (signers, at_most) = match &plan.approval {
+            Some(proposal) => (proposal.approval().signers(), u32::MAX),
+            None => (settings.operators.clone(), settings.threshold.needed),
+        };
+        let objects = |one: &&Member| {
+            let details = looks.get(&id_of(one)).and_then(|it| it.details());
+            (details.and_then(|it| it.approvers.as_ref())).is_some_and(|(keys, threshold)| {
+                at_most.min(keys.intersection(&signers).count() as u32) < threshold.needed
+            })
+        };
+        let mut stale = self.with_a_say(Some(&choice.replicas), false);
+        // Where today's operators have not approved either, it is the plan that is at fault.
+        let is_approved =
+            signers.intersection(&settings.operators).count() as u32 >= settings.threshold.needed;
+        stale.retain(|one| is_approved && objects(one));
+        let is_willing = |id: &ReplicaId| stale.iter().all(|one| id_of(one) != *id);
+        let mut logs = log_summaries(looks);
+        logs.retain(|id, _| is_willing(id));
+        let can_do_without = !choice.is_lossy()
+            && choice::lossless(&logs, plan.attestation.disks_intact).is_some()
+            && are_enough(members, |id| looks.contains_key(id) && is_willing(id));
+        if stale.is_empty() || can_do_without || plan.drill || plan.import.is_some() {
+            return Ok(());
+        }
+        let message = format!(
+            "{} missed changes to the operators, and would refuse to be fenced without the approval \
+             of those from before. Stop each until the service is open. One that has only been given a \
+             backup can be started with --hold instead",
+            names(stale)
+        );
+        Err(Refusal::new(Code::NotApproved, message))
+    }
+
+    /// With too few disks, refuses while any machine has one that could yet take part. No loss is
+    /// offered or accepted then: the ledger on it may be whole.
+    pub(super) fn check_nothing_is_withheld(
+        &self,
+        found: Option<&Found>,
+        is_fenced: bool,
+    ) -> Result<(), Refusal> {
+        let listed = (self.with_a_say(found.map(|it| &it.replicas[..]), is_fenced)).into_iter();
         let troubles =
             Vec::from_iter(listed.filter_map(|one| self.trouble_of(&id_of(one), is_fenced)));
         let of_kind = |obstacle: Obstacle| troubles.iter().filter(move |why| obstacle.is(why));
@@ -378,6 +425,7 @@ impl Machine {
                 .iter()
                 .map(|note| format!("{}.", note.message)),
         );
+        lines.extend(self.unwilling_mirrors().map(|why| format!("{why}.")));
         lines.extend(found.forks.iter().map(|Fork { place, end, .. }| {
             let (seqno, root) = (end.seqno, end.root);
             format!("To recover the history in {place} instead, add --floor {seqno}:{root}.")
@@ -406,6 +454,7 @@ impl Machine {
             .any(|why| Obstacle::Damaged.is(&why));
         let code = match disks {
             0 if is_damaged && lost.is_none() => Code::LedgerDamaged,
+            _ if self.is_key_in_doubt() => Code::NotAdmitted,
             _ => Code::TooFewLedgers,
         };
         Refused {

@@ -226,6 +226,7 @@ impl Machine {
         let mut lineages =
             Vec::from_iter(fenced.reports.values().filter_map(|it| it.lineage.clone()));
         lineages.dedup();
+        (self.seating).allow_for_minter(self.rounds.fences.answers.get(&minter));
         let step = Mint {
             ballot: fenced.ballot,
             completeness: fenced.choice.completeness,

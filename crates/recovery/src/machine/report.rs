@@ -94,26 +94,29 @@ impl Machine {
         self.outlook().map_or_else(in_file, |it| it.spares.clone())
     }
 
+    /// Whether the banks cannot be led to the identity that the command began with. Only its own plan's
+    /// approvals lead them through a step that the replicas did not sign, and only once it opens.
+    pub(super) fn strands_banks(&self) -> bool {
+        let is_new_plan =
+            (self.plan.approval.as_ref()).is_none_or(|it| it.identity == self.held.fingerprint());
+        let is_replaced = is_new_plan && self.plan.anchor == self.held && !self.has_opened();
+        self.unreported.iter().any(|it| it.is_stranded)
+            || (is_replaced && self.plan.unreported.iter().any(Unreported::needs_plan))
+    }
+
     /// How banks would come by the certificate of a recovery on these grounds.
     fn following(&self, choice: &Choice, completeness: Completeness) -> Following {
         let answers = |id: &ReplicaId| self.rounds.looks.answers.contains_key(id);
         let has_signers =
             (choice.adopts.as_ref()).is_none_or(|it| succession::are_enough(it, answers));
         let settings = self.settings();
-        // Only its own plan's approvals lead banks through a loss whose identity never opened.
-        let is_new_plan =
-            (self.plan.approval.as_ref()).is_none_or(|it| it.identity == self.held.fingerprint());
-        let is_stranded = self
-            .plan
-            .unreported
-            .as_ref()
-            .is_some_and(|it| it.loss.is_some() || it.is_unsigned)
-            && is_new_plan
-            && !self.has_opened();
+        let needs_plan = self.plan.unreported.iter().any(Unreported::needs_plan);
         match self.unreported_loss().unwrap_or(completeness) {
             _ if self.held.roster().is_none() || self.plan.import.is_some() => Following::ByHand,
-            _ if self.replacing_operator().is_some() || is_stranded => Following::ByHand,
-            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } if has_signers => {
+            _ if self.replacing_operator().is_some() || self.strands_banks() => Following::ByHand,
+            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. }
+                if has_signers && !needs_plan =>
+            {
                 Following::Replicas
             }
             Completeness::Drill { .. } => Following::ByHand,
@@ -164,15 +167,16 @@ impl Machine {
             last,
         };
         let claim = |(name, seen): (&str, Checkpoint)| {
-            let found = match choice.signed {
-                Some(signed) => (self.compared(signed.end, seen).flatten())
-                    .filter(|is_held| !is_held || self.has_called_since(name)),
+            let held = match choice.signed {
+                Some(_) if seen.seqno > choice.ending().0 => Some(false),
+                Some(signed) => self.compared(signed.end, seen).flatten(),
                 None => (is_fenced && seen.seqno > choice.log.seqno).then_some(false),
             };
             Claim {
                 name: name.into(),
                 seen: seen.seqno,
-                found,
+                held,
+                found: held.filter(|is_held| !is_held || self.has_called_since(name)),
             }
         };
         // Where the disks suffice, a real run waits for no mirror.
@@ -222,13 +226,22 @@ impl Machine {
             silent,
             "this spare does not answer, and cannot be used",
         );
+        let spares = self.listed_spares();
+        let dismissed = dismissed_spares(
+            (&choice.replicas, &spares),
+            members,
+            (choice.completeness, &self.seating.lost_spares),
+        );
+        let is_unremoved = |one: &&Member| {
+            self.seating.unremoved_spares.contains(&one.key) && !dismissed.contains(one)
+        };
+        warn(
+            Code::UnknownNode,
+            spares.iter().filter(is_unremoved).collect(),
+            "this spare is taken for lost, but STAYS LISTED, since a replica runs release 0.3.0. Once \
+             the service is open, run `kedge spare remove`",
+        );
         if self.is_dry_run && !plan.drill {
-            let spares = self.listed_spares();
-            let dismissed = dismissed_spares(
-                (&choice.replicas, &spares),
-                members,
-                (choice.completeness, &self.seating.lost_spares),
-            );
             warn(
                 Code::TooFewReplicas,
                 plan.spares
@@ -285,6 +298,13 @@ impl Machine {
             );
             all.push(Warning::new(Code::NotApproved, message));
         }
+        if self.is_dry_run && self.strands_banks() && self.settings().follows_approved {
+            let message = "banks follow an interrupted recovery only by its own plan, so run that \
+                 again if its machines live. Otherwise plan from the certificate that the banks hold, \
+                 with --identity and the oldest service.before-….pem of this disaster, and --supersede \
+                 the identity that followed it";
+            all.push(Warning::new(Code::HandOutCertificate, message));
+        }
         if let Some(Completeness::LossAccepted { after, .. }) = self.unreported_loss()
             && self.is_dry_run
         {
@@ -292,6 +312,10 @@ impl Machine {
                 format!("an interrupted recovery has accepted a loss after seqno {after}");
             all.push(Warning::new(Code::LossAccepted, message));
         }
+        let unwilling = self.unwilling_mirrors().filter(|_| choice.is_lossy());
+        all.extend(unwilling.map(|why| Warning::new(Code::NotAdmitted, why)));
+        let earlier = self.unreported.iter().flat_map(|it| &it.warnings);
+        all.extend(earlier.filter(|it| !choice.warnings.contains(it)).cloned());
         all.extend(choice.warnings.iter().cloned());
         all
     }
@@ -308,7 +332,7 @@ impl Machine {
             }
             _ => signed.committed,
         });
-        // A mirror may have returned with more than the attempt that is to be finished has kept.
+        // A disk may have returned with a longer tail than the attempt that is to be finished has kept.
         let adopted = choice
             .adopts
             .as_ref()
@@ -392,6 +416,8 @@ impl Machine {
             origin: self.held.pem().into(),
             loss: None,
             is_unsigned: false,
+            is_stranded: false,
+            warnings: Vec::new(),
             lost: Vec::new(),
             sites_needed: self.sites_needed_before(),
         });
@@ -401,6 +427,16 @@ impl Machine {
         let lost = Vec::from_iter(lost.map(|one| one.name.clone()).filter(is_new));
         done.lost.extend(lost);
         (done.lost).retain(|name| members.iter().all(|one| one.name != *name));
+        done.is_stranded = self.strands_banks();
+        done.warnings.retain(|it| !choice.warnings.contains(it));
+        let is_of_history = |it: &&Warning| {
+            matches!(
+                it.code,
+                Code::HistoryIncomplete | Code::HistoryDiverged | Code::SourceUnread
+            )
+        };
+        done.warnings
+            .extend(choice.warnings.iter().filter(is_of_history).cloned());
         done.is_unsigned |= concluding.signed.is_none();
         done.loss = earliest_loss(done.loss.into_iter().chain([how]));
         done

@@ -17,6 +17,7 @@ use kedge_trust::{Checkpoint, Code, Seqno};
 
 use super::choose::Choice;
 use super::mirrors::{MOST_CLAIMS, Tip};
+use super::searchers::has_served;
 use super::successors::Fate;
 use super::{Machine, Phase, Step, Stop, Ticket, Topic, require};
 use crate::outcome::SearchCost;
@@ -136,7 +137,8 @@ impl Machine {
         }
         self.check_archives_read(is_fenced)?;
         // An approved plan has its floor. The mirrors are heard before the mint.
-        if self.plan.approval.is_none() || self.plan.floor.is_none() {
+        let has_floor = self.plan.approval.is_some() && self.plan.floor.is_some();
+        if !has_floor || self.may_have_gaps(&self.offers(is_fenced)) {
             self.await_mirrors()?;
         }
 
@@ -168,7 +170,9 @@ impl Machine {
         // The floor names a history that the best one may merely go on from.
         let wants_fork = self.sources.best_merge.is_none()
             && (best.forks.iter()).any(|fork| Some(fork.end) == self.plan.floor);
-        if !holds_all || lacks_floor || is_disputed || wants_fork {
+        let wants_history = self.may_have_gaps(&offers)
+            && (self.sources.merged.is_empty() && !self.sources.tips.is_empty());
+        if !holds_all || lacks_floor || is_disputed || wants_fork || wants_history {
             self.merge(Some(holder), &offers, is_fenced)?;
         }
 
@@ -199,6 +203,12 @@ impl Machine {
             warnings,
             ..Choice::of_found(holder, best)
         })
+    }
+
+    /// Whether the disks offer only backups, or what a killed run has left. Nothing keeps those whole.
+    fn may_have_gaps(&self, offers: &[(ReplicaId, Found)]) -> bool {
+        let looks = &self.rounds.looks.answers;
+        offers.iter().any(|(_, one)| one.is_on_disk) && !looks.values().any(has_served)
     }
 
     /// Once every mirror that leads beyond the merges has been tried, has the best be read again by
@@ -274,7 +284,7 @@ impl Machine {
             offers
                 .iter()
                 .filter(is_equal)
-                .filter(|_| merged.forks.is_empty())
+                .filter(|_| merged.forks.is_empty() && !self.may_have_gaps(offers))
         });
         // Of equals the first is taken, and only the merge knows the forks.
         let all = equal.chain(merge).chain(offers.iter().filter(is_fresh));
@@ -375,6 +385,7 @@ impl Machine {
         }
         let terms = SearchTerms {
             is_patient: tips.len() == 1,
+            fills_gaps: self.may_have_gaps(offers),
             ..SearchTerms::default()
         };
         let hurried = Ids::from_iter(

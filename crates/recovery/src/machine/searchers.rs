@@ -114,10 +114,6 @@ impl Machine {
     }
 
     pub(super) fn search_step(&self, merge: Option<Merge>, terms: SearchTerms) -> Search {
-        let has_served = |report: &DiskReport| match report.details() {
-            Some(details) => details.is_own,
-            None => report.log_summary.iter().any(|log| log.counts),
-        };
         let served = (self.rounds.looks.answers.iter()).filter(|(_, report)| has_served(report));
         let servers = served.filter_map(|(id, _)| self.plan.machine(id));
         Search {
@@ -133,5 +129,13 @@ impl Machine {
                 ..terms
             })),
         }
+    }
+}
+
+/// Whether the disk has served the identity, as a backup has not.
+pub(super) fn has_served(report: &DiskReport) -> bool {
+    match report.details() {
+        Some(details) => details.is_own,
+        None => report.log_summary.iter().any(|log| log.counts),
     }
 }

@@ -1,12 +1,13 @@
 //! The identities that have followed the one being recovered: by the disks' records, by what
 //! machines and mirrors have noted, and by the operator's own folder.
 
+use kedge_books::Member;
 use kedge_protocol::{DiskReport, Refusal, Successor};
 use kedge_restore::Warning;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::{choice, fence};
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Link, Pins, Seqno};
+use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Link, Pins, Receipt, Seqno};
 
 use super::choose::{Choice, log_summaries};
 use super::{Machine, Step};
@@ -40,6 +41,20 @@ pub fn link_of(successor: &Successor) -> Option<&Link> {
 /// Where the identity that signed `link` left its parent's history.
 fn parting(link: &Link) -> Seqno {
     link.claims().lost_after().unwrap_or(link.claims().last)
+}
+
+fn recorded_earlier(
+    identity: Fingerprint,
+    (last, chosen): (Seqno, &Choice),
+    way_on: &str,
+) -> Refusal {
+    let message = format!(
+        "an interrupted recovery recorded identity {identity}, which ends this one at seqno {last}, \
+         and the sources reach seqno {}. {way_on}\nTo abandon it and keep what they hold, add \
+         --supersede {identity}",
+        chosen.log.seqno
+    );
+    Refusal::new(Code::StaleIdentity, message)
 }
 
 impl Machine {
@@ -79,40 +94,85 @@ impl Machine {
         }
     }
 
-    /// Refuses to finish an earlier attempt's `successor` if that loses more than this run accepts.
+    /// Refuses to finish an earlier attempt's `successor` if it lacks what has been found since, or what
+    /// the operator requires. The floor and the receipts were checked against `chosen` alone.
     ///
-    /// A recovery from one cut-off disk is killed after its record. The others come back, and take
-    /// payments. A plain recovery finishes that attempt, and drops them all.
-    pub(super) fn check_adoptable(
+    /// A recovery from the archive is killed after its record. A mirror returns with later payments,
+    /// or the other disks do, and take more. The rerun finishes that attempt, and drops them all.
+    pub(super) fn check_not_outlived(
         &self,
         successor: &Successor,
-        (chosen, is_whole): (&Choice, bool),
+        chosen: &Choice,
     ) -> Result<(), Refusal> {
         let Some(link) = link_of(successor) else {
             return Ok(());
         };
         let (claims, identity) = (link.claims(), link.signer().fingerprint());
-        let is_outlived = is_whole && chosen.log.committed > claims.last;
+        let signed = chosen.signed.map(|it| it.committed.seqno);
+        // Where enough disks were counted, a longer tail was never acknowledged.
+        let found = match claims.lost_after() {
+            Some(_) => chosen.log.seqno,
+            None => signed.unwrap_or(chosen.log.committed),
+        };
+        let receipts = self.plan.choices.receipts.iter();
+        let receipts = receipts.filter_map(|(_, it)| Some(Receipt::from_bytes(it).ok()?.size()));
+        let mut required = receipts.chain(self.plan.floor.map(|it| it.seqno));
+        let is_another = (chosen.forks.iter()).any(|fork| fork.end.root == claims.root);
+        if found <= claims.last && required.all(|it| it <= claims.last) && !is_another {
+            return Ok(());
+        }
+        let way_on = "Finishing it would lose what they have committed since.";
+        Err(recorded_earlier(identity, (claims.last, chosen), way_on))
+    }
+
+    /// Refuses to finish an earlier attempt's `successor` if that records a loss which this run does
+    /// not accept.
+    pub(super) fn check_adoptable(
+        &self,
+        successor: &Successor,
+        chosen: &Choice,
+    ) -> Result<(), Refusal> {
+        let Some(link) = link_of(successor) else {
+            return Ok(());
+        };
+        let (claims, identity) = (link.claims(), link.signer().fingerprint());
         let accepted = match chosen.completeness {
             Completeness::LossAccepted { after, .. } if self.plan.proposes_loss => Some(after),
             _ => self.plan.attestation.accept_loss_after,
         };
         let unaccepted =
             (claims.lost_after()).filter(|after| accepted.is_none_or(|it| it > *after));
-        let way_on = match unaccepted {
-            _ if is_outlived => "Finishing it would lose what they have committed since.".into(),
-            Some(after) => {
-                format!("To finish it, accept its loss with --accept-loss-after {after}.")
-            }
-            None => return Ok(()),
+        unaccepted.map_or(Ok(()), |after| {
+            let way_on = format!("To finish it, accept its loss with --accept-loss-after {after}.");
+            Err(recorded_earlier(identity, (claims.last, chosen), &way_on))
+        })
+    }
+
+    /// Release 0.3.0 lets only its own plan go on through a recorded successor. A new one would publish
+    /// that, and then be refused as used, with the service closed.
+    pub(super) fn check_new_plan_can_finish(
+        &self,
+        choice: &Choice,
+        members: &[Member],
+    ) -> Result<(), Refusal> {
+        let looks = &self.rounds.looks.answers;
+        let is_old = |one: &Member| {
+            looks
+                .get(&id_of(one))
+                .is_some_and(|it| it.details().is_none())
         };
-        let message = format!(
-            "an interrupted recovery recorded identity {identity}, which ends this one at seqno {}, \
-             and the disks reach seqno {}. {way_on}\nTo abandon it and keep what the disks hold, add \
-             --supersede {identity}",
-            claims.last, chosen.log.seqno
-        );
-        Err(Refusal::new(Code::StaleIdentity, message))
+        let is_planning = self.plan.proposes && self.settings().threshold.needed > 1;
+        let adopted = choice.adopts.as_ref().and_then(link_of);
+        let Some(link) = adopted.filter(|_| is_planning && members.iter().any(is_old)) else {
+            return Ok(());
+        };
+        let way_on =
+            "With replicas on release 0.3.0, only its own plan can finish it: run that again.";
+        Err(recorded_earlier(
+            link.signer().fingerprint(),
+            (link.claims().last, choice),
+            way_on,
+        ))
     }
 
     /// With a loss, a record binds only once enough of the successor's own replicas hold it. Without

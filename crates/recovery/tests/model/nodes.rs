@@ -225,7 +225,10 @@ impl Nodes<'_> {
             signed: signed.map(Signed::new),
             lineage: None,
             token_holder: None,
-            details: Trailing(Some(DiskDetails::default())),
+            details: Trailing(Some(DiskDetails {
+                is_own: log.is_some(),
+                ..DiskDetails::default()
+            })),
         }
     }
 

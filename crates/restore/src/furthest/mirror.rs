@@ -75,6 +75,27 @@ impl Mirrored {
         found
     }
 
+    /// `log`, with as many of `mirror`'s files in front as take it back to the seqno `first`.
+    pub fn reach_back(
+        mirror: &dyn FileSource,
+        (anchor, known): (&Anchor, &Known),
+        mut log: Tail,
+        first: Seqno,
+    ) -> Option<Tail> {
+        let mut names = open_names(mirror).ok()?;
+        names.retain(|it| it.is_open_under(&anchor.fingerprint()));
+        names.retain(|it| it.first() < log.head().first());
+        names.first().filter(|oldest| oldest.first() <= first)?;
+        for name in names.iter().rev().take(MOST_FILES) {
+            let file = Self::default().signed_part(mirror, (anchor, known), &name.to_string())?;
+            log.extend_back(&file).then_some(())?;
+            if log.head().first() <= first {
+                return Some(log);
+            }
+        }
+        None
+    }
+
     fn offer_unjoined(&mut self, mirror: &dyn FileSource, log: Option<Tail>) {
         if let Some(log) = log.filter(|log| !mirror_snapshot::under(mirror, log).is_empty()) {
             self.offer(mirror, log, Origin::OnSnapshot);

@@ -217,7 +217,7 @@ fn no_step_of_one_operator_stops_a_service_that_needs_two() {
         certificate: pem,
         first: true,
         lineage: None,
-        notice: kedge_protocol::Trailing(None),
+        notices: kedge_protocol::Trailing(None),
     };
     let operator = key_at(&cluster.dir().join("operators/operator1"));
     for node in &command.nodes {

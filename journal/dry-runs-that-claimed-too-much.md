@@ -1,0 +1,18 @@
+# Dry runs and drills that claimed too much
+
+**Found by** models, reading and testing the recovery, and by the simulation.
+
+| how it showed | cause | fix | test, in `field/` |
+| --- | --- | --- | --- |
+| A bank called a cut-off node, paid on through the others, and had its payments "found" | the node took its own silence for the service's end | only a call since an earlier dry run counts. `held` gives the bare comparison | `test_recovery_verdicts.py` |
+| The dry run passed, and the run was refused behind its fence, every time | a backup or a replica that had missed changes wanted the approval of earlier operators | each machine reports whose approval it wants. If it cannot be done without, both refuse first and name it | the same |
+| With replicas on 0.3.0, a dead spare was reported as removed, and stayed listed | that release's minter passes over the field | it is reported as listed, with the command that removes it | `test_lost_revocations.py` |
+| `rehearse` said only that files beyond a gap were damaged | it never tried what lay before the gap | it restores that as a recovery would, and names the seqno. It still fails, since payments are missing | `test_recoveries_open.py` |
+
+Nothing that survives knows when the lost machines stopped. The operator does, who sees to it before the first dry run. So a bank can
+still be found wrongly if a dry run was made while they served, and less than 15 minutes before the next.
+
+Letting a stale machine take a peer's word for the operators was tried on paper. One operator with one stolen replica could then fence
+the rest with no approval.
+
+**Cost.** The first dry run of a disaster finds no bank's payments.
