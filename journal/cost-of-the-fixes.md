@@ -36,7 +36,20 @@ The same method, after those fixes. The host was busy during the later runs of t
 
 The pledge's write does not show in the latency. The payments' runs took 4% more processor time, and a replica takes about 200 MiB more
 at the peak, probably for the index's new keys. After a cold reopen the first payment comes 0.04 to 0.13 s later, and **all replicas are
-open 0.7 to 1.2 s later**; the cause was not looked for.
+open 0.7 to 1.2 s later**.
+
+That figure is the end of the command, which waits up to 5 s for `opening_archived`. In 0.3.0 that was true once the opening was uploaded.
+Since 6dddbc0 it also needs a snapshot in the archive, or every segment verified there, because the opening alone restores nothing. The
+wait decides whether the operator must keep a copy, so it stays. Payments do not wait for it.
+
+To show this, each node's status was polled during `kedge cluster up --replicas 3 --from` on 300 MB, in release builds on a busy machine.
+
+| seconds, in three runs | 0.3.0 | 34e876d |
+| --- | --- | --- |
+| a node says `opening_archived` | 1.35, 1.46, 1.47 | 2.41, 3.05, 2.25 |
+| the command ends | 1.38, 1.40, 1.50 | 2.57, 3.07, 2.27 |
+
+In three more runs the replicas served after 0.9 to 1.0 s under both. An import keeps no `service.opening/`, so that copy plays no part.
 
 These runs have no archive either, so they do not show a lossless recovery's search of it, or the notice. A model, testing the clients,
 found once that a page by cursor takes 2.3 to 3.8 times the processor time, since its root is now proved.
