@@ -50,18 +50,27 @@ have been committed without it.
 
 ## Zeros that a bank wrote
 
-A model, reading the code while it tested the core, saw that a reference of NUL characters makes whole sectors of zeros. With one in
-the last block, a flipped bit anywhere in that block passed for an unfinished write, and the block was dropped unsaid. Refusing such
-references would break banks that send them, and not help logs that have them. So zeros count only if they do not lie in a reference,
-as told by the currency, amount and length just before it.
+**Found by** a model, reading the code while it tested the core, and by two that attacked the first fixes.
 
-That alone was wrong, as a model that attacked it showed: a sector that a power cut took from a long reference of text became damage,
-and a service of three stayed closed. A lost sector's zeros end exactly on sectors' boundaries, so only those that run on within the
-reference count as written. Another showed that in a batch some references of NULs fill whole sectors by chance, so one that is shown to
-be written now speaks for all in its block. Rot still reads as torn if it hits the five bytes that mark a reference, or if all the NULs fill
-whole sectors and no more. The tests are `zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write` and the two after it.
+**How it showed.** A reference of NUL characters makes whole sectors of zeros. With one in the last block, a flipped bit in that block
+passed for an unfinished write. A service of one then opened without 600 acknowledged payments, and said nothing.
+
+**What failed.** Refusing such references would break banks that send them. Ignoring zeros within a reference made damage of a sector that
+a power cut took from a long one, and a service of three stayed closed. Ignoring only those that run past a sector's boundary left two
+ways through: NULs that fill a sector exactly, and rot in the bytes that mark a reference. No rule of the reader's can do. One file can come
+from a synced block with NULs and a flipped bit, and from an unsynced one with text that lost a sector.
+
+**Fix.** The writer says which (`store/zeros.rs`). After syncing an entry that holds a sector of zeros, and before acknowledging it, it
+durably notes how far the file is synced. Zeros that the note covers excuse nothing, and all others may be lost writes. Zeros must also
+lie in the bad frame itself: a lost write after it used to excuse its rot. A log in `set-aside/` has no note, so there zeros are damage.
+
+**Cost.** Two more syncs for a batch with such an entry. Besides NULs, that is the few entries whose last zero bytes spill into a new
+sector, such as 1 empty block in 256.
+
+**Tests.** `field/test_rot.py`, which failed both ways before, and five in `crates/store/tests/store/log.rs` from `zeros_in_a_reference_…` on.
 
 ## What remains
 
 A last entry whose final sector is zeroed after it was synced reads as torn, and so do a file that is
 cut short and zeros among the last entries, which no block yet signs as committed. No reader can know better. That disk has been rolled back, which the protocol allows for.
+A log that an earlier release wrote has no note until this one has opened it, nor has a copy of `ledger/` alone.

@@ -40,7 +40,7 @@ pub use directory::{Change, Directory, Member, Principal};
 pub use effects::Effects;
 pub use executor::{AccountIds, BORDER, Committed, Divergence, Executor, Signer, Tally, View};
 pub use limits::Invalid;
-pub use payment::{Outcome, Payment, PaymentRef, Reason, reference_around};
+pub use payment::{Outcome, Payment, PaymentRef, Reason};
 pub use placement::check_sites_needed;
 pub use precondition::{Answered, Precondition, TurnedBack};
 pub use record::{Mention, Parties, RecordedAccountChange, changes_bank, mention, parties};

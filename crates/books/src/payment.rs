@@ -1,7 +1,5 @@
 //! A payment as a bank sends it, and what can become of it.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -60,21 +58,6 @@ impl PaymentRef<'_> {
         limits::check_currency(self.currency)?;
         limits::check_length("reference", self.reference, 0..=MAX_REFERENCE_BYTES)
     }
-}
-
-/// The payment's reference in which `part` of some leaves lies, if any, going only by the currency, the
-/// amount and the length that come just before one. All around them may be damaged.
-pub fn reference_around(bytes: &[u8], part: Range<usize>) -> Option<Range<usize>> {
-    let covers = |start: usize| {
-        let (before, length) = bytes[..start].split_last_chunk()?;
-        let length = usize::from(u16::from_le_bytes(*length));
-        let (before, _amount) = before.split_last_chunk::<8>()?;
-        let currency = str::from_utf8(before.last_chunk::<3>()?).ok()?;
-        let fits = length <= MAX_REFERENCE_BYTES && start + length >= part.end;
-        let end = bytes.len().min(start + length);
-        (fits && limits::check_currency(currency).is_ok()).then_some(start..end)
-    };
-    (part.end.saturating_sub(MAX_REFERENCE_BYTES)..=part.start).find_map(covers)
 }
 
 /// Why a payment was rejected, in the order in which the reasons are checked.

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kedge_rules::rights::FileReader;
-use kedge_store::{COMMIT, FileSource, HighWaterMark, LEDGER, PIECES, RANGES, SNAPSHOTS, UNSEALED};
+use kedge_store::{
+    COMMIT, FileSource, HighWaterMark, LEDGER, PIECES, RANGES, SNAPSHOTS, SYNCED, UNSEALED,
+};
 use kedge_trust::Code;
 
 use crate::{
@@ -64,7 +66,13 @@ pub fn if_shared<T>(
     name: &str,
     read: impl FnOnce() -> io::Result<T>,
 ) -> Result<Option<T>, Refusal> {
-    if ![HighWaterMark::FILE, COMMIT, kedge_history::FORMER_ARCHIVE].contains(&name) {
+    let notes = [
+        HighWaterMark::FILE,
+        COMMIT,
+        SYNCED,
+        kedge_history::FORMER_ARCHIVE,
+    ];
+    if !notes.contains(&name) {
         check_folder(folder_of(name))?;
     }
     match read() {

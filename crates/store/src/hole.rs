@@ -4,8 +4,6 @@
 //! under entries that were acknowledged. The entries after the hole tell the two apart, and show
 //! which of another replica's entries belong in it.
 
-use std::iter::once;
-
 use bytes::Bytes;
 use kedge_trust::{BlockHeader, Seqno};
 
@@ -15,7 +13,7 @@ use crate::{
     error::Result,
     set_aside::keep_copy,
     source::FileSource,
-    tail::{Damage, SECTOR, Tail, any_unwritten},
+    tail::{Damage, Tail},
 };
 
 pub struct Hole {
@@ -68,23 +66,13 @@ impl Hole {
     }
 }
 
-/// Whether a write that was never synced explains the hole at `start`, which follows seqno `last`.
-///
-/// Such a write leaves sectors of zeros. If a later block signs anything in the hole as committed,
-/// this disk may have acknowledged it, and it is damage whatever it looks like.
-pub(crate) fn is_unsynced(file: &Bytes, start: usize, last: Seqno) -> bool {
-    let mut later = entries_after(file, start).peekable();
-    let end = later.peek().map_or(file.len(), |(at, _)| *at);
-    // The sector in which the last synced entry ends is rewritten, and may keep its old end.
-    let boundary = (start + 1).next_multiple_of(SECTOR);
-    let sectors = (boundary..end).step_by(SECTOR).map(|at| at..at + SECTOR);
-    let sectors = once(start..boundary).chain(sectors);
-    let has_zeros = any_unwritten(file, sectors.filter(|sector| sector.end <= end));
-    let is_uncommitted = |(_, entry): (_, Entry)| {
+/// Whether no later block signs anything in the hole at `start`, which follows seqno `last`, as
+/// committed. Otherwise this disk may have acknowledged it, and it is damage whatever it looks like.
+pub(crate) fn is_uncommitted(file: &Bytes, start: usize, last: Seqno) -> bool {
+    entries_after(file, start).all(|(_, entry)| {
         let header = |block: &kedge_books::Block| BlockHeader::peek(&block.signature);
         (entry.block().map(header)).is_none_or(|header| header.is_ok_and(|it| it.commit <= last))
-    };
-    has_zeros && later.all(is_uncommitted)
+    })
 }
 
 /// The whole entries that begin after `start`, each with its offset.

@@ -34,6 +34,7 @@ mod source;
 mod tail;
 mod unsealed;
 mod watchdog;
+mod zeros;
 
 pub use ancestry::{Ancestry, block_ends};
 pub use archive::{Archive, Conflict, Credentials, Disowned, Dispute, Marker, S3Settings};
@@ -67,3 +68,4 @@ pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};
 pub use unsealed::{LONGEST_RUN, UNSEALED, Unsealed, UnsealedName};
 pub use watchdog::Watchdog;
+pub use zeros::SYNCED;

@@ -6,6 +6,8 @@
 //! - After a failed write nothing more is written: a failed fsync cannot be retried, because the
 //!   kernel may have marked the pages clean without writing them. For the same reason the last file
 //!   is written again when the log is opened.
+//! - The note [`Synced`] covers the last file's durable entries that look like a lost write, and
+//!   never what is not durable.
 //! - A file is cut only at an offset that was read from it or written to it.
 
 use std::{collections::VecDeque, sync::Arc};
@@ -20,6 +22,7 @@ use crate::{
     set_aside::{keep_copy, move_aside},
     source::LEDGER,
     tail::{self, OpenSegment, REPLACEMENT, Tail},
+    zeros::{self, Synced},
 };
 
 /// Frames are written once this many bytes wait, which keeps the buffer in the processor's cache.
@@ -34,6 +37,7 @@ pub struct Log {
     file: Box<dyn DiskFile>,
     end: Position,
     buffer: Vec<u8>,
+    noted: Option<Synced>,
     poisoned: bool,
 }
 
@@ -52,13 +56,15 @@ struct Mark {
     id: EntryId,
     seqno: Seqno,
     length: u64,
+    /// Where the last entry so far that fills a sector with zeros ends, or 0.
+    zeros_until: u64,
 }
 
 impl Log {
     /// Durably starts a log at `head`, in place of any open file of that name.
     pub fn create(disk: Arc<dyn Disk>, head: Head) -> Result<Self> {
         let (current, file) = start_file(&*disk, head)?;
-        Ok(Self::assemble(disk, VecDeque::new(), current, file))
+        Self::assemble(disk, VecDeque::new(), current, file)
     }
 
     /// Continues the log that `tail` was read from, and makes all of `tail` durable.
@@ -82,7 +88,7 @@ impl Log {
         disk.rewrite(&current.name).in_file(&current.name)?;
         let file = current.reopen(&*disk)?;
         disk::sync_folder(&*disk, LEDGER)?;
-        let mut log = Self::assemble(disk, closed, current, file);
+        let mut log = Self::assemble(disk, closed, current, file)?;
         if let Some(head) = tail.segments.last().and_then(OpenSegment::next_head) {
             log.roll(head)?;
         }
@@ -113,8 +119,9 @@ impl Log {
         closed: VecDeque<Layout>,
         current: Layout,
         file: Box<dyn DiskFile>,
-    ) -> Self {
-        Self {
+    ) -> Result<Self> {
+        let mut log = Self {
+            noted: Synced::read(&*disk),
             disk,
             closed,
             end: current.end(),
@@ -122,7 +129,8 @@ impl Log {
             file,
             buffer: Vec::new(),
             poisoned: false,
-        }
+        };
+        log.note_zeros().map(|()| log)
     }
 
     /// The id of the last entry appended.
@@ -174,7 +182,7 @@ impl Log {
             log.current.forget_after(last);
             log.file = log.current.reopen(&*log.disk)?;
             log.end = log.current.end();
-            Ok(())
+            log.note_zeros()
         })
     }
 
@@ -191,7 +199,7 @@ impl Log {
         let before = self.buffer.len();
         entry.encode(&mut self.buffer);
         self.end.skip(entry);
-        self.current.record(entry, self.buffer.len() - before);
+        self.current.record(entry, &self.buffer[before..]);
         if let Some(head) = self.end.next_head(&self.current.head, entry) {
             self.flush()?;
             self.sync_file()?;
@@ -211,7 +219,14 @@ impl Log {
     }
 
     fn sync_file(&mut self) -> Result<()> {
-        self.file.sync().in_file(&self.current.name)
+        self.file.sync().in_file(&self.current.name)?;
+        self.note_zeros()
+    }
+
+    /// Call it only while all of the last file is durable.
+    fn note_zeros(&mut self) -> Result<()> {
+        let (name, length) = (&self.current.name, self.current.zeros_until());
+        Synced::set(&mut self.noted, &*self.disk, name, length)
     }
 
     fn roll(&mut self, head: Head) -> Result<()> {
@@ -219,6 +234,7 @@ impl Log {
         self.file = file;
         let closed = std::mem::replace(&mut self.current, next);
         self.closed.push_back(closed);
+        self.note_zeros()?;
         self.forget_sealed()
     }
 
@@ -264,28 +280,38 @@ impl Layout {
         }
         let mut layout = Self::new(segment.head.clone(), whole - rest.len());
         for entry in &segment.entries {
-            let before = rest.len();
+            let before = rest.clone();
             if Entry::take(&mut rest).ok().as_ref() != Some(entry) {
                 return Err(changed());
             }
-            layout.record(entry, before - rest.len());
+            layout.record(entry, &before[..before.len() - rest.len()]);
         }
         Ok(layout)
     }
 
-    /// Notes the next entry, whose frame takes `length` bytes.
-    fn record(&mut self, entry: &Entry, length: usize) {
+    /// Notes the next entry, which is stored as `frame`.
+    fn record(&mut self, entry: &Entry, frame: &[u8]) {
         let mut seqno = self.seqno();
         match &entry.payload {
             Payload::Blank => {}
             Payload::Members(members) => self.memberships.push((entry.id, members.clone())),
             Payload::Block(block) => seqno = block.last(),
         }
+        let length = self.length() + frame.len() as u64;
+        let zeros_until = match zeros::any_sector(frame, self.length(), frame.len()) {
+            true => length,
+            false => self.zeros_until(),
+        };
         self.marks.push(Mark {
             id: entry.id,
             seqno,
-            length: self.length() + length as u64,
+            length,
+            zeros_until,
         });
+    }
+
+    fn zeros_until(&self) -> u64 {
+        self.marks.last().map_or(0, |mark| mark.zeros_until)
     }
 
     fn length(&self) -> u64 {

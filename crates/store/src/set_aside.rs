@@ -12,6 +12,7 @@ use crate::{
     note::{read_note, write_note},
     segment::SegmentName,
     source::{self, FileSource, LEDGER, SET_ASIDE},
+    zeros::SYNCED,
 };
 
 const NOTE: &str = ".branch";
@@ -99,7 +100,7 @@ impl FileSource for LostLogs {
         match SegmentName::parse(name) {
             Some(SegmentName::Sealed { .. }) => self.0.read(name, range),
             Some(SegmentName::Open { .. }) => self.0.read(&copy_name(name), range),
-            None => Err(io::ErrorKind::NotFound.into()),
+            None => no_segment(name),
         }
     }
 }
@@ -149,8 +150,16 @@ impl FileSource for MovedLog {
         match SegmentName::parse(name) {
             Some(SegmentName::Sealed { .. }) => self.directory.read(name, range),
             Some(open) if open == self.name => self.directory.read(&self.file, range),
-            _ => Err(io::ErrorKind::NotFound.into()),
+            _ => no_segment(name),
         }
+    }
+}
+
+/// Nothing tells how far a log that was set aside had been synced, so that note reads as damaged.
+fn no_segment(name: &str) -> io::Result<Bytes> {
+    match name {
+        SYNCED => Ok(Bytes::new()),
+        _ => Err(io::ErrorKind::NotFound.into()),
     }
 }
 

@@ -7,10 +7,9 @@
 //! A copy that never deletes keeps open files whose segments have been sealed since. Such
 //! leftovers are passed over, but only where a sealed segment ends just where the log goes on.
 
-use std::{fmt, ops::Range};
+use std::fmt;
 
 use bytes::Bytes;
-use kedge_books::reference_around;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +20,11 @@ use crate::{
     hole,
     segment::{Head, Position, Prefix, SegmentFile, SegmentName},
     source::{FileSource, LEDGER},
+    zeros::{self, Synced},
 };
 
 /// Ends the name of a file that is about to take the place of its identity's whole log.
 pub(crate) const REPLACEMENT: &str = ".replacement";
-/// The unit in which a disk writes, and so in which an unfinished write leaves zeros.
-pub(crate) const SECTOR: usize = 512;
 /// How often reading starts over because a running node sealed a file in the meantime.
 const ATTEMPTS: usize = 8;
 
@@ -136,10 +134,8 @@ impl Tail {
             torn: None,
         };
         for (place, name) in files.iter().enumerate() {
-            // To its end rather than its listed length: a running node may have appended since.
-            let bytes = source.read(name, 0..u64::MAX).in_file(name)?;
             let is_last = place + 1 == files.len();
-            tail.damage = tail.add_file(name, bytes, is_last)?;
+            tail.damage = tail.add_file(source, name, is_last)?;
             if tail.damage.is_some() {
                 break;
             }
@@ -148,7 +144,14 @@ impl Tail {
     }
 
     /// Adds as much of the next file as is valid.
-    fn add_file(&mut self, name: &str, file: Bytes, is_last: bool) -> Result<Option<Damage>> {
+    fn add_file(
+        &mut self,
+        source: &dyn FileSource,
+        name: &str,
+        is_last: bool,
+    ) -> Result<Option<Damage>> {
+        // To its end rather than its listed length: a running node may have appended since.
+        let file = source.read(name, 0..u64::MAX).in_file(name)?;
         let mut rest = file.clone();
         let head = match self.take_head(name, &mut rest) {
             Err(Error::Damaged { detail, .. }) if !self.segments.is_empty() => {
@@ -162,21 +165,18 @@ impl Tail {
         };
         let stop = segment.take_entries(rest.clone(), file.len() - rest.len());
         self.segments.push(segment);
-        let is_unfinished = |offset, error: &FrameError| match error {
-            FrameError::Malformed(_) => false,
-            _ => {
-                is_torn(&file, offset, error) || hole::is_unsynced(&file, offset, self.last_seqno())
-            }
+        let Some((offset, error)) = stop else {
+            return Ok(None);
         };
-        match stop {
-            None => Ok(None),
-            Some((_, error @ FrameError::Version(_))) => Err(error).in_file(name),
-            Some((offset, error)) if is_last && is_unfinished(offset, &error) => {
-                self.torn = Some(self.damage_at(name, offset, error.to_string()));
-                Ok(None)
-            }
-            Some((offset, error)) => Ok(Some(self.damage_at(name, offset, error.to_string()))),
+        if let FrameError::Version(_) = error {
+            return Err(error).in_file(name);
         }
+        let damage = self.damage_at(name, offset, error.to_string());
+        if is_last && is_unfinished(source, (name, &file), (offset, &error), damage.after) {
+            self.torn = Some(damage);
+            return Ok(None);
+        }
+        Ok(Some(damage))
     }
 
     fn take_head(&self, name: &str, bytes: &mut Bytes) -> Result<Head> {
@@ -370,49 +370,29 @@ fn follows_sealed(source: &dyn FileSource, head: &Head) -> Result<bool> {
         .any(|name| matches!(name, SegmentName::Sealed { last, root, .. } if (last, root) == end)))
 }
 
-/// Whether an unfinished write explains the unreadable frame at `offset`.
+/// Whether an unfinished write explains the unreadable frame at `offset` of the file `name`, which
+/// follows seqno `last`.
 ///
-/// Such a write ends early or leaves sectors of zeros, and nothing was written after it. A whole
-/// frame with a wrong bit was written in full, so it may have been acknowledged.
-fn is_torn(file: &[u8], offset: usize, error: &FrameError) -> bool {
+/// Such a write ends early or leaves sectors of zeros. A whole frame with a wrong bit was written in
+/// full, so it may have been acknowledged.
+fn is_unfinished(
+    source: &dyn FileSource,
+    (name, file): (&str, &Bytes),
+    (offset, error): (usize, &FrameError),
+    last: Seqno,
+) -> bool {
     let rest = &file[offset..];
+    let is_hole = |length| {
+        zeros::any_sector(rest, offset as u64, length) && hole::is_uncommitted(file, offset, last)
+    };
     match *error {
         FrameError::CutShort => true,
-        FrameError::BadHeader => !frame::any_in(rest) && !frame::has_lost_its_header(rest),
+        FrameError::BadHeader => {
+            is_hole(frame::HEADER) || !(frame::any_in(rest) || frame::has_lost_its_header(rest))
+        }
         FrameError::BadBody { length } => {
-            let end = offset + length;
-            let starts = (offset.next_multiple_of(SECTOR)..end).step_by(SECTOR);
-            let sectors = starts.map(|start| start..end.min(start + SECTOR));
-            !frame::any_in(&file[end..]) && any_unwritten(file, sectors)
+            is_hole(length) && !Synced::covers(source, name, offset as u64)
         }
         FrameError::Version(_) | FrameError::Malformed(_) => false,
     }
-}
-
-/// Whether any of these `sectors` of `file` holds zeros that nobody wrote.
-///
-/// A bank's reference is 1,024 NUL characters. A bit rots elsewhere in that block, the zeros make it
-/// pass for an unfinished write, and the acknowledged payment is dropped unsaid.
-///
-/// A sector that is lost from a long reference of text is told apart by its zeros' ends, which lie
-/// exactly on the sectors' boundaries. So do some in any large batch of NULs, but never all.
-pub(crate) fn any_unwritten(file: &[u8], sectors: impl Iterator<Item = Range<usize>>) -> bool {
-    let is_zero = |byte: &&u8| **byte == 0;
-    let (mut may_be_lost, mut has_nuls) = (false, false);
-    for sector in sectors.filter(|sector| file[sector.clone()].iter().all(|it| is_zero(&it))) {
-        let Some(reference) = reference_around(file, sector.clone()) else {
-            return true;
-        };
-        let before = file[reference.start..sector.start].iter().rev();
-        let after = file[sector.end..reference.end].iter();
-        let more = [
-            before.take_while(is_zero).count(),
-            after.take_while(is_zero).count(),
-        ];
-        match more.iter().all(|count| count.is_multiple_of(SECTOR)) {
-            true => may_be_lost = true,
-            false => has_nuls = true,
-        }
-    }
-    may_be_lost && !has_nuls
 }

@@ -23,6 +23,7 @@ use crate::{Error, Warning};
 const NOTES: &[&str] = &[
     HighWaterMark::FILE,
     Marker::FILE,
+    kedge_store::SYNCED,
     "archive-at",
     "archive-was",
     "contacts",

@@ -223,19 +223,93 @@ fn zeros_in_a_reference_do_not_make_rot_pass_for_an_unfinished_write() {
         for byte in start..length {
             let disk = whole.backup();
             disk.flip_bit(&name, byte * 8 + byte % 8).unwrap();
-            let hits_what_marks_a_reference = (whole.read(&name, byte - 1..byte + 13).unwrap())
-                .windows(2)
-                .any(|pair| pair == [0, 4]);
-            assert!(
-                tail(&disk).damage.is_some() || hits_what_marks_a_reference,
-                "{byte}"
-            );
+            assert!(tail(&disk).damage.is_some(), "{byte}");
         }
-        let disk = whole.backup();
+        let disk = unsynced(format, &entries);
         let last_sector = (length as usize - 1) / 512 * 512;
         (disk.tamper(&name, |file| file[last_sector - 512..].fill(0))).unwrap();
         assert!(tail(&disk).torn.is_some());
     }
+}
+
+/// A log whose last entry was written, and its process killed before the sync.
+fn unsynced(format: Format, entries: &[Entry]) -> MemoryDisk {
+    let (last, earlier) = entries.split_last().unwrap();
+    let disk = written(format, 0, earlier);
+    reopen(&disk).append(std::slice::from_ref(last)).unwrap();
+    disk.restart()
+}
+
+fn flip_the_last_byte(disk: &MemoryDisk) {
+    let (name, length) = disk.list(LEDGER).unwrap().pop().unwrap();
+    disk.flip_bit(&name, length * 8 - 1).unwrap();
+}
+
+#[test]
+fn only_the_sync_tells_rot_from_an_unfinished_write_whatever_the_references() {
+    let kinds: [fn(usize) -> String; 4] = [
+        |_| "\0".repeat(512) + "x",
+        |_| "\0".repeat(512) + "xx",
+        |n| ["\0", "x"][n % 2].repeat(1024),
+        |n| "\0x".repeat(512 - n % 2),
+    ];
+    for reference in kinds {
+        let (format, mut ledger) = (
+            Format::NEWEST,
+            Ledger::in_format(Format::NEWEST, 1, 4, 1000),
+        );
+        ledger.pay_for(0, 600, reference);
+        let entries = ledger.entries();
+        let (synced, reopened) = (written(format, 0, &entries), unsynced(format, &entries));
+        reopen(&reopened);
+        for disk in [synced.power_loss(), reopened.power_loss()] {
+            flip_the_last_byte(&disk);
+            assert!(tail(&disk).damage.is_some());
+        }
+        let whole = unsynced(format, &entries);
+        let (name, length) = whole.list(LEDGER).unwrap().remove(0);
+        for sector in (length as usize / 512 - 20..length as usize / 512).map(|at| at * 512) {
+            let disk = whole.backup();
+            (disk.tamper(&name, |file| file[sector..sector + 512].fill(0))).unwrap();
+            assert_eq!(tail(&disk).damage, None, "{sector}");
+        }
+    }
+}
+
+#[test]
+fn a_write_in_the_place_of_truncated_zeros_may_be_unfinished() {
+    let (format, mut ledger) = (
+        Format::NEWEST,
+        Ledger::in_format(Format::NEWEST, 1, 4, 1000),
+    );
+    (0..2).for_each(|_| ledger.pay_for(0, 3, |_| "\0".repeat(1024)));
+    let entries = ledger.entries();
+    let (last, kept) = entries.split_last().unwrap();
+    let disk = written(format, 0, &entries);
+    let mut log = reopen(&disk);
+    (log.truncate_after(kept.last().map(|entry| entry.id.index))).unwrap();
+    let rotten = disk.backup();
+    flip_the_last_byte(&rotten);
+    assert!(tail(&rotten).damage.is_some());
+    log.append(std::slice::from_ref(last)).unwrap();
+    let (name, length) = disk.list(LEDGER).unwrap().remove(0);
+    let lost = (length as usize / 512 - 2) * 512;
+    disk.tamper(&name, |file| file[lost..].fill(0)).unwrap();
+    assert!(tail(&disk).torn.is_some());
+}
+
+#[test]
+fn an_unfinished_write_does_not_excuse_rot_in_the_entry_before_it() {
+    let (format, mut ledger) = (
+        Format::NEWEST,
+        Ledger::in_format(Format::NEWEST, 1, 4, 1000),
+    );
+    ledger.pay(8);
+    let disk = written(format, 0, &ledger.entries());
+    flip_the_last_byte(&disk);
+    let (name, _) = disk.list(LEDGER).unwrap().remove(0);
+    disk.tamper(&name, |file| file.extend([0; 2000])).unwrap();
+    assert!(tail(&disk).damage.is_some());
 }
 
 #[test]
