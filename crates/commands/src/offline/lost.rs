@@ -100,6 +100,7 @@ impl Arguments {
         let Listing {
             logs,
             unread: mut doubts,
+            earlier,
         } = match self.after {
             Some(after) => Listing::beyond(
                 disk.clone(),
@@ -108,6 +109,14 @@ impl Arguments {
             )?,
             None => Listing::noted(disk)?,
         };
+        let earlier = Vec::from_iter(earlier.iter().map(|branch| branch.identity));
+        for identity in &earlier {
+            writeln!(
+                text,
+                "What identity {identity} lost in an earlier recovery is left out. To list that, \
+                 leave out --after."
+            )?;
+        }
         for log in &logs {
             let (branch, held) = (&log.branch, self.read(log, &mut found)?);
             let unread = (branch.last.0.saturating_sub(branch.after.0)).saturating_sub(held);
@@ -151,7 +160,7 @@ impl Arguments {
             }
             None => text += "None of it concerns that bank.",
         }
-        let report = json!({"branches": branches, "count": count, "transactions": transactions});
+        let report = json!({"branches": branches, "earlier": earlier, "count": count, "transactions": transactions});
         let (mut code, mut messages) = (Code::NotChecked, Vec::new());
         let is_unsure = |lost: &&Lost| lost.verdict == Verdict::MayBeKept;
         if let unsure @ 1.. = transactions.iter().filter(is_unsure).count() {

@@ -3,14 +3,15 @@
 //! The operator wipes a disk once this has listed it. So whatever could not be read, or could not be
 //! told from the ledger that went on, is named, and never passes for nothing.
 
+use std::cmp::Reverse;
 use std::iter::successors;
 use std::sync::Arc;
 
 use kedge_books::Block;
 use kedge_restore::{Identity, identities};
 use kedge_store::{
-    Ancestry, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
-    MovedLog, Result, Sealed, SegmentFile, SegmentName, Tail,
+    Ancestry, COMMIT, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
+    MovedLog, OpenSegment, Result, Sealed, SegmentFile, SegmentName, Tail,
 };
 use kedge_trust::{BlockHeader, Fingerprint, Link, PublicKey, Seqno};
 
@@ -21,6 +22,8 @@ pub struct Listing {
     pub logs: Vec<Log>,
     /// Why the directory may hold more.
     pub unread: Vec<String>,
+    /// What it has set aside for an earlier recovery than the one that was asked about.
+    pub earlier: Vec<LostBranch>,
 }
 
 /// A lost branch, and where it is read.
@@ -30,6 +33,8 @@ pub struct Log {
     pub doubtful: Seqno,
     source: Arc<dyn FileSource>,
     tail: Tail,
+    /// A mirror's files from before a gap in its log, in order.
+    before_gap: Vec<OpenSegment>,
 }
 
 /// What is known of the ledger that went on, on a node that has not compared its logs with it.
@@ -94,6 +99,7 @@ impl Listing {
                     branch,
                     source: source.clone(),
                     tail,
+                    before_gap: Vec::new(),
                 }),
                 None => (listing.unread).push(format!("the log of {} is gone", branch.file())),
             }
@@ -101,13 +107,20 @@ impl Listing {
         // Damage hides how far a log went. That of today's identity was mended from other nodes.
         let today = HighWaterMark::read(&*disk)?.map(|mark| mark.identity);
         let has_ended = |name: &SegmentName| !today.is_some_and(|it| name.is_open_under(&it));
+        let mut files = Vec::new();
         for source in with_moved_logs(&disk)? {
             for name in SegmentName::list_open(&*source)?
                 .into_iter()
                 .filter(has_ended)
             {
-                listing.note_damage(&*source, Tail::of_file(&*source, &name.to_string()))?;
+                let read = Tail::of_file(&*source, &name.to_string());
+                let tail = listing.note_damage(&*source, read)?;
+                files.extend(tail.into_iter().flat_map(|tail| tail.segments));
             }
+        }
+        if is_a_mirrors(&*disk) {
+            let known = known_on(&*disk)?;
+            (listing.logs.iter_mut()).try_for_each(|log| log.reach_before_gap(&files, &known))?;
         }
         Ok(listing)
     }
@@ -128,6 +141,7 @@ impl Listing {
         let mut listing = Self::default();
         let mark = HighWaterMark::read(&*disk)?;
         let known = known_on(&*disk)?;
+        let noted = LostBranch::list(&*disk)?;
         let (mut reached, mut furthest) = (None, after);
         // A node that has run since may have only the copies of a log that it set aside.
         let copies: Arc<dyn FileSource> = Arc::new(LostLogs(disk.clone()));
@@ -141,6 +155,18 @@ impl Listing {
                     continue;
                 }
                 furthest = furthest.max(tail.last_seqno());
+                let mut last = tail.last_seqno();
+                if let Some(branch) = noted.iter().find(|it| it.identity == identity)
+                    && let Some(end) = ended_earlier(branch, (after, link), &known, &*disk)
+                {
+                    last = last.min(end);
+                    if !listing.earlier.contains(branch) {
+                        listing.earlier.push(branch.clone());
+                    }
+                    if last <= after {
+                        continue;
+                    }
+                }
                 let links = line_from(tail.head().link.as_ref(), &known);
                 let is_living = links
                     .iter()
@@ -162,7 +188,7 @@ impl Listing {
                     epoch: tail.head().epoch,
                     after,
                     committed: committed(&*source, &tail),
-                    last: tail.last_seqno(),
+                    last,
                     is_accepted: true,
                     is_exact: false,
                 };
@@ -171,6 +197,7 @@ impl Listing {
                     branch,
                     source: source.clone(),
                     tail,
+                    before_gap: Vec::new(),
                 };
                 match kept {
                     Kept::By(link) if !is_living => log.leave_out_kept(link)?,
@@ -237,7 +264,12 @@ impl Listing {
     /// Gives as much of a log as could be read.
     fn note_damage(&mut self, source: &dyn FileSource, read: Result<Tail>) -> Result<Option<Tail>> {
         let (tail, damage) = match read {
-            Ok(tail) => (Some(tail.clone()), tail.damage.map(|it| it.to_string())),
+            Ok(tail) => {
+                // A mirror writes only what is committed, so even an unfinished write hides some.
+                let torn = tail.torn.as_ref().filter(|_| is_a_mirrors(source));
+                let damage = tail.damage.as_ref().or(torn).map(ToString::to_string);
+                (Some(tail), damage)
+            }
             Err(damage @ Error::Damaged { .. }) => (None, Some(damage.to_string())),
             // A running node has sealed it.
             Err(error) if error.is_not_found() => (None, None),
@@ -248,6 +280,32 @@ impl Listing {
             .extend(damage.filter(|it| !self.unread.contains(it)));
         Ok(tail)
     }
+}
+
+/// Where another recovery than the one asked about ended `branch`, if one did.
+///
+/// Monday's loss is listed, and the bank pays it again. After Tuesday's, the node still has Monday's
+/// log, whose last seqnos lie beyond Tuesday's too. They are listed anew, and paid a second time.
+fn ended_earlier(
+    branch: &LostBranch,
+    (after, asked): (Seqno, Option<&Link>),
+    known: &[Identity],
+    disk: &dyn FileSource,
+) -> Option<Seqno> {
+    let ends_it = |link: &Link| link.claims().previous.fingerprint() == branch.identity;
+    let is_asked =
+        |link: &Link| asked.map_or(goes_on_from(link, after), |it| it.signer() == link.signer());
+    let successors = (known.iter())
+        .filter(|it| it.link.as_ref().is_some_and(ends_it) && it.has_opened(disk))
+        .filter_map(|it| it.link.as_ref());
+    let (this, others): (Vec<_>, Vec<_>) = successors.partition(|link| is_asked(link));
+    let may_be_this = !this.is_empty() || asked.is_some_and(ends_it);
+    let end = others.iter().map(|link| link.claims().last).max();
+    end.or(Some(branch.after).filter(|parted| *parted < after && !may_be_this))
+}
+
+fn is_a_mirrors(disk: &dyn FileSource) -> bool {
+    disk.read(COMMIT, 0..1).is_ok()
 }
 
 fn with_moved_logs(disk: &Arc<dyn FileSource>) -> Result<Vec<Arc<dyn FileSource>>> {
@@ -273,6 +331,33 @@ fn line_from<'a>(link: Option<&'a Link>, known: &'a [Identity]) -> Vec<&'a Link>
 }
 
 impl Log {
+    /// Takes those of a mirror's `files` that lie before a gap in this log. It never compared them
+    /// with the ledger, so only the link that ended their identity shows them to be lost.
+    fn reach_before_gap(&mut self, files: &[OpenSegment], known: &[Identity]) -> Result<()> {
+        let (identity, after) = (self.branch.identity, self.branch.after);
+        let seqnos = self.branch.after.next()..=self.tail.head().start.seqno();
+        let is_before = |file: &&OpenSegment| {
+            let last = file.entries.iter().rev().find_map(Entry::block);
+            file.head.key.fingerprint() == identity
+                && last.is_some_and(|block| seqnos.contains(&block.last()))
+        };
+        self.before_gap = files.iter().filter(is_before).cloned().collect();
+        (self.before_gap).sort_by_key(|file| (file.head.first(), Reverse(file.entries.len())));
+        self.before_gap.dedup_by_key(|file| file.head.first());
+        if self.before_gap.is_empty() {
+            return Ok(());
+        }
+        let links = known.iter().filter_map(|it| it.link.as_ref());
+        let mut ends = links.filter(|link| link.claims().previous.fingerprint() == identity);
+        let doubtful = self.doubtful;
+        match (ends.next(), ends.next()) {
+            (Some(link), None) if surely_kept(link) <= after => self.leave_out_kept(link)?,
+            _ => self.doubtful = self.tail.head().start.seqno(),
+        }
+        self.doubtful = self.doubtful.max(doubtful);
+        Ok(())
+    }
+
     /// Begins the branch where `link` ended the identity, if the log has that very root there.
     fn leave_out_kept(&mut self, link: &Link) -> Result<()> {
         let (end, mut is_shared) = (link.claims(), false);
@@ -294,9 +379,17 @@ impl Log {
     /// later than it should if the disk no longer has the first. Blocks.
     pub fn read<E: From<Error>>(
         &self,
-        each: impl FnMut(Fingerprint, &Block) -> std::result::Result<(), E>,
+        mut each: impl FnMut(Fingerprint, &Block) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
-        read_after(&*self.source, &self.tail, self.branch.after, each)
+        let LostBranch { after, last, .. } = self.branch;
+        let mut each = |identity, block: &Block| match block.first <= last {
+            true => each(identity, block),
+            false => Ok(()),
+        };
+        for file in &self.before_gap {
+            give_after(after, (&file.head, &file.entries), &mut each)?;
+        }
+        read_after(&*self.source, &self.tail, after, each)
     }
 }
 
@@ -315,16 +408,23 @@ pub(super) fn read_after<E: From<Error>>(
     {
         sealed.push(before);
     }
-    let mut give = |head: &Head, entries: &[Entry]| {
-        let (identity, blocks) = (
-            head.key.fingerprint(),
-            entries.iter().filter_map(Entry::block),
-        );
-        (blocks.filter(|block| block.count > 0 && block.last() > after))
-            .try_for_each(|block| each(identity, block))
-    };
     for segment in sealed.iter().rev() {
-        give(segment.head(), &segment.entries(source)?)?;
+        give_after(
+            after,
+            (segment.head(), &segment.entries(source)?),
+            &mut each,
+        )?;
     }
-    (tail.segments.iter()).try_for_each(|segment| give(&segment.head, &segment.entries))
+    (tail.segments.iter()).try_for_each(|it| give_after(after, (&it.head, &it.entries), &mut each))
+}
+
+fn give_after<E>(
+    after: Seqno,
+    (head, entries): (&Head, &[Entry]),
+    mut each: impl FnMut(Fingerprint, &Block) -> std::result::Result<(), E>,
+) -> std::result::Result<(), E> {
+    let identity = head.key.fingerprint();
+    (entries.iter().filter_map(Entry::block))
+        .filter(|block| block.count > 0 && block.last() > after)
+        .try_for_each(|block| each(identity, block))
 }

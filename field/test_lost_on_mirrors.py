@@ -1,0 +1,94 @@
+"""`kedge lost` on a mirror, whose log may have gaps and hold several losses."""
+
+import shutil
+
+import pytest
+from operators import loss_after
+from rig import LONG, THREE, empty, expect, kedge, open_segment, require, within
+from test_lost import lost, lost_after
+from test_mirror_disasters import await_mirror, mirrored, without_the_mirror
+
+
+@pytest.mark.parametrize("is_told", [False, True], ids=["by_itself", "after"])
+def test_a_mirror_that_has_rejoined_lists_both_sides_of_its_gap(site, is_told):
+    service = mirrored(site)
+    service.pay(5)
+    require(service.opens(LONG), "a node lags")
+    service.stop("replica1")
+    backup = shutil.copytree(service.data("replica1"), site.dir / "backup")
+    service.start("replica1")
+    service.pay(40, "early")
+    await_mirror(service)
+    without_the_mirror(service, 3000)
+    service.pay(40, "late")
+    await_mirror(service)
+    service.stop()
+    for name in THREE:
+        empty(service.data(name))
+    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    service.start(*THREE)
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    shutil.copy(service.identity, service.node("mirror1") / "service.pem")
+    service.start("mirror1")
+
+    data = service.data("mirror1")
+    expect(within(LONG, lambda: lost(data)[1]), "some payments to be listed", "none")
+    service.stop("mirror1")
+    done, _ = lost_after(data, loss_after(recovery)) if is_told else lost(data)
+    rows = done.json.get("transactions", [])
+    listed = [sum(row.get("reference") == it for row in rows) for it in ("early", "late")]
+    expect(listed == [40, 40], "40 from each side of the gap", f"{listed}, ok={done.ok}")
+    assert not done.ok and {row["verdict"] for row in rows} == {"lost"}
+    assert min(row["seqno"] for row in rows) > loss_after(recovery)
+
+
+def lose_since_a_backup(service, backup, reference, count):
+    """Gives the seqno after which the loss was accepted. The mirror stays down."""
+    require(service.opens(LONG), "a node lags")
+    require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
+    kept = service.paid
+    service.pay(count, reference)
+    await_mirror(service)
+    service.stop()
+    for name in THREE:
+        empty(service.data(name))
+    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    service.start(*THREE)
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    service.paid, service.seqno = kept, 0
+    return loss_after(recovery)
+
+
+@pytest.mark.parametrize("flags", [(), ("--nothing-kept",)], ids=["by_the_note", "on_trust"])
+def test_a_second_loss_does_not_list_the_first_again(site, flags):
+    service = mirrored(site)
+    data = service.data("mirror1")
+    service.pay(100)
+    lose_since_a_backup(service, site.dir / "monday", "monday", 700)
+    shutil.copy(service.identity, service.node("mirror1") / "service.pem")
+    service.start("mirror1")
+    service.pay(300, "again")
+    require(within(LONG, lambda: lost(data)[1] == 700), "the first loss is not listed")
+    after = lose_since_a_backup(service, site.dir / "tuesday", "tuesday", 20)
+
+    done, _ = lost(data, "--after", after, *flags)
+    references = [
+        it.get("reference") for it in done.json["transactions"] if it["kind"] == "payment"
+    ]
+    expect(references.count("monday") == 0, "none of the first loss", references.count("monday"))
+    assert references.count("tuesday") == 20 and len(done.json["earlier"]) == 1
+
+
+def test_the_unfinished_end_of_a_mirrors_log_is_named(site):
+    service = mirrored(site)
+    service.pay(1)
+    after = service.seqno
+    service.pay(5)
+    await_mirror(service)
+    require(within(LONG, (service.data("mirror1") / "commit").exists), "it has synced nothing")
+    service.stop()
+    segment = open_segment(service.data("mirror1"))
+    content = segment.read_bytes()
+    segment.write_bytes(content[: content.rindex(b"EUR")])
+    done, listed = lost_after(service.data("mirror1"), after)
+    expect(not done.ok and listed == 0, "a failure", done)
