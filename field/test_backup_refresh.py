@@ -103,6 +103,26 @@ def test_a_replica_that_lacks_the_segment_to_compare_costs_the_backup_nothing(si
 
 
 @pytest.mark.parametrize("replica_has_it", [True, False])
+@pytest.mark.parametrize("kind", ["ledger/*", "snapshots/pieces/*"])
+def test_rot_in_the_middle_of_a_file_is_mended_or_named(site, kind, replica_has_it):
+    service, backup, data = site.service(), site.dir / "backup", site.dir / "data"
+    service.pay(2500)
+    require(within(LONG, lambda: list(service.data("replica1").glob("*/*.snapshot"))), "none")
+    service.stop()
+    shutil.copytree(service.data("replica1"), data)
+    require(kedge("backup", "--data", data, "--to", backup).ok, "no backup")
+    rotten = min(backup.glob(kind))
+    sound = rotten.read_bytes()
+    flip(rotten, len(sound) // 2)
+    if not replica_has_it:
+        flip(data / rotten.relative_to(backup), len(sound) // 2)
+    for _ in range(2):
+        done = kedge("backup", "--data", data, "--to", backup)
+        is_mended, is_named = rotten.read_bytes() == sound, done.names(rotten.name)
+        expect(is_mended == replica_has_it != is_named, "a repair, or else a warning", done.text)
+
+
+@pytest.mark.parametrize("replica_has_it", [True, False])
 def test_rot_in_the_backup_is_mended_or_named(site, replica_has_it):
     service, backup, data = site.service(), site.dir / "backup", site.dir / "data"
     service.pay(4500)

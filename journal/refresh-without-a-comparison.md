@@ -13,7 +13,7 @@ the newest snapshot of each stretch before it stays.
 
 A model that attacked this found two faults in it. Every snapshot before a gap stayed, so a backup under a budget grew by nine with each
 refresh. And a segment that had rotted in the backup passed for a gap, which the backup then noted, so that drills passed. Such a segment
-is now copied again, or named. That covers its summary, which is all that a refresh reads; rot elsewhere in it shows only to an audit.
+is now copied again, or named. [So is rot in its body](rot-in-a-backup.md).
 
 The seeded test of refreshes, once it had budgets and kills, found that a refresh which was killed between a log beyond a gap and its
 snapshot left a backup that served no recovery. Snapshots now go first.

@@ -9,11 +9,13 @@
 mod copies;
 mod guard;
 mod opening;
+mod recheck;
 mod snapshots;
 mod unbroken;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
+use bytes::Bytes;
 use kedge_ledger::{Window, place, prefetch};
 use kedge_store::{
     Disk, FileSource, HighWaterMark, InFile, LEDGER, Sealed, SegmentFile, SegmentName, Tail,
@@ -46,6 +48,9 @@ pub struct Backup {
     pub snapshots: u64,
     pub files_copied: u64,
     pub bytes_copied: u64,
+    /// The sealed segments and pieces that earlier refreshes left, and how much of that was read back.
+    pub bytes_kept: u64,
+    pub bytes_rechecked: u64,
     pub warnings: Vec<Warning>,
 }
 
@@ -61,6 +66,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         to,
         files: 0,
         bytes: 0,
+        written: HashSet::new(),
         damaged: BTreeMap::new(),
         warnings: Vec::new(),
         set_aside: Vec::new(),
@@ -98,6 +104,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         .map_err(|error| Error::storage(to, error))?;
     copy.thin_snapshots(&snapshots, unbroken)?;
     copy.remove_outdated(&tail)?;
+    let (bytes_rechecked, bytes_kept) = copy.recheck(progress)?;
     if let Some((_, damage)) = copy.damaged.pop_first() {
         return Err(damage);
     }
@@ -116,6 +123,8 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         snapshots: snapshots.len() as u64,
         files_copied: copy.files,
         bytes_copied: copy.bytes,
+        bytes_kept,
+        bytes_rechecked,
         warnings: [copy.set_aside, copy.warnings].concat(),
     })
 }
@@ -154,11 +163,18 @@ fn sound_log(from: &dyn FileSource) -> Result<Tail, Error> {
     Ok(tail)
 }
 
+/// A sealed segment whose checksums are right.
+fn read_sealed(source: &dyn FileSource, name: &str, length: u64) -> kedge_store::Result<Bytes> {
+    let bytes = source.read(name, 0..length).in_file(name)?;
+    Sealed::parse(name, &bytes)?.split(&bytes).map(|_| bytes)
+}
+
 struct Copier<'a> {
     from: &'a dyn FileSource,
     to: &'a dyn Disk,
     files: u64,
     bytes: u64,
+    written: HashSet<String>,
     /// The sealed segments that failed their checksums, by name. None of them was copied.
     damaged: BTreeMap<String, Error>,
     warnings: Vec<Warning>,
@@ -176,11 +192,7 @@ impl Copier<'_> {
     fn copy_sealed(&mut self, new: &[SegmentFile], progress: &Progress) -> Result<(), Error> {
         progress.begin(Phase::Keeping, new.iter().map(|file| file.length).sum());
         let from = self.from;
-        let read = |file: &SegmentFile| {
-            let name = file.name.to_string();
-            let bytes = from.read(&name, 0..file.length).in_file(&name)?;
-            Sealed::parse(&name, &bytes)?.split(&bytes).map(|_| bytes)
-        };
+        let read = |file: &SegmentFile| read_sealed(from, &file.name.to_string(), file.length);
         prefetch(
             new,
             COPYING,
@@ -283,6 +295,7 @@ impl Copier<'_> {
     fn write(&mut self, name: &str, bytes: &[u8]) -> Result<(), Error> {
         write_atomic(self.to, name, bytes).map_err(|error| Error::storage(self.to, error))?;
         self.to.uncache(name);
+        self.written.insert(name.to_owned());
         self.files += 1;
         self.bytes += bytes.len() as u64;
         Ok(())

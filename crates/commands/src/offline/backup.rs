@@ -31,14 +31,18 @@ impl Arguments {
         let (from, to) = (LocalDisk::new(&self.data), LocalDisk::new(&self.to));
         let progress = Arc::default();
         let backup = gauge::showing(&progress, || kedge_restore::back_up(&from, &to, &progress))?;
+        let size = |bytes| ByteSize(bytes).display().si();
         let text = format!(
-            "{} now reaches seqno {} in epoch {}, with {} snapshots. Copied {} files, {}.",
+            "{} now reaches seqno {} in epoch {}, with {} snapshots. Copied {} files, {}. \
+             Read back {} of the {} that it had.",
             self.to.display(),
             backup.seqno,
             backup.epoch,
             backup.snapshots,
             backup.files_copied,
-            ByteSize(backup.bytes_copied).display().si()
+            size(backup.bytes_copied),
+            size(backup.bytes_rechecked),
+            size(backup.bytes_kept)
         );
         out.print(&backup, with_warnings(&backup.warnings, text))
     }

@@ -3,14 +3,13 @@
 use std::collections::HashMap;
 use std::iter::successors;
 
-use kedge_ledger::place;
 use kedge_store::{Ancestry, Head, SegmentFile, SegmentName, Tail};
-use kedge_trust::{Code, Seqno};
+use kedge_trust::Seqno;
 
 use super::Copier;
+use crate::Error;
 use crate::identities::names_on;
 use crate::progress::Progress;
-use crate::{Error, Warning};
 
 /// How sealed segments follow each other, as far as their names show.
 pub(super) struct Stretches(HashMap<Seqno, Seqno>);
@@ -50,12 +49,7 @@ impl Copier<'_> {
                 return Ok(head.first());
             };
             if copied_again.replace(rotten) == Some(rotten) {
-                let message = format!(
-                    "{} is damaged, and the replica has no good copy; put one back from the archive \
-                     or another replica",
-                    place(to, rotten)
-                );
-                (self.warnings).push(Warning::new(Code::CopyDamaged, message));
+                self.name_rotten(&rotten.to_string());
                 return Ok(Stretches::of(&names).start_before(rotten.first()));
             }
             let mut own = SegmentFile::list(from).map_err(|error| Error::storage(from, error))?;
