@@ -1,5 +1,6 @@
 """While the replicas say that nothing is unarchived, the archive alone gives everything back."""
 
+import os
 import shutil
 
 import pytest
@@ -50,14 +51,23 @@ def test_any_one_file_may_be_lost(site, kind, harm):
         content = file.read_bytes()
         file.unlink() if harm == "deleted" else flip(file, len(content) // 2)
         if (kind, harm) == ("ledger/*", "damaged"):
-            # Only a read shows rot. The scrub makes one daily, and samples after each start.
-            service.stop()
-            service.start()
             is_mended = within(LONG, lambda: service.offline("audit", archive).ok)
             expect(is_mended, f"{file.name} to be mended", service.status("replica1"))
         expect_whole_or_said(service, archive, f"{file.name} {harm}")
         if not kind.startswith(("ledger", "unsealed")):
             file.write_bytes(content)
+
+
+def test_rot_that_no_listing_shows_is_mended_after_a_start(site):
+    service, archive = filled(site)
+    service.stop()
+    segment = min(archive.glob("ledger/*"))
+    before = segment.stat()
+    flip(segment, before.st_size // 2)
+    os.utime(segment, ns=(before.st_atime_ns, before.st_mtime_ns))
+    service.start()
+    is_mended = within(LONG, lambda: service.offline("audit", archive).ok)
+    expect(is_mended, "it to be mended", service.status("replica1"))
 
 
 @pytest.mark.parametrize("paid_since", [5, 2000])

@@ -63,5 +63,5 @@ entries' indexes, so 3 of the 15 runs that alone held the lost payments were rep
 
 **Cost.** One more read for each upload of a run.
 
-**Test.** `field/test_archive_alone.py`. It also deletes or damages each file of an archive in turn, and puts an older copy back. Rot in a
-sealed segment shows only to a read, so that is mended by the daily scrub or after a start, and `unarchived` is 0 until then.
+**Test.** `field/test_archive_alone.py`. It also deletes or damages each file of an archive in turn, and puts an older copy back. Sealed segments have
+[their own entry](damage-in-the-archive.md).

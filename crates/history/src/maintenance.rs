@@ -15,7 +15,7 @@
 //! - A local copy is dropped only under a budget, and only just after the recognised archive gave
 //!   back the same bytes. Those that the newest snapshot needs always stay.
 //! - No failure stops a worker. The job is put off, reported and tried again.
-//! - Nothing is kept for each segment: every job is a set of seqnos.
+//! - Nothing is stored for each segment: every job is a set of seqnos.
 
 mod archive;
 mod backlog;

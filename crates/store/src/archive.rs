@@ -129,6 +129,15 @@ impl FileSource for Archive {
         }
     }
 
+    fn list_versions(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        match &self.0 {
+            Backend::Directory(disk) => {
+                self.watched((disk, folder, 0), |disk, it| disk.list_versions(it))
+            }
+            Backend::S3(bucket) => bucket.list_versions(folder),
+        }
+    }
+
     fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
         match &self.0 {
             Backend::Directory(disk) => {

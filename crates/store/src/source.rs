@@ -1,6 +1,10 @@
 //! Read-only access to a data directory, wherever it lies.
 
-use std::{io, ops::Range};
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
+    io,
+    ops::Range,
+};
 
 use bytes::Bytes;
 
@@ -39,6 +43,12 @@ pub trait FileSource: Send + Sync {
         Ok(names.filter(|name| **name > *after).take(limit).collect())
     }
 
+    /// [`Self::list`], with a number in place of each length that any write to the file changes, as
+    /// far as this source shows. Rot in the medium changes none.
+    fn list_versions(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.list(folder)
+    }
+
     /// The names in `ledger/` that are not those of sealed segments, in order: the open segments,
     /// and any leftovers. A node's own disk knows them without a listing.
     fn list_unsealed(&self) -> io::Result<Vec<String>> {
@@ -64,6 +74,11 @@ pub trait FileSource: Send + Sync {
     fn is_archive(&self) -> bool {
         false
     }
+}
+
+/// One number for all that tells a file's versions apart. It is never stored.
+pub(crate) fn version(marks: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(marks)
 }
 
 pub(crate) fn is_unsealed(name: &str) -> bool {

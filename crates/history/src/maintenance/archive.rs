@@ -36,10 +36,19 @@ enum Job {
     Lean,
     /// What no replica has verified there.
     Fill,
+    /// Copies that may have been written since they were verified.
+    Written,
     Scrub,
 }
 
-const JOBS: [Job; 5] = [Job::Doubted, Job::Drop, Job::Lean, Job::Fill, Job::Scrub];
+const JOBS: [Job; 6] = [
+    Job::Doubted,
+    Job::Drop,
+    Job::Lean,
+    Job::Fill,
+    Job::Written,
+    Job::Scrub,
+];
 
 pub(super) struct ArchiveWorker {
     archive: GuardedArchive,
@@ -115,13 +124,13 @@ impl ArchiveWorker {
         let (wanted, reader) = (self.wanted(job, history, now), history.reader());
         let (share, batch) = match job {
             Job::Doubted | Job::Lean | Job::Fill => (self.archive.state().turn(), BATCH),
-            Job::Scrub => ((0, 1), scrub::BATCH),
+            Job::Written | Job::Scrub => ((0, 1), scrub::BATCH),
             _ => ((0, 1), BATCH),
         };
         let backlog = &mut self.backlogs[job as usize];
         let batch = backlog.next((history, &reader), &wanted, share, batch, now)?;
         let unproved = backlog.lasting_gaps();
-        if matches!(job, Job::Doubted | Job::Scrub)
+        if matches!(job, Job::Doubted | Job::Written | Job::Scrub)
             && !unproved.is_empty()
             && self.archive.confirm().is_ok()
         {
@@ -191,6 +200,7 @@ impl ArchiveWorker {
                 let older = Seqnos::up_to(state.reach().map_or(Seqno(0), |reach| reach.sealed));
                 (sealed & &older) - &own.archived
             }
+            Job::Written => own.archived.clone() & &state.archive().written,
             Job::Scrub => {
                 let Some((rank, of)) = state.scrub_turn(now) else {
                     return Seqnos::default();
@@ -238,6 +248,7 @@ impl ArchiveWorker {
         let mut state = self.archive.state();
         if !matches!(mended, Err(Error::Storage { .. })) {
             state.archive().work.doubted.remove(wanted.seqnos());
+            state.archive().written.remove(wanted.seqnos());
         }
         if job == Job::Scrub {
             let was_good = matches!(mended, Ok(true));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kedge_ledger::Reader;
 use kedge_store::{FileSource, LEDGER, SegmentFile, SegmentName};
-use kedge_trust::Seqno;
+use kedge_trust::{Hash, Seqno};
 
 use super::Maintenance;
 use super::inventory::Arrival;
@@ -28,6 +28,8 @@ pub(super) struct Census {
     due_at: Duration,
     /// Whether each name that another has contested is of this history.
     is_own: HashMap<SegmentName, bool>,
+    /// The archive's files at its last listing.
+    versions: Option<HashMap<SegmentName, u64>>,
 }
 
 impl Census {
@@ -84,7 +86,8 @@ impl Census {
         Ok(())
     }
 
-    /// Puts the copies that count and are not there first in line.
+    /// Puts the copies that count and are not there first in line, and has those read again that
+    /// were written since the last listing.
     pub fn count_archive(
         &mut self,
         archive: &GuardedArchive,
@@ -92,13 +95,21 @@ impl Census {
         now: Duration,
     ) -> Result<(), Error> {
         let counted = archive.state().inventory.archive.archived.clone();
-        let names = sealed_names(&*archive.archive).map_err(|it| archive.failed(LEDGER, it))?;
+        let files = archive.archive.list_versions(LEDGER);
+        let files = files.map_err(|it| archive.failed(LEDGER, it))?.into_iter();
+        let versions = files.filter_map(|(name, version)| Some((sealed_name(&name)?, version)));
+        let versions = HashMap::<_, _>::from_iter(versions);
+        let mut names = Vec::from_iter(versions.keys().copied());
+        names.sort_by_cached_key(SegmentName::to_string);
         archive.confirm()?;
         // The disk's own worker reports a disk that cannot be listed.
         let on_disk = sealed_names(&**history.disk()).unwrap_or_default();
         let (listed, _) = self.count(&names, &on_disk, (history, &history.reader()), now);
+        let turn = archive.state().scrub_turn(now).unwrap_or((0, 1));
+        let written = self.written_since(versions, turn);
         let mut state = archive.state();
         let archive = state.archive();
+        archive.written |= &written;
         archive.work.doubted |= &(counted - &listed);
         // One cold copy that can be read again leads to the others.
         if let Some(cold) = archive.cold.runs().next() {
@@ -106,6 +117,26 @@ impl Census {
         }
         archive.work.is_listed = true;
         Ok(())
+    }
+
+    /// What has changed since the last listing. A file that is new may have changed between its
+    /// upload and this listing, so one replica of those that take a turn reads it once more.
+    fn written_since(
+        &mut self,
+        versions: HashMap<SegmentName, u64>,
+        (rank, of): (usize, usize),
+    ) -> Seqnos {
+        let (before, mut written) = (self.versions.take(), Seqnos::default());
+        for (name, version) in &versions {
+            let is_its_turn = Hash::sha256(name.to_string().as_bytes()).0[0] as usize % of == rank;
+            match before.as_ref().map(|before| before.get(name)) {
+                Some(Some(old)) if old != version => written.insert(seqnos_of(*name)),
+                Some(None) if is_its_turn => written.insert(seqnos_of(*name)),
+                _ => {}
+            }
+        }
+        self.versions = Some(versions);
+        written
     }
 
     /// The seqnos that `names` claim, but for those of other branches: after a loss, a file of the
@@ -143,8 +174,11 @@ impl Census {
 
 pub(super) fn sealed_names(source: &dyn FileSource) -> io::Result<Vec<SegmentName>> {
     let names = source.list_after(LEDGER, "", usize::MAX)?;
-    let names = names.iter().filter_map(|name| SegmentName::parse(name));
-    Ok(names.filter(|name| !seqnos_of(*name).is_empty()).collect())
+    Ok(names.iter().filter_map(|name| sealed_name(name)).collect())
+}
+
+fn sealed_name(name: &str) -> Option<SegmentName> {
+    SegmentName::parse(name).filter(|name| !seqnos_of(*name).is_empty())
 }
 
 /// The seqnos that two different names claim.

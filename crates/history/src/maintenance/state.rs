@@ -80,6 +80,8 @@ pub(super) struct ArchiveState {
     pub checked: Seqnos,
     /// The same of each peer, when it was last heard.
     pub checked_by: BTreeMap<ReplicaId, Seqnos>,
+    /// What a listing has shown to be written since it was verified, or perhaps so.
+    pub written: Seqnos,
     /// What is there, but cannot be read.
     pub cold: Seqnos,
     /// Whether another history has been written there.

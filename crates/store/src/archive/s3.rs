@@ -11,7 +11,7 @@ use std::{
 use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
-use object_store::{GetRange, path::Path};
+use object_store::{GetRange, ObjectMeta, path::Path};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
@@ -85,7 +85,13 @@ impl Bucket {
     }
 
     pub(super) fn list(self: &Arc<Self>, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        self.objects(folder, None, usize::MAX)
+        self.objects(folder, None, usize::MAX, |file| file.size)
+    }
+
+    pub(super) fn list_versions(self: &Arc<Self>, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        let version =
+            |file: &ObjectMeta| source::version((file.size, &file.e_tag, file.last_modified));
+        self.objects(folder, None, usize::MAX, version)
     }
 
     pub(super) fn list_after(
@@ -95,16 +101,18 @@ impl Bucket {
         limit: usize,
     ) -> io::Result<Vec<String>> {
         let key = (!after.is_empty()).then(|| source::join(&self.prefix, after));
-        let names = self.objects(folder, key, limit)?.into_iter();
+        let names = self.objects(folder, key, limit, |_| 0)?.into_iter();
         Ok(names.map(|(name, _)| name).take(limit).collect())
     }
 
-    /// At least `limit` of the files in `folder` whose keys follow `after`, if there are as many.
+    /// At least `limit` of the files in `folder` whose keys follow `after`, if there are as many,
+    /// each with its `measure`.
     fn objects(
         self: &Arc<Self>,
         folder: &str,
         after: Option<String>,
         limit: usize,
+        measure: fn(&ObjectMeta) -> u64,
     ) -> io::Result<Vec<(String, u64)>> {
         let (bucket, path) = (self.clone(), self.path(folder)?);
         let marker = self.path(Marker::FILE)?;
@@ -129,7 +137,12 @@ impl Bucket {
         });
         let mut files: Vec<_> = objects?
             .iter()
-            .filter_map(|file| Some((source::join(folder, file.location.filename()?), file.size)))
+            .filter_map(|file| {
+                Some((
+                    source::join(folder, file.location.filename()?),
+                    measure(file),
+                ))
+            })
             .collect();
         files.sort_unstable();
         Ok(files)

@@ -107,6 +107,29 @@ impl LocalDisk {
         Ok(entries.into_iter().flatten())
     }
 
+    /// The files in `folder`, sorted by name, each with its `measure`.
+    fn files(
+        &self,
+        folder: &str,
+        measure: fn(&fs::Metadata) -> u64,
+    ) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in self.entries(folder)? {
+            let entry = entry?;
+            // Follows symbolic links, which backups use. A file may vanish while it is listed.
+            let metadata = match fs::metadata(entry.path()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                Err(_) if entry.path().is_symlink() => continue,
+                other => other?,
+            };
+            if let (true, Some(file)) = (metadata.is_file(), entry.file_name().to_str()) {
+                files.push((source::join(folder, file), measure(&metadata)));
+            }
+        }
+        files.sort_unstable();
+        Ok(files)
+    }
+
     /// The path for a new file, whose folder then exists.
     fn prepare(&self, name: &str) -> io::Result<PathBuf> {
         create_folder(&std::path::absolute(self.path(source::split(name).0))?)?;
@@ -130,21 +153,11 @@ impl FileSource for LocalDisk {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        let mut files = Vec::new();
-        for entry in self.entries(folder)? {
-            let entry = entry?;
-            // Follows symbolic links, which backups use. A file may vanish while it is listed.
-            let metadata = match fs::metadata(entry.path()) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                Err(_) if entry.path().is_symlink() => continue,
-                other => other?,
-            };
-            if let (true, Some(file)) = (metadata.is_file(), entry.file_name().to_str()) {
-                files.push((source::join(folder, file), metadata.len()));
-            }
-        }
-        files.sort_unstable();
-        Ok(files)
+        self.files(folder, fs::Metadata::len)
+    }
+
+    fn list_versions(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.files(folder, |it| source::version((it.len(), it.modified().ok())))
     }
 
     /// A folder has no order, so this passes over all its names. It opens no file but links.
