@@ -29,8 +29,9 @@ An audit's threads now wait for each other. A segment of 21 MB then takes 106 MB
 
 **Mirrors.** With `snapshot_every = 1` a mirror fell behind and refused reads. Its file for each payment was blamed, wrongly. A feed kept
 only what follows the oldest snapshot in stock, which was three payments back; a mirror that was 4 ms late was told that they were gone, and
-began again from a snapshot, with a gap in its log. Every backlog now keeps at least 8 MiB, which is the cost. A recovery empties the backlogs, so
-with such segments a mirror may still begin again once, there.
+began again from a snapshot, with a gap in its log. Every backlog now keeps at least 8 MiB, which is the cost. A recovery empties the backlogs, and
+a mirror was then refused the few blocks between its end and theirs. It now gets those from the disk for as long as the backlog reaches back
+to the recovery (`field/test_lost_on_mirrors.py`).
 
 **Not mended.** The 4 GiB. An entry's index is not signed, so one real empty block, repeated, makes a file that no reader can tell from a
 swollen one: a lower limit refuses real ledgers, and a higher one lets the archive cost more. Only readers that never hold a segment whole

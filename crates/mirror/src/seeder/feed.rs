@@ -23,7 +23,6 @@ impl Visit {
 
     /// Whether a mirror may follow on from `seqno`. From further back, a snapshot is cheaper.
     fn reaches_back_to(&self, seqno: Seqno) -> bool {
-        let in_memory = self.seeder.relay.borrow().read(seqno, 0).is_ok();
         let recovered_at = self
             .source
             .replica_status()
@@ -31,6 +30,8 @@ impl Visit {
         let reach = recovered_at
             .filter(|last| last.0 <= seqno.0.saturating_add(BEFORE_A_RECOVERY))
             .map_or(seqno, |last| last.max(seqno));
+        // A recovery empties the backlog, and short segments soon take the floor past its start.
+        let in_memory = self.seeder.relay.borrow().read(reach, 0).is_ok();
         in_memory || self.seeder.stock.floor().is_none_or(|floor| floor <= reach)
     }
 
