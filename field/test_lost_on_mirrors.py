@@ -33,6 +33,12 @@ def test_a_mirror_that_has_rejoined_lists_both_sides_of_its_gap(site, is_told):
 
     data = service.data("mirror1")
     expect(within(LONG, lambda: lost(data)[1]), "some payments to be listed", "none")
+
+    def has_the_link():
+        service.pay(250)
+        return list(data.glob(f"ledger/*-{recovery.json['fingerprint'][:16]}.segment"))
+
+    require(within(LONG, has_the_link), "the mirror began no segment")
     service.stop("mirror1")
     done, _ = lost_after(data, loss_after(recovery)) if is_told else lost(data)
     rows = done.json.get("transactions", [])
@@ -92,3 +98,19 @@ def test_the_unfinished_end_of_a_mirrors_log_is_named(site):
     segment.write_bytes(content[: content.rindex(b"EUR")])
     done, listed = lost_after(service.data("mirror1"), after)
     expect(not done.ok and listed == 0, "a failure", done)
+
+
+def test_a_mirror_with_the_shortest_segments_goes_on_across_a_recovery(site):
+    service = site.service(names=[*THREE, "mirror1"], snapshot_every=1)
+    for _ in range(30):
+        service.pay(2)
+    after = service.seqno
+    service.pay(2)
+    await_mirror(service)
+    require((recovery := service.recover()).ok, recovery)
+    for _ in range(20):
+        service.pay(2)
+    await_mirror(service)
+    service.stop("mirror1")
+    done, listed = lost_after(service.data("mirror1"), after)
+    expect(done.ok and listed == 42, "an unbroken log", f"{listed}, {done}")

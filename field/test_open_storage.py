@@ -5,10 +5,8 @@ import subprocess
 import sys
 import zlib
 
-from rig import THREE, expect, known_issue, program, require
+from rig import expect, known_issue, program
 from test_archive_holes import archived_service, pay_into_archive, runs
-from test_lost import lost_after
-from test_mirror_disasters import await_mirror
 
 # A child's peak counts what its parent held, so a small parent starts it.
 PEAK = """
@@ -46,19 +44,3 @@ def test_a_crafted_run_costs_a_reader_little_more_than_its_size(site):
     times = (peak() - before) / len(content)
     crafted.unlink()
     expect(times < 3, "under three times its size", f"{times:.1f} times")
-
-
-@known_issue("with a segment for each payment, a recovery leaves a gap in a mirror's log")
-def test_a_mirror_with_the_shortest_segments_goes_on_across_a_recovery(site):
-    service = site.service(names=[*THREE, "mirror1"], snapshot_every=1)
-    for _ in range(30):
-        service.pay(2)
-    await_mirror(service)
-    after = service.seqno
-    require((recovery := service.recover()).ok, recovery)
-    for _ in range(20):
-        service.pay(2)
-    await_mirror(service)
-    service.stop("mirror1")
-    done, listed = lost_after(service.data("mirror1"), after)
-    expect(done.ok and listed == 40, "an unbroken log", f"{listed}, {done}")

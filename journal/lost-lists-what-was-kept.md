@@ -15,12 +15,17 @@ its ancestors count there, and the link must be of this log's history: a model t
 Each unbroken stretch of a log is read, and a break matters only if it lies beyond the seqno.
 
 A model that wrote tests of the open issues found that `--after` passed over the copies which a node makes when it rejoins. On a mirror
-with a gap it listed one side, and exited 0. They are read too (`field/test_open_storage.py`).
+with a gap it listed one side, and exited 0. They are read too ([more](lost-on-mirrors.md)).
+
+A model testing recoveries found `lost`, with exit 0, on payments that the ledger had. A leader was cut off with a request in its log, the
+bank sent it again, and it settled. After any later accepted loss, the old leader listed it. A log that is not shown to hold the root at
+which its identity ended now gives only `may_be_kept`, if it has nothing committed beyond the ledger or the recovery kept an uncommitted
+tail. Dropping such rows would hide acknowledged payments after a rollback (`field/test_lost_resent.py`).
 
 **Considered.** Having operators name the kept end instead hides lost payments where the kept tail was a deposed leader's. Asking the
 service needs the operator's key on a machine that must stay off the network.
 
 **Cost.** `--after` on a disk elsewhere exits 1 without `--recovery` or `--nothing-kept`. If a log parts from the kept tail, or ends within it,
-the link cannot say where, so its rows up to the kept end must be looked up. The CSV has one more column.
+the link cannot say where, so its rows must be looked up. The CSV has one more column.
 
 **Tests.** `field/test_kept_tails.py`, `field/test_lost_elsewhere.py`, `field/test_lost_notes.py`.

@@ -11,9 +11,9 @@ use kedge_books::Block;
 use kedge_restore::{Identity, identities};
 use kedge_store::{
     Ancestry, COMMIT, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
-    MovedLog, OpenSegment, Result, Sealed, SegmentFile, SegmentName, Tail,
+    MovedLog, OpenSegment, Result, Sealed, SegmentFile, SegmentName, Tail, block_ends,
 };
-use kedge_trust::{BlockHeader, Fingerprint, Link, PublicKey, Seqno};
+use kedge_trust::{Checkpoint, Fingerprint, Link, PublicKey, Seqno};
 
 use super::committed;
 
@@ -118,9 +118,13 @@ impl Listing {
                 files.extend(tail.into_iter().flat_map(|tail| tail.segments));
             }
         }
-        if is_a_mirrors(&*disk) {
-            let known = known_on(&*disk)?;
-            (listing.logs.iter_mut()).try_for_each(|log| log.reach_before_gap(&files, &known))?;
+        let known = known_on(&*disk)?;
+        for log in &mut listing.logs {
+            if is_a_mirrors(&*disk) {
+                log.reach_before_gap(&files);
+            }
+            let ends = links_after(&log.branch.identity, &known, &*disk);
+            log.judge_noted(ends.first().copied().filter(|_| ends.len() == 1))?;
         }
         Ok(listing)
     }
@@ -295,13 +299,28 @@ fn ended_earlier(
     let ends_it = |link: &Link| link.claims().previous.fingerprint() == branch.identity;
     let is_asked =
         |link: &Link| asked.map_or(goes_on_from(link, after), |it| it.signer() == link.signer());
-    let successors = (known.iter())
-        .filter(|it| it.link.as_ref().is_some_and(ends_it) && it.has_opened(disk))
-        .filter_map(|it| it.link.as_ref());
+    let successors = links_after(&branch.identity, known, disk).into_iter();
     let (this, others): (Vec<_>, Vec<_>) = successors.partition(|link| is_asked(link));
     let may_be_this = !this.is_empty() || asked.is_some_and(ends_it);
     let end = others.iter().map(|link| link.claims().last).max();
     end.or(Some(branch.after).filter(|parted| *parted < after && !may_be_this))
+}
+
+/// The links of the `known` identities that opened after `identity` ended.
+fn links_after<'a>(
+    identity: &Fingerprint,
+    known: &'a [Identity],
+    disk: &dyn FileSource,
+) -> Vec<&'a Link> {
+    let follows = |it: &&Identity| {
+        it.parent()
+            .is_some_and(|key| key.fingerprint() == *identity)
+    };
+    let opened = known
+        .iter()
+        .filter(follows)
+        .filter(|it| it.has_opened(disk));
+    opened.filter_map(|it| it.link.as_ref()).collect()
 }
 
 fn is_a_mirrors(disk: &dyn FileSource) -> bool {
@@ -331,10 +350,9 @@ fn line_from<'a>(link: Option<&'a Link>, known: &'a [Identity]) -> Vec<&'a Link>
 }
 
 impl Log {
-    /// Takes those of a mirror's `files` that lie before a gap in this log. It never compared them
-    /// with the ledger, so only the link that ended their identity shows them to be lost.
-    fn reach_before_gap(&mut self, files: &[OpenSegment], known: &[Identity]) -> Result<()> {
-        let (identity, after) = (self.branch.identity, self.branch.after);
+    /// Takes those of a mirror's `files` that lie before a gap in this log.
+    fn reach_before_gap(&mut self, files: &[OpenSegment]) {
+        let identity = self.branch.identity;
         let seqnos = self.branch.after.next()..=self.tail.head().start.seqno();
         let is_before = |file: &&OpenSegment| {
             let last = file.entries.iter().rev().find_map(Entry::block);
@@ -344,15 +362,20 @@ impl Log {
         self.before_gap = files.iter().filter(is_before).cloned().collect();
         (self.before_gap).sort_by_key(|file| (file.head.first(), Reverse(file.entries.len())));
         self.before_gap.dedup_by_key(|file| file.head.first());
-        if self.before_gap.is_empty() {
-            return Ok(());
-        }
-        let links = known.iter().filter_map(|it| it.link.as_ref());
-        let mut ends = links.filter(|link| link.claims().previous.fingerprint() == identity);
-        let doubtful = self.doubtful;
-        match (ends.next(), ends.next()) {
-            (Some(link), None) if surely_kept(link) <= after => self.leave_out_kept(link)?,
-            _ => self.doubtful = self.tail.head().start.seqno(),
+    }
+
+    /// Adds the doubts that the node's own comparison left out. `link` ended the identity.
+    ///
+    /// A mirror never compared what lies before a gap, so only the link shows that to be lost.
+    fn judge_noted(&mut self, link: Option<&Link>) -> Result<()> {
+        let (after, doubtful) = (self.branch.after, self.doubtful);
+        match link {
+            Some(link) if !self.before_gap.is_empty() && surely_kept(link) <= after => {
+                self.leave_out_kept(link)?;
+            }
+            _ if !self.before_gap.is_empty() => self.doubtful = self.branch.last,
+            Some(link) if link.claims().last <= after => {}
+            _ => self.doubt_resent(link),
         }
         self.doubtful = self.doubtful.max(doubtful);
         Ok(())
@@ -360,19 +383,29 @@ impl Log {
 
     /// Begins the branch where `link` ended the identity, if the log has that very root there.
     fn leave_out_kept(&mut self, link: &Link) -> Result<()> {
-        let (end, mut is_shared) = (link.claims(), false);
-        if end.last > self.branch.after {
-            self.read(|_, block| {
-                let header = BlockHeader::peek(&block.signature);
-                is_shared |= header.is_ok_and(|it| (it.size, it.root) == (end.last, end.root));
-                Ok::<_, Error>(())
-            })?;
-        }
-        self.doubtful = end.last;
-        if is_shared {
-            self.branch.after = end.last;
+        let (seqno, root) = (link.claims().last, link.claims().root);
+        let (end, ancestry) = (Checkpoint { seqno, root }, Ancestry::list(&*self.source)?);
+        let has_end =
+            |file: &OpenSegment| block_ends(&file.head, file.entries.iter()).contains(&end);
+        self.doubtful = seqno;
+        if self.before_gap.iter().any(has_end) || ancestry.holds(&self.tail, end) == Some(true) {
+            self.branch.after = self.branch.after.max(seqno);
+        } else {
+            self.doubt_resent(Some(link));
         }
         Ok(())
+    }
+
+    /// For a log that may have parted from the ledger before `link` ended its identity.
+    ///
+    /// A leader is cut off with a request in its log. The bank sends that again, and it settles under
+    /// the next leader. One of the two logs is kept, the other is listed, and the bank pays twice.
+    /// That takes a side that was not committed: this log's, or a tail that the recovery kept.
+    fn doubt_resent(&mut self, link: Option<&Link>) {
+        let has_tail = link.is_some_and(|link| surely_kept(link) < link.claims().last);
+        if has_tail || self.branch.committed <= self.branch.after {
+            self.doubtful = self.doubtful.max(self.branch.last);
+        }
     }
 
     /// Gives `each` the branch's blocks, in order, with the identity that recorded them. It begins

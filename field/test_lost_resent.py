@@ -1,0 +1,55 @@
+"""A deposed leader's request may have been sent again and settled, so it is never called lost."""
+
+import shutil
+
+import pytest
+from operators import loss_after, settle
+from rig import LONG, empty, expect, open_segment, require, within
+from test_backup_refresh import go_back, take_images
+from test_lost import keep_disk, lost
+from test_rot import last_long_frame
+
+PAYMENT = {"from": "A", "to": "B", "amount": 1, "currency": "EUR", "reference": "s" * 300}
+SALARIES = {"channel": "salaries", "sequence": 1, "payments": [PAYMENT] * 500}
+
+
+def send_salaries(service):
+    status, reply = service.ask("/v1/payments", SALARIES, seconds=LONG)
+    require(status == 200, reply)
+    service.seqno = reply["results"][-1]["seqno"]
+
+
+def deposed_leaders_disk(site, service):
+    """Its log ends in a request that it never saw committed, and that no other disk has."""
+    images = take_images(service, site.dir / "images")
+    send_salaries(service)
+    segment = open_segment(disk := keep_disk(site, service))
+    log = segment.read_bytes()
+    segment.write_bytes(log[: last_long_frame(log).stop])
+    go_back(service, images, "rollback")
+    return disk
+
+
+@pytest.mark.parametrize("has_run", [True, False])
+def test_what_a_deposed_leader_never_committed_may_be_kept(site, has_run):
+    service = site.service(snapshot_every=10_000)
+    service.pay(100)
+    settle(service)
+    disk = deposed_leaders_disk(site, service)
+    service.pay(10)
+    if has_run:
+        send_salaries(service)
+    service.restore(service.back_up(site.dir / "backup"))
+    require((recovery := service.recover_as_advised()).ok, recovery)
+
+    if has_run:
+        service.stop("replica2")
+        empty(data := service.data("replica2"))
+        shutil.copytree(disk, data, dirs_exist_ok=True)
+        service.start("replica2")
+        require(within(LONG, lambda: lost(data)[1]), "nothing is listed")
+        done, _ = lost(data)
+    else:
+        done, _ = lost(disk, "--after", loss_after(recovery), "--recovery", service.office)
+    verdicts = {row["verdict"] for row in done.json["transactions"]}
+    expect(not done.ok and verdicts == {"may_be_kept"}, "no verdict", (verdicts, done))
