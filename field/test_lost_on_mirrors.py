@@ -35,7 +35,6 @@ def test_a_mirror_that_has_rejoined_lists_both_sides_of_its_gap(site, is_told):
     expect(within(LONG, lambda: lost(data)[1]), "some payments to be listed", "none")
 
     def has_the_link():
-        service.pay(250)
         return list(data.glob(f"ledger/*-{recovery.json['fingerprint'][:16]}.segment"))
 
     require(within(LONG, has_the_link), "the mirror began no segment")

@@ -7,6 +7,7 @@
 1. A mirror that had come back through a snapshot, and then followed a recovery, listed only what came after its gap.
 2. After a second loss, `--after` listed 397 payments of the first again, as `lost`, with exit 0. Their bank had paid them since.
 3. A mirror's log that ended in the middle of an entry gave exit 0, although a mirror writes only what is committed.
+4. Across a recovery, `--after` called unread what it had just listed from the earlier identity's log.
 
 **Cause.** A mirror compares only the unbroken end of its log, and moves the rest aside, where the list did not look. A fix for that made
 `--after` read every log that was set aside, and cut each at this recovery's seqno, whichever recovery had ended it.

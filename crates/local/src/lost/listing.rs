@@ -4,6 +4,7 @@
 //! told from the ledger that went on, is named, and never passes for nothing.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::iter::successors;
 use std::sync::Arc;
 
@@ -213,6 +214,9 @@ impl Listing {
                 }
             }
         }
+        if is_a_mirrors(&*disk) {
+            listing.join_logs();
+        }
         if let Some(mark) = mark.filter(|it| it.seqno > after && Some(it.seqno) > reached) {
             listing.unread.push(format!(
                 "the log of identity {} once reached seqno {}, and no longer does",
@@ -224,6 +228,21 @@ impl Listing {
             (listing.unread).push(format!("no log here goes on from {}", file.name));
         }
         Ok(listing)
+    }
+
+    /// A mirror seals nothing, so what precedes one identity's log is in its parent's, or nowhere.
+    fn join_logs(&mut self) {
+        let ends_of = |log: &Log| {
+            let ends = block_ends(log.tail.head(), log.tail.entries()).into_iter();
+            Vec::from_iter(ends.skip(1).filter(|end| end.seqno <= log.branch.last))
+        };
+        let ends = HashSet::<_>::from_iter(self.logs.iter().flat_map(ends_of));
+        for log in &mut self.logs {
+            let start = Checkpoint::of(&log.tail.head().start);
+            if ends.contains(&start) {
+                log.branch.after = log.branch.after.max(start.seqno);
+            }
+        }
     }
 
     /// Each unbroken stretch of every log on `source`. A mirror that began afresh from a snapshot has
@@ -319,7 +338,7 @@ fn links_after<'a>(
     let opened = known
         .iter()
         .filter(follows)
-        .filter(|it| it.has_opened(disk));
+        .filter(|it| is_a_mirrors(disk) || it.has_opened(disk));
     opened.filter_map(|it| it.link.as_ref()).collect()
 }
 
