@@ -159,6 +159,9 @@ impl Machine {
         settings.threshold =
             (thresholds.max_by_key(|it| (it.version, it.needed))).unwrap_or_default();
         settings.operators = newest.keys;
+        // The lost part lowered the number. No approval is then recorded, so none leads a bank on.
+        let (needed, operators) = (settings.threshold.needed, settings.operators.len());
+        settings.follows_approved &= BanksFollow::Approved.check(needed, operators).is_ok();
         settings
     }
 
