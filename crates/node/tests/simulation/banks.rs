@@ -14,6 +14,7 @@ use kedge_books::{
 use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint, Seqno};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::record::Record;
@@ -68,7 +69,7 @@ pub struct Banks {
 }
 
 /// One caller's wait for one answer, and its rest before the next.
-struct Line<T> {
+pub struct Line<T> {
     task: Option<Task<Result<T, Refusal>>>,
     /// When it gives up, or else when it may call again.
     until: Duration,
@@ -82,6 +83,8 @@ struct Payer {
     payments: Vec<Payment>,
     /// Whether an attempt at `payments` may have been applied.
     is_in_doubt: bool,
+    /// Each request that was acknowledged, with its sequence number and its first seqno.
+    past: Vec<(u64, Vec<Payment>, Seqno)>,
     line: Line<Reply>,
 }
 
@@ -98,6 +101,7 @@ impl Banks {
             sequence: 0,
             payments: Vec::new(),
             is_in_doubt: false,
+            past: Vec::new(),
             line: Line::new(),
         };
         let reader = |_| Reader {
@@ -114,7 +118,7 @@ impl Banks {
         }
     }
 
-    /// Takes over a transaction from before the world began.
+    /// Takes over a transaction from the ledger.
     pub fn remember(&mut self, transaction: Transaction) {
         let Some(payment) = transaction.payment() else {
             return self.record.note(transaction);
@@ -154,6 +158,25 @@ impl Banks {
         self.payers.iter().map(|payer| payer.sequence).sum()
     }
 
+    /// Delivers a request that was acknowledged to `machine` once more.
+    pub fn repeat_any(&self, machine: &Machine, random: &mut StdRng) {
+        let payer = self.payers.choose(random).unwrap();
+        let latest = *[2, usize::MAX].choose(random).unwrap();
+        let recent = &payer.past[payer.past.len().saturating_sub(latest)..];
+        let Some((sequence, payments, told)) = recent.choose(random).cloned() else {
+            return;
+        };
+        let batch = Batch::new(&bank_name(payer.bank), "main", sequence, &payments);
+        let (key, request) = (bank_key(payer.bank), Request::Payments(batch.unwrap()));
+        machine.request(|replica| async move {
+            match replica.submit(key, request).await.map(|done| done.reply) {
+                Ok(Reply::Payments { first, .. }) => assert_eq!(first, told, "paid twice"),
+                Ok(Reply::SequenceConflict { expected }) => assert!(expected > sequence + 1),
+                other => assert!(other.is_err(), "{other:?}"),
+            }
+        });
+    }
+
     pub fn step(&mut self, now: Duration, machines: &[Machine]) {
         let (random, record) = (&mut self.random, &mut self.record);
         let pick = |random: &mut StdRng| match self.targets.as_slice() {
@@ -179,23 +202,23 @@ impl Banks {
 }
 
 impl<T> Line<T> {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self {
             task: None,
             until: Duration::ZERO,
         }
     }
 
-    fn is_ready(&self, now: Duration) -> bool {
+    pub fn is_ready(&self, now: Duration) -> bool {
         self.task.is_none() && now >= self.until
     }
 
-    fn begin(&mut self, now: Duration, task: Option<Task<Result<T, Refusal>>>) {
+    pub fn begin(&mut self, now: Duration, task: Option<Task<Result<T, Refusal>>>) {
         self.until = if task.is_some() { now + TIMEOUT } else { now };
         self.task = task;
     }
 
-    fn poll(&mut self, now: Duration, random: &mut StdRng) -> Option<Result<T, Refusal>> {
+    pub fn poll(&mut self, now: Duration, random: &mut StdRng) -> Option<Result<T, Refusal>> {
         let result = match self.task.as_mut()?.outcome() {
             Outcome::Done(result) => result,
             Outcome::Pending if now < self.until => return None,
@@ -255,6 +278,7 @@ impl Payer {
         };
         assert_eq!(outcomes.len(), self.payments.len());
         (self.sequence, self.is_in_doubt) = (self.sequence + 1, false);
+        (self.past).push((self.sequence, self.payments.clone(), first));
         for ((seqno, payment), outcome) in (first.0..).zip(self.payments.drain(..)).zip(outcomes) {
             let Payment {
                 from,

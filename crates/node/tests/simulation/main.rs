@@ -5,6 +5,7 @@
 mod aftermath;
 mod banks;
 mod chaos;
+mod clerks;
 mod record;
 mod runner;
 mod stories;

@@ -5,18 +5,21 @@
 
 mod faults;
 mod latecomers;
+mod standing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kedge_api::service::Service;
 use kedge_store::MemoryDisk;
 use kedge_trust::Code;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
+use crate::clerks::{self, Clerks};
 use crate::runner::for_seeds;
-use crate::world::{SECOND, Shape, TICK, WAIT_TIMEOUT, World};
+use crate::world::{OPERATOR, SECOND, Shape, TICK, WAIT_TIMEOUT, World};
 use faults::FAULTS;
 pub use latecomers::Latecomers;
 
@@ -55,18 +58,7 @@ pub struct Tally {
 
 pub fn run(seed: u64) -> Tally {
     let mut chaos = Chaos::new(seed);
-    let random = &mut chaos.random;
-    let menu: Vec<_> = FAULTS
-        .into_iter()
-        .filter(|_| random.random_ratio(2, 3))
-        .collect();
-    let (faults, mut struck) = (random.random_range(5..40), 0);
-    for _ in 0..faults {
-        chaos.rest();
-        let fault = *menu.choose(&mut chaos.random).unwrap();
-        struck += usize::from(chaos.strike(fault).is_some());
-        chaos.mend_something();
-    }
+    let struck = chaos.rage();
     chaos.finish();
     let world = chaos.world;
     Tally {
@@ -76,6 +68,28 @@ pub fn run(seed: u64) -> Tally {
         seconds: world.now.as_secs(),
         trace: world.net.trace(),
     }
+}
+
+/// The same faults, while operators make changes and all writes are delivered again.
+fn run_with_late_writes(seed: u64) -> (usize, u64) {
+    let mut chaos = Chaos::new(seed);
+    let (world, everyone) = (&mut chaos.world, 0..chaos.shape.replicas);
+    world.insist(everyone, |it| async move {
+        it.submit(OPERATOR, clerks::account()).await
+    });
+    world.clerks = Some(Clerks::new(seed));
+    world.run_for(SECOND);
+    chaos.rage();
+    chaos.world.clerks.as_mut().unwrap().is_writing = false;
+    chaos.finish();
+    let mut world = chaos.world;
+    world.expect("the clerks have their answers", |world| {
+        world.clerks.iter().all(Clerks::is_idle)
+    });
+    world.run_for(SECOND);
+    let (leader, clerks) = (world.leader().unwrap(), world.clerks.take().unwrap());
+    clerks.check(&world.read_ledger(leader));
+    (clerks.acknowledged(), world.net.trace())
 }
 
 impl Chaos {
@@ -110,6 +124,23 @@ impl Chaos {
             shape,
             random,
         }
+    }
+
+    /// Returns how many faults struck.
+    fn rage(&mut self) -> usize {
+        let random = &mut self.random;
+        let menu: Vec<_> = FAULTS
+            .into_iter()
+            .filter(|_| random.random_ratio(2, 3))
+            .collect();
+        let (faults, mut struck) = (random.random_range(5..40), 0);
+        for _ in 0..faults {
+            self.rest();
+            let fault = *menu.choose(&mut self.random).unwrap();
+            struck += usize::from(self.strike(fault).is_some());
+            self.mend_something();
+        }
+        struck
     }
 
     /// Lets time pass: often so little that the next fault hits the answer to the last.
@@ -186,6 +217,22 @@ fn the_promises_hold_through_random_faults() {
         total(|tally| tally.payments),
         total(|tally| tally.seconds as usize),
     );
+}
+
+#[test]
+fn no_late_write_undoes_a_change_or_pays_twice() {
+    let seeds = for_seeds(0..60, run_with_late_writes);
+    let changes: usize = seeds.iter().map(|(changes, _)| changes).sum();
+    println!("{} seeds: {changes} acknowledged changes", seeds.len());
+    assert!(changes > 0);
+}
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs the flag in .cargo/config.toml")]
+fn late_writes_replay_exactly() {
+    for_seeds(0..2, |seed| {
+        assert_eq!(run_with_late_writes(seed), run_with_late_writes(seed))
+    });
 }
 
 #[test]

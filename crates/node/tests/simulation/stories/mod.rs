@@ -27,6 +27,8 @@ use kedge_api::service::{Role, Status};
 
 use crate::world::{Machine, SECOND, Shape, World};
 
+pub use sites::{SITES, four_sites};
+
 const SEEDS: std::ops::Range<u64> = 0..8;
 
 /// A cluster that has taken payments and made a few snapshots.

@@ -27,6 +27,18 @@ fn a_leader_without_a_majority_frees_the_follower_that_the_others_need() {
 }
 
 #[test]
+fn a_leader_whose_majority_rests_on_a_hung_disk_hands_over() {
+    for_seeds(0..4, |seed| {
+        let mut world = busy(seed, 5);
+        let ranks = world.by_rank();
+        world.machines[ranks[1]].disk_delay = 3600 * SECOND;
+        world.cut(&ranks[..1], &ranks[3..]);
+        world.run_for(SECOND);
+        world.until_acknowledged(10);
+    });
+}
+
+#[test]
 fn a_leader_that_reaches_too_few_sites_hands_over_to_one_that_reaches_enough() {
     for_seeds(0..4, |seed| {
         let mut world = four_sites(seed);

@@ -18,13 +18,13 @@ use crate::runner::for_seeds;
 use crate::world::{OPERATOR, Outcome, SECOND, Shape, TICK, World};
 
 const SEEDS: Range<u64> = 0..4;
-const SITES: [(&str, Range<usize>); 4] = [("a", 0..3), ("b", 3..5), ("c", 5..7), ("s", 7..9)];
+pub const SITES: [(&str, Range<usize>); 4] = [("a", 0..3), ("b", 3..5), ("c", 5..7), ("s", 7..9)];
 /// The first two sites, which are a majority.
 const NEAR: [usize; 5] = [0, 1, 2, 3, 4];
 const THIRD: Range<usize> = 5..7;
 const SPARES: Range<usize> = 7..9;
 
-pub(super) fn four_sites(seed: u64) -> World {
+pub fn four_sites(seed: u64) -> World {
     let shape = Shape {
         spares: SPARES.len(),
         ..Shape::of(7)

@@ -1,5 +1,6 @@
 //! One machine with one disk, and the real replica that runs on it.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -22,6 +23,15 @@ use super::network::{Listener, Net};
 use super::process::{Outcome, Process, Task};
 use super::{OPERATOR, TICK};
 
+thread_local! {
+    static DISK_DELAY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// That of the machine which is running just now.
+pub fn disk_delay() -> Duration {
+    DISK_DELAY.get()
+}
+
 pub struct Machine {
     pub member: Member,
     /// The secret of its own key. The released disks came without theirs, so those sign nothing valid.
@@ -31,6 +41,8 @@ pub struct Machine {
     pub certificate: Arc<Certificate>,
     /// How far its clock moves in one tick of the world's.
     pub clock_rate: Duration,
+    /// What each piece of its blocking work takes beyond the usual.
+    pub disk_delay: Duration,
     /// Whether the test has damaged or removed any of its snapshots or their files.
     pub is_tampered: bool,
     /// By how many milliseconds its time of day is wrong.
@@ -74,6 +86,7 @@ impl Machine {
             vault: Arc::new(MemoryVault::new(random.random())),
             certificate: Arc::new(Certificate::new(anchor)),
             clock_rate: TICK,
+            disk_delay: Duration::ZERO,
             is_tampered: false,
             clock_error: Arc::default(),
             holds: false,
@@ -271,7 +284,9 @@ impl Machine {
         if let Some(paused) = &mut running.paused {
             return *paused += self.clock_rate;
         }
+        DISK_DELAY.set(self.disk_delay);
         running.process.run_for(self.clock_rate);
+        DISK_DELAY.take();
         if self.disk.has_failed() {
             tracing::info!("the power fails in mid-write");
             self.lose_power();

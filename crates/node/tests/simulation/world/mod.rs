@@ -29,6 +29,7 @@ pub use operator::{Operator, Run};
 pub use process::{Outcome, Process, Task};
 
 use crate::banks::{self, Banks};
+use crate::clerks::Clerks;
 use crate::runner;
 
 pub const TICK: Duration = Duration::from_millis(2);
@@ -78,6 +79,7 @@ pub struct World {
     pub archive: Option<MemoryDisk>,
     pub operator: Operator,
     pub banks: Banks,
+    pub clerks: Option<Clerks>,
     /// The certificate that the banks were first given.
     pub first_anchor: Anchor,
 }
@@ -141,6 +143,7 @@ impl World {
             machines: members.iter().cloned().map(build).collect(),
             operator: Operator::new(anchor, members, net.clone(), random.random()),
             banks: Banks::new(random.random()),
+            clerks: None,
             archive,
             net,
             random,
@@ -181,6 +184,9 @@ impl World {
         self.machines.iter_mut().for_each(Machine::step);
         self.operator.step();
         self.banks.step(self.now, &self.machines);
+        if let Some(clerks) = &mut self.clerks {
+            clerks.step(self.now, &self.machines, &self.banks);
+        }
         runner::assert_no_task_panicked();
     }
 
@@ -337,9 +343,12 @@ impl World {
 
 fn slow_down_blocking_work(seed: u64, usual: Duration) {
     let mut random = StdRng::seed_from_u64(seed);
-    kedge_tasks::delays::set(move || match random.random_range(0..500) {
-        0 => random.random_range(Duration::ZERO..=usual * 50),
-        1..150 => Duration::ZERO,
-        _ => random.random_range(Duration::ZERO..=usual),
+    kedge_tasks::delays::set(move || {
+        machine::disk_delay()
+            + match random.random_range(0..500) {
+                0 => random.random_range(Duration::ZERO..=usual * 50),
+                1..150 => Duration::ZERO,
+                _ => random.random_range(Duration::ZERO..=usual),
+            }
     });
 }

@@ -44,6 +44,8 @@ struct Wires {
     /// What some routes take beyond that.
     distances: BTreeMap<Route, Duration>,
     blocked: BTreeSet<Route>,
+    /// Along these no connection is made, though one that was made the other way carries replies.
+    barred: BTreeSet<Route>,
     loses_calls: bool,
     listeners: BTreeMap<Fingerprint, Listener>,
     /// Pipes `2n` and `2n + 1` are the two directions of one connection.
@@ -74,6 +76,7 @@ impl Net {
             latency,
             distances: BTreeMap::new(),
             blocked,
+            barred: BTreeSet::new(),
             loses_calls: false,
             listeners,
             pipes,
@@ -119,6 +122,11 @@ impl Net {
         self.0.lock().blocked.extend(routes);
     }
 
+    /// Holds back all that belongs to calls along `routes`, as a firewall does for a port.
+    pub fn bar_calls(&self, routes: impl IntoIterator<Item = Route>) {
+        self.0.lock().barred.extend(routes);
+    }
+
     /// Until the network heals, one call for files in 50 is lost.
     pub fn lose_calls(&self) {
         self.0.lock().loses_calls = true;
@@ -127,6 +135,7 @@ impl Net {
     pub fn heal(&self) {
         let mut wires = self.0.lock();
         wires.blocked.clear();
+        wires.barred.clear();
         wires.loses_calls = false;
     }
 
@@ -152,7 +161,14 @@ impl Net {
             let Some(pipe) = wires.pipes.get_mut(number) else {
                 return false;
             };
-            if !wires.blocked.contains(&pipe.route) && pipe.deliver(now) {
+            let (from, to) = pipe.route;
+            let call = if number % 2 == 0 {
+                (from, to)
+            } else {
+                (to, from)
+            };
+            let is_held = wires.blocked.contains(&pipe.route) || wires.barred.contains(&call);
+            if !is_held && pipe.deliver(now) {
                 (now, number).hash(&mut wires.trace);
             }
             !pipe.flying.is_empty()
@@ -185,7 +201,9 @@ impl Pipe {
 
 impl Wires {
     fn is_open(&self, (from, to): Route) -> bool {
-        !self.blocked.contains(&(from, to)) && !self.blocked.contains(&(to, from))
+        !self.barred.contains(&(from, to))
+            && !self.blocked.contains(&(from, to))
+            && !self.blocked.contains(&(to, from))
     }
 
     fn send(&mut self, number: u64, bytes: Option<Vec<u8>>) {
