@@ -1,7 +1,7 @@
 """Known issues: replicas start again with their disks, and the service does not take them back."""
 
 from outages import WATCH, expect_payments, lose, replicas
-from rig import SAMPLE, known_issue
+from rig import SAMPLE, known_issue, require
 
 
 @known_issue("with one of seven down, three that crash together stay out until it returns")
@@ -20,6 +20,16 @@ def test_the_last_replica_of_a_needed_site_restarts_cleanly(site):
     service.stop("replica7")
     service.start("replica7")
     expect_payments(service, "replica7", *replicas(3), seconds=WATCH)
+
+
+@known_issue("a needed site's only node that misses the roll call stays out while a site is down")
+def test_a_needed_sites_only_node_joins_a_total_restart_late(site):
+    service = site.service(names=dict(zip(replicas(7), "aaabbcd", strict=True)), sites_needed=3)
+    service.kill()
+    service.start(*replicas(5))
+    require(service.leader(), "no roll call")
+    service.start("replica6")
+    expect_payments(service, *replicas(6), seconds=WATCH)
 
 
 @known_issue("a needed site's only node that crashes while another site is down stays out")

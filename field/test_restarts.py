@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
-from outages import WATCH, expect_payments, leader_first, lose, replicas
-from rig import LONG, SAMPLE, expect, require, within
+from outages import WATCH, expect_payments, leader_first, lose, repeat_until_done, replicas
+from rig import LONG, SAMPLE, expect, kedge, require, within
 
 LONE_SITES = dict(zip((*replicas(5), "spare1"), "aabbcd", strict=True))
 
@@ -44,8 +44,63 @@ def test_a_sites_last_node_with_no_witness_names_the_step_that_ends_the_wait(
     service.start(last)
     named = says(service, last, "Start another node of its site")
     expect(named, "the way on", service.status(last).get("message"))
+    # Without a majority that number cannot be lowered.
+    can_lower = len(lost) < 3
+
+    def advise_rightly():
+        said = [service.status(name).get("message", "") for name in (last, service.leader())]
+        return all("back" in it and ("--sites-needed" in it) == can_lower for it in said)
+
+    expect(within(LONG, advise_rightly), "advice that works", service.status(last).get("message"))
     service.start(lost[-1])
     expect_payments(service, *replicas(3))
+
+
+@pytest.mark.parametrize("step", ["bring a site back", "lower the number"])
+def test_a_lone_replica_that_misses_the_roll_call_names_steps_that_work(site, step):
+    service = site.service(names=dict(zip(replicas(7), "aaabbcd", strict=True)), sites_needed=3)
+    service.kill()
+    service.start(*replicas(5))
+    for name in replicas(5):
+        named = says(service, name, "a payment needs 3 sites, and the leader hears only from: a, b")
+        expect(named, "the true reason", service.status(name).get("message"))
+    service.start("replica6")
+    assert says(service, "replica6", "bring another site back, or lower the number")
+    if step == "bring a site back":
+        service.start("replica7")
+    else:
+        repeat_until_done(kedge, "policy", "--sites-needed", 2, "--dir", service.office)
+    expect_payments(service, *replicas(6))
+
+
+def test_a_replica_that_is_cut_off_does_not_say_that_the_service_is_closed(isolated_site):
+    service = isolated_site.service(names=replicas(7))
+    *others, last = leader_first(service)
+    service.kill(last)
+    isolated_site.network.cut(service.ports_of(last), service.ports_of(*others[:3]))
+    service.start(last)
+    expect_payments(service, *others)
+
+    def says_why():
+        status = service.status(last)
+        # It opens if the lead has moved to a replica that it reaches.
+        return status.get("state") == "open" or "mend the links" in status.get("message", "")
+
+    expect(within(LONG, says_why), "the links to be named", service.status(last).get("message"))
+
+
+@pytest.mark.parametrize(("down", "is_lossless"), [(2, True), (3, False)])
+def test_a_closed_replica_promises_a_lossless_recovery_only_if_there_is_one(
+    site, down, is_lossless
+):
+    service = site.service(names=replicas(7))
+    lose(service, *replicas(7)[-down:])
+    crashed = replicas(4 - down)
+    service.kill(*crashed)
+    service.start(*crashed)
+    advice = "which loses nothing" if is_lossless else "too few disks answer"
+    expect(says(service, "replica1", advice), advice, service.status("replica1").get("message"))
+    assert service.recover("--dry-run").names("too_few_ledgers") != is_lossless
 
 
 def test_three_crashed_replicas_name_the_one_that_they_wait_for(site):
@@ -122,3 +177,21 @@ def test_a_voter_rejoins_although_all_that_it_knew_were_replaced(request, is_nee
     service.start("replica3")
     rejoined = within(LONG, lambda: service.is_current("replica3"))
     expect(rejoined, "the voter to rejoin", service.status("replica3").get("message"))
+
+
+def test_a_voter_follows_a_recovery_although_all_that_it_knew_were_replaced(site):
+    service, new = site.service(), replicas(7)[3:]
+    service.kill("replica3")
+    service.prepare(*new)
+    service.start(*new)
+    for old, name in zip(replicas(2), new, strict=False):
+        service.operate("replica", "replace", old, name, "--timeout", LONG)
+        within(WATCH, lambda old=old: not service.is_running(old))
+        service.kill(old)
+    for name in new[2:]:
+        service.operate("replica", "add", name, "--timeout", LONG)
+    require((recovery := service.recover()).ok, recovery)
+    service.pay(1)
+    service.start("replica3")
+    rejoined = within(LONG, lambda: service.is_current("replica3"))
+    expect(rejoined, "the voter to follow", service.log("replica3")[-300:])

@@ -385,7 +385,15 @@ impl Engine {
             .release
             .shortfall()
             .filter(|_| self.is_leading())?;
-        Some(Refusal::new(Code::NoLeader, why))
+        Some(Refusal::new(Code::NoLeader, self.or_lower_sites(&why)))
+    }
+
+    /// `advice`, and the other way out of a want of sites, which takes a majority.
+    pub fn or_lower_sites(&self, advice: &str) -> String {
+        match self.has_majority() {
+            true => format!("{advice}, or lower the number with `kedge policy --sites-needed`"),
+            false => advice.into(),
+        }
     }
 
     /// Whether this replica leads a majority, and can release nothing without a change like `request`.

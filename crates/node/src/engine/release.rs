@@ -257,8 +257,7 @@ impl Release {
         let answers = |id: &ReplicaId| *id == self.own || led.is_answering(id);
         (led.lacks_sites(self.own) && led.began.elapsed() > SITE_SILENCE).then(|| {
             format!(
-                "a payment needs {} sites, and the leader hears only from: {}. Bring another back, \
-                 or lower the number with `kedge policy --sites-needed`",
+                "a payment needs {} sites, and the leader hears only from: {}. Bring another back",
                 sites.needed(),
                 Vec::from_iter(sites.with(answers)).join(", ")
             )

@@ -230,6 +230,10 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             Permit::reply(Ok(()))
         }
         ServiceCall::Vouch(_) => {
+            // Nothing is released meanwhile, so each barrier that is of no use would stay in memory.
+            if engine.shortfall().is_some() {
+                planned_stop::check_site(replica, engine, caller).await?;
+            }
             let barrier = engine.barrier().await?;
             planned_stop::check_site(replica, engine, caller).await?;
             engine.deposits.lock().remove(&caller);

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_protocol::{CallRoll, Request, Roll, Vouch};
+use kedge_protocol::{CallRoll, Confirm, Request, Roll, Trailing, Vouch};
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard::{self, Finding};
 use kedge_rules::marks::{Marks, is_total_restart};
 use kedge_rules::roll_call::{self, Verdict};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_tasks::offload;
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use tokio::time::{Instant, sleep};
 
 use super::campaign::Deferred;
@@ -35,7 +35,8 @@ const ROLL_CALL_TIME: Duration = Duration::from_millis(500);
 const MARK_INTERVAL: Duration = Duration::from_secs(1);
 
 const CATCHING_UP: &str = "this replica is catching up with the leader";
-const WAY_ON: &str = "Start them; if their disks are lost, run a recovery";
+const WAY_ON: &str =
+    "Start them, or mend the links to them; if their disks are lost, run a recovery";
 
 pub fn fenced(identity: &Fingerprint) -> Refusal {
     Refusal::recovering(format!(
@@ -162,7 +163,7 @@ impl Clearing<'_> {
     async fn seek(&self, mut first: bool) {
         let (mut seen, mut since) = (self.clearance(), Instant::now());
         let (mut watch, mut leader_checked) = (None, Instant::now());
-        let mut deferred = Deferred::default();
+        let (mut deferred, mut explained) = (Deferred::default(), Instant::now());
         while self
             .replica
             .host
@@ -185,8 +186,9 @@ impl Clearing<'_> {
                         .await);
             if !is_abandoned && !matches!(clearance, Clearance::Suspect | Clearance::Promised) {
                 (watch, first) = (None, first && clearance != Clearance::Cleared);
-                if clearance != Clearance::Cleared && since.elapsed() > SILENCE {
-                    self.replica.wait_because(self.waiting_for_release());
+                if clearance != Clearance::Cleared && since.max(explained).elapsed() > SILENCE {
+                    self.replica.wait_because(self.waiting_for_release().await);
+                    explained = Instant::now();
                 }
                 sleep(POLL_INTERVAL).await;
                 continue;
@@ -348,13 +350,17 @@ impl Clearing<'_> {
     }
 
     /// A leader is at work, and the entry that will clear this replica has yet to be applied.
-    fn waiting_for_release(&self) -> Refusal {
-        Refusal::catching_up(match self.engine.shortfall() {
-            Some(_) => {
-                "this replica leads, but too few sites answer it for anything to be applied. \
-                 Bring another site back, or lower the number with `kedge policy --sites-needed`"
-            }
-            None => CATCHING_UP,
+    async fn waiting_for_release(&self) -> Refusal {
+        let asked = async {
+            let leader = self.engine.leader().filter(|_| !self.engine.is_leading())?;
+            let call = Confirm(Trailing(None)).under(self.identity);
+            let connection = self.replica.host.connection(&leader);
+            let refusal = connection.ask(&call, ROLL_TIMEOUT).await.err()?;
+            (refusal.is(Code::NoLeader) && refusal != Refusal::no_leader()).then_some(refusal)
+        };
+        Refusal::catching_up(match self.engine.shortfall().or(asked.await) {
+            Some(shortfall) => format!("nothing can be applied: {}", shortfall.message),
+            None => CATCHING_UP.into(),
         })
     }
 
@@ -367,12 +373,16 @@ impl Clearing<'_> {
                 .map(|(_, roll)| roll)
                 .or((*id == own_id).then_some(own))
         };
-        if quorum.may_elect(|id| answer(id).is_some_and(Roll::is_cleared)) {
-            return Refusal::catching_up("this replica is waiting for a leader to vouch for it");
-        }
         let mut silent = quorum.voters();
         silent.retain(|id| answer(id).is_none());
         let silent = self.names_of(&silent);
+        if quorum.may_elect(|id| answer(id).is_some_and(Roll::is_cleared)) {
+            let waits = "this replica is waiting for a leader to vouch for it";
+            return Refusal::catching_up(match silent.is_empty() {
+                true => waits.into(),
+                false => format!("{waits}. If that lasts, mend its links to: {silent}"),
+            });
+        }
         if !quorum.may_elect(|id| answer(id).is_some()) {
             return Refusal::catching_up(format!(
                 "no leader is possible among the replicas that answer, so this one waits for: {silent}. {WAY_ON}"
@@ -380,11 +390,17 @@ impl Clearing<'_> {
         }
         let mut suspect = quorum.voters();
         suspect.retain(|id| answer(id).is_some_and(|roll| !roll.is_cleared()));
+        let counts = |roll: &Roll| (roll.presence.log_summary.as_ref()).is_some_and(|it| it.counts);
+        let recovery = match quorum.outlasts_a_rollback(|id| answer(id).is_some_and(counts)) {
+            true => "which loses nothing but changes the certificate",
+            false => "though too few disks answer for it to prove that it loses nothing",
+        };
         Refusal::catching_up(format!(
-            "the service takes no payments. A majority is running, but {} restarted without a \
-             planned stop under the present leader, and a disk may be rolled back in a crash, so no \
-             such replica votes until the others commit without it. This one waits for: {silent}. \
-             Start them; or run a recovery, which loses nothing but changes the certificate",
+            "the replicas that answer take no payments by themselves. They are a majority, but {} \
+             restarted without a planned stop under the present leader, and a disk may be rolled back \
+             in a crash, so no such replica votes until the others commit without it. This one waits \
+             for: {silent}. Start them, or mend the links to them; if they are gone, run a recovery, \
+             {recovery}",
             self.names_of(&suspect)
         ))
     }
@@ -438,7 +454,7 @@ impl Clearing<'_> {
         }
         match planned_stop::redeem(self.engine, leader).await {
             Some(Ok(entry)) => self.take_word(entry),
-            Some(Err(why)) if why.message == planned_stop::NO_WITNESS => {
+            Some(Err(why)) if why.message.starts_with(planned_stop::NO_WITNESS) => {
                 self.replica.wait_because(why);
             }
             _ => return false,

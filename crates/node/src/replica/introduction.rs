@@ -28,6 +28,8 @@ use crate::engine::Engine;
 const MARK: u8 = 0xfd;
 /// Enough for about a hundred changes of the roster.
 const LONGEST: u64 = 512 << 10;
+/// The member may have missed this many too.
+const RECOVERIES_SHOWN: usize = 4;
 const INTERVAL: Duration = Duration::from_secs(2);
 const TIME_LIMIT: Duration = Duration::from_secs(2);
 
@@ -71,7 +73,9 @@ fn logged_lineage(replica: &Replica, engine: &Engine) -> Lineage {
             _ => {}
         }
     }
-    records.lineage(&replica.anchor.load(), &[])
+    let links = engine.core.chain.links();
+    let recent = &links[links.len().saturating_sub(RECOVERIES_SHOWN)..];
+    records.lineage(&replica.anchor.load(), recent)
 }
 
 impl Replica {
@@ -103,10 +107,12 @@ impl Replica {
         let pins = self.pins(&anchor).await;
         let roster = offload(move || {
             let lineage: Lineage = serde_json::from_slice(shown.get(1..)?).ok()?;
-            match lineage.verify(&anchor, &pins).ok()? {
-                Route::Signed(it) if *it.anchor() == *anchor => Some(it.roster().clone()),
-                _ => None,
-            }
+            let followed =
+                match (lineage.since(anchor.fingerprint())?.verify(&anchor, &pins)).ok()? {
+                    Route::Signed(followed) => followed,
+                    Route::Approved(provisional) => provisional.whatever_it_lost(),
+                };
+            Some(followed.roster().clone())
         });
         let members = members(&roster.await?);
         self.host.peers.lock().note_addresses(&members);

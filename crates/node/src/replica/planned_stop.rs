@@ -29,8 +29,8 @@ const COMMIT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub const NO_WITNESS: &str = "too few sites are at work without this node, and no other node of its \
-    site says that no recovery has fenced it. Start another node of its site, bring another site \
-    back, or lower the number with `kedge policy --sites-needed`";
+    site says that no recovery has fenced it. Start another node of its site, if it has one, or bring \
+    another site back";
 
 /// If this replica leads, has another take over, since a leader's tokens end with its process.
 pub async fn hand_over(replica: &Replica, engine: &Engine) {
@@ -171,7 +171,7 @@ pub async fn check_site(
     let asking = RollWatch::new(replica, engine.core.identity);
     (may_vouch(&Rolls::new()) || may_vouch(&asking.once(may_vouch).await))
         .then_some(())
-        .ok_or_else(|| Refusal::catching_up(NO_WITNESS))
+        .ok_or_else(|| Refusal::catching_up(engine.or_lower_sites(NO_WITNESS)))
 }
 
 /// Makes any token useless, outside the data directory, before a fence is raised. Blocks.

@@ -50,7 +50,7 @@ fn with_three_down_a_crash_of_a_fourth_closes_the_service_and_its_status_says_wh
     let left = leave_four(&cluster);
     left[1].kill();
     cluster.start(&left[1..2]);
-    let status = wait_for_message(&cluster, &left[1], "the service takes no payments");
+    let status = wait_for_message(&cluster, &left[1], "take no payments by themselves");
     let message = status["message"].as_str().unwrap();
     let down: Vec<_> = cluster
         .replicas()
