@@ -195,3 +195,21 @@ def test_a_voter_follows_a_recovery_although_all_that_it_knew_were_replaced(site
     service.start("replica3")
     rejoined = within(LONG, lambda: service.is_current("replica3"))
     expect(rejoined, "the voter to follow", service.log("replica3")[-300:])
+
+
+@pytest.mark.parametrize("returning", [("spare1", "spare2", "spare3"), ("replica6", "replica7")])
+def test_a_needed_site_catches_up_from_before_the_leaders_log(site, returning):
+    service = site.service(names=SAMPLE, sites_needed=3)
+    lose(service, *returning)
+    service.pay(2500)
+    staying = [name for name in service.names if name not in returning]
+
+    def start_from_a_snapshot():
+        return all((service.status(name).get("snapshot_seqno") or 0) > 1000 for name in staying)
+
+    require(within(LONG, start_from_a_snapshot), "no snapshot")
+    service.kill(*staying)
+    service.start(*replicas(5))
+    require(says(service, service.leader(), "sites"), "no site is missed")
+    service.start(*returning)
+    expect_payments(service, *replicas(5))

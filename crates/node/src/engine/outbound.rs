@@ -10,8 +10,8 @@ use futures::{FutureExt, Stream, StreamExt};
 use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_protocol::{
-    Append, Appended, Connection, LogStart, PreVote, Request, ServiceCall, TakeOver, VoteAsked,
-    VoteGiven,
+    Append, Appended, Connection, LogStart, PreVote, Request, ServiceCall, TakeOver, Vote,
+    VoteAsked, VoteGiven,
 };
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::Code;
@@ -119,7 +119,8 @@ impl Peer {
             commit: request.leader_commit.map(types::entry_id),
             floor: self.core.floor_for(self.own.id()),
         };
-        let (log, term) = (&self.core.log, append.leader.candidacy.term);
+        let (log, leader) = (&self.core.log, append.leader);
+        let term = leader.candidacy.term;
         let turn = log.release.next_turn();
         // Raft purges no entry that it still plans to send, and only a failure ends a plan.
         let reply = match append.entries.iter().any(types::is_stand_in) {
@@ -146,7 +147,13 @@ impl Peer {
                         self.note_progress(last);
                     }
                 }
-                Appended::Conflict { .. } => log.note_synced(term, follower, None),
+                Appended::Conflict { .. } => {
+                    log.note_synced(term, follower, None);
+                    let base = log.window.read().base();
+                    if let Some(base) = base {
+                        self.check_start(leader, base).await.map_err(unreachable)?;
+                    }
+                }
                 Appended::HigherVote(_) | Appended::Disputed(_) => {}
             }
             Ok(match answer {
@@ -166,6 +173,16 @@ impl Peer {
                 }
             })
         }
+    }
+
+    /// Succeeds if the follower holds `base`. One that does not goes to restore, and Raft must not
+    /// hear of its conflict meanwhile.
+    ///
+    /// Raft would ask for its snapshot, behind the entries that wait to be released. They wait for
+    /// that follower's site, and so payments never resume.
+    async fn check_start(&self, vote: Vote, base: EntryId) -> Result<Vote, Refusal> {
+        let call = LogStart { vote, base }.under(self.core.identity);
+        self.own.ask(&call, ENTRIES_TIMEOUT).await
     }
 
     fn note_progress(&self, last: Option<EntryId>) {
@@ -305,12 +322,8 @@ impl RaftNetworkV2<Types> for Peer {
                 .last_log_id
                 .expect("only a base is a snapshot"),
         );
-        let call = LogStart {
-            vote: types::vote(vote),
-            base,
-        }
-        .under(self.core.identity);
-        let vote = self.own.ask(&call, BRIEF).await.map_err(unreachable)?;
+        let checked = self.check_start(types::vote(vote), base).await;
+        let vote = checked.map_err(unreachable)?;
         Ok(SnapshotResponse::new(types::raft_vote(vote)))
     }
 }

@@ -146,13 +146,15 @@ fn good_disks_that_return_after_a_recovery_stop_the_service_and_keep_what_it_los
         world.cut_all_power();
         world.mend();
         world.until_open(0..7);
-        assert!(says_so(&world), "{}", world.describe());
+        let mut alarms = (0..7).flat_map(|place| world.status(place).alarms);
+        assert_eq!(alarms.find(|alarm| alarm.contains("are lost")), None);
         for &place in &everyone {
             let disk = Arc::new(world.machines[place].disk.backup());
             let mut seqnos = Vec::new();
             let listing = lost::Listing::noted(disk).unwrap();
             assert!(listing.unread.is_empty(), "{:?}", listing.unread);
             for log in listing.logs {
+                assert!(log.branch.is_accepted);
                 let read = log.read(|_, block| {
                     seqnos.extend(block.first.0..=block.last().0);
                     Ok::<_, kedge_store::Error>(())
