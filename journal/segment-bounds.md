@@ -14,14 +14,14 @@ With a very high `snapshot_every`, an unsealed file passed 1 GiB and could not b
   in the same term and for that tip's release. An operator's change still gets a block, which its precondition counts on.
 - A block gives back the room of requests that added nothing. A mirror's runs and backlog count the empty entries that they carry.
 - The leader closes a segment that is full by bytes or entries. Elections, barriers and long changes can fill one too.
-- Longer files of earlier releases are read in steps, up to 4 GiB beyond the bound.
+- Longer files of earlier releases are read in steps, up to 4 GiB or more beyond the bound.
 
 **Considered.** Letting a leader close at will needs a new format, since every follower and mirror checks the rule. Lowering the
 setting for one block works in a mixed service. Refusing high settings would not help a ledger that has one, nor bound empty blocks.
 
 **Cost.** A repeat costs a round of heartbeats in place of a sync. An early close adds one or two changes to the ledger. A leader that
 dies between the two leaves the setting low until an operator raises it. A crafted file in the archive can make a reader hold 4 GiB
-of empty blocks, and several times that in all, where it was 256 MiB. A file swollen further still does not open.
+of empty blocks, and several times that in all, where it was 256 MiB.
 
 **Measured.** 0.3.0 swelled a segment to 275 MB with 1.3 million empty blocks. A full replay takes 2 s and 0.7 GB. An audit checks each
 signature, in about 2 minutes on a busy machine; it took 8 GB, because idle threads take over a range that is slow, and so up to twelve held that segment at once.
@@ -33,10 +33,15 @@ began again from a snapshot, with a gap in its log. Every backlog now keeps at l
 a mirror was then refused the few blocks between its end and theirs. It now gets those from the disk for as long as the backlog reaches back
 to the recovery (`field/test_lost_on_mirrors.py`).
 
-**Not mended.** The 4 GiB. An entry's index is not signed, so one real empty block, repeated, makes a file that no reader can tell from a
-swollen one: a lower limit refuses real ledgers, and a higher one lets the archive cost more. Only readers that never hold a segment whole
-would do away with both, and the scrub, uploads, backups, audits and resealing all do. 0.3.0 needed about seven times the swelling in
-memory to write it.
+**The 4 GiB.** An entry's index is not signed, so one real empty block, repeated, makes a file that no reader can tell from a
+swollen one: a lower limit refuses real ledgers, and a higher one lets the archive cost more. But 0.3.0 needed about seven times the swelling
+in memory to write it. So the limit is now a sixth of the reader's memory, if that is more. The test counts entries against the limit; no
+file of over 4 GiB was made. A container's own limit on memory is not looked at.
+
+**Not mended.** A blank entry takes 33 bytes in a file, and about 400 in a reader, so a crafted file costs twelve times its size. Nothing
+signs blanks, and earlier releases kept no bound on them, so a cap could refuse a real ledger for good. Smaller entries in memory would put
+an allocation on every payment's path. Readers that never hold a segment whole would do, but the scrub, uploads, backups, audits and
+resealing all do. Beyond the usual length, blanks now count as 200 bytes, like empty blocks.
 
 **Tests.** `field/test_segment_bounds.py`, `store/tests/store/swollen.rs`, `node/src/engine/sequencer/closing.rs`,
 `e2e/offline/running.rs`.

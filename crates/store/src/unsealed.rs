@@ -14,7 +14,7 @@ use crate::{
     error::{Error, InFile, Result},
     segment::{
         Head, Prefix,
-        bounds::{Allowance, SWELLING},
+        bounds::{Allowance, swelling},
     },
     source::FileSource,
 };
@@ -75,7 +75,7 @@ impl Unsealed {
         } else {
             let start = length - bytes.len() as u64;
             drop(bytes);
-            Allowance::new(LONGEST_RUN + SWELLING).read(source, &name, start..u64::MAX)?
+            Allowance::new(LONGEST_RUN + swelling()).read(source, &name, start..u64::MAX)?
         };
         let run = Self { head, entries };
         if run.name() != name {

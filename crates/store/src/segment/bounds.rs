@@ -19,9 +19,8 @@ use crate::{
 const BYTES_A_TRANSACTION: u64 = 2 << 10;
 /// More than what a segment holds apart from those: elections, the directory, a slice of the state.
 const OTHER_BYTES: u64 = 256 << 20;
-/// What is taken beyond a bound, entry by entry, because releases up to 0.3.0 kept to none.
-pub const SWELLING: u64 = 4 << 30;
-/// An empty block counts as no shorter than this, which is about what it takes in memory.
+const LEAST_SWELLING: u64 = 4 << 30;
+/// An entry without transactions counts as no shorter than this, which is about what it takes in memory.
 const EMPTY_BLOCK_BYTES: u64 = 200;
 /// Entries of unknown worth are read this much at a time.
 const STEP: u64 = 8 << 20;
@@ -35,6 +34,28 @@ const MOST_WRITTEN: u64 = 512 << 20;
 const MOST_OTHER_ENTRIES: u64 = 1 << 16;
 
 pub const TOO_LONG: &str = "it is longer than its transactions can make it";
+
+/// What is taken beyond a bound, entry by entry, because releases up to 0.3.0 kept to none.
+pub fn swelling() -> u64 {
+    swelling_with(memory())
+}
+
+/// Those releases needed about seven times the swelling in `memory` to write it. So a machine as
+/// large as the writer reads all that it wrote, and a crafted file fills no smaller one sooner.
+fn swelling_with(memory: u64) -> u64 {
+    LEAST_SWELLING.max(memory / 6)
+}
+
+#[cfg(target_os = "linux")]
+fn memory() -> u64 {
+    let machine = rustix::system::sysinfo();
+    (machine.totalram as u64).saturating_mul(machine.mem_unit.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn memory() -> u64 {
+    0
+}
 
 /// What an open segment holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,13 +91,13 @@ pub fn usual_length(transactions: u64) -> u64 {
 
 /// The most that is read of one whose summary has been.
 pub fn longest_length(transactions: u64) -> u64 {
-    usual_length(transactions).saturating_add(SWELLING)
+    usual_length(transactions).saturating_add(swelling())
 }
 
 /// How much more a reader takes of one file's entries.
 pub struct Allowance {
     bytes: u64,
-    /// For empty blocks alone.
+    /// For entries without transactions alone.
     swelling: u64,
 }
 
@@ -84,14 +105,14 @@ impl Allowance {
     pub fn new(bytes: u64) -> Self {
         Self {
             bytes,
-            swelling: SWELLING,
+            swelling: swelling(),
         }
     }
 
     /// Counts `entry`, and says whether there was room for it.
     pub fn admits(&mut self, entry: &Entry) -> bool {
         let length = entry.encoded_len() as u64;
-        let (left, length) = match entry.block().is_some_and(|block| block.count == 0) {
+        let (left, length) = match entry.block().is_none_or(|block| block.count == 0) {
             true => (&mut self.swelling, length.max(EMPTY_BLOCK_BYTES)),
             false => (&mut self.bytes, length),
         };
@@ -136,5 +157,38 @@ impl Allowance {
                 Err(error) => return Err(Error::damaged(name, format!("{TOO_LONG}: {error}"))),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_books::Block;
+    use kedge_trust::{Seqno, Term};
+
+    use super::*;
+    use crate::entry::{EntryId, Index, Payload};
+
+    /// How many GiB of one empty block a machine with so many GiB of memory takes.
+    fn taken(memory: u64) -> u64 {
+        let block = Block {
+            signature: vec![0; 1 << 15].into(),
+            first: Seqno(1),
+            count: 0,
+            stamp: None,
+            records: Bytes::new(),
+            closes: None,
+        };
+        let (term, index) = (Term(1), Index(1));
+        let (id, payload) = (EntryId { term, index }, Payload::Block(block));
+        let (entry, swelling) = (Entry { id, payload }, swelling_with(memory << 30));
+        let mut allowance = Allowance { bytes: 0, swelling };
+        let count = (1..).take_while(|_| allowance.admits(&entry)).count() as u64;
+        ((count + 1) * entry.encoded_len() as u64) >> 30
+    }
+
+    #[test]
+    fn a_machine_takes_the_swelling_that_it_could_have_written() {
+        assert_eq!([1, 24, 60, 600].map(taken), [4, 4, 10, 100]);
+        assert!(cfg!(not(target_os = "linux")) || memory() > 64 << 20);
     }
 }
