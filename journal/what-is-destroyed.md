@@ -1,7 +1,7 @@
 # Every place that destroys a file, or takes "unread" for "none"
 
 A model read each call that removes, renames, truncates or replaces a file of a ledger, and each `.ok()`, `let _` and `unwrap_or` in
-`restore`, `local::lost` and the offline commands. It did not read those of the recovery's machine or the clients. Paths are under `crates/`.
+`restore`, `local::lost` and the offline commands. A second pass read the lines of those kinds that were added since, in every crate but the clients. Neither read the older ones of the recovery's machine. Paths are under `crates/`.
 
 ## Files
 
@@ -25,6 +25,9 @@ A model read each call that removes, renames, truncates or replaces a file of a 
 | `restore/backup.rs`, `backup/guard.rs` | open segments | The backup's ledger holds them by root, or they are copied aside |
 | `restore/backup.rs` | a sealed segment that is cut or rotten | The replica's has the same root in its name, and its checksums are right |
 | `restore/backup/snapshots.rs` | snapshots | The replica has thinned them, and a later one of the same stretch stays. [Mended](refresh-without-a-comparison.md) |
+| `restore/backup/recheck.rs` | a segment or piece that has rotted in the backup | The replica's has the same name, and its checksums or its hash are right |
+| `store/zeros.rs`, `local/lost/alarms.rs` | their own notes | Each is replaced whole, and no log goes with it |
+| `node/replica/notice.rs` | the archive's notices, and the node's own if they cannot be read | No transaction goes. A node that keeps a notice puts it back |
 | `restore/backup/opening.rs` | an earlier opening's segments | [Mended](kept-openings.md) |
 | `restore/keep.rs` | a file that cannot be read | Its replacement is proved |
 | `restore/opening.rs` | nothing | It writes only where the identity has no log |
@@ -46,8 +49,12 @@ A model read each call that removes, renames, truncates or replaces a file of a 
 | `own_log` | no note, for the first check | The error is raised by the second |
 | `missing::last_gap` | "no gap" | It only words a refusal |
 | `inspect` | an empty field | The drill's refusal is reported beside it, and unread segments are gaps |
-| `audit/files.rs` | nothing | A lost branch's segment over 1 GiB was called damaged. **Mended**, with no test |
+| `audit/files.rs` | nothing | A lost branch's segment over 1 GiB was called damaged. **Mended**; `field/test_long_branch.py` |
 | `backup/copies.rs` | no verdict | The restore has judged those files |
+| `backup/recheck.rs` | "rotten", or a start from the first file | It is copied again or named |
+| `furthest.rs`, beyond a gap | no better refusal | The first refusal stands |
+| `store/zeros.rs` | "synced" | The log then counts as damaged, and not as torn |
+| `local/lost/alarms.rs` | an alarm | It names the error |
 | `backup/guard.rs` | "cannot tell" | [Mended](refresh-without-a-comparison.md) |
 | `backup/opening.rs` | a short copy | [Mended](kept-openings.md) |
 | `local/lost.rs` | an earlier start of the loss, or "not exact" | `kedge lost` then exits 1 |
@@ -59,7 +66,7 @@ A model read each call that removes, renames, truncates or replaces a file of a 
 **How it showed.** Every disk was rolled back, and the service paid on under the same identity. A run's name has only its identity and its
 entries' indexes, so 3 of the 15 runs that alone held the lost payments were replaced.
 
-**Fix.** A sound run with other bytes is copied to the archive's `set-aside/` first. No command reads it there; it is evidence.
+**Fix.** A sound run with other bytes is copied to the archive's `set-aside/` first. A recovery's search reads it there.
 
 **Cost.** One more read for each upload of a run.
 
