@@ -83,6 +83,7 @@ struct Progress {
     /// The newest policy that any node has shown for the identity that is held.
     pins: Pins,
     halt: Option<String>,
+    unread: Option<String>,
     alarm: Option<String>,
 }
 
@@ -192,6 +193,7 @@ impl Search {
                     return Some(Proof::Unlisted);
                 }
                 Err(Stop::Halt(halted)) => break self.halted("its replicas", &halted),
+                Err(Stop::Later(Unanswered(Some(Code::HistoryUnread)))) => self.unread(successor),
                 Err(_) => {}
             }
         }
@@ -245,7 +247,13 @@ impl Search {
 
     /// Why this node has not followed, if some node has said that the service went on.
     pub fn halt(&self) -> Option<String> {
-        self.progress.lock().halt.clone()
+        let progress = self.progress.lock();
+        progress.halt.clone().or(progress.unread.clone())
+    }
+
+    /// Whether that is a refusal, and not just an answer that it waits for.
+    pub fn has_halted(&self) -> bool {
+        self.progress.lock().halt.is_some()
     }
 
     /// Says that someone has opened a successor under a plan that has lapsed.
@@ -343,6 +351,25 @@ impl Search {
         );
         if self.progress.lock().halt.replace(message.clone()).is_none() {
             tracing::warn!("by the word of {source}, {message}");
+        }
+    }
+
+    /// A recovery may have left a hole just where this node's history ends. It goes on asking.
+    fn unread(&self, successor: &Successor) {
+        let message = format!(
+            "the service has gone on as identity {}, which cannot read the segment that would show \
+             whether it kept what this node has seen. If that lasts, as after a recovery that left a \
+             hole, put the operator's certificate in its service.pem",
+            successor.followed.anchor().fingerprint()
+        );
+        if self
+            .progress
+            .lock()
+            .unread
+            .replace(message.clone())
+            .is_none()
+        {
+            tracing::warn!("{message}");
         }
     }
 }

@@ -75,7 +75,7 @@ impl Replica {
             let (mut trouble, mut went_on) = (None, None);
             if let Some(found) = found {
                 trouble = self.adopt(anchor, &search, &found).await.err();
-                if !has_compared && (trouble.is_some() || search.halt().is_some()) {
+                if !has_compared && (trouble.is_some() || search.has_halted()) {
                     let is_left_out = trouble.is_some();
                     let (links, followed) = (found.lineage.links, Some(found.followed));
                     went_on = Some((anchor.fingerprint(), links, followed, is_left_out));
