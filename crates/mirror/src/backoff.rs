@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
+use rand::Rng;
+
+use crate::chance;
 
 pub struct Backoff(ExponentialBackoff);
 
@@ -13,6 +16,7 @@ impl Backoff {
             .with_min_delay(Duration::from_millis(50) * 2 / 3)
             .with_max_delay(longest * 2 / 3)
             .with_jitter()
+            .with_jitter_seed(chance::random().random())
             .without_max_times();
         Self(waits.build())
     }
@@ -24,5 +28,5 @@ impl Backoff {
 
 /// Between half of `span` and one and a half times it.
 pub fn jittered(span: Duration) -> Duration {
-    span.mul_f64(rand::random_range(0.5..1.5))
+    span.mul_f64(chance::random().random_range(0.5..1.5))
 }

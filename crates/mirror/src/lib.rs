@@ -16,6 +16,7 @@ mod anchor_file;
 mod backoff;
 mod base;
 mod books;
+mod chance;
 mod contacts;
 mod home;
 mod host;
@@ -55,6 +56,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+pub use chance::seed_thread;
 pub use node::MirrorNode;
 pub use seeder::Seeder;
 

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::Mirror;
 use super::backoff::{Backoff, jittered};
+use super::chance;
 use super::seen::Seen;
 
 /// During an outage, 500 mirrors then cost each of seven replicas 70 handshakes a second.
@@ -103,7 +104,7 @@ impl Lookout<'_> {
 
     async fn look(&self, nodes: &[Member]) -> Option<Found> {
         let mut witnesses = self.voters_and_spares();
-        witnesses.shuffle(&mut rand::rng());
+        witnesses.shuffle(&mut chance::random());
         witnesses.truncate(WITNESSES);
         witnesses.extend(self.mirror.home.contacts.mirrors_and_others().0);
         let was_current = self.mirror.mirror_status.lock().open_since.is_some();

@@ -10,7 +10,7 @@ use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
 use kedge_books::{Precondition, Principal, Request};
 use kedge_follow::{Search, unless_inquiry};
 use kedge_peer::Stream;
-use kedge_protocol::{AnchorFile, Refusal};
+use kedge_protocol::{AnchorFile, Call, FileCall, Refusal, Reply};
 use kedge_tasks::watch;
 use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
 use parking_lot::Mutex;
@@ -57,6 +57,11 @@ impl MirrorNode {
     pub fn stop(&self) {
         self.stopped.cancel();
         self.mirror().stop();
+    }
+
+    /// Answers a call for files on the caller's thread: see [`kedge_peer::Network::call_in_place`].
+    pub fn answer_in_place(&self, caller: Fingerprint, call: FileCall) -> Reply {
+        self.mirror().answer_recovery(caller, Call::Files(call))
     }
 
     pub(super) fn mirror(&self) -> Arc<Mirror> {

@@ -55,7 +55,7 @@ impl Mirror {
     }
 
     /// Blocks.
-    fn answer_recovery(&self, key: Fingerprint, call: Call) -> Reply {
+    pub(super) fn answer_recovery(&self, key: Fingerprint, call: Call) -> Reply {
         let (home, name) = (&self.home, &self.home.setup.name);
         let refused = || {
             Refusal::new(

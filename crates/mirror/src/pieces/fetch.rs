@@ -13,6 +13,7 @@ use kedge_books::{Member, Piece};
 use kedge_peer::Network;
 use kedge_tasks::watch;
 use kedge_trust::{Anchor, Seqno};
+use rand::Rng;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -22,6 +23,7 @@ use super::link::{Event, Fetcher};
 use super::picker::{Picker, Share, SourceId};
 use super::{Cache, HeldSnapshot, PieceNumber, Stock, Verified};
 use crate::backoff::Backoff;
+use crate::chance;
 use crate::position::{ACTIVE_NEIGHBOURS, GATEWAYS, Position};
 use crate::wire::{Offer, is_lie};
 
@@ -174,7 +176,7 @@ impl Fetch<'_> {
                 .iter()
                 .map(|piece| piece.size.into()),
             share,
-            rand::random(),
+            chance::random().random(),
             Instant::now(),
         );
         let (stored, mut from_disk) = self.swarm.cache.read(held_snapshot).await;
