@@ -3,7 +3,18 @@
 import shutil
 
 import pytest
-from operators import APPROVALS, CLEAN, FIVE, add_clean_machines, await_archive, planned, settle
+from operators import (
+    APPROVALS,
+    CLEAN,
+    FIVE,
+    add_clean_machines,
+    await_archive,
+    change,
+    directory,
+    planned,
+    rotate_operator,
+    settle,
+)
 from outages import lose_disks, replicas
 from rig import LONG, SAMPLE, THREE, empty, expect, known_issue, release, require, within
 
@@ -171,3 +182,28 @@ def test_replicas_of_the_last_release_leave_a_lost_spare_listed_and_that_is_said
     expect(dry_run.names("STAYS LISTED") and recovery.names("STAYS LISTED"), "a warning", dry_run)
     service.operate("spare", "remove", "spare2")
     assert not listed(service, "spares")
+
+
+def test_a_replica_that_joined_after_the_backup_keeps_a_revoked_key_out(site):
+    service = site.service(operators=3, operators_needed=2)
+    service.pay(10)
+    backup = service.back_up(site.dir / "backup")
+    service.prepare("replica4")
+    service.start("replica4")
+    change(service, "replica", "add", "replica4")
+    revoked = rotate_operator(service)
+    service.pay(1)
+    settle(service)
+    service.kill()
+    empty(service.data("replica4"))
+    service.prepare(*CLEAN)
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start("replica4", *CLEAN)
+    for kind in ("pem", "key"):
+        unchanged = service.office / f"operators/operator2.{kind}"
+        shutil.copy(unchanged, service.office / f"operator.{kind}")
+    dry_run, plan = planned(service, "--accept-loss", "--onto", ",".join(["replica4", *CLEAN[:2]]))
+    require(dry_run.ok, dry_run)
+    recovery = service.recover("--approved", plan)
+    expect(recovery.ok, "the run that the dry run planned", recovery)
+    expect(revoked not in directory(service)["operator"], "the key to stay revoked", "it back")

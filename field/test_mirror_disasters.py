@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from rig import LONG, THREE, empty, expect, require, sealed_ends, within
 
 
@@ -139,3 +140,39 @@ def test_a_mirror_keeps_more_than_128_mib_since_a_backup(site):
     lose_replicas(service)
     shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
     expect_all_kept(service)
+
+
+@pytest.mark.parametrize("mirror", ["runs", "is lost"])
+def test_a_backlog_that_the_archive_lacks_is_taken_from_the_mirror_or_named(site, mirror):
+    """As when it returns from an outage, and has been sent only the newest files."""
+    archive, away = site.dir / "archive", site.dir / "away"
+    service = mirrored(site, archive=archive)
+    service.pay(1500)
+    require(within(LONG, lambda: sealed_ends(archive)), "nothing was archived")
+    archive.rename(away)
+    service.pay(4000)
+    await_mirror(service)
+    data = service.data("replica1")
+
+    def is_cut():
+        return (service.status("replica1").get("snapshot_seqno") or 0) > service.seqno - 1000
+
+    require(within(LONG, is_cut), "no snapshot")
+    service.kill(*THREE)
+    shutil.rmtree(archive, ignore_errors=True)
+    away.rename(archive)
+    first_missing = max(sealed_ends(archive)) + 1
+    for end in sorted(sealed_ends(data))[-2:]:
+        (segment,) = data.glob(f"ledger/*-{end:020}-*.segment")
+        shutil.copy(segment, archive / "ledger")
+    shutil.copytree(data / "snapshots", archive / "snapshots", dirs_exist_ok=True)
+    lose_replicas(service)
+    if mirror == "runs":
+        expect_all_kept(service)
+        readable = service.payments_from(1, LONG)
+        expect(readable == (service.paid, 200), "all of the history", readable)
+    else:
+        service.kill("mirror1")
+        service.start(*THREE)
+        for done in (service.recover("--dry-run"), service.recover_as_advised()):
+            expect(done.names(f"seqnos {first_missing} to "), "the hole to be named", done.text)

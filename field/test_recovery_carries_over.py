@@ -18,7 +18,7 @@ from operators import (
     rotate_operator,
     settle,
 )
-from outages import leader_first, lose_disks, repeat_until_done, takes_payments
+from outages import WATCH, leader_first, lose_disks, repeat_until_done, takes_payments
 from rig import LONG, THREE, expect, kedge, known_issue, require, within
 from test_final_times import balance_at, stamp
 from test_mirror_disasters import (
@@ -133,3 +133,26 @@ def test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead(site, way_
     recovery = service.recover("--approved", planned(service, "--accept-loss")[1])
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
     assert revoked not in directory(service)["operator"]
+
+
+@known_issue("a recovery reads none of a mirror's log from before the last recovery")
+def test_a_mirrors_log_of_an_earlier_identity_fills_a_hole(site):
+    service, backup = mirrored(site, snapshot_every=200), site.dir / "backup"
+    service.pay(500)
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    # More segments than `service.opening/` keeps.
+    for _ in range(20):
+        service.pay(1000)
+        await_mirror(service)
+    require(service.recover().ok, "no recovery")
+    opened = service.seqno
+    service.pay(500)
+    await_saved(service, opened)
+    await_mirror(service)
+    lose_replicas(service)
+    shutil.copytree(backup, service.data(THREE[0]), dirs_exist_ok=True)
+    service.start(*THREE)
+    recovery = service.recover_as_advised()
+    require(recovery.ok and recovery.names("history_incomplete"), recovery.text)
+    readable = service.payments_from(1, WATCH)
+    expect(readable == (service.paid, 200), "all of the history", readable)

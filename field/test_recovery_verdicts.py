@@ -3,11 +3,9 @@
 import shutil
 import time
 
-import pytest
 from bank_programs import PAY, Desk, go_back_to, image_of
 from operators import (
     CLEAN,
-    add_clean_machines,
     await_archive,
     change,
     directory,
@@ -17,7 +15,7 @@ from operators import (
     settle,
 )
 from outages import leader_first, lose, replicas
-from rig import LONG, THREE, expect, require, within
+from rig import LONG, expect, require, within
 
 from kedge import Payment
 
@@ -62,26 +60,22 @@ def test_an_idle_banks_lost_payments_are_not_called_found(isolated_site):
     expect(True not in verdicts(dry_run), "no word that its payments are found", verdicts(dry_run))
 
 
-@pytest.mark.parametrize("survivor", ["a replica", "mirror1"])
-def test_a_bank_that_called_a_cut_off_node_and_paid_on_is_not_called_found(isolated_site, survivor):
-    service = isolated_site.service(names=[*THREE, "mirror1"])
-    survivor = leader_first(service)[-1] if survivor == "a replica" else survivor
-    lost = [name for name in service.names if name != survivor]
+def test_a_bank_that_called_a_cut_off_node_and_paid_on_is_not_called_found(isolated_site):
+    service = isolated_site.service()
+    *lost, survivor = leader_first(service)
     desk = Desk(service, isolated_site.dir / "desk", [service.leader()])
     require(desk.run(*PAY).ok, "no payment")
     service.pay(1)
     settle(service)
     isolated_site.network.cut(service.ports_of(survivor), service.ports_of(*lost))
     desk.urls = [f"https://127.0.0.1:{service.ports[survivor]}"]
-    # Longer than either kind of node takes to find the service stopped.
+    is_cut_off = within(LONG, lambda: service.call(survivor, "/v1/accounts/B")[0] != 200)
+    require(is_cut_off, "it still answers")
     for _ in range(3):
-        time.sleep(1)
         desk.run("accounts", timeout=1)
-    paying = [name for name in lost if name in THREE]
-    with Desk(service, isolated_site.dir / "gateway", paying).client() as gateway:
+    with Desk(service, isolated_site.dir / "gateway", lost).client() as gateway:
         gateway.channel("gateway").pay([Payment("A", "B", 1, "EUR")] * 100)
     service.kill(*lost)
-    add_clean_machines(service)
     for _ in range(2):
         said = within(LONG, lambda: verdicts(service.recover("--dry-run")))
         expect(said == [None], "no word on its payments", said)

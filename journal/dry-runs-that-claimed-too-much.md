@@ -8,6 +8,7 @@
 | The dry run passed, and the run was refused behind its fence, every time | a backup or a replica that had missed changes wanted the approval of earlier operators | each machine reports whose approval it wants. If it cannot be done without, both refuse first and name it | the same |
 | `--full-replay` on a healthy service that lacked a segment passed its dry run, and closed the service | only the restore behind the fence read old segments | their summaries are proved before it, at the cost of one more restore | `test_recoveries_open.py` |
 | A clean minter refused the plan's version behind the fence | its question to the witnesses was lost on a connection that had just turned it away | it asks once more | the simulation's disasters |
+| A replica that joined after the backup knew of a revocation. The plan went by it, and the run brought the key back | the minter believed only nodes that the restored ledger lists | it believes the new replicas too, if enough of that ledger's operators named them. Any other such machine is refused before the fence | `test_lost_revocations.py` |
 | With replicas on 0.3.0, a dead spare was reported as removed, and stayed listed | that release's minter passes over the field | it is reported as listed, with the command that removes it | `test_lost_revocations.py` |
 | `rehearse` said only that files beyond a gap were damaged | it never tried what lay before the gap | it restores that as a recovery would, and names the seqno. It still fails, since payments are missing | `test_recoveries_open.py` |
 

@@ -1,19 +1,24 @@
 # What a killed recovery's rerun dropped, or did not say
 
 **Found by** models, testing recoveries, and by the simulation. The tests are in `field/test_unfinished_recoveries.py` and
-`field/test_recovery_verdicts.py`.
+`field/test_recovery_verdicts.py`, and that of the backlog in `field/test_mirror_disasters.py`.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
 | A lossy run was killed at its record, and a mirror returned with 300 more payments. The rerun dropped them, even with `--floor` or `--receipts` | those were checked against the history found, and the recorded one was then finished | it refuses, and names `--supersede`, if anything found or required lies beyond the record. A bank's claim is judged against the record too |
-| The machine with the backup was lost after such a kill, and early history that a mirror held became unreadable | what the run had sealed led as far as the mirror, which was then not read | where no disk has served, the mirrors are read, and their files are put in front of the log if that closes every gap |
+| The machine with the backup was lost after such a kill, and early history that a mirror held became unreadable | what the run had sealed led as far as the mirror, which was then not read | where no disk has served, the mirrors are read, and their files are put in front of the log if that closes a gap |
+| With no run killed: the archive had been sent only the newest of a backlog. The rest was on a running mirror, and became unreadable with no warning | the mirror was read only until its log followed some segment | the same. The rehearsal also lists the sources' names, and warns of any hole that is left |
 | The rerun did not name a hole in the history | only the last step's warnings were reported | the operator's note keeps them |
 | The dry run said that banks would follow an unsigned step that had opened, unreported | it looked at such a step only while it was unopened | the note decides, as it does for the run |
 | On replicas of 0.3.0, a new plan published the recorded identity and was refused as used | that release lets only the same plan through | the dry run refuses, and names `--supersede`, which banks follow |
 
-A mirror that closes only the newest of several gaps is not used for it: a log that begins after a gap may have no state to start from.
+A gap that follows an older one is filled only if some snapshot lies between them, since the longer log needs a state to start from.
 
-**Cost.** A recovery from backups alone waits for the mirrors and merges once, even if they have nothing more. A rerun after a record
+**Not fixed:** a mirror's log from before the last recovery fills nothing. What a recovery restores and seals is one epoch's log, and there
+was no time to make it take several. The hole is named; with no snapshot beyond it, the recovery is refused. `test_a_mirrors_log_of_an_earlier_identity_fills_a_hole` is expected to fail.
+
+**Cost.** A recovery from backups or the archive alone waits for the mirrors and merges once, even if they have nothing more. It lists the
+archive's segments beside its rehearsal. Neither was timed. A rerun after a record
 waits for them too. To finish a lossy record in spite of a source that has more, that source must be stopped.
 
 ## A new plan for an identity that was published and never opened

@@ -184,6 +184,8 @@ pub struct Rehearsed {
     pub settings: Settings,
     /// With a gap, the settings say nothing.
     pub outlook: Trailing<Result<Outlook, Gap>>,
+    /// What no source has of a history that was found in files, although it restores.
+    pub hole: Trailing<Warning>,
 }
 
 /// Transactions that no source has, and without which a history cannot be restored.

@@ -18,6 +18,7 @@ mod runs;
 mod scan;
 mod unread;
 
+use std::cell::LazyCell;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -40,7 +41,7 @@ use self::scan::Scan;
 pub use self::unread::Unread;
 use self::unread::Watched;
 use crate::branches::Trunk;
-use crate::missing::{known_gaps, last_gap, unlinked_history};
+use crate::missing::{gaps_to_fill, last_gap, unlinked_history};
 use crate::own_log::without_a_log;
 use crate::{Error, Finished, Options, Sources, Warning, missing_history, restore};
 
@@ -209,21 +210,28 @@ pub fn furthest_with(
     })
 }
 
-/// `tail`, from before every gap in the sealed ledger, if a mirror's log reaches back so far. A start
-/// with a gap before it might have no state to restore.
+/// `tail`, from before the oldest gap in the sealed ledger that a mirror's log reaches back to.
 ///
-/// A run seals its last segment and is killed, and the machine with the backup is lost. That segment
-/// leads as far as the mirror. Were it taken alone, the history that only the mirror holds would be lost.
+/// The archive returns from an outage, is sent the newest segments first, and the replicas are lost. The
+/// mirror's log follows the last of those. Read no further, the backlog that only it holds would be lost.
 fn without_gaps(
     tail: &Tail,
     sources: &Sources,
     trusted: (&Anchor, &Known),
     search: &Search,
 ) -> Option<Tail> {
-    let mirrors = &search.mirrors.sources;
-    (search.fills_gaps && !mirrors.is_empty()).then_some(())?;
-    let (first, _) = *known_gaps(sources, tail.head()).first()?;
-    (mirrors.iter()).find_map(|it| Mirrored::reach_back(&**it, trusted, tail.clone(), first))
+    // Nothing is listed unless some mirror has older files.
+    let firsts = LazyCell::new(|| gaps_to_fill(sources, tail.head()));
+    let wanted = |oldest| firsts.iter().copied().find(|first| *first >= oldest);
+    let mirrors = search.mirrors.sources.iter().filter(|_| search.fills_gaps);
+    let mut longest: Option<Tail> = None;
+    for mirror in mirrors {
+        let log = longest.as_ref().unwrap_or(tail).clone();
+        let reached = log.head().first();
+        let wanted = |oldest| wanted(oldest).filter(|first| *first < reached);
+        longest = Mirrored::reach_back(&**mirror, trusted, log, wanted).or(longest);
+    }
+    longest
 }
 
 impl Fork {

@@ -1,5 +1,6 @@
 //! Which sealed segments no source has.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use kedge_ledger::{read_all, segment_names};
 use kedge_store::{FileSource, Head, SegmentName, Tail};
 use kedge_trust::{Code, Seqno};
 
+use crate::candidate::Candidate;
 use crate::{Sources, Warning, inspect};
 
 /// A warning names this many gaps.
@@ -57,8 +59,23 @@ pub fn last_gap(sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
     known_gaps(sources, head).pop()
 }
 
-/// All such gaps, oldest first.
-pub(crate) fn known_gaps(sources: &Sources, head: &Head) -> Vec<(Seqno, Seqno)> {
+/// The first seqno of each such gap before which a state can be restored: from genesis, or from a
+/// snapshot that follows the gap before it.
+pub(crate) fn gaps_to_fill(sources: &Sources, head: &Head) -> Vec<Seqno> {
+    let gaps = known_gaps(sources, head);
+    let cuts = LazyCell::new(|| Candidate::list(sources));
+    let has_state = |pair: &&[(Seqno, Seqno)]| {
+        let mut cuts = cuts.iter().filter_map(Candidate::named_for);
+        cuts.any(|cut| (pair[0].1..pair[1].0).contains(&cut))
+    };
+    let later = gaps.windows(2).filter(has_state).map(|pair| pair[1].0);
+    (gaps.first().map(|gap| gap.0).into_iter())
+        .chain(later)
+        .collect()
+}
+
+/// Oldest first.
+fn known_gaps(sources: &Sources, head: &Head) -> Vec<(Seqno, Seqno)> {
     let list = |source: &Arc<dyn FileSource>| segment_names(&**source, Seqno(0)).collect();
     let names: Result<Vec<Vec<_>>, _> = read_all(&sources.sources, list).into_iter().collect();
     names.map_or(Vec::new(), |names| gaps(names.concat(), head))

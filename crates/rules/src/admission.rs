@@ -95,6 +95,19 @@ pub fn newest_operators<'a>(
     newest
 }
 
+/// Whether the notes of new replicas that the recovered ledger does not list count too. That ledger has
+/// these `operators`, and the plan that names the replicas has these `signers`.
+///
+/// A replica is added and a key revoked, and the ledger loses both. Unheard, that replica lets the key
+/// back in. But on his own word, one operator would name a machine whose note makes him the only one.
+pub fn believes_seats(
+    signers: &BTreeSet<Fingerprint>,
+    operators: &BTreeSet<Fingerprint>,
+    threshold: &Threshold,
+) -> bool {
+    threshold.needed == 1 || signers.intersection(operators).count() >= threshold.needed as usize
+}
+
 /// The operators of the identity that `caller` opens, or `None` if it may open none.
 ///
 /// A key that is not among the [newest](newest_operators) needs the word of the machine's

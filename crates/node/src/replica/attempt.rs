@@ -7,13 +7,14 @@ use std::time::Duration;
 use backon::{ExponentialBuilder, Retryable};
 use futures::FutureExt;
 use futures::future::{OptionFuture, select_ok};
-use kedge_books::{Member, Proposal};
+use kedge_books::{Member, Plan, Proposal};
 use kedge_local::Loaded;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
 use kedge_protocol::{DiskReport, Minted, Prepare, RecoveryStep, Reply, Request};
 use kedge_restore::{Finished, FirstSegment};
-use kedge_rules::admission::OperatorsView;
+use kedge_rules::admission::{self, OperatorsView};
+use kedge_rules::approvals;
 use kedge_rules::fence::Ballot;
 use kedge_store::{Draft, Manifest, ReplicaId};
 use kedge_tasks::offload;
@@ -187,8 +188,8 @@ impl Attempt {
     }
 
     /// What the fenced machines know of the operators, if that may be more than the restored ledger
-    /// does. The operator names the machines, so only those that the ledger lists are believed.
-    /// The new replicas are believed as to the directory's version too, since the plan names them.
+    /// does. The operator names the machines, so only those that the ledger lists are believed, and the new
+    /// replicas if the ledger's own operators have named them. As to the directory's version they always are.
     async fn later_views(&mut self, replica: &Replica, step: &Mint) -> (Vec<OperatorsView>, u64) {
         let Some(RestoredLog { finished, log, .. }) = &self.restored else {
             return Default::default();
@@ -204,14 +205,28 @@ impl Attempt {
         };
         let witnesses = (self.sources.iter()).filter(|it| may_know_more && is_witness(it));
         let mut views = replica
-            .consult(identity, witnesses.cloned().collect(), |_| false)
+            .hear_witnesses(identity, witnesses.cloned().collect())
             .await;
         let version = views.values().map(|view| view.threshold.version).max();
-        views.retain(|id, _| {
-            directory
-                .log_holders()
-                .any(|node| ReplicaId::of(&node.key) == *id)
-        });
+        let is_planned = |it: &Proposal| {
+            let is_as_planned =
+                |plan| approvals::is_as_planned(plan, &step.replicas, step.completeness);
+            it.identity == identity
+                && matches!(&it.plan, Plan::Recovery(plan) if is_as_planned(plan))
+        };
+        let proposal = replica.approved(&identity).filter(is_planned);
+        let proposal = proposal.filter(|it| it.version >= directory.threshold().version);
+        let signers = proposal
+            .map(|it| it.approval().signers())
+            .unwrap_or_default();
+        if !admission::believes_seats(&signers, &directory.operators(), &directory.threshold()) {
+            let is_listed = |id: &ReplicaId| {
+                directory
+                    .log_holders()
+                    .any(|node| ReplicaId::of(&node.key) == *id)
+            };
+            views.retain(|id, _| is_listed(id));
+        }
         (views.into_values().collect(), version.unwrap_or_default())
     }
 

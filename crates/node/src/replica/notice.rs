@@ -127,10 +127,13 @@ fn put(host: &Host, archive: &Archive, ledger: LedgerId) -> kedge_store::Result<
     for (ended, own) in &by_identity {
         let name = name_in_archive(ended);
         let there = read_note::<Vec<Served>>(archive, &name).ok().flatten();
-        if !there.is_some_and(|there| own.iter().all(|it| there.contains(it)))
+        let there = there.unwrap_or_default();
+        if !own.iter().all(|it| there.contains(it))
             && Marker::read(archive)?.is_some_and(|marker| marker.ledger == ledger)
         {
-            archive.put(&name, encode_note(own)).in_file(&name)?;
+            // Another node may keep one that this does not.
+            let all = merge(own.clone(), there.into_iter().take(MOST_READ));
+            archive.put(&name, encode_note(&all)).in_file(&name)?;
         }
     }
     Ok(!by_identity.is_empty())

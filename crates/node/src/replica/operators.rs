@@ -112,7 +112,7 @@ impl Replica {
     }
 
     /// The views of `peers`, of whom no more are waited for once those that answered are `enough`.
-    pub(super) async fn consult(
+    async fn consult(
         &self,
         identity: Fingerprint,
         peers: Vec<Member>,
@@ -120,20 +120,30 @@ impl Replica {
     ) -> BTreeMap<ReplicaId, OperatorsView> {
         let call = &AskOperators.under(identity);
         let ask = async |peer: Member| {
-            let (connection, began) = (self.host.connection(&peer), Instant::now());
-            let mut view = connection.ask(call, CONSULT_TIMEOUT).await;
-            // A clean machine is turned away until the fence, and that connection swallows one more
-            // call. It would mint without the revocations that this peer alone knows of.
-            if view.as_ref().is_err_and(|why| why.is(Code::NoReply))
-                && began.elapsed() < CONSULT_TIMEOUT
-            {
-                view = connection.ask(call, CONSULT_TIMEOUT).await;
-            }
-            (connection.id(), view)
+            let connection = self.host.connection(&peer);
+            (connection.id(), connection.ask(call, CONSULT_TIMEOUT).await)
         };
         let asked = Vec::from_iter(peers.into_iter().map(ask));
         let views = gather(asked, enough, Duration::ZERO).await.answers;
         (views.into_iter().filter_map(|(id, view)| Some((id, view?)))).collect()
+    }
+
+    /// The views of all `witnesses` that answer, at a second try if need be.
+    ///
+    /// A clean machine is turned away until the fence, and that connection swallows one more call. It
+    /// would mint without the revocations that this peer alone knows of.
+    pub(super) async fn hear_witnesses(
+        &self,
+        identity: Fingerprint,
+        mut witnesses: Vec<Member>,
+    ) -> BTreeMap<ReplicaId, OperatorsView> {
+        let began = Instant::now();
+        let mut views = self.consult(identity, witnesses.clone(), |_| false).await;
+        witnesses.retain(|one| !views.contains_key(&ReplicaId::of(&one.key)));
+        if began.elapsed() < CONSULT_TIMEOUT {
+            views.extend(self.consult(identity, witnesses, |_| false).await);
+        }
+        views
     }
 
     /// The key that root on this machine has put in the operators' place: by changing the file since

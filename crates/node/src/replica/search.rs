@@ -17,7 +17,7 @@ use kedge_protocol::steps::{
 use kedge_protocol::{Connection, Refusal, Request, Trailing};
 use kedge_restore::{
     Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, check_unbroken,
-    furthest_with, holds, last_gap, restore, verify_blocks,
+    furthest_with, holds, last_gap, missing_history, restore, verify_blocks,
 };
 use kedge_store::{
     Conflict, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, SegmentName, Tail,
@@ -410,10 +410,21 @@ impl Replica {
             }
         };
         let is_damaged = |error: &kedge_restore::Error| error.code() == Code::LedgerDamaged;
-        let mut rehearsed = rehearse(&log);
+        let (mut rehearsed, hole) = std::thread::scope(|scope| {
+            let look = || {
+                step.found
+                    .and_then(|_| missing_history(&sources, log.head()))
+            };
+            let looking = scope.spawn(look);
+            (
+                rehearse(&log),
+                looking.join().expect("a listing does not panic"),
+            )
+        });
         // Another disk may hold the missing segment's entries, still unsealed.
         let others =
             (peers.iter()).filter_map(|it| Tail::read(&**it, &anchor.fingerprint()).ok()?);
+        let hole = hole.filter(|_| rehearsed.is_ok());
         if rehearsed.as_ref().is_err_and(is_damaged)
             && others.filter(|other| log.extend_back(other)).count() > 0
         {
@@ -437,6 +448,7 @@ impl Replica {
         Ok(Rehearsed {
             settings,
             outlook: Trailing(Some(outlook)),
+            hole: Trailing(hole),
         })
     }
 

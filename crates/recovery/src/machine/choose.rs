@@ -201,6 +201,9 @@ impl Machine {
             chosen.warnings.extend(self.archive_warnings());
         }
         self.learn_directory(&chosen, is_fenced)?;
+        if !chosen.warnings.iter().any(has_hole) {
+            chosen.warnings.extend(self.rehearsed_hole(&chosen));
+        }
         if let Fate::Unopened(successor) = &fate {
             // Nothing is asked again before a recorded successor is published.
             self.ask_listed_mirrors()?;

@@ -3,6 +3,7 @@
 use kedge_books::Member;
 use kedge_protocol::steps::{Outlook, Rehearse, Settings, signed_policy};
 use kedge_protocol::{DiskReport, Refusal, Trailing};
+use kedge_restore::Warning;
 use kedge_rules::admission::{self, OperatorsAt};
 use kedge_store::ReplicaId;
 use kedge_trust::{BanksFollow, Code, Fingerprint, Lineage, Policy, Seqno};
@@ -104,6 +105,12 @@ impl Machine {
         }
     }
 
+    /// The transactions of `choice` that no source has.
+    pub(super) fn rehearsed_hole(&self, choice: &Choice) -> Option<Warning> {
+        let rehearsed = self.rounds.rehearsals.answers.get(&choice.holder)?;
+        rehearsed.hole.0.clone()
+    }
+
     pub(super) fn outlook(&self) -> Option<&Outlook> {
         self.recovered.as_ref()?.outlook.as_ref()
     }
@@ -180,6 +187,54 @@ impl Machine {
         (lineages.into_iter().filter_map(with_policy)).max_by_key(|(_, policy)| policy.version)
     }
 
+    /// Refuses if the minter would not hear the one machine that knows today's operators. It would bring
+    /// back a revoked key that the plan does not show.
+    fn check_notes_are_believed(&self, members: &[Member]) -> Result<(), Refusal> {
+        let Some(Recovered {
+            end, settings: own, ..
+        }) = &self.recovered
+        else {
+            return Ok(());
+        };
+        let planned = self.recorded_settings();
+        let signers = match &self.plan.approval {
+            Some(proposal) => proposal.approval().signers(),
+            None if planned.threshold.needed > 1 => planned.operators.clone(),
+            None => Default::default(),
+        };
+        let believes_seats = admission::believes_seats(&signers, &own.operators, &own.threshold);
+        let is_believed = |id: &ReplicaId| {
+            own.sites.iter().any(|(it, _)| it == id)
+                || (believes_seats && members.iter().any(|it| id_of(it) == *id))
+        };
+        let looks = self.rounds.looks.answers.iter();
+        let notes = looks.filter_map(|(id, it)| Some((id, it.details()?.operators.as_ref()?)));
+        let (believed, others): (Vec<_>, Vec<_>) = notes.partition(|(id, _)| is_believed(id));
+        let listed = OperatorsAt {
+            seqno: *end,
+            keys: own.operators.clone(),
+            threshold: own.threshold,
+        };
+        let believed = believed.into_iter().map(|(_, note)| note);
+        let minted = admission::newest_operators(&listed, believed, self.signed_policy().as_ref());
+        let witness = others
+            .iter()
+            .find(|(_, note)| note.keys == planned.operators);
+        let Some((id, _)) = witness
+            .filter(|_| minted.keys != planned.operators && self.replacing_operator().is_none())
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "{} knows of changes to the operators that the recovered ledger lacks, and that ledger \
+             does not list it. It is believed only if it gets a seat, by a plan that enough of that \
+             ledger's operators could approve. Name it with --onto; or stop it until the service is \
+             open, and then revoke those keys again",
+            self.plan.name(id)
+        );
+        Err(Refusal::new(Code::UnknownNode, message))
+    }
+
     /// Refuses now what the minter would refuse behind the fence.
     pub(super) fn check_directory(&self, members: &[Member]) -> Result<(), Refusal> {
         let (plan, settings) = (&self.plan, self.settings());
@@ -219,6 +274,7 @@ impl Machine {
             );
             return Err(Refusal::new(Code::UnknownNode, message));
         }
+        self.check_notes_are_believed(members)?;
         let mut others =
             (self.outlook().into_iter()).flat_map(|it| it.spares.iter().chain(&it.mirrors));
         let clashes = |node: &&Member| {

@@ -138,7 +138,7 @@ impl Machine {
         self.check_archives_read(is_fenced)?;
         // An approved plan has its floor. The mirrors are heard before the mint.
         let has_floor = self.plan.approval.is_some() && self.plan.floor.is_some();
-        if !has_floor || self.may_have_gaps(&self.offers(is_fenced)) {
+        if !has_floor || self.may_have_gaps() {
             self.await_mirrors()?;
         }
 
@@ -170,7 +170,7 @@ impl Machine {
         // The floor names a history that the best one may merely go on from.
         let wants_fork = self.sources.best_merge.is_none()
             && (best.forks.iter()).any(|fork| Some(fork.end) == self.plan.floor);
-        let wants_history = self.may_have_gaps(&offers)
+        let wants_history = self.may_have_gaps()
             && (self.sources.merged.is_empty() && !self.sources.tips.is_empty());
         if !holds_all || lacks_floor || is_disputed || wants_fork || wants_history {
             self.merge(Some(holder), &offers, is_fenced)?;
@@ -205,10 +205,10 @@ impl Machine {
         })
     }
 
-    /// Whether the disks offer only backups, or what a killed run has left. Nothing keeps those whole.
-    fn may_have_gaps(&self, offers: &[(ReplicaId, Found)]) -> bool {
-        let looks = &self.rounds.looks.answers;
-        offers.iter().any(|(_, one)| one.is_on_disk) && !looks.values().any(has_served)
+    /// Whether there are only backups, the archive, or what a killed run has left. No upkeep has seen to
+    /// it that those are whole.
+    fn may_have_gaps(&self) -> bool {
+        !self.rounds.looks.answers.values().any(has_served)
     }
 
     /// Once every mirror that leads beyond the merges has been tried, has the best be read again by
@@ -284,7 +284,7 @@ impl Machine {
             offers
                 .iter()
                 .filter(is_equal)
-                .filter(|_| merged.forks.is_empty() && !self.may_have_gaps(offers))
+                .filter(|_| merged.forks.is_empty() && !self.may_have_gaps())
         });
         // Of equals the first is taken, and only the merge knows the forks.
         let all = equal.chain(merge).chain(offers.iter().filter(is_fresh));
@@ -385,7 +385,7 @@ impl Machine {
         }
         let terms = SearchTerms {
             is_patient: tips.len() == 1,
-            fills_gaps: self.may_have_gaps(offers),
+            fills_gaps: self.may_have_gaps(),
             ..SearchTerms::default()
         };
         let hurried = Ids::from_iter(

@@ -104,6 +104,7 @@ impl Nodes<'_> {
             RecoveryStep::Rehearse(_) => Rehearse::reply(Ok(Rehearsed {
                 settings: Settings::default(),
                 outlook: Trailing(None),
+                hole: Trailing(None),
             })),
             RecoveryStep::Fence(RaiseFence { ballot, .. }) => {
                 self.world

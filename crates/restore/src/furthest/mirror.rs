@@ -75,17 +75,18 @@ impl Mirrored {
         found
     }
 
-    /// `log`, with as many of `mirror`'s files in front as take it back to the seqno `first`.
+    /// `log`, with `mirror`'s files in front as far back as the seqno that `wanted` names, given the
+    /// first that the mirror holds.
     pub fn reach_back(
         mirror: &dyn FileSource,
         (anchor, known): (&Anchor, &Known),
         mut log: Tail,
-        first: Seqno,
+        wanted: impl Fn(Seqno) -> Option<Seqno>,
     ) -> Option<Tail> {
         let mut names = open_names(mirror).ok()?;
         names.retain(|it| it.is_open_under(&anchor.fingerprint()));
         names.retain(|it| it.first() < log.head().first());
-        names.first().filter(|oldest| oldest.first() <= first)?;
+        let first = wanted(names.first()?.first())?;
         for name in names.iter().rev().take(MOST_FILES) {
             let file = Self::default().signed_part(mirror, (anchor, known), &name.to_string())?;
             log.extend_back(&file).then_some(())?;

@@ -137,6 +137,8 @@ fn recover_beside_a_removed_replica(seed: u64) -> Result<(), Code> {
     world.cut_all_power();
     (seed as usize % 2..3).for_each(|place| world.machines[place].empty_disk());
     world.start_on_hold();
+    // Once a search has named it to the others, they vouch for the key, and it has nothing to veto.
+    world.run_for(SECOND);
 
     let plan = world.operator.plan();
     world.recover_with_loss(plan)?;
