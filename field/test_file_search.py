@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from desk import REQUEST, Desk, a_week_later, code, expect_paid, invoices, payment_file
 from rig import LONG, expect, release, require, sealed_ends, within
+from test_files_misjudged import distant
 from test_history_reads import ONE, is_indexed, payment, post, with_another_bank
 from test_times import clocks_off_by
 
@@ -169,7 +170,7 @@ def test_a_service_that_is_not_upgraded_yet(site):
     expect_paid(service, len(rows))
 
 
-def test_a_file_is_paid_while_only_a_follower_can_read_the_archive(site):
+def with_archive_at_a_follower_only(site):
     archive, mount = site.dir / "archive", site.dir / "mount"
     archive.mkdir()
     mount.symlink_to(archive)
@@ -194,6 +195,21 @@ def test_a_file_is_paid_while_only_a_follower_can_read_the_archive(site):
     service.stop("replica3")
     service.pay(1)
     service.start("replica3")
+    return service
+
+
+def test_a_distant_bank_reads_what_only_a_follower_can(site):
+    """The leader says that it leads again long before the follower's answer has come."""
+    service = with_archive_at_a_follower_only(site)
+    desk = Desk(site, service)
+    require(within(LONG, lambda: service.call("replica3", "/v1/transactions/5000")[0] == 200), "no")
+    with distant(service, 0.3):
+        done = desk.start("transaction", 3000).outcome()
+    expect(done.ok, "the transaction", done)
+
+
+def test_a_file_is_paid_while_only_a_follower_can_read_the_archive(site):
+    service = with_archive_at_a_follower_only(site)
     desk, words = Desk(site, service), ("--file", payment_file(site.dir / "day.csv", ["day"]))
     # The follower may not have caught up at first.
     expect(within(LONG, lambda: desk.pay(*words).ok), "a payment", "none")

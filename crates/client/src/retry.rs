@@ -51,6 +51,8 @@ struct Request<'a> {
     grace: Duration,
     /// Whether an attempt has failed, so that the service may be about to be recovered.
     is_repeated: bool,
+    /// The nodes that have said that they cannot read what it asks for.
+    unable: Vec<Node>,
 }
 
 impl Client {
@@ -74,12 +76,13 @@ impl Client {
             hold,
             grace: Duration::ZERO,
             is_repeated: false,
+            unable: Vec::new(),
         };
         loop {
             let time_left = self.patience.saturating_sub(started.elapsed());
             let limit = time_left.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
             let began = Instant::now();
-            let (node, outcome) = match self.connect(writes, limit).await {
+            let (node, outcome) = match self.connect(&request, limit).await {
                 (node, Ok(on)) => (node, self.attempt(node, &on, &request, limit).await),
                 (node, Err(failure)) => (node, Err(failure)),
             };
@@ -143,6 +146,10 @@ impl Client {
                 return Err(given_up(halted.map_or(failure, Failure::Halted), in_doubt));
             }
             request.is_repeated = true;
+            let is_unread = matches!(failure.code(), Some(Code::CatchingUp | Code::HistoryUnread));
+            if is_unread && !writes && !request.unable.contains(&node) {
+                request.unable.push(node);
+            }
             let length = request.body.as_ref().map_or(0, |body| body.json.len());
             if length > LONG_BYTES && matches!(failure, Failure::Lost(_)) && began.elapsed() > SLOW
             {
@@ -226,7 +233,12 @@ impl Client {
 
     /// A checked connection to the preferred node. Nothing has been sent, so another node is taken
     /// as soon as it is preferred, and a dark address delays nothing.
-    async fn connect(&self, writes: bool, limit: Duration) -> (Node, Result<Checked, Failure>) {
+    async fn connect(
+        &self,
+        request: &Request<'_>,
+        limit: Duration,
+    ) -> (Node, Result<Checked, Failure>) {
+        let (writes, unable) = (request.body.is_some(), &request.unable);
         let deadline = tokio::time::Instant::now() + limit;
         loop {
             let node = self.route.preferred(writes);
@@ -237,7 +249,7 @@ impl Client {
                 () = sleep_until(deadline) => {
                     return (node, Err(Failure::NotSent(format!("https://{address} did not answer"))));
                 }
-                () = self.route.moved_from(node, writes) => {}
+                () = self.route.moved_from(node, writes, unable) => {}
             }
         }
     }
@@ -255,6 +267,7 @@ impl Client {
             hold,
             grace,
             is_repeated,
+            unable,
         } = request.clone();
         let (transport, writes) = (&self.route.transport, body.is_some());
         let began = Instant::now();
@@ -270,7 +283,7 @@ impl Client {
                 sleep(hold + grace.min(limit)).await;
                 let _ = timeout(
                     limit.saturating_sub(grace),
-                    self.route.moved_from(node, writes),
+                    self.route.moved_from(node, writes, &unable),
                 )
                 .await;
                 while !writes && on.pulse().is_streaming() && began.elapsed() < hold + limit {

@@ -80,11 +80,17 @@ impl Route {
         self.nodes.lock().served(node);
     }
 
-    /// Keeps asking who leads, and returns once another node is preferred to this one.
-    pub(crate) async fn moved_from(self: &Arc<Self>, node: Node, writes: bool) {
+    /// Keeps asking who leads, and returns once another node is preferred to this one. One that is
+    /// `unable` counts only when this one has failed.
+    ///
+    /// The leader has lost its archive, and a follower takes a while to read it. Each attempt there
+    /// would be given up for the leader, which refuses again.
+    pub(crate) async fn moved_from(self: &Arc<Self>, node: Node, writes: bool, unable: &[Node]) {
         loop {
             sleep(POLL_INTERVAL).await;
-            if self.survey_if_older_than(PROBE_GAP, writes) != node {
+            let preferred = self.survey_if_older_than(PROBE_GAP, writes);
+            let is_better = !unable.contains(&preferred) || self.nodes.lock().has_failed(node);
+            if preferred != node && is_better {
                 return;
             }
         }

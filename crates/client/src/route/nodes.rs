@@ -95,6 +95,10 @@ impl Nodes {
         matches!(self.entries[node.0].heard, Some((Ok(()), _)))
     }
 
+    pub(super) fn has_failed(&self, node: Node) -> bool {
+        matches!(self.entries[node.0].heard, Some((Err(_), _)))
+    }
+
     /// Whether it has said that it leads or commits. A failure takes that back until it is next
     /// asked, so a caller that retries on this word cannot spin.
     pub(super) fn is_promising(&self, node: Node, writes: bool) -> bool {
