@@ -237,3 +237,29 @@ def test_a_rerun_of_again_that_is_overtaken_by_its_own_rest(site, service, desk)
     done = trap.run.outcome()
     expect(code(done) == "already_sent", "a refusal", done.text[:500])
     expect_paid(service, REQUEST + 1)
+
+
+def test_a_run_of_again_that_was_cut_short_last_week(site, service, desk):
+    words = file(site, "rent", [*STANDING, "last"])
+    require(desk.pay(*words).ok, "the first month")
+    printed = desk.cut_short(*words, "--again", at=2)
+    with a_week_later(service):
+        before = service.balance()
+        for flags in ((), ("--again",)):
+            done = desk.pay(*words, *flags)
+            expect(done.names("has not finished"), "a refusal", done.text[:500])
+            expect(advice(done.text) == printed, printed, advice(done.text))
+        expect(desk.pay(*words, "--again", *printed).ok, "its number to finish it", printed)
+        expect_paid(service, before + 1)
+        expect(desk.pay(*words, "--again").ok, "the next run", "a refusal")
+
+
+@pytest.mark.parametrize("flags", [(), ("--channel", "desk")], ids=["lane", "named"])
+def test_a_single_payment_with_a_mistyped_number(service, desk, flags):
+    number = str(desk.pay(*ONE, *flags).json["sequence"])
+    digits = range(len(number))
+    wrong = [f"{number[:at]}{int(number[at]) % 9 + 1}{number[at + 1 :]}" for at in digits]
+    for typed in wrong:
+        done = desk.pay(*ONE, *flags, "--sequence", typed)
+        expect(done.names("Check its digits"), "a refusal that leads to no new payment", done)
+    expect_paid(service, 1)

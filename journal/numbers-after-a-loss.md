@@ -7,7 +7,7 @@ Found by a model, attacking the fixes to `kedge pay`.
 
 **Cause.** A loss takes a channel back, and the number said nothing of the history in which it was given out.
 
-**Fix.** The printed number also holds six digits of the service's identity. Under each identity the first command on a channel uses up a number
+**Fix.** The printed number also holds five digits of the service's identity. Under each identity the first command on a channel uses up a number
 with a rejected payment, which can now be searched for. A rerun under a later identity is refused if a lower number has been used up since its own ended.
 Otherwise no other command can hold it, and it reports or sends as before.
 
@@ -18,7 +18,7 @@ Lanes had the same fault once a bank had 256 and used them again. Each epoch now
 | refuse every number from before a loss, unless its payment was kept | a running command follows the loss and sends it again; its rerun would be told to pay anew |
 | mark only the numbers that follow a loss | a plain number could then not be told from one that a program chose |
 
-**Cost.** On a named channel, `sequence` in the output is no longer the ledger's, which is its last nine digits. A rerun makes one more call, and after a recovery
+**Cost.** On a named channel, `sequence` in the output is no longer the ledger's, which is its last eight digits. A rerun makes one more call, and after a recovery
 a search. A recovery costs a bank a lane for each desk. A number that a program chooses, or that 0.3.0 printed, is not checked.
 
 **Tests.** `test_an_equal_payment_on_a_named_channel_after_an_accepted_loss`, `test_numbers_on_a_named_channel_across_two_losses`,

@@ -14,4 +14,4 @@ number that finishes it, and a warning that it may be another's.
 
 **What is left.** That search is not made on a replica of 0.3.0, and passes over history that cannot be read. Refusing there would stop every file of the bank for good.
 
-**Tests.** `field/test_old_files_respelled.py`.
+**Tests.** `field/test_files_of_0_3_0.py`.

@@ -9,7 +9,6 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
-use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -24,10 +23,14 @@ use kedge_trust::{Code, Fingerprint, Hash};
 use rand::seq::IndexedRandom;
 use serde_json::json;
 
+use super::number::Form;
+
 const LANE_PREFIX: &str = "command-line-";
-/// With these two, a ticket is below 2^53, which every JSON parser reads exactly.
-const LANES: Range<u64> = 100_000_000..900_000_000;
-const LANE_LENGTH: u64 = 10_000_000;
+/// A ticket has 16 digits.
+const TICKET: Form = Form {
+    heads: 100_000_000..900_000_000,
+    length: 100_000,
+};
 /// A channel is taken for good, so a bank with this many lanes uses them again.
 const MOST_LANES: usize = 256;
 /// So does one with this many channels, since its gateways may need the rest.
@@ -39,30 +42,38 @@ const LEAST_LANES: usize = 16;
 
 /// A lane and a number on it, as one number for `--sequence`. It is good on any machine.
 #[derive(Clone, Copy)]
-pub struct Ticket(pub u64);
+pub struct Ticket {
+    lane: u64,
+    pub sequence: u64,
+    pub number: u64,
+}
 
 impl Ticket {
     pub fn parse(number: u64) -> Option<Self> {
-        (LANES.contains(&(number / LANE_LENGTH))).then_some(Self(number))
+        let (lane, sequence) = TICKET.read(number)?;
+        Self::new(lane, sequence)
     }
 
     /// That of a request, if its channel is a lane.
     pub fn of(channel: &str, sequence: u64) -> Option<Self> {
-        let lane: u64 = channel.strip_prefix(LANE_PREFIX)?.parse().ok()?;
-        let is_valid = LANES.contains(&lane) && sequence < LANE_LENGTH;
-        is_valid.then(|| Self(lane * LANE_LENGTH + sequence))
+        Self::new(channel.strip_prefix(LANE_PREFIX)?.parse().ok()?, sequence)
+    }
+
+    fn new(lane: u64, sequence: u64) -> Option<Self> {
+        let number = TICKET.write(lane, sequence)?;
+        Some(Self {
+            lane,
+            sequence,
+            number,
+        })
     }
 
     pub fn channel(self) -> String {
-        format!("{LANE_PREFIX}{}", self.0 / LANE_LENGTH)
-    }
-
-    pub fn sequence(self) -> u64 {
-        self.0 % LANE_LENGTH
+        format!("{LANE_PREFIX}{}", self.lane)
     }
 
     fn generation(self) -> u64 {
-        self.0 / LANE_LENGTH % GENERATIONS
+        self.lane % GENERATIONS
     }
 }
 
@@ -108,7 +119,7 @@ impl Desk {
     /// A number that no other command has, or will have.
     pub async fn ticket(&self, client: &Client) -> Result<Ticket, Error> {
         while let Some(free) = self.take(LANE_PREFIX).and_then(Ticket::parse) {
-            if client.sequence(&free.channel()).await? + 1 == free.sequence()
+            if client.sequence(&free.channel()).await? + 1 == free.sequence
                 && free.generation() == generation(client)
             {
                 return Ok(free);
@@ -128,14 +139,14 @@ impl Desk {
             let used = Vec::from_iter(used);
             let is_full = is_full && (used.len() >= LEAST_LANES || !has_room);
             let Some((channel, next)) = used.choose(&mut rand::rng()).filter(|_| is_full) else {
-                let lane = rand::random_range(LANES) / GENERATIONS * GENERATIONS + now;
-                let new = Ticket(lane * LANE_LENGTH + 1);
+                let lane = rand::random_range(TICKET.heads) / GENERATIONS * GENERATIONS + now;
+                let new = Ticket::new(lane, 1).expect("the lanes are whole generations");
                 match lanes.iter().any(|(channel, _)| **channel == new.channel()) {
                     true => continue,
                     false => return Ok(new),
                 }
             };
-            if void(client, channel, next.sequence() - 1).await? {
+            if void(client, channel, next.sequence - 1).await? {
                 return Ok(*next);
             }
         }
@@ -143,7 +154,9 @@ impl Desk {
 
     /// Leaves the lane to the next command, once the ticket's request is answered.
     pub fn leave(&self, used: Ticket) {
-        self.put(LANE_PREFIX, used.0 + 1);
+        if let Some(next) = Ticket::new(used.lane, used.sequence + 1) {
+            self.put(LANE_PREFIX, next.number);
+        }
     }
 
     /// The number that an earlier command left on a named channel. None outlasts a recovery, after

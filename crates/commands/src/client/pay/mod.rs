@@ -8,6 +8,7 @@ mod desk;
 mod file;
 mod label;
 mod named;
+mod number;
 mod plan;
 mod record;
 mod respelled;

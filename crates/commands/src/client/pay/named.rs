@@ -8,49 +8,48 @@
 //! others come after that. So a number is still its payment's unless a lower one has been used up
 //! since its identity ended.
 
-use std::ops::Range;
-
 use kedge_books::RecordedPayment;
 use kedge_client::wire::{PaymentResult, SearchRequest};
 use kedge_client::{Client, Error};
 use kedge_trust::{Fingerprint, Time};
 
 use super::desk;
+use super::number::Form;
 use super::search::{self, Span};
 
-/// With these two a number has 15 digits, and so is no lane's or run's.
-const IDENTITIES: Range<u64> = 100_000..1_000_000;
-const CHANNEL_LENGTH: u64 = 1_000_000_000;
+/// It has 15 digits, and so is no lane's or run's.
+const NAMED: Form = Form {
+    heads: 10_000..100_000,
+    length: 100_000_000,
+};
+/// No channel is this long, so a number from here on is one that was printed, or a mistake.
+pub const LEAST_PRINTED: u64 = 10_000_000_000_000;
 
 /// An identity and a sequence, as one number for `--sequence`.
 #[derive(Clone, Copy)]
-pub struct Named(u64);
+pub struct Named {
+    identity: u64,
+    pub sequence: u64,
+}
 
 /// The number to print. Only a gateway's channel is too long for more than its sequence.
 pub fn number(identity: Fingerprint, sequence: u64) -> u64 {
-    match sequence < CHANNEL_LENGTH {
-        true => short(identity) * CHANNEL_LENGTH + sequence,
-        false => sequence,
-    }
+    NAMED.write(short(identity), sequence).unwrap_or(sequence)
 }
 
 impl Named {
     pub fn parse(number: u64) -> Option<Self> {
-        let is_valid = IDENTITIES.contains(&(number / CHANNEL_LENGTH));
-        (is_valid && !number.is_multiple_of(CHANNEL_LENGTH)).then_some(Self(number))
-    }
-
-    pub fn sequence(self) -> u64 {
-        self.0 % CHANNEL_LENGTH
+        let (identity, sequence) = NAMED.read(number)?;
+        Some(Self { identity, sequence })
     }
 
     /// Whether a loss has taken the request before it, and so this one if it was ever applied.
     pub async fn is_lost(self, client: &Client, channel: &str) -> Result<bool, Error> {
         // Read first: the search then covers every number below this one.
-        if client.sequence(channel).await? + 1 < self.sequence() {
+        if client.sequence(channel).await? + 1 < self.sequence {
             return Ok(true);
         }
-        let is_its = |identity| short(identity) == self.0 / CHANNEL_LENGTH;
+        let is_its = |identity| short(identity) == self.identity;
         if is_its(client.anchor().fingerprint()) {
             return Ok(false);
         }
@@ -67,7 +66,7 @@ impl Named {
         };
         let mut note = |sent: &RecordedPayment, result: PaymentResult| {
             is_lost |= (&*sent.channel, &sent.reference) == (channel, &reference)
-                && sent.sequence < self.sequence()
+                && sent.sequence < self.sequence
                 && result.seqno > ended.last;
         };
         let since = Span::Since(ended.time.unwrap_or(Time::UNSET));
@@ -81,5 +80,5 @@ impl Named {
 
 fn short(identity: Fingerprint) -> u64 {
     let head = u64::from_le_bytes(*identity.0.first_chunk().expect("a fingerprint is longer"));
-    IDENTITIES.start + head % (IDENTITIES.end - IDENTITIES.start)
+    NAMED.heads.start + head % (NAMED.heads.end - NAMED.heads.start)
 }

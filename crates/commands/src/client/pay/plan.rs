@@ -197,7 +197,15 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     let is_former_repeat = is_next(FORMER)
         && (runs.last()).is_some_and(|run| is_paid(run) && run.requests[0].channel == FORMER);
     if !is_former_repeat && let Some(at) = runs.iter().rposition(is_paid) {
-        let (run, step) = (runs.swap_remove(at), Step::Sent);
+        // Last month's results would hide that this month's run of `--again` was cut short.
+        let is_open = |run: &mut Run| {
+            let holds = record.channels[run.requests[0].channel].holds;
+            !is_finished(run) && (run.number.is_some() || holds == Holds::ThisFile)
+        };
+        let (run, step) = match runs.pop_if(is_open) {
+            Some(run) => (run, Step::Unfinished),
+            None => (runs.swap_remove(at), Step::Sent),
+        };
         return Plan { run, step };
     }
     if let Some(run) = runs.pop().filter(|run| !is_finished(run)) {
@@ -309,7 +317,7 @@ fn settled(
 }
 
 impl Channel {
-    /// Whether a run of 0.3.0 on it would be known after five days.
+    /// Whether anything says that 0.3.0 sent this very file on it.
     pub fn may_have_old_run(&self, asked: Asked) -> bool {
         self.last > 0 && (self.holds != Holds::AnyFile || asked.sequence.is_some())
     }

@@ -223,15 +223,11 @@ impl<'a> Reader<'a> {
     /// When the first of the runs began that may be in question. Labels or a few rows lead to it.
     async fn beginning(&mut self, asked: Asked) -> Result<Option<Time>, Error> {
         let (client, channels) = (self.client, self.record.channels.clone());
-        let is_searched = |at: usize| match at {
-            SHARED => channels[at].last > 0,
-            _ => channels[at].may_have_old_run(asked),
-        };
+        let is_searched = |at: usize| channels[at].last > 0;
         let is_new_run = asked.again && !asked.has_number();
         let since = match (0..channels.len()).rfind(|&at| is_searched(at)) {
             None => return Ok(None),
             Some(_) if is_new_run && self.parts.len() == 1 => return Ok(None),
-            Some(_) if is_new_run => self.record.since,
             Some(SHARED) => {
                 search::first_use(client, &channels[SHARED].name, self.record.since).await?
             }
@@ -268,11 +264,32 @@ impl<'a> Reader<'a> {
             .iter()
             .filter(|(place, (_, found))| *found == probes && !is_labelled(**place));
         let run = asked.run.filter(|_| asked.again);
-        let own = labels
-            .values()
-            .filter(|(label, _)| label.part.is_some() && run.is_none_or(|run| run == label.run));
-        let times = bare.map(|(_, it)| it.0).chain(own.map(|it| it.1.time));
-        Ok(times.map(|time| time.unwrap_or(Time::UNSET)).min())
+        let own = labels.iter().filter(|(_, (label, _))| {
+            label.part.is_some() && run.is_none_or(|run| run == label.run)
+        });
+        let times = bare.clone().map(|(_, it)| it.0);
+        let times = times.chain(own.clone().map(|it| it.1.1.time));
+        let times = times.map(|time| time.unwrap_or(Time::UNSET));
+        if !is_new_run {
+            return Ok(times.min());
+        }
+        // Of the older runs only the last matters, which may be unfinished.
+        let begun = own.filter(|(sequence, (label, _))| {
+            label.part == Some(0) && alike.contains_key(&(SHARED, **sequence + 1))
+        });
+        let former = bare.filter(|(place, _)| place.0 != SHARED);
+        let last = [
+            begun.map(|it| it.1.1.time).max(),
+            former.map(|it| it.1.0).max(),
+        ];
+        let last = last
+            .into_iter()
+            .flatten()
+            .map(|time| time.unwrap_or(Time::UNSET));
+        Ok(times
+            .filter(|time| *time >= self.record.since)
+            .chain(last)
+            .min())
     }
 }
 

@@ -37,7 +37,7 @@ impl Place {
     fn on(channel: &str, number: u64) -> Self {
         Self {
             channel: channel.into(),
-            sequence: Named::parse(number).map_or(number, Named::sequence),
+            sequence: Named::parse(number).map_or(number, |it| it.sequence),
             number,
         }
     }
@@ -47,8 +47,8 @@ impl From<Ticket> for Place {
     fn from(ticket: Ticket) -> Self {
         Self {
             channel: ticket.channel(),
-            sequence: ticket.sequence(),
-            number: ticket.0,
+            sequence: ticket.sequence,
+            number: ticket.number,
         }
     }
 }
@@ -106,6 +106,13 @@ impl Single<'_> {
         }
         let place = match Ticket::parse(number) {
             Some(ticket) => ticket.into(),
+            None if given.is_none() && number >= named::LEAST_PRINTED => {
+                let message = format!(
+                    "{number} is not a number that was printed for a single payment, so nothing was \
+                     sent. Check its digits, and do not leave it out"
+                );
+                bail!(Refusal::new(Code::BadRequest, message));
+            }
             None => Place::on(named.unwrap_or(DEFAULT_CHANNEL), number),
         };
         results.request = Some((place.channel.clone(), number));
@@ -148,7 +155,7 @@ impl Single<'_> {
              add --channel {DEFAULT_CHANNEL}",
             sent.channel,
             result.seqno,
-            ticket(&sent).map_or(0, |ticket| ticket.0),
+            ticket(&sent).map_or(0, |ticket| ticket.number),
         );
         bail!(Refusal::new(Code::AlreadySent, message))
     }

@@ -289,7 +289,9 @@ fn again_begins_one_run_for_each_number() {
     for asked in [of_run(AGAIN, 71), of_run(PLAIN, 71)] {
         assert_eq!(ledger.plan(&file, asked), (1, send()));
     }
-    assert_eq!(ledger.plan(&file, AGAIN), (1, Step::Unfinished));
+    for asked in [AGAIN, PLAIN] {
+        assert_eq!(ledger.plan(&file, asked), (1, Step::Unfinished));
+    }
     assert_eq!(ledger.plan(&file, of_run(AGAIN, 72)), (0, send()));
     ledger.labelled(&file, 0, 72).labelled(&file, 1, 72);
     assert_eq!(ledger.plan(&file, of_run(AGAIN, 71)), (1, send()));

@@ -1,7 +1,8 @@
-"""A file that 0.3.0 sent with padded references comes back trimmed, after more than five days."""
+"""A file that 0.3.0 sent comes back after more than five days, perhaps with its padding trimmed."""
 
 import json
 
+import pytest
 from desk import REQUEST, Desk, a_week_later, advice, code, invoices, payment_file
 from rig import expect, release, require
 
@@ -48,3 +49,17 @@ def test_a_file_that_was_cut_short_is_finished_by_its_number(site):
         expect(desk.pay(*trimmed(site, rows), *advice(done.text)).ok, "the advice to work", "no")
         expect(code(desk.pay(*trimmed(site, rows))) == "already_sent", "a refusal", "none")
         expect(service.balance() == before + 1, "the last row", service.balance() - before)
+
+
+@pytest.mark.parametrize("is_cut", [False, True], ids=["whole", "cut_short"])
+def test_a_file_on_a_named_channel_is_known(site, is_cut):
+    words = (*trimmed(site, invoices(REQUEST + 1)), "--channel", "desk")
+    with release("0.3.0"):
+        service = site.service(names=["replica1"], snapshot_every=200_000)
+        desk = Desk(site, service)
+        require(desk.cut_short(*words, at=2) if is_cut else desk.pay(*words).ok, "the first run")
+    with a_week_later(service):
+        before, done = service.balance(), desk.pay(*words)
+        expect(code(done) == "already_sent", "a refusal", done.text[:500])
+        expect(desk.pay(*words, *advice(done.text)).ok, "the advice to work", "a refusal")
+        expect(service.balance() == before + is_cut, "what was left", service.balance() - before)
