@@ -1,12 +1,13 @@
 """The search by which `kedge pay --file` learns what a bank has sent: its cost, and its gaps."""
 
 import re
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from desk import REQUEST, Desk, a_week_later, code, expect_paid, invoices, payment_file
-from rig import LONG, expect, release, require, sealed_ends, within
-from test_files_misjudged import distant
+from link import Link
+from rig import LONG, expect, free_port, release, require, sealed_ends, within
 from test_history_reads import ONE, is_indexed, payment, post, with_another_bank
 from test_times import clocks_off_by
 
@@ -198,14 +199,18 @@ def with_archive_at_a_follower_only(site):
     return service
 
 
-def test_a_distant_bank_reads_what_only_a_follower_can(site):
+def test_a_bank_reads_what_only_a_distant_follower_can(site):
     """The leader says that it leads again long before the follower's answer has come."""
     service = with_archive_at_a_follower_only(site)
     desk = Desk(site, service)
     require(within(LONG, lambda: service.call("replica3", "/v1/transactions/5000")[0] == 200), "no")
-    with distant(service, 0.3):
-        done = desk.start("transaction", 3000).outcome()
-    expect(done.ok, "the transaction", done)
+    leader = service.leader()
+    require(service.call(leader, "/v1/transactions/3000")[0] == 503, "the leader can read it")
+    with closing(Link(far := free_port(), service.ports["replica3"])) as link:
+        link.delay = 0.2
+        urls = ",".join(f"https://127.0.0.1:{port}" for port in (service.ports[leader], far))
+        done = desk.start("transaction", 3000, url=urls).outcome()
+    expect(done.ok, "the transaction", done.text[:500])
 
 
 def test_a_file_is_paid_while_only_a_follower_can_read_the_archive(site):

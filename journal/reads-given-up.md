@@ -11,4 +11,4 @@ Found by a model, testing the clients.
 
 **Cost.** If that node goes dark, the read waits up to 2 s longer. Writes are as they were.
 
-**Test.** `test_a_distant_bank_reads_what_only_a_follower_can`.
+**Test.** `test_a_bank_reads_what_only_a_distant_follower_can`.
