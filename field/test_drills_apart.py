@@ -1,11 +1,14 @@
 """A drill serves only those whom the real service would, and changes nothing of it."""
 
 import shutil
+import socket
+import ssl
+from contextlib import suppress
 
 import pytest
 from operators import APPROVALS, CLEAN, add_clean_machines, await_archive, code, settle
 from outages import repeat_until_done
-from rig import LONG, THREE, kedge, require, within
+from rig import LONG, THREE, expect, kedge, known_issue, require, within
 
 
 def with_spares(site, spares="listed", **settings):
@@ -97,3 +100,28 @@ def test_only_a_change_of_the_real_service_is_noted_in_the_operators_files(site)
     service.identity.write_text(stale)
     service.operate("policy", "--site", "replica1=east", "--identity", later, "--timeout", LONG)
     assert all('"east"' in path.read_text() for path in files)
+
+
+@known_issue("any key may ask a node whether a key that it names has a role that it names")
+def test_a_stranger_is_not_told_whether_a_key_is_listed(site):
+    """A drill on spares that are only prepared asks this, with keys that the service lacks."""
+    service = site.service()
+    auditor = bytes.fromhex(service.new_key("auditor"))
+    service.operate("key", "add", "--auditor", service.office / "auditor.pem")
+    service.new_key("stranger")
+    context = ssl.create_default_context(cafile=service.identity)
+    context.load_cert_chain(service.office / "stranger.pem", service.office / "stranger.key")
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols(["kedge-peer/2"])
+    version, number, lists, as_auditor = 1, 0, 2, 4
+    question = bytes([version, number, lists, *auditor, as_auditor])
+
+    def answer():
+        address = "127.0.0.1", service.ports["replica1"]
+        with suppress(OSError), context.wrap_socket(socket.create_connection(address, 5)) as node:
+            node.sendall(b"\xff" + len(question).to_bytes(4) + question)
+            return node.recv(1000)
+
+    told = within(LONG, answer)
+    require(told, "no answer")
+    expect(not told.endswith(b"true"), "a refusal", told)

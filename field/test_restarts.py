@@ -13,7 +13,7 @@ LONE_SITES = dict(zip((*replicas(5), "spare1"), "aabbcd", strict=True))
 
 
 def says(service, name, words):
-    return within(LONG, lambda: words in service.status(name).get("message", ""))
+    return within(LONG, lambda: words in (service.status(name).get("message") or ""))
 
 
 @pytest.mark.parametrize(("lone", "lost"), [("replica5", "spare1"), ("spare1", "replica5")])
@@ -48,7 +48,7 @@ def test_a_sites_last_node_with_no_witness_names_the_step_that_ends_the_wait(
     can_lower = len(lost) < 3
 
     def advise_rightly():
-        said = [service.status(name).get("message", "") for name in (last, service.leader())]
+        said = [service.status(name).get("message") or "" for name in (last, service.leader())]
         return all("back" in it and ("--sites-needed" in it) == can_lower for it in said)
 
     expect(within(LONG, advise_rightly), "advice that works", service.status(last).get("message"))

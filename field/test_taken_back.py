@@ -1,6 +1,8 @@
 """A replica that a recovery's roster lacks follows by itself, once the directory lists it again."""
 
-from rig import LONG, expect, kedge, require, within
+from subprocess import DEVNULL, Popen
+
+from rig import LONG, expect, program, require, within
 
 FIVE = [f"replica{number}" for number in range(1, 6)]
 
@@ -14,8 +16,22 @@ def test_a_replica_that_was_left_out_is_taken_back(site):
     service.start("replica5")
     is_out = within(LONG, lambda: "a recovery has ended" in service.log("replica5"))
     require(is_out, "it did not hear of the recovery")
-    added = kedge("replica", "add", "replica5", "--dir", service.office, "--timeout", LONG)
-    expect(added.ok and service.opens(LONG), "the replica to vote again", added)
+    # The command waits for as long as the replica takes to catch up.
+    words = [
+        program(),
+        "replica",
+        "add",
+        "replica5",
+        "--dir",
+        service.office,
+        "--timeout",
+        f"{LONG}",
+    ]
+    adding = site.enter_context(Popen(words, stdin=DEVNULL))
+    site.callback(adding.kill)
+    within(LONG, lambda: adding.poll() is not None)
+    is_back = adding.poll() == 0 and service.opens(LONG)
+    expect(is_back, "the replica to vote again", service.log("replica5").splitlines()[-1])
 
 
 def test_a_spare_that_was_a_replica_follows_a_recovery_that_it_missed(site):

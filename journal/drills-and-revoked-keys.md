@@ -17,3 +17,7 @@ costs the service one confirmed read, which concurrent requests share. Any node 
 a role that it names. Each request to any node makes one more small allocation.
 
 **Tests.** `field/test_drills_apart.py`.
+
+**Not fixed.** That question is answered for any key, as a known issue's test there shows. The host of a drill may be a spare that the
+service does not list, and it holds nothing that a stranger could not make. Refusing unlisted keys would leave such a drill with no callers.
+It would take an operator's signed word for the host, which a drill does not carry. The asker must know the key's fingerprint, and learns one bit.

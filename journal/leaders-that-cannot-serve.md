@@ -23,4 +23,7 @@ needed site, even after a clean stop: its site may have been fenced whole, and i
 
 **Cost.** A hand-over takes about ten seconds from the fault.
 
+**No false alarm.** Seven replicas of the release build of 34e876d took 2,000 payments a second for ten minutes, on a machine that other work
+kept busy, and stayed in their first term. That was before the row on a bare majority.
+
 **Tests.** `stories/partial_cuts.rs`, `field/test_leaders.py` and `field/test_lowering_sites.py`.

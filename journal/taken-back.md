@@ -12,4 +12,4 @@
 
 **Cost.** A node that was left out asks the new replicas one more question each second.
 
-**Tests.** `field/test_taken_back.py`, whose two tests fail without the fix, and `a_key_that_is_being_stored_is_not_destroyed_as_a_draft`.
+**Tests.** `field/test_taken_back.py`, whose two tests were seen to fail with the fix taken out (the first used to hang instead), and `a_key_that_is_being_stored_is_not_destroyed_as_a_draft`.
