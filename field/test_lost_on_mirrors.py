@@ -12,12 +12,16 @@ from test_mirror_disasters import await_mirror, mirrored, without_the_mirror
 @pytest.mark.parametrize("is_told", [False, True], ids=["by_itself", "after"])
 def test_a_mirror_that_has_rejoined_lists_both_sides_of_its_gap(site, is_told):
     service = mirrored(site)
+    key, stolen = service.new_key("stolen"), service.office / "stolen.pem"
+    service.operate("key", "add", "--bank", "bank", stolen)
     service.pay(5)
     require(service.opens(LONG), "a node lags")
     service.stop("replica1")
     backup = shutil.copytree(service.data("replica1"), site.dir / "backup")
     service.start("replica1")
     service.pay(40, "early")
+    service.operate("key", "revoke", stolen)
+    service.pay(1)
     await_mirror(service)
     without_the_mirror(service, 3000)
     service.pay(40, "late")
@@ -33,6 +37,8 @@ def test_a_mirror_that_has_rejoined_lists_both_sides_of_its_gap(site, is_told):
 
     data = service.data("mirror1")
     expect(within(LONG, lambda: lost(data)[1]), "some payments to be listed", "none")
+    is_named = within(LONG, lambda: key in str(service.alarms()))
+    expect(is_named, "the key that was revoked before the gap to be named", service.alarms())
 
     def has_the_link():
         return list(data.glob(f"ledger/*-{recovery.json['fingerprint'][:16]}.segment"))

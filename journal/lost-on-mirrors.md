@@ -8,11 +8,12 @@
 2. After a second loss, `--after` listed 397 payments of the first again, as `lost`, with exit 0. Their bank had paid them since.
 3. A mirror's log that ended in the middle of an entry gave exit 0, although a mirror writes only what is committed.
 4. Across a recovery, `--after` called unread what it had just listed from the earlier identity's log.
+5. The alarm about lost revocations missed one that lay before the gap. A model attacking that alarm found it.
 
 **Cause.** A mirror compares only the unbroken end of its log, and moves the rest aside, where the list did not look. A fix for that made
 `--after` read every log that was set aside, and cut each at this recovery's seqno, whichever recovery had ended it.
 
 **Fix.** `local/src/lost/listing.rs`. A branch takes in the files from before its gap, and the link that ended their identity judges them.
-The gap itself is still named, with exit 1. With `--after`, a noted branch ends where an earlier recovery ended it, and is named as left out.
+The search for revocations reads the same files. The gap itself is still named, with exit 1. With `--after`, a noted branch ends where an earlier recovery ended it, and is named as left out.
 
 **Tests.** `field/test_lost_on_mirrors.py`; each failed first.

@@ -1,6 +1,10 @@
 //! What a node held, and the service went on without. Nothing here is ever dropped.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    io,
+    ops::{Deref, Range},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use kedge_trust::{Epoch, Fingerprint, Seqno};
@@ -106,14 +110,14 @@ impl FileSource for LostLogs {
 }
 
 /// A data directory with one open segment that was moved or copied aside in place of its own.
-pub struct MovedLog {
-    directory: Arc<dyn FileSource>,
-    name: SegmentName,
+pub struct MovedLog<D> {
+    directory: D,
+    pub name: SegmentName,
     file: String,
 }
 
-impl MovedLog {
-    pub fn list(directory: &Arc<dyn FileSource>) -> Result<Vec<Self>> {
+impl<D: Deref<Target: FileSource> + Clone> MovedLog<D> {
+    pub fn list(directory: &D) -> Result<Vec<Self>> {
         let moved = |(file, _): (String, u64)| {
             let (name, copy) = file.rsplit_once('.')?;
             let name = SegmentName::parse(name).filter(|_| copy.parse::<u64>().is_ok())?;
@@ -129,7 +133,7 @@ impl MovedLog {
     }
 }
 
-impl FileSource for MovedLog {
+impl<D: Deref<Target: FileSource> + Send + Sync> FileSource for MovedLog<D> {
     fn label(&self) -> String {
         format!("{}/{SET_ASIDE}", self.directory.label())
     }

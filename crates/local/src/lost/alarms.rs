@@ -6,7 +6,7 @@
 
 use kedge_books::{Change, Directory};
 use kedge_rules::ended;
-use kedge_store::{Disk, FileSource, LostBranch, Result, Tail, read_note, write_note};
+use kedge_store::{Disk, Error, FileSource, LostBranch, Result, Tail, read_note, write_note};
 use kedge_trust::{Fingerprint, Link};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -152,7 +152,8 @@ fn search(disk: &dyn FileSource, branch: &LostBranch, found: &mut Vec<Revocation
     let Some(log) = Tail::read(disk, &branch.identity)? else {
         return Ok(());
     };
-    listing::read_after(disk, &log, branch.after, |_, block| {
+    let (before_gap, unread) = listing::before_gap(disk, branch, &log)?;
+    listing::read_after(disk, (&before_gap, &log), branch.after, |_, block| {
         for (seqno, change) in changes_of(block) {
             let Some((of, is_revoked)) = subject(&change).filter(|_| seqno > branch.after) else {
                 continue;
@@ -164,8 +165,9 @@ fn search(disk: &dyn FileSource, branch: &LostBranch, found: &mut Vec<Revocation
                 None => {}
             }
         }
-        Ok(())
-    })
+        Ok::<_, Error>(())
+    })?;
+    unread.map_or(Ok(()), Err)
 }
 
 /// Whom `change` lists or revokes, and whether it revokes.

@@ -108,22 +108,18 @@ impl Listing {
         // Damage hides how far a log went. That of today's identity was mended from other nodes.
         let today = HighWaterMark::read(&*disk)?.map(|mark| mark.identity);
         let has_ended = |name: &SegmentName| !today.is_some_and(|it| name.is_open_under(&it));
-        let mut files = Vec::new();
         for source in with_moved_logs(&disk)? {
             for name in SegmentName::list_open(&*source)?
                 .into_iter()
                 .filter(has_ended)
             {
-                let read = Tail::of_file(&*source, &name.to_string());
-                let tail = listing.note_damage(&*source, read)?;
-                files.extend(tail.into_iter().flat_map(|tail| tail.segments));
+                listing.note_damage(&*source, Tail::of_file(&*source, &name.to_string()))?;
             }
         }
         let known = known_on(&*disk)?;
         for log in &mut listing.logs {
-            if is_a_mirrors(&*disk) {
-                log.reach_before_gap(&files);
-            }
+            // What cannot be read has just been named.
+            (log.before_gap, _) = before_gap(&*disk, &log.branch, &log.tail)?;
             let ends = links_after(&log.branch.identity, &known, &*disk);
             log.judge_noted(ends.first().copied().filter(|_| ends.len() == 1))?;
         }
@@ -369,20 +365,6 @@ fn line_from<'a>(link: Option<&'a Link>, known: &'a [Identity]) -> Vec<&'a Link>
 }
 
 impl Log {
-    /// Takes those of a mirror's `files` that lie before a gap in this log.
-    fn reach_before_gap(&mut self, files: &[OpenSegment]) {
-        let identity = self.branch.identity;
-        let seqnos = self.branch.after.next()..=self.tail.head().start.seqno();
-        let is_before = |file: &&OpenSegment| {
-            let last = file.entries.iter().rev().find_map(Entry::block);
-            file.head.key.fingerprint() == identity
-                && last.is_some_and(|block| seqnos.contains(&block.last()))
-        };
-        self.before_gap = files.iter().filter(is_before).cloned().collect();
-        (self.before_gap).sort_by_key(|file| (file.head.first(), Reverse(file.entries.len())));
-        self.before_gap.dedup_by_key(|file| file.head.first());
-    }
-
     /// Adds the doubts that the node's own comparison left out. `link` ended the identity.
     ///
     /// A mirror never compared what lies before a gap, so only the link shows that to be lost.
@@ -434,24 +416,60 @@ impl Log {
         mut each: impl FnMut(Fingerprint, &Block) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
         let LostBranch { after, last, .. } = self.branch;
-        let mut each = |identity, block: &Block| match block.first <= last {
+        let each = |identity, block: &Block| match block.first <= last {
             true => each(identity, block),
             false => Ok(()),
         };
-        for file in &self.before_gap {
-            give_after(after, (&file.head, &file.entries), &mut each)?;
-        }
-        read_after(&*self.source, &self.tail, after, each)
+        read_after(&*self.source, (&self.before_gap, &self.tail), after, each)
     }
+}
+
+/// The files of `branch` that a mirror has moved aside, in order, since a gap parts them from `tail`.
+/// Also gives why one of them cannot be read to its end.
+pub(super) fn before_gap(
+    disk: &dyn FileSource,
+    branch: &LostBranch,
+    tail: &Tail,
+) -> Result<(Vec<OpenSegment>, Option<Error>)> {
+    let (mut files, mut unread) = (Vec::new(), None);
+    let is_before = |moved: &&MovedLog<_>| {
+        moved.name.is_open_under(&branch.identity) && moved.name.first() < tail.head().first()
+    };
+    let moved = MovedLog::list(&disk)?;
+    for moved in moved
+        .iter()
+        .filter(is_before)
+        .filter(|_| is_a_mirrors(disk))
+    {
+        match Tail::of_file(moved, &moved.name.to_string()) {
+            Ok(read) => {
+                let damage = read.damage.map(|it| Error::damaged(&it.file, it.detail));
+                unread = unread.or(damage);
+                files.extend(read.segments);
+            }
+            Err(error) => unread = Some(error),
+        }
+    }
+    let seqnos = branch.after.next()..=tail.head().start.seqno();
+    files.retain(|file| {
+        let last = file.entries.iter().rev().find_map(Entry::block);
+        last.is_some_and(|block| seqnos.contains(&block.last()))
+    });
+    files.sort_by_key(|file| (file.head.first(), Reverse(file.entries.len())));
+    files.dedup_by_key(|file| file.head.first());
+    Ok((files, unread))
 }
 
 /// See [`Log::read`].
 pub(super) fn read_after<E: From<Error>>(
     source: &dyn FileSource,
-    tail: &Tail,
+    (before_gap, tail): (&[OpenSegment], &Tail),
     after: Seqno,
     mut each: impl FnMut(Fingerprint, &Block) -> std::result::Result<(), E>,
 ) -> std::result::Result<(), E> {
+    for file in before_gap {
+        give_after(after, (&file.head, &file.entries), &mut each)?;
+    }
     let mut sealed = Vec::<Sealed>::new();
     let ancestry = Ancestry::list(source)?;
     while let head = sealed.last().map_or(tail.head(), Sealed::head)
