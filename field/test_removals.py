@@ -4,7 +4,9 @@ import signal
 import subprocess
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from rig import LONG, THREE, expect, kedge, program, require, sealed_ends, within
 
 
@@ -71,6 +73,26 @@ def test_the_service_itself_refuses_a_removal_that_leaves_too_few_disks(site):
     assert remove("replica4")[0] == 200
     assert remove("replica5")[0] == 200
     service.pay(1)
+
+
+def test_a_removal_is_judged_after_one_that_overtakes_it(site):
+    service = site.service(names=[f"replica{n}" for n in range(1, 7)])
+    leader = service.leader()
+    dark, first, second = [name for name in service.names if name != leader][:3]
+    service.signal(signal.SIGSTOP, dark)
+    service.pay(1)
+
+    def remove(name, headers=()):
+        changes = {"changes": [{"remove_replica": {"name": name}}]}
+        return service.call(leader, "/v1/directory", changes, "operator", headers)[0]
+
+    with ThreadPoolExecutor() as pool:
+        began, checked = time.monotonic(), pool.submit(remove, first)
+        time.sleep(0.2)
+        # The dark replica keeps the first one's roll waiting for a second.
+        if remove(second, {"Kedge-Force": "true"}) != 200 or time.monotonic() - began >= 1:
+            pytest.skip("the machine is too busy for one removal to overtake the other")
+        expect(checked.result() != 200, "a refusal", "two removals")
 
 
 def test_one_request_replaces_the_only_replica_of_a_site_that_is_needed(site):

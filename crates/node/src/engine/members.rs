@@ -158,15 +158,33 @@ impl Engine {
     /// Refuses `changes` after which one more restart could close the service until a recovery. A
     /// replica that they add counts, since none that works leaves before that one votes.
     pub async fn check_removals(&self, changes: &[Change]) -> Result<(), Refusal> {
-        // With too few sites nothing is confirmed, and the request may be the one to mend that.
-        let _ = self.catch_up().await;
-        let listed = self.core.directory.load_full();
-        let mut after = Directory::clone(&listed);
+        let current = async || {
+            // With too few sites nothing is confirmed, and the request may be the one to mend that.
+            let _ = self.catch_up().await;
+            self.core.directory.load_full()
+        };
+        let mut listed = current().await;
+        loop {
+            self.check_removals_from(&listed, changes).await?;
+            // Another removal may have been made while a dark replica kept the roll waiting.
+            let checked = std::mem::replace(&mut listed, current().await);
+            if checked.replicas().eq(listed.replicas()) {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn check_removals_from(
+        &self,
+        listed: &Directory,
+        changes: &[Change],
+    ) -> Result<(), Refusal> {
+        let mut after = listed.clone();
         for change in changes {
             let _the_leader_judges_that = after.apply(change);
         }
         let quorum = |of: &Directory| Quorum::new([by_id(of.replicas()).into_keys().collect()]);
-        let (now, next) = (quorum(&listed), quorum(&after));
+        let (now, next) = (quorum(listed), quorum(&after));
         let mut idle = Vec::from_iter(listed.replicas());
         for _ in 0..ROLLS_BEFORE_REFUSAL {
             let mut work = join_all(idle.iter().map(|it| is_cleared(self, it)))
