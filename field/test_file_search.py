@@ -1,14 +1,12 @@
 """The search by which `kedge pay --file` learns what a bank has sent: its cost, and its gaps."""
 
 import re
-from contextlib import closing
 from pathlib import Path
 
 import pytest
 from desk import REQUEST, Desk, a_week_later, code, expect_paid, invoices, payment_file
-from link import Link
-from rig import LONG, expect, free_port, release, require, sealed_ends, within
-from test_history_reads import ONE, is_indexed, payment, post, with_another_bank
+from rig import LONG, expect, release, require, sealed_ends, within
+from test_history_reads import ONE, is_indexed, pay_until_saved, payment, post, with_another_bank
 from test_times import clocks_off_by
 
 # More than two of the index's smallest nodes cover.
@@ -171,7 +169,7 @@ def test_a_service_that_is_not_upgraded_yet(site):
     expect_paid(service, len(rows))
 
 
-def with_archive_at_a_follower_only(site):
+def test_a_file_is_paid_while_only_a_follower_can_read_the_archive(site):
     archive, mount = site.dir / "archive", site.dir / "mount"
     archive.mkdir()
     mount.symlink_to(archive)
@@ -196,25 +194,6 @@ def with_archive_at_a_follower_only(site):
     service.stop("replica3")
     service.pay(1)
     service.start("replica3")
-    return service
-
-
-def test_a_bank_reads_what_only_a_distant_follower_can(site):
-    """The leader says that it leads again long before the follower's answer has come."""
-    service = with_archive_at_a_follower_only(site)
-    desk = Desk(site, service)
-    require(within(LONG, lambda: service.call("replica3", "/v1/transactions/5000")[0] == 200), "no")
-    leader = service.leader()
-    require(service.call(leader, "/v1/transactions/3000")[0] == 503, "the leader can read it")
-    with closing(Link(far := free_port(), service.ports["replica3"])) as link:
-        link.delay = 0.2
-        urls = ",".join(f"https://127.0.0.1:{port}" for port in (service.ports[leader], far))
-        done = desk.start("transaction", 3000, url=urls).outcome()
-    expect(done.ok, "the transaction", done.text[:500])
-
-
-def test_a_file_is_paid_while_only_a_follower_can_read_the_archive(site):
-    service = with_archive_at_a_follower_only(site)
     desk, words = Desk(site, service), ("--file", payment_file(site.dir / "day.csv", ["day"]))
     # The follower may not have caught up at first.
     expect(within(LONG, lambda: desk.pay(*words).ok), "a payment", "none")
@@ -227,9 +206,7 @@ def test_rot_beside_an_old_file_stops_that_file_alone(site):
     old, new = (("--file", payment_file(site.dir / it, invoices(5000, it))) for it in "ab")
     require(desk.pay(*old).ok, "the old file")
     post(service, [payment("A", "B", "after")] * 100)
-    ends = [post(service, [payment("A", "B")] * 8000) for _ in range(4)]
-    is_saved = lambda: (service.status("replica1").get("snapshot_seqno") or 0) > ends[0]  # noqa: E731
-    require(within(LONG, is_saved), "no later snapshot")
+    pay_until_saved(service, post(service, [payment("A", "B")] * 8000))
     with a_week_later(service):
         service.stop()
         segment = next(it for it in data.glob("ledger/*.segment") if b"a 2500" in it.read_bytes())

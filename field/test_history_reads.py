@@ -20,6 +20,16 @@ def payment(payer, payee, reference=""):
     return {"from": payer, "to": payee, "amount": 1, "currency": "EUR", "reference": reference}
 
 
+def pay_until_saved(service, seqno):
+    """Until a snapshot lies beyond it. A quiet ledger may skip one."""
+
+    def is_saved():
+        service.pay(1000)
+        return (service.status("replica1").get("snapshot_seqno") or 0) > seqno
+
+    require(within(LONG, is_saved), "no later snapshot")
+
+
 def open_accounts(service, bank, *ids):
     terms = {"bank": bank, "currency": "EUR", "credit_limit": 10**9}
     accounts = {"accounts": [{"id": one, **terms} for one in ids]}

@@ -11,4 +11,4 @@ Found by a model, testing the clients.
 
 **Cost.** If that node goes dark, the read waits up to 2 s longer. Writes are as they were.
 
-**Test.** `test_a_bank_reads_what_only_a_distant_follower_can`.
+**Test.** `a_slow_read_is_not_given_up_for_a_leader_that_has_refused_it`. Two attempts at a smaller test on real processes passed without the fix, and were dropped. The finder's script passes with it.

@@ -10,8 +10,11 @@ Found by a model, attacking the fixes to `kedge pay`.
 read. It is this file's if its rows are equal, and hash to its name. If it was cut short the hash cannot be checked, so the file is refused with the
 number that finishes it, and a warning that it may be another's.
 
-**Cost.** One more call for each file. A bank that sent files with 0.3.0 also makes one search of all history for each, which reads whatever is not indexed yet.
+A model that attacked this found two gaps: a run whose padding lay only in the part that was not sent, and a file in history that cannot be read. Any run that was cut short
+now counts, and so does a hole that holds a request of such a channel.
 
-**What is left.** That search is not made on a replica of 0.3.0, and passes over history that cannot be read. Refusing there would stop every file of the bank for good.
+**Cost.** One more call for each file. A bank that sent files with 0.3.0 also makes one search of all history for each, which reads whatever is not indexed yet, and one for each such channel and hole.
+
+**What is left.** That search is not made on a replica of 0.3.0, where it would read all of the bank's history for each file.
 
 **Tests.** `field/test_files_of_0_3_0.py`.

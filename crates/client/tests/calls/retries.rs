@@ -127,3 +127,27 @@ async fn a_feed_with_endless_patience_outlasts_a_failure() {
         .feed(Default::default());
     assert!(timeout(Duration::from_secs(1), feed.next()).await.is_err());
 }
+
+/// A follower that a busy machine keeps silent is rightly left, so it may take several rounds.
+#[tokio::test]
+async fn a_slow_read_is_not_given_up_for_a_leader_that_has_refused_it() {
+    for _ in 0..10 {
+        let stage = Stage::new(2).await;
+        let (leader, follower) = (&stage.nodes[0], &stage.nodes[1]);
+        leader.script.lock().leads = Some(1);
+        leader.script.lock().is_unable = true;
+        follower.script.lock().is_plain = true;
+        follower.stalled.send_replace(Some("a"));
+        let bank = stage.bank("a").with_patience(Duration::MAX);
+        let reading = tokio::spawn(async move { bank.sequence("gw").await });
+        until(|| follower.script.lock().reads > 0).await;
+        let asked = leader.script.lock().statuses;
+        until(|| leader.script.lock().statuses > asked + 100).await;
+        follower.stalled.send_replace(None);
+        assert_eq!(reading.await.unwrap().unwrap(), 7);
+        if leader.script.lock().reads > 0 && follower.script.lock().reads == 1 {
+            return;
+        }
+    }
+    panic!("the follower's read was given up each time");
+}

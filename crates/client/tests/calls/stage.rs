@@ -57,6 +57,11 @@ pub struct Script {
     pub names: Option<Checkpoint>,
     /// Whether it answers about the state with no checkpoint, and revokes no key meanwhile.
     pub is_plain: bool,
+    /// Whether it refuses every read.
+    pub is_unable: bool,
+    /// How many reads have arrived, and how often it was asked for its status.
+    pub reads: usize,
+    pub statuses: usize,
     /// Its answer to `GET /v1/checkpoint`.
     pub proves: Option<SignedCheckpoint>,
     /// Its answer to `GET /v1/succession`.
@@ -185,6 +190,7 @@ impl Node {
 #[async_trait]
 impl Service for Node {
     fn status(&self) -> Status {
+        self.script.lock().statuses += 1;
         let leads = self.script.lock().leads;
         let role = leads.map_or(Role::Follower, |_| Role::Leader);
         let status = Status::starting("node", role, Fingerprint([0; 32]));
@@ -245,6 +251,10 @@ impl Service for Node {
 
     /// Like a node that learns, while it confirms the read, that every key was revoked.
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        self.script.lock().reads += 1;
+        if self.script.lock().is_unable {
+            return Err(Refusal::catching_up("it cannot read that"));
+        }
         if let Principal::Bank(bank) = caller {
             self.stall(&bank).await;
         }

@@ -79,9 +79,10 @@ impl<'a> Reader<'a> {
                 return Ok(());
             }
             if end.can_search {
-                let mut found = respelled::channels(self.client, self.requests).await?;
+                let (mut found, holes) = respelled::channels(self.client, self.requests).await?;
                 found.retain(|it| self.record.channels.iter().all(|own| own.name != it.name));
                 self.record.channels.extend(found);
+                (self.record.unread).extend(holes.iter().map(|it| it.first..=it.last));
             }
         }
         if let Some(begun) = self.beginning(asked).await?

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use kedge_books::RecordedPayment;
-use kedge_client::wire::{PaymentResult, SearchRequest};
+use kedge_client::wire::{PaymentResult, SearchRequest, Unread};
 use kedge_client::{Client, Error, Payment};
 use kedge_history::FILE_CHANNELS;
 use kedge_trust::Time;
@@ -20,14 +20,18 @@ pub fn channel_of(rows: impl Iterator<Item = Payment>) -> String {
     format!("{FILE_CHANNELS}{}", hash_of(rows))
 }
 
-/// The channels of such files that have all of these `requests`, or were cut short after some.
-pub async fn channels(client: &Client, requests: &[&[Payment]]) -> Result<Vec<Channel>, Error> {
+/// The channels of such files that have all of these `requests`, or were cut short after some;
+/// and the holes that may hide one.
+pub async fn channels(
+    client: &Client,
+    requests: &[&[Payment]],
+) -> Result<(Vec<Channel>, Vec<Unread>), Error> {
     let listed = client.channels().await?.into_iter();
     let is_hash = |text: &str| text.len() == 32 && hex::decode(text).is_ok();
     let former = listed.filter(|it| it.channel.strip_prefix(FILE_CHANNELS).is_some_and(is_hash));
     let former = HashMap::<_, _>::from_iter(former.map(|it| (it.channel, it.sequence)));
     if former.is_empty() {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     }
     let probes = search::probes(requests[0].len()).map(|at| compared(requests[0][at].clone()));
     let probes = HashSet::<_>::from_iter(probes);
@@ -43,14 +47,25 @@ pub async fn channels(client: &Client, requests: &[&[Payment]]) -> Result<Vec<Ch
             first.1.insert(compared(sent.payment()));
         }
     };
-    search::find(client, [which], &Span::Since(Time::UNSET), &mut note).await?;
+    let (all, mut hiding) = (Span::Since(Time::UNSET), Vec::new());
+    let rows = requests.iter().copied().flatten().cloned().map(compared);
+    for hole in search::find(client, [which], &all, &mut note).await? {
+        let rows = HashSet::<_>::from_iter(rows.clone());
+        let is_own = |row| rows.contains(&compared(row));
+        for (name, last) in &former {
+            if !search::has_none_in(client, (name, *last), &all, hole, is_own).await? {
+                hiding.push(hole);
+                break;
+            }
+        }
+    }
     let mut found = Vec::new();
     for (name, (time, _)) in alike.into_iter().filter(|it| it.1.1.is_superset(&probes)) {
         let (last, since) = (former[&name], Span::Since(time.unwrap_or(Time::UNSET)));
         let holds = holds(client, (&name, last), &since, requests).await?;
         found.extend(holds.map(|holds| Channel { name, last, holds }));
     }
-    Ok(found)
+    Ok((found, hiding))
 }
 
 /// What the channel has, unless that is another file.
@@ -69,11 +84,9 @@ async fn holds(
         }
         sent.extend(rows.into_values());
     }
-    let is_respelled = sent.iter().zip(requests.iter().copied().flatten());
-    let is_respelled = is_respelled.into_iter().any(|(theirs, own)| theirs != own);
     let is_whole = channel_of(sent.into_iter()) == name;
     Ok(match last < requests.len() as u64 {
-        true => (is_respelled && !is_whole).then_some(Holds::OneAlike),
+        true => (!is_whole).then_some(Holds::OneAlike),
         false => is_whole.then_some(Holds::ThisFile),
     })
 }
