@@ -7,7 +7,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from rig import LONG, THREE, expect, kedge, program, require, sealed_ends, within
+from rig import LONG, THREE, expect, free_port, kedge, program, require, sealed_ends, within
 
 
 def service_keys(service, name):
@@ -72,6 +72,22 @@ def test_the_service_itself_refuses_a_removal_that_leaves_too_few_disks(site):
     assert remove("replica4", **{"Kedge-Force": "true"})[0] == 200
     assert remove("replica4")[0] == 200
     assert remove("replica5")[0] == 200
+    service.pay(1)
+
+
+def test_calling_a_replacement_off_does_not_let_the_old_replica_go_unchecked(site):
+    service = site.service(names=[f"replica{n}" for n in range(1, 6)])
+    service.kill("replica5")
+    service.pay(1)
+    newcomer = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
+
+    def change(*changes):
+        return service.ask("/v1/directory", {"changes": changes}, "operator", LONG)
+
+    replaced = change({"add_replica": newcomer}, {"remove_replica": {"name": "replica4"}})
+    require(replaced[0] == 200, replaced)
+    called_off = change({"remove_replica": {"name": "new"}})
+    expect(called_off[0] == 400, "a refusal", called_off)
     service.pay(1)
 
 

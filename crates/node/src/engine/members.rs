@@ -185,14 +185,22 @@ impl Engine {
         }
         let quorum = |of: &Directory| Quorum::new([by_id(of.replicas()).into_keys().collect()]);
         let (now, next) = (quorum(listed), quorum(&after));
-        let mut idle = Vec::from_iter(listed.replicas());
+        if next == now {
+            return Ok(());
+        }
+        // One that is no longer listed still votes while it waits for a newcomer, and leaves without it.
+        let (voters, members) = (self.log_summary().quorum, self.membership().members);
+        let voting = members.iter().filter(|(id, _)| voters.contains(id));
+        let asked = by_id(voting.map(|(_, voter)| voter).chain(listed.replicas()));
+        let mut idle = Vec::from_iter(asked.into_values());
         for _ in 0..ROLLS_BEFORE_REFUSAL {
             let mut work = join_all(idle.iter().map(|it| is_cleared(self, it)))
                 .await
                 .into_iter();
             idle.retain(|_| work.next() == Some(false));
             let works = |id: &ReplicaId| idle.iter().all(|it| ReplicaId::of(&it.key) != *id);
-            if idle.is_empty() || !removal::leaves_too_few_disks(&now, &next, works) {
+            let leaves_too_few = |from| removal::leaves_too_few_disks(from, &next, works);
+            if idle.is_empty() || !(leaves_too_few(&now) || leaves_too_few(&voters)) {
                 return Ok(());
             }
         }
