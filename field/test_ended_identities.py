@@ -131,22 +131,31 @@ def test_a_new_plan_gives_notice_of_what_the_killed_one_ended(site):
     expect_shut(service, *THREE)
 
 
-def test_a_successor_that_two_operators_have_abandoned_stays_shut(site):
+@pytest.mark.parametrize("recoveries", [1, 2])
+def test_a_successor_that_two_operators_have_abandoned_stays_shut(site, recoveries):
     service, archive = archived_service(site, **TWO_OPERATORS)
     first = shutil.copy(service.identity, site.dir / "first.pem")
     service.kill(*THREE)
     recover_elsewhere(service, archive, is_approved=True)
-    service.identity = shutil.copy(service.office / "service.pem", site.dir / "second.pem")
-    second = service.status("spare1")["fingerprint"]
+    service.identity = service.office / "service.pem"
+    abandoned = [service.status("spare1")["fingerprint"]]
+    if recoveries == 2:
+        recover_approved(service, "--onto", ",".join(NEW))
+        require(
+            within(LONG, lambda: service.status("spare1").get("opening_archived")), "no opening"
+        )
+        abandoned.append(service.status("spare1")["fingerprint"])
+    service.identity = shutil.copy(service.identity, site.dir / "last.pem")
     service.kill(*NEW)
     add_clean_machines(service)
-    flags = ("--identity", first, "--supersede", second, "--onto", ",".join(CLEAN))
+    flags = ["--identity", first, "--onto", ",".join(CLEAN)]
+    flags += [f"--supersede={identity}" for identity in abandoned]
     last = service.recover("--dry-run", *flags).json["error"]["last"]
     dry_run, plan = planned(service, "--accept-loss-after", last, *flags)
     require(dry_run.ok, dry_run)
     recovery = service.recover("--identity", first, "--approved", plan)
     require(recovery.ok, recovery)
-    require(within(LONG, (archive / f"kedge-archive-ended-{second}").exists), "no notice")
+    require(within(LONG, (archive / f"kedge-archive-ended-{abandoned[-1]}").exists), "no notice")
     service.kill(*CLEAN)
     expect_shut(service, *NEW)
 

@@ -176,3 +176,30 @@ def test_a_backlog_that_the_archive_lacks_is_taken_from_the_mirror_or_named(site
         service.start(*THREE)
         for done in (service.recover("--dry-run"), service.recover_as_advised()):
             expect(done.names(f"seqnos {first_missing} to "), "the hole to be named", done.text)
+
+
+def rot(segment):
+    """Flips a bit among its first transactions."""
+    content = bytearray(segment.read_bytes())
+    content[len(content) // 3] ^= 1
+    segment.unlink()
+    segment.write_bytes(content)
+
+
+def test_a_mirror_that_could_fill_a_gap_after_rot_does_not_stop_a_recovery(site):
+    service = mirrored(site, snapshot_every=200)
+    for _ in range(20):
+        service.pay(250)
+        await_mirror(service)
+
+    def is_cut():
+        return (service.status("replica1").get("snapshot_seqno") or 0) > service.seqno - 500
+
+    require(within(LONG, is_cut), "no snapshot")
+    backup = service.back_up(site.dir / "backup")
+    lose_replicas(service)
+    segments = sorted(backup.glob("ledger/*.segment"))
+    segments[5].unlink()
+    rot(segments[2])
+    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    expect_all_kept(service)

@@ -20,7 +20,8 @@ from operators import (
     settle,
     warnings,
 )
-from rig import LONG, SAMPLE, THREE, empty, expect, kedge, require, sealed_ends, within
+from rig import LONG, SAMPLE, THREE, empty, expect, kedge, known_issue, require, sealed_ends, within
+from test_mirror_disasters import rot
 
 
 def back_up(site, service):
@@ -237,7 +238,8 @@ def test_newest_certificate_recovers_although_the_archive_missed_its_opening(sit
     require(within(LONG, service.is_archived), "the archive did not catch up")
 
 
-def test_a_full_replay_that_lacks_a_segment_is_refused_before_the_fence(site):
+def with_old_segments(site):
+    """A stopped service, and each replica's copy of its first segment."""
     service = site.service()
     service.pay(3500)
 
@@ -246,11 +248,30 @@ def test_a_full_replay_that_lacks_a_segment_is_refused_before_the_fence(site):
 
     require(within(LONG, lambda: all(map(has_snapshot, THREE))), "no snapshot")
     service.stop()
-    for name in THREE:
-        min(service.data(name).glob("ledger/*.segment")).unlink()
+    return service, [min(service.data(name).glob("ledger/*.segment")) for name in THREE]
+
+
+def test_a_full_replay_that_lacks_a_segment_is_refused_before_the_fence(site):
+    service, copies = with_old_segments(site)
+    for copy in copies:
+        copy.unlink()
     service.start()
     service.pay(1)
     for flags in (["--dry-run"], []):
         refused = service.recover("--full-replay", *flags)
         expect(not refused.ok and refused.names("leave out --full-replay"), "a refusal", refused)
     expect(service.try_to_pay(seconds=LONG), "a service that still pays", "a closed one")
+
+
+@known_issue("a full replay finds rot inside a segment only behind its fence")
+def test_a_full_replay_that_meets_rot_leaves_the_service_open(site):
+    service, copies = with_old_segments(site)
+    for copy in copies:
+        rot(copy)
+    service.start()
+    service.pay(1)
+    refused = service.recover("--full-replay")
+    require(not refused.ok and refused.names("leave out --full-replay"), refused)
+    is_open = service.try_to_pay(seconds=10)
+    require(service.recover().ok and service.try_to_pay(seconds=LONG), "no way on")
+    expect(is_open, "a service that still pays", "a closed one")

@@ -18,4 +18,7 @@ still be found wrongly if a dry run was made while they served, and less than 15
 Letting a stale machine take a peer's word for the operators was tried on paper. One operator with one stolen replica could then fence
 the rest with no approval.
 
+**Not fixed:** rot inside an old segment still stops `--full-replay` only behind the fence, since finding it is the replay itself. The
+refusal says to leave the flag out.
+
 **Cost.** The first dry run of a disaster finds no bank's payments.

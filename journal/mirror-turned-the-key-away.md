@@ -12,6 +12,6 @@ brought the revoked key back.
 `--accept-loss` plans nothing. `--accept-loss-after` still goes on, with a warning, so a mirror that lies or lags blocks nothing for good.
 It is judged by the command alone, and so needs nothing new of a mirror.
 
-**Cost.** A mirror that dies in mid-call, or has missed the key's admission, gets the same words.
+**Cost.** A mirror that dies in mid-call, has lost its disk, or has missed the key's admission, gets the same words.
 
 **Test.** `test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead`.

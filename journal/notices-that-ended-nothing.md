@@ -7,14 +7,15 @@ lost replicas returned, could read the archive, and settled payments. The tests 
 | --- | --- | --- |
 | A second loss was accepted before the archive was back | a node kept one notice | it keeps all. So does the operator's note on each identity, from which the next recovery hands them on |
 | A run was killed once it had published, and a new plan finished it | that plan, and so its notice, is for the unopened identity | the notice is signed before the certificate is published, and kept in that note |
-| Two operators abandoned a successor | its replicas wanted a plan for their own identity | one that supersedes it by name will do, one version back |
+| Two operators abandoned a successor | its replicas wanted a plan for their own identity | one that supersedes it by name will do. Allowing for one version was tried first, and failed for a successor's successor |
 | The lost replicas started just before the archive's mount, under `banks_follow = "approved"` | their own reopening moved the version on, so the plan had lapsed | a replica notes the version at each approved change, and judges a notice by that. A reopening counts once the archive has shown no notice for an hour |
 
 Counting the reopening at the first read that finds no notice was tried on paper. It fails when the archive returns for both sides at
 once, since the new replicas try only once a minute.
 
 **Cost.** For an hour after a reopening, one operator who can write to the archive and holds an approved plan that was never run can
-close the service. Under `lossless` that was always so. Any approved change ends it. Each node reads one file a minute for each identity
+close the service. Under `lossless` that was always so. Any approved change ends it. A plan that abandons an identity by name serves so until that
+identity is recovered, or its signers are replaced. Each node reads one file a minute for each identity
 that was ever taken for lost, and writes `notice-version` after each approved change. No test waits out the hour.
 
 ## If the lost part revoked the signer, or made the plan lapse

@@ -12,7 +12,9 @@
 | The dry run said that banks would follow an unsigned step that had opened, unreported | it looked at such a step only while it was unopened | the note decides, as it does for the run |
 | On replicas of 0.3.0, a new plan published the recorded identity and was refused as used | that release lets only the same plan through | the dry run refuses, and names `--supersede`, which banks follow |
 
-A gap that follows an older one is filled only if some snapshot lies between them, since the longer log needs a state to start from.
+A gap that follows an older one is filled only if some snapshot lies between them, since the longer log needs a state to start from. A model, attacking
+the fix, found that rot before the gap then stopped a recovery which a later snapshot would have carried. So the search restores the longer
+log before it takes it.
 
 **Not fixed:** a mirror's log from before the last recovery fills nothing. What a recovery restores and seals is one epoch's log, and there
 was no time to make it take several. The hole is named; with no snapshot beyond it, the recovery is refused. `test_a_mirrors_log_of_an_earlier_identity_fills_a_hole` is expected to fail.

@@ -224,12 +224,18 @@ fn without_gaps(
     let firsts = LazyCell::new(|| gaps_to_fill(sources, tail.head()));
     let wanted = |oldest| firsts.iter().copied().find(|first| *first >= oldest);
     let mirrors = search.mirrors.sources.iter().filter(|_| search.fills_gaps);
+    // It needs an earlier state than `tail` does, and a fault on the way there must not stop the recovery.
+    let restores = |log: &Tail| {
+        let restored = restore(sources, trusted.0, log, &Options::default());
+        restored.is_ok_and(|it| it.check_keepable().is_ok() && it.finish(log).is_ok())
+    };
     let mut longest: Option<Tail> = None;
     for mirror in mirrors {
         let log = longest.as_ref().unwrap_or(tail).clone();
         let reached = log.head().first();
         let wanted = |oldest| wanted(oldest).filter(|first| *first < reached);
-        longest = Mirrored::reach_back(&**mirror, trusted, log, wanted).or(longest);
+        let longer = Mirrored::reach_back(&**mirror, trusted, log, wanted);
+        longest = longer.filter(restores).or(longest);
     }
     longest
 }

@@ -87,6 +87,25 @@ impl Restored {
         Ok(())
     }
 
+    /// Reads whole each segment that [`Self::keep`] would copy to an empty disk. The restore itself may
+    /// have read only a part.
+    pub(crate) fn check_keepable(&self) -> Result<(), Error> {
+        let StateOrigin {
+            ledger,
+            jump,
+            crossed_from,
+            ..
+        } = &self.origin;
+        let reader = &ledger.reader;
+        let locate = |name: &SegmentName| reader.segment(&ledger.top, name.first()).ok();
+        let mut jumped = jump.segments.values().filter_map(locate);
+        jumped.try_for_each(|segment| best_file(reader, &segment).map(drop))?;
+        for next in ledger.segments_after(*crossed_from) {
+            best_file(reader, &next?.segment)?;
+        }
+        Ok(())
+    }
+
     /// [`Self::keep`] for the snapshot alone.
     pub fn keep_snapshot(
         &self,

@@ -29,16 +29,12 @@ impl Served {
         (operators, threshold): (&BTreeSet<Fingerprint>, &Threshold),
     ) -> bool {
         let is_approved = |plan: &Proposal| {
-            // A plan that abandons a successor is for its parent, from whose version the opening moved on.
+            // A plan that abandons a successor is for an ancestor, whose version says nothing of this one's.
             let abandons =
                 matches!(&plan.plan, Plan::Recovery(it) if it.supersedes.contains(identity));
-            let version = threshold.version.saturating_sub(abandons.into());
-            let then = Threshold {
-                version,
-                ..*threshold
-            };
-            (plan.identity == *identity || abandons)
-                && approvals::check_version(plan, Subject::Same, (&then, false)).is_ok()
+            let is_current = plan.identity == *identity
+                && approvals::check_version(plan, Subject::Same, (threshold, false)).is_ok();
+            (is_current || abandons)
                 && approvals::approved(Some(plan), Subject::Same, (operators, threshold)).is_ok()
         };
         self.notice.statement.ended.contains(identity)
@@ -142,7 +138,7 @@ mod tests {
             Plan::Recovery(plan)
         };
         assert!(with(OTHER, 4, abandons, &[2, 3]));
-        assert!(!with(OTHER, 3, abandons, &[2, 3]));
+        assert!(with(OTHER, 3, abandons, &[2, 3]));
         assert!(!with(OTHER, 4, abandons, &[2]));
     }
 }

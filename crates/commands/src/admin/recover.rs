@@ -355,8 +355,16 @@ impl Recovery {
         let earlier = self.published.before(&self.plan.anchor.fingerprint());
         let lacks_ledger = refusal.is(Code::UnknownIdentity) || refusal.is(Code::LedgerDamaged);
         // Only the replay may have lacked something, and going back would abandon a sound identity.
-        let is_plain = refused.loss.is_none() && !self.plan.choices.full_replay;
-        if !lacks_ledger || !is_plain || !earlier.exists() {
+        if self.plan.choices.full_replay
+            && refusal.is(Code::LedgerDamaged)
+            && refused.loss.is_none()
+        {
+            let message = format!(
+                "{refusal}.\nA full replay needs every segment. Put them back, or leave out --full-replay"
+            );
+            return Refusal::new(refusal.code, message).into();
+        }
+        if !lacks_ledger || refused.loss.is_some() || !earlier.exists() {
             return refused;
         }
         let message = format!(

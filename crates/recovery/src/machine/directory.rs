@@ -75,10 +75,7 @@ impl Machine {
                 .refused(Obstacle::Damaged)
                 .filter(|_| must_replay)
             {
-                let message = format!(
-                    "{why}.\nA full replay needs every segment. Put them back, or leave out --full-replay"
-                );
-                return Err(Refusal::new(why.code, message).into());
+                return Err(why.clone().into());
             }
             // Any other failure may be this one disk's, which the others can make up for.
             let denial = rehearsals.refused(Obstacle::Receipt);

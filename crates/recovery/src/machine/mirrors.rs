@@ -121,7 +121,8 @@ impl Machine {
             format!(
                 "{}{more}: this mirror RUNS, but does not answer this key. It may know that the key is \
                  revoked, and hold later payments. Put another operator's `certificate` and `key` in \
-                 operator.toml, and try again",
+                 operator.toml, and try again. If it answers none, as when it has lost its disk, go on \
+                 without it by naming the seqno with --accept-loss-after",
                 names(all.into_iter().take(MOST_NAMED))
             )
         })

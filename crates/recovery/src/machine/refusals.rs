@@ -107,8 +107,8 @@ impl Machine {
         }
         let message = format!(
             "{} missed changes to the operators, and would refuse to be fenced without the approval \
-             of those from before. Stop each until the service is open. One that has only been given a \
-             backup can be started with --hold instead",
+             of those from before. Stop each until the service is open. If one holds history that is \
+             needed, first put a `kedge backup` of it on a clean machine, and start that with --hold",
             names(stale)
         );
         Err(Refusal::new(Code::NotApproved, message))
