@@ -96,13 +96,14 @@ def test_the_unfinished_end_of_a_mirrors_log_is_named(site):
     after = service.seqno
     service.pay(5)
     await_mirror(service)
-    require(within(LONG, (service.data("mirror1") / "commit").exists), "it has synced nothing")
+    require(within(LONG, (service.data("mirror1") / "known").exists), "it has noted nothing")
     service.stop()
     segment = open_segment(service.data("mirror1"))
     content = segment.read_bytes()
     segment.write_bytes(content[: content.rindex(b"EUR")])
     done, listed = lost_after(service.data("mirror1"), after)
     expect(not done.ok and listed == 0, "a failure", done)
+    expect((done := lost(service.data("mirror1"))[0]).ok, "nothing to be set aside", done)
 
 
 def test_a_mirror_with_the_shortest_segments_goes_on_across_a_recovery(site):

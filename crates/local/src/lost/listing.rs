@@ -253,6 +253,9 @@ impl Listing {
                     if matches!(&next, Some(Ok(next)) if next.head().start.seqno() <= after) {
                         tail.damage = None;
                     }
+                    // A mirror writes only what is committed, so even an unfinished write hides some.
+                    let torn = tail.torn.clone().filter(|_| is_a_mirrors(source));
+                    tail.damage = tail.damage.take().or(torn);
                 }
                 stretches.extend(self.note_damage(source, read)?);
             }
@@ -283,12 +286,7 @@ impl Listing {
     /// Gives as much of a log as could be read.
     fn note_damage(&mut self, source: &dyn FileSource, read: Result<Tail>) -> Result<Option<Tail>> {
         let (tail, damage) = match read {
-            Ok(tail) => {
-                // A mirror writes only what is committed, so even an unfinished write hides some.
-                let torn = tail.torn.as_ref().filter(|_| is_a_mirrors(source));
-                let damage = tail.damage.as_ref().or(torn).map(ToString::to_string);
-                (Some(tail), damage)
-            }
+            Ok(tail) => (Some(tail.clone()), tail.damage.map(|it| it.to_string())),
             Err(damage @ Error::Damaged { .. }) => (None, Some(damage.to_string())),
             // A running node has sealed it.
             Err(error) if error.is_not_found() => (None, None),
@@ -338,8 +336,11 @@ fn links_after<'a>(
     opened.filter_map(|it| it.link.as_ref()).collect()
 }
 
+/// A mirror writes its note `known` as it joins, and [`COMMIT`] only once it has synced its log.
 fn is_a_mirrors(disk: &dyn FileSource) -> bool {
-    disk.read(COMMIT, 0..1).is_ok()
+    [COMMIT, "known"]
+        .iter()
+        .any(|name| disk.read(name, 0..1).is_ok())
 }
 
 fn with_moved_logs(disk: &Arc<dyn FileSource>) -> Result<Vec<Arc<dyn FileSource>>> {
