@@ -1,7 +1,8 @@
 """Rot in an acknowledged block never passes for a write that a power cut left unfinished."""
 
 import pytest
-from rig import LONG, expect, open_segment, require, within
+from rig import LONG, expect, known_issue, open_segment, require, within
+from test_mirror_disasters import await_mirror, mirrored
 
 NUL = "\0"
 # With one of the first two lengths, some reference fills a sector exactly.
@@ -43,3 +44,19 @@ def test_no_reference_makes_rot_pass_for_an_unfinished_write(site, references):
 
     require(within(LONG, said), "it says nothing")
     expect(not service.is_current("replica1"), "it to stay shut", service.status("replica1"))
+
+
+@known_issue("on a mirror's disk, rot in a last block with NULs reads as an unfinished write")
+def test_nor_does_one_in_a_mirrors_log(site):
+    service = mirrored(site)
+    service.pay(200, NUL * 1024)
+    await_mirror(service)
+    service.stop()
+    segment = open_segment(service.data("mirror1"))
+    log = bytearray(segment.read_bytes())
+    log[last_long_frame(log).start + 5000] ^= 1
+    segment.write_bytes(log)
+
+    drill = service.offline("rehearse", service.data("mirror1"))
+    assert drill.names("log_torn") or drill.names("ledger_damaged")
+    expect(drill.names("ledger_damaged"), "ledger_damaged", drill)

@@ -16,4 +16,6 @@
 **Fix.** `local/src/lost/listing.rs`. A branch takes in the files from before its gap, and the link that ended their identity judges them.
 The search for revocations reads the same files. The gap itself is still named, with exit 1. With `--after`, a noted branch ends where an earlier recovery ended it, and is named as left out.
 
+At first a torn end was named without `--after` too, so that a mirror's power cut made the command fail for good. A model attacking the fix found that.
+
 **Tests.** `field/test_lost_on_mirrors.py`; each failed first.

@@ -73,4 +73,6 @@ sector, such as 1 empty block in 256.
 
 A last entry whose final sector is zeroed after it was synced reads as torn, and so do a file that is
 cut short and zeros among the last entries, which no block yet signs as committed. No reader can know better. That disk has been rolled back, which the protocol allows for.
-A log that an earlier release wrote has no note until this one has opened it, nor has a copy of `ledger/` alone.
+A log that an earlier release wrote has no note until this one has opened it, nor has a copy of `ledger/` alone. Nor has a mirror, which
+acknowledges nothing: a model that attacked the fix got `log_torn` from `rehearse` there, in place of a refusal. Taking all of a mirror's zeros for
+damage would make `kedge lost` fail after its power cuts, so that stays a known issue.
