@@ -263,3 +263,18 @@ def test_a_single_payment_with_a_mistyped_number(service, desk, flags):
         done = desk.pay(*ONE, *flags, "--sequence", typed)
         expect(done.names("Check its digits"), "a refusal that leads to no new payment", done)
     expect_paid(service, 1)
+
+
+def test_two_losses_that_each_take_the_same_request_of_a_named_channel(site):
+    storm, words = Storm(site, 0), (*ONE, "--channel", "desk")
+    desk = storm.desks[0]
+    require(desk.pay(*words).ok, "request 2, which is kept")
+    backup = storm.service.back_up(site.dir / "first")
+    earlier = [advice(desk.pay(*words).text) for _ in range(2)]
+    storm.lose(backup)
+    backup = storm.service.back_up(site.dir / "second")
+    later = advice(desk.pay(*words).text)
+    require(later[1][-8:] == earlier[1][1][-8:], "both to be request 4")
+    storm.lose(backup)
+    require(all(desk.pay(*words, *flags).ok for flags in earlier), "the first two to be sent")
+    expect_paid(storm.service, 3 + desk.pay(*words, *later).ok)

@@ -18,7 +18,7 @@ cell was no fix, for the same reason. It costs a `'` in text such as `a; -5`. Th
 end. RFC 4180 allows that, and so do editors and any program that joins its lines. The bytes are the same, so a reader must refuse
 both or neither.
 
-Both are refused, with the advice to end the last line, if that cell could mean something else: an amount, an account, a reference, or any cell of a new account.
+Both are refused, with the advice to end the last line, if that cell could mean something else: an amount, an account, a reference, or any cell of an account. A last `"` excuses only a cell that began with one; a model that attacked this cut a file after an inch mark.
 
 References were let through at first, because files are often saved so, and the right money moves. But the row is then another: when the whole
 file comes, that row is paid again. A refusal costs a line end, and a program that joins its lines must be changed once. The tests are

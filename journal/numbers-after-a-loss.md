@@ -11,6 +11,9 @@ Found by a model, attacking the fixes to `kedge pay`.
 with a rejected payment, which can now be searched for. A rerun under a later identity is refused if a lower number has been used up since its own ended.
 Otherwise no other command can hold it, and it reports or sends as before.
 
+A model that attacked this had two losses each take a request 4, and ran both again. So a rerun is also refused if its own identity's note was lost
+(`test_two_losses_that_each_take_the_same_request_of_a_named_channel`).
+
 Lanes had the same fault once a bank had 256 and used them again. Each epoch now has lanes of its own, sixteen epochs in turn.
 
 | tried on paper | why not |

@@ -85,7 +85,7 @@ impl Row for AccountChange {
         ("credit_limit", Cell::Amount),
         ("frozen", Cell::YesOrNo),
     ];
-    const NEVER_CUT: &[&str] = &["id", "credit_limit"];
+    const NEVER_CUT: &[&str] = &["id", "credit_limit", "frozen"];
 
     fn check(&self) -> anyhow::Result<()> {
         Ok(AccountChange::check(self)?)
@@ -304,10 +304,13 @@ fn check_is_ended<T: Row>(
     raw: &str,
 ) -> anyhow::Result<()> {
     if let (Some(Some((name, _))), Some(cell)) = (columns.last(), record.get(columns.len() - 1)) {
+        // An inch mark in a cell with no quotes closes nothing.
+        let is_closed = match cell.trim_end().ends_with('"') {
+            true => raw.trim_end().ends_with("\"\"\""),
+            false => raw.trim_end().ends_with('"'),
+        };
         ensure!(
-            !T::NEVER_CUT.contains(name)
-                || raw.ends_with(['\r', '\n'])
-                || raw.trim_end().ends_with('"'),
+            !T::NEVER_CUT.contains(name) || raw.ends_with(['\r', '\n']) || is_closed,
             "the file stops in the column {name}, at {}, so it may have been cut short. If it is \
              whole, end its last line, as by pressing Enter there",
             quoted(cell)
@@ -462,7 +465,7 @@ mod tests {
     fn a_cell_is_never_read_in_part() {
         for file in [
             "from,to,currency,amount\r\nA,B,EUR,1250\r\n",
-            "from,to,amount,currency,reference\nA,B,1,EUR,invoice 1250\n",
+            "from,to,amount,currency,reference\nA,B,1,EUR,monitor 27\" wide\n",
             "amount,currency,from,to\n1,EUR,A,B12\n",
             "amount;currency;to;from\r1;EUR;\"B\";A12\r",
         ] {

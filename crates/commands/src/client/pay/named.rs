@@ -6,7 +6,7 @@
 //!
 //! Under each identity, the first command on a channel [uses up](desk::void) a number, and all
 //! others come after that. So a number is still its payment's unless a lower one has been used up
-//! since its identity ended.
+//! since its identity ended, or none under that identity was kept.
 
 use kedge_books::RecordedPayment;
 use kedge_client::wire::{PaymentResult, SearchRequest};
@@ -59,22 +59,34 @@ impl Named {
         let Some(ended) = recoveries.get(began.map_or(0, |at| at + 1)) else {
             return Ok(false);
         };
-        let (reference, mut is_lost) = (desk::void_reference(channel), false);
+        let (reference, began) = (
+            desk::void_reference(channel),
+            began.map(|at| &recoveries[at]),
+        );
         let which = SearchRequest {
             references: vec![reference.clone()],
             ..SearchRequest::default()
         };
+        let mut last_void = None;
         let mut note = |sent: &RecordedPayment, result: PaymentResult| {
-            is_lost |= (&*sent.channel, &sent.reference) == (channel, &reference)
+            if (&*sent.channel, &sent.reference) == (channel, &reference)
                 && sent.sequence < self.sequence
-                && result.seqno > ended.last;
+            {
+                last_void = last_void.max(Some(result.seqno));
+            }
         };
-        let since = Span::Since(ended.time.unwrap_or(Time::UNSET));
+        let since = Span::Since(began.unwrap_or(ended).time.unwrap_or(Time::UNSET));
         let unread = search::find(client, [which], &since, &mut note).await?;
-        match unread.iter().find(|hole| hole.last > ended.last) {
-            Some(hole) if !is_lost => Err(search::unknown(hole)),
-            _ => Ok(is_lost),
+        if last_void > Some(ended.last) {
+            return Ok(true);
         }
+        if let Some(hole) = unread.iter().find(|hole| hole.last > ended.last) {
+            return Err(search::unknown(hole));
+        }
+        // Two losses each take a request 4. An earlier identity's is sent again, and is not this one.
+        Ok(began.is_some_and(|began| {
+            last_void <= Some(began.last) && unread.iter().all(|hole| hole.last <= began.last)
+        }))
     }
 }
 

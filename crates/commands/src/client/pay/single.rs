@@ -75,8 +75,11 @@ impl Single<'_> {
                 // Another desk, or a killed command, may hold the next number for an equal payment.
                 None => {
                     let next = self.client.sequence(channel).await? + 1;
-                    own = (desk::void(self.client, channel, next).await?).then_some(next + 1);
                     identity = self.client.anchor().fingerprint();
+                    let is_won = desk::void(self.client, channel, next).await?;
+                    // A number counts only under the identity that used up the one before.
+                    let is_same = self.client.anchor().fingerprint() == identity;
+                    own = (is_won && is_same).then_some(next + 1);
                     continue;
                 }
             };
