@@ -100,6 +100,8 @@ Each test failed on the commit before its fix.
 | No file is paid for five days after an upgrade from 0.1.0 | `a_file_is_paid_once_just_after_the_upgrade_from_format_1` | `bad_request` |
 | Any user of a machine can read its ledger and backups | `no_other_user_of_the_machine_can_read_a_nodes_ledger_or_its_backup` | Mode 0755 |
 
+The simulation's checks of disasters, late writes and faults that stay are in [their own entry](simulated-disasters.md#the-checks-seen-to-fail).
+
 ## Tests that had been loosened
 
 | test | what it had come to allow | now |

@@ -7,7 +7,7 @@ use kedge_api::query::{HistoryQuery, Query, StateQuery};
 use kedge_api::service::Service;
 use kedge_books::{Principal, Transaction};
 use kedge_protocol::Refusal;
-use kedge_recovery::Plan;
+use kedge_recovery::{Plan, Preview, Refused, dry_run};
 use kedge_restore::{Options, Progress, Report, Sources, own_log, restore, write_sidecars};
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Disk, FileSource, MemoryDisk};
@@ -17,7 +17,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::tampering;
-use crate::world::{SECOND, WAIT_TIMEOUT, World};
+use crate::world::{Outcome, Process, SECOND, TICK, WAIT_TIMEOUT, World};
 
 impl World {
     /// Ends every fault, and starts every machine with the newest certificate.
@@ -41,7 +41,20 @@ impl World {
             world.operator.result(run).is_some()
         });
         assert!(has_ended, "the recover command hangs\n{}", self.describe());
-        self.operator.result(run).cloned().expect("it has ended")
+        let result = self.operator.result(run).expect("it has ended");
+        result.cloned().map_err(Refusal::clone)
+    }
+
+    pub fn dry_run(&mut self, plan: &Plan) -> Result<Preview, Refused> {
+        let process = Process::new(self.random.random());
+        let mut task = process.spawn(dry_run(plan.clone(), self.net.port(self.operator.key)));
+        loop {
+            process.run_for(TICK);
+            self.step();
+            if let Outcome::Done(answer) = task.outcome() {
+                return answer;
+            }
+        }
     }
 
     /// Mends everything, runs an interrupted recovery again, and checks the outcome.
@@ -89,10 +102,9 @@ impl World {
     /// Waits until the replicas in the directory all vote, are open and hold all history.
     fn until_whole(&mut self) -> Vec<usize> {
         let everyone = Vec::from_iter(0..self.machines.len());
-        let listing = self.ask(&everyone, Query::State(StateQuery::Directory));
         let Listing {
             replicas, as_of, ..
-        } = serde_json::from_slice(&listing).unwrap();
+        } = self.directory(&everyone);
         let is_listed = |place: &usize| replicas.contains(&self.machines[*place].member);
         let places: Vec<_> = everyone.into_iter().filter(is_listed).collect();
         self.until_open(places.clone());
@@ -112,6 +124,10 @@ impl World {
             },
         );
         places
+    }
+
+    pub fn directory(&mut self, places: &[usize]) -> Listing {
+        serde_json::from_slice(&self.ask(places, Query::State(StateQuery::Directory))).unwrap()
     }
 
     fn ask(&mut self, places: &[usize], query: Query) -> bytes::Bytes {

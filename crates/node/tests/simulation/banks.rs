@@ -66,6 +66,7 @@ pub struct Banks {
     payers: Vec<Payer>,
     readers: Vec<Reader>,
     is_paying: bool,
+    is_halted: bool,
 }
 
 /// One caller's wait for one answer, and its rest before the next.
@@ -115,6 +116,7 @@ impl Banks {
             payers: (0..BANKS).map(payer).collect(),
             readers: (0..2).map(reader).collect(),
             is_paying: false,
+            is_halted: false,
         }
     }
 
@@ -132,7 +134,40 @@ impl Banks {
     }
 
     pub fn resume(&mut self) {
-        self.is_paying = true;
+        (self.is_paying, self.is_halted) = (true, false);
+    }
+
+    /// Sends nothing more, not even what is in doubt.
+    pub fn halt(&mut self) {
+        (self.is_paying, self.is_halted) = (false, true);
+    }
+
+    pub fn awaits_nothing(&self) -> bool {
+        (self.payers.iter()).all(|payer| payer.line.task.is_none())
+            && (self.readers.iter()).all(|reader| reader.line.task.is_none())
+    }
+
+    /// Checks that `ledger` bears out all that the halted banks were told up to `kept`, and makes it
+    /// their record. What they were told beyond that may be lost.
+    pub fn reconcile(&mut self, ledger: &[Transaction], kept: Seqno) {
+        for transaction in ledger.iter().filter(|it| it.seqno <= kept) {
+            let is_in_doubt = |payer: &Payer| {
+                transaction.payment().is_some_and(|payment| {
+                    payer.is_in_doubt
+                        && payment.bank == bank_name(payer.bank)
+                        && payment.sequence == payer.sequence + 1
+                })
+            };
+            if self.payers.iter().any(is_in_doubt) {
+                self.record.note_acknowledged(transaction.clone());
+            }
+        }
+        self.record.forget_after(kept);
+        (self.record).check(&ledger[..ledger.len().min(kept.0 as usize)]);
+        for payer in &mut self.payers {
+            (payer.sequence, payer.is_in_doubt) = (0, false);
+        }
+        ledger.iter().for_each(|it| self.remember(it.clone()));
     }
 
     /// Begins no new request. Those in doubt are still sent again.
@@ -186,7 +221,9 @@ impl Banks {
         for payer in &mut self.payers {
             if let Some(reply) = payer.line.poll(now, random) {
                 payer.take(reply, record);
-            } else if payer.line.is_ready(now) && (self.is_paying || payer.is_in_doubt) {
+            } else if payer.line.is_ready(now)
+                && (self.is_paying || (payer.is_in_doubt && !self.is_halted))
+            {
                 payer.send(now, pick(random), random);
             }
         }

@@ -37,6 +37,16 @@ impl Record {
         self.note(transaction);
     }
 
+    pub fn forget_after(&mut self, kept: Seqno) {
+        self.transactions.retain(|seqno, _| *seqno <= kept);
+        self.acknowledged.retain(|seqno| *seqno <= kept);
+        self.balances.retain(|seqno, _| *seqno <= kept);
+        // Even a kept transaction's receipt may rest on a root that is lost.
+        if kept < Seqno(u64::MAX) {
+            self.receipts.clear();
+        }
+    }
+
     pub fn note(&mut self, transaction: Transaction) {
         let earlier = self.transactions.entry(transaction.seqno);
         let earlier = earlier.or_insert_with(|| transaction.clone());

@@ -3,6 +3,7 @@
 //! Kills, power losses, pauses, partitions, full disks, wrong clocks, rival recoveries and
 //! tampering with snapshots are unlimited. Only what makes a disk forget is rationed.
 
+mod disasters;
 mod faults;
 mod latecomers;
 mod standing;

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use kedge_api::service::Service;
 use kedge_books::Change;
-use kedge_recovery::{Following, Milestone, Plan, Preview, Refused, dry_run};
+use kedge_recovery::{Following, Milestone, Plan, Preview};
 use kedge_trust::{Code, Completeness, Pins, Route, Seqno};
 use rand::Rng;
 
@@ -13,23 +13,11 @@ use super::approvals::{approvers, with_approvals};
 use super::sites::four_sites;
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{Outcome, Process, SECOND, Shape, TICK, World};
+use crate::world::{SECOND, Shape, TICK, World};
 
 const FEW_SEEDS: Range<u64> = 0..4;
 
 impl World {
-    pub(super) fn dry_run(&mut self, plan: &Plan) -> Result<Preview, Refused> {
-        let process = Process::new(self.random.random());
-        let mut task = process.spawn(dry_run(plan.clone(), self.net.port(self.operator.key)));
-        loop {
-            process.run_for(TICK);
-            self.step();
-            if let Outcome::Done(answer) = task.outcome() {
-                return answer;
-            }
-        }
-    }
-
     /// Gives `plan` with the loss that a dry run names, as two operators have approved it.
     fn approve_loss(&mut self, mut plan: Plan) -> (Plan, Preview) {
         let refused = self.dry_run(&plan).unwrap_err();

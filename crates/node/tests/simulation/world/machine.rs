@@ -12,14 +12,14 @@ use kedge_node::replica::Replica;
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
 use kedge_store::{Archive, MemoryDisk};
-use kedge_trust::{Anchor, Code, Time};
+use kedge_trust::{Anchor, Code, Fingerprint, Time};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
 
 use super::keys::{Certificate, MemoryVault};
-use super::network::{Listener, Net};
+use super::network::{Files, Listener, Net};
 use super::process::{Outcome, Process, Task};
 use super::{OPERATOR, TICK};
 
@@ -45,6 +45,10 @@ pub struct Machine {
     pub disk_delay: Duration,
     /// Whether the test has damaged or removed any of its snapshots or their files.
     pub is_tampered: bool,
+    /// Whether it stays off, whoever starts it.
+    pub is_shelved: bool,
+    /// The key in its `operator.pem`.
+    pub operator: Fingerprint,
     /// By how many milliseconds its time of day is wrong.
     clock_error: Arc<AtomicI64>,
     holds: bool,
@@ -76,6 +80,10 @@ struct Running {
     process: Process,
 }
 
+fn files_of(replica: Arc<Replica>) -> Files {
+    Arc::new(move |key, call| replica.answer_in_place(key, call))
+}
+
 impl Machine {
     pub fn new(member: Member, anchor: Anchor, surroundings: Surroundings, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
@@ -88,6 +96,8 @@ impl Machine {
             clock_rate: TICK,
             disk_delay: Duration::ZERO,
             is_tampered: false,
+            is_shelved: false,
+            operator: OPERATOR,
             clock_error: Arc::default(),
             holds: false,
             surroundings,
@@ -100,9 +110,12 @@ impl Machine {
     /// Starts the replica, or lets it go on if it is paused.
     pub fn start(&mut self) {
         let _span = self.span();
+        if self.is_shelved {
+            return;
+        }
         if let Some(running) = &mut self.running {
             (self.surroundings.net)
-                .answer_for_files(self.member.key, Some(running.replica.clone()));
+                .answer_for_files(self.member.key, Some(files_of(running.replica.clone())));
             return running
                 .paused
                 .take()
@@ -116,7 +129,7 @@ impl Machine {
             self.member.key,
             Some(Listener {
                 accept,
-                replica: Some(replica.clone()),
+                files: Some(files_of(replica.clone())),
             }),
         );
         let (serving, failing) = (replica.clone(), replica.clone());
@@ -164,7 +177,7 @@ impl Machine {
                 .spki()
                 .to_vec(),
             hosts: vec![self.member.name.clone()],
-            operator: OPERATOR,
+            operator: self.operator,
             other_operators: Vec::new(),
             peers: members
                 .into_iter()
@@ -208,7 +221,7 @@ impl Machine {
             self.member.key,
             Some(Listener {
                 accept,
-                replica: None,
+                files: None,
             }),
         );
         process.spawn(work);
@@ -244,6 +257,11 @@ impl Machine {
         self.disk = self.disk.power_loss();
         let silence = Duration::from_millis(self.random.random_range(0..4000));
         self.surroundings.net.sever(self.member.key, silence);
+    }
+
+    pub fn shelve(&mut self) {
+        self.lose_power();
+        self.is_shelved = true;
     }
 
     pub fn pause(&mut self) {

@@ -5,6 +5,7 @@
 
 mod keys;
 mod machine;
+mod mirror;
 mod network;
 mod operator;
 mod process;
@@ -25,7 +26,7 @@ use rand::{Rng, SeedableRng};
 
 pub use machine::Machine;
 pub use network::Net;
-pub use operator::{Operator, Run};
+pub use operator::{Ending, Operator, Run};
 pub use process::{Outcome, Process, Task};
 
 use crate::banks::{self, Banks};
@@ -76,6 +77,7 @@ pub struct World {
     pub random: StdRng,
     pub net: Net,
     pub machines: Vec<Machine>,
+    pub mirror: Option<mirror::Mirror>,
     pub archive: Option<MemoryDisk>,
     pub operator: Operator,
     pub banks: Banks,
@@ -87,6 +89,15 @@ pub struct World {
 impl World {
     /// Founds a cluster, and returns once all its replicas are open and the banks are paying.
     pub fn new(seed: u64, shape: Shape) -> Self {
+        Self::founded(seed, shape, false)
+    }
+
+    /// The same, but the further machines have never run, and do not.
+    pub fn with_shelved_spares(seed: u64, shape: Shape) -> Self {
+        Self::founded(seed, shape, true)
+    }
+
+    fn founded(seed: u64, shape: Shape, shelves_spares: bool) -> Self {
         tracing::info!("{shape:?}");
         let mut random = StdRng::seed_from_u64(seed);
         slow_down_blocking_work(random.random(), shape.disk_time);
@@ -113,6 +124,7 @@ impl World {
         for (machine, seed) in world.machines.iter_mut().zip(seeds) {
             machine.own_seed = seed;
         }
+        (world.machines[shape.replicas..].iter_mut()).for_each(|it| it.is_shelved = shelves_spares);
         world.found(&signer, &genesis, shape);
         world
     }
@@ -144,6 +156,7 @@ impl World {
             operator: Operator::new(anchor, members, net.clone(), random.random()),
             banks: Banks::new(random.random()),
             clerks: None,
+            mirror: None,
             archive,
             net,
             random,
@@ -182,6 +195,7 @@ impl World {
         let _span = tracing::info_span!("", "{:.3}", self.now.as_secs_f64()).entered();
         self.net.deliver(self.now);
         self.machines.iter_mut().for_each(Machine::step);
+        self.mirror.iter().for_each(mirror::Mirror::step);
         self.operator.step();
         self.banks.step(self.now, &self.machines);
         if let Some(clerks) = &mut self.clerks {
@@ -307,7 +321,7 @@ impl World {
         let side = self.keys(side);
         let everyone = self.machines.iter().map(|machine| machine.member.key);
         let rest: Vec<_> = everyone
-            .chain([OPERATOR])
+            .chain([OPERATOR, self.operator.key])
             .filter(|key| !side.contains(key))
             .collect();
         self.block(&side, &rest);

@@ -13,9 +13,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use kedge_books::Member;
-use kedge_node::replica::Replica;
 use kedge_peer::{Network, Stream};
-use kedge_protocol::Call;
+use kedge_protocol::{Call, FileCall, Reply};
 use kedge_trust::Fingerprint;
 use parking_lot::Mutex;
 use rand::rngs::{SmallRng, StdRng};
@@ -26,11 +25,13 @@ use tokio::sync::mpsc;
 /// From one key to another.
 pub type Route = (Fingerprint, Fingerprint);
 
+pub type Files = Arc<dyn Fn(Fingerprint, FileCall) -> Reply + Send + Sync>;
+
 /// A running node, as the network sees it.
 pub struct Listener {
     pub accept: mpsc::UnboundedSender<(Fingerprint, Stream)>,
     /// Who answers calls for files: nobody, while the process is paused.
-    pub replica: Option<Arc<Replica>>,
+    pub files: Option<Files>,
 }
 
 #[derive(Clone)]
@@ -46,6 +47,8 @@ struct Wires {
     blocked: BTreeSet<Route>,
     /// Along these no connection is made, though one that was made the other way carries replies.
     barred: BTreeSet<Route>,
+    /// The machines that, while they do not listen, do not even refuse a connection.
+    dark: BTreeSet<Fingerprint>,
     loses_calls: bool,
     listeners: BTreeMap<Fingerprint, Listener>,
     /// Pipes `2n` and `2n + 1` are the two directions of one connection.
@@ -77,6 +80,7 @@ impl Net {
             distances: BTreeMap::new(),
             blocked,
             barred: BTreeSet::new(),
+            dark: BTreeSet::new(),
             loses_calls: false,
             listeners,
             pipes,
@@ -100,9 +104,9 @@ impl Net {
         };
     }
 
-    pub fn answer_for_files(&self, key: Fingerprint, replica: Option<Arc<Replica>>) {
+    pub fn answer_for_files(&self, key: Fingerprint, files: Option<Files>) {
         if let Some(listener) = self.0.lock().listeners.get_mut(&key) {
-            listener.replica = replica;
+            listener.files = files;
         }
     }
 
@@ -125,6 +129,10 @@ impl Net {
     /// Holds back all that belongs to calls along `routes`, as a firewall does for a port.
     pub fn bar_calls(&self, routes: impl IntoIterator<Item = Route>) {
         self.0.lock().barred.extend(routes);
+    }
+
+    pub fn darken(&self, key: Fingerprint) {
+        self.0.lock().dark.insert(key);
     }
 
     /// Until the network heals, one call for files in 50 is lost.
@@ -201,7 +209,9 @@ impl Pipe {
 
 impl Wires {
     fn is_open(&self, (from, to): Route) -> bool {
-        !self.barred.contains(&(from, to))
+        let is_dark = self.dark.contains(&to) && !self.listeners.contains_key(&to);
+        !is_dark
+            && !self.barred.contains(&(from, to))
             && !self.blocked.contains(&(from, to))
             && !self.blocked.contains(&(to, from))
     }
@@ -274,7 +284,7 @@ impl Network for Port {
         call: &dyn Fn() -> Vec<u8>,
     ) -> Option<io::Result<Vec<u8>>> {
         let call = call();
-        let replica = {
+        let files = {
             let wires = self.net.0.lock();
             // Calls come from several threads, so the dice may not depend on their order.
             let mut dice = DefaultHasher::new();
@@ -282,12 +292,12 @@ impl Network for Port {
             let is_lost = wires.loses_calls && dice.finish().is_multiple_of(50);
             let arrives = wires.is_open((self.key, peer.key)) && !is_lost;
             let listener = wires.listeners.get(&peer.key).filter(|_| arrives);
-            listener.and_then(|listener| listener.replica.clone())
+            listener.and_then(|listener| listener.files.clone())
         };
         let Ok(Call::Files(call)) = postcard::from_bytes(&call) else {
             panic!("only files are read in place");
         };
-        let reply = replica.map(|replica| replica.answer_in_place(self.key, call));
+        let reply = files.map(|files| files(self.key, call));
         let reply = reply.map(|reply| postcard::to_stdvec(&reply).unwrap());
         Some(reply.ok_or(io::ErrorKind::HostUnreachable.into()))
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_recovery::{self as recovery, Choices, Milestone, Plan};
+use kedge_recovery::{self as recovery, Choices, Milestone, Plan, Refused};
 use kedge_restore::Report;
 use kedge_trust::{Anchor, Code, Fingerprint};
 use parking_lot::Mutex;
@@ -34,11 +34,13 @@ pub struct Operator {
 #[derive(Clone, Copy)]
 pub struct Run(usize);
 
+pub type Ending = Result<recovery::Outcome, Refused>;
+
 struct Command {
-    running: Option<(Task<Result<Report, Refusal>>, Process)>,
+    running: Option<(Task<Ending>, Process)>,
     passed: Arc<Mutex<Vec<Milestone>>>,
     dies_after: Option<Milestone>,
-    result: Option<Result<Report, Refusal>>,
+    ending: Option<Ending>,
     /// Whether another command ran at the same time.
     has_rival: bool,
 }
@@ -86,10 +88,8 @@ impl Operator {
         });
         let (network, certificate) = (self.net.port(self.key), self.certificate.clone());
         let process = Process::new(self.random.random());
-        let task = process.spawn(async move {
-            let outcome = recovery::recover(plan, network, &*certificate).await;
-            Ok(outcome.map_err(|why| why.refusal)?.report)
-        });
+        let task =
+            process.spawn(async move { recovery::recover(plan, network, &*certificate).await });
         let has_rival = self.is_busy();
         for rival in self
             .commands
@@ -103,7 +103,7 @@ impl Operator {
             running: Some((task, process)),
             passed,
             dies_after,
-            result: None,
+            ending: None,
             has_rival,
         });
         Run(self.commands.len() - 1)
@@ -126,13 +126,24 @@ impl Operator {
     }
 
     /// How the command ended, unless it is running or was killed.
-    pub fn result(&self, run: Run) -> Option<&Result<Report, Refusal>> {
-        self.commands[run.0].result.as_ref()
+    pub fn ending(&self, run: Run) -> Option<&Ending> {
+        self.commands[run.0].ending.as_ref()
+    }
+
+    /// The same in short.
+    pub fn result(&self, run: Run) -> Option<Result<&Report, &Refusal>> {
+        let ending = self.ending(run)?.as_ref();
+        Some(ending.map(|it| &it.report).map_err(|why| &why.refusal))
+    }
+
+    /// Whether the command got as far as sending its fence.
+    pub fn has_fenced(&self, run: Run) -> bool {
+        !self.commands[run.0].passed.lock().is_empty()
     }
 
     /// How many commands ran to their end and opened a service.
     pub fn recoveries(&self) -> usize {
-        let opened = |command: &&Command| matches!(command.result, Some(Ok(_)));
+        let opened = |command: &&Command| matches!(command.ending, Some(Ok(_)));
         self.commands.iter().filter(opened).count()
     }
 
@@ -159,8 +170,8 @@ impl Command {
         };
         process.run_for(TICK);
         if let Outcome::Done(result) = task.outcome() {
-            tracing::info!("ends: {:?}", result.as_ref().map(|report| report.seqno));
-            let is_denied = |refusal: &Refusal| {
+            tracing::info!("ends: {:?}", result.as_ref().map(|it| it.report.seqno));
+            let is_denied = |Refused { refusal, .. }: &Refused| {
                 matches!(
                     refusal.code,
                     Code::ReceiptInvalid | Code::ReceiptNotInLedger
@@ -168,7 +179,7 @@ impl Command {
             };
             assert!(!result.as_ref().is_err_and(is_denied), "P1: {result:?}");
             let is_settled = result.is_ok() && !self.has_rival;
-            (self.running, self.result) = (None, Some(result));
+            (self.running, self.ending) = (None, Some(result));
             return is_settled;
         }
         if self
