@@ -16,7 +16,7 @@ from kedge_checker.clients import load
 from kedge_checker.clients.site import Site
 from kedge_checker.faults import sandbox
 from kedge_checker.judge import CHECKS, judge
-from kedge_checker.machines import timetable
+from kedge_checker.machines import one_machine, timetable
 from kedge_checker.machines.machine import Machine
 from kedge_checker.machines.office import Office, Settings
 from kedge_checker.record import Record, Stall, Writer
@@ -81,6 +81,16 @@ def _office(given: argparse.Namespace) -> int:
     return 0
 
 
+def _one_machine(given: argparse.Namespace) -> int:
+    _require_following()
+    if no_sandbox := sandbox.enter():
+        sys.exit(no_sandbox)
+    given.dir.mkdir(parents=True)
+    given.places, given.archive = one_machine.URLS, one_machine.ARCHIVE
+    one_machine.play(Settings(*(getattr(given, name) for name in Settings.__match_args__)))
+    return _verdict(given.dir, ["chains", "tampering", "alarms"])
+
+
 def _require_following() -> None:
     """Or the banks' clients would seem to fail, minutes later."""
     if CANNOT_FOLLOW:
@@ -99,8 +109,8 @@ def _path(text: str) -> Path:
 
 
 def _parser() -> argparse.ArgumentParser:
-    record, program, site, clients, timed, verdict = (
-        argparse.ArgumentParser(add_help=False) for _ in range(6)
+    record, program, site, clients, released, timed, budget, verdict = (
+        argparse.ArgumentParser(add_help=False) for _ in range(8)
     )
     record.add_argument("--dir", type=_path, required=True, help="the record's directory")
     program.add_argument("--kedge", type=_path, default="target/release/kedge", help="the program")
@@ -112,7 +122,8 @@ def _parser() -> argparse.ArgumentParser:
     clients.add_argument("--seed", type=int, default=1)
     timed.add_argument("--part", type=int, required=True, choices=timetable.PARTS)
     timed.add_argument("--begun", type=float, required=True, help="the part's Unix time")
-    timed.add_argument("--released", type=_path, required=True, help="the program of 0.1.0")
+    released.add_argument("--released", type=_path, required=True, help="the program of 0.1.0")
+    budget.add_argument("--disk-budget", default="2GB", metavar="SIZE")
     verdict.add_argument(
         "--without",
         nargs="+",
@@ -159,7 +170,7 @@ def _parser() -> argparse.ArgumentParser:
     listing.add_argument("part", type=int, choices=timetable.PARTS)
     listing.set_defaults(act=_timetable)
 
-    machine = add("machine", parents=[program, timed], help="be one node's machine")
+    machine = add("machine", parents=[program, released, timed], help="be one node's machine")
     machine.add_argument("--place", type=int, required=True)
     machine.add_argument("--home", type=_path, required=True, help="for the node's folder")
     machine.add_argument("--logs", type=_path, required=True)
@@ -167,11 +178,14 @@ def _parser() -> argparse.ArgumentParser:
     machine.add_argument("--on", metavar="ACT", help="after a power loss: do this, and go on")
     machine.set_defaults(act=_machine)
 
-    office = add("office", parents=[record, program, clients, timed], help="be operators and banks")
+    of_an_office = [record, program, released, clients, budget]
+    office = add("office", parents=[*of_an_office, timed], help="be operators and banks")
     office.add_argument("--places", nargs=14, required=True, metavar="URL")
     office.add_argument("--archive", required=True, metavar="PLACE")
-    office.add_argument("--disk-budget", default="2GB", metavar="SIZE")
     office.set_defaults(act=_office)
+
+    alone = add("one-machine", parents=of_an_office, help="play the whole timetable here, as root")
+    alone.set_defaults(act=_one_machine)
 
     judging = add("judge", parents=[record, verdict], help="compare a record with the promises")
     judging.set_defaults(act=lambda given: _verdict(given.dir, given.without))

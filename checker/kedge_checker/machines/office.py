@@ -23,8 +23,6 @@ from kedge_checker.program import Program
 from kedge_checker.record import Fault, PowerLoss, Restore, Writer
 
 ELSEWHERE = "the nodes are on other machines"
-COPIES = 2
-"""How many nodes, in turn, serve each stretch of the final ledger."""
 ONE_STRETCH_IN = 10
 
 
@@ -42,6 +40,9 @@ class Settings:
 
 
 class Office:
+    copies = 2
+    """How many nodes, in turn, serve each stretch of the final ledger."""
+
     def __init__(self, settings: Settings, part: int) -> None:
         home = settings.dir
         self._settings = settings
@@ -128,9 +129,7 @@ class Office:
         sleeper.fall_asleep(self._stage)
 
     def reread(self, after: str) -> None:
-        """All of it would take 90 s, and the next fault would not wait."""
-        site, program = self._service.site, self._service.program
-        reread(site, program, self._record, after, last_seqno(site), ONE_STRETCH_IN)
+        self._reread(after, last_seqno(self._service.site))
 
     def drill(self) -> None:
         impostors.drill_on_the_spares(self._stage)
@@ -185,7 +184,7 @@ class Office:
         os.kill(clients, signal.SIGTERM)
         command_line = Path(f"/proc/{clients}/cmdline")
         wait_for("the clients", lambda: not (command_line.exists() and command_line.read_bytes()))
-        collect(service.site, home, service.program, COPIES)
+        collect(service.site, home, service.program, self.copies)
 
     def hire_tellers(self) -> None:
         self._collected = last_seqno(self._service.site)
@@ -234,10 +233,12 @@ class Office:
         report = stage.operators.accept(after)
         service.look()
         total_loss.note(stage, paid, struck, after, report, self._collected)
-        reread(
-            *(service.site, service.program, self._record, total_loss.NAME, self._collected),
-            one_in=ONE_STRETCH_IN,
-        )
+        self._reread(total_loss.NAME, self._collected)
+
+    def _reread(self, after: str, last: int) -> None:
+        """All of it would take 90 s, and the next fault would not wait."""
+        site, program = self._service.site, self._service.program
+        reread(site, program, self._record, after, last, ONE_STRETCH_IN)
 
     def _recover(self, *flags: object) -> str:
         start = time.monotonic()
