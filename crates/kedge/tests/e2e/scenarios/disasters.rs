@@ -313,7 +313,12 @@ fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
         assert_eq!(refusal.code, "archive_unread", "{refusal:?}");
         assert!(!refusal.message.contains("--accept-loss"), "{refusal:?}");
     }
-    cluster.command(&accept).arg("--without-archive").ok();
+    // The crash may have come before the last commit was signed, and the offer is then lower.
+    let without = || cluster.command("recover --without-archive");
+    let offer = without().arg("--dry-run").refused().message;
+    let (_, after) = offer.rsplit_once("--accept-loss-after ").unwrap();
+    let report = without().with("--accept-loss-after", after.trim()).ok();
+    assert_eq!(report["seqno"], last);
     witness.check();
 }
 
