@@ -1,5 +1,7 @@
 //! The power fails everywhere in the instant that a change of keys or replicas is acknowledged.
 
+use std::time::Duration;
+
 use kedge_api::service::Service;
 use kedge_books::{Change, Reply, Request};
 use kedge_rules::safeguards::Safeguard;
@@ -110,7 +112,7 @@ fn leaving_a_safeguard_out_locks_the_operator_out_or_admits_the_removed_replica(
 
 /// A replica sleeps through its removal and a change of the operator's key, and then runs again.
 /// By the seed, one of the others' disks is left, or only the archive.
-fn recover_beside_a_removed_replica(seed: u64) -> Result<(), Code> {
+fn recover_beside_a_removed_replica(seed: u64, wait: Duration) -> Result<(), Code> {
     let shape = Shape {
         has_archive: true,
         ..Shape::of(4)
@@ -137,8 +139,9 @@ fn recover_beside_a_removed_replica(seed: u64) -> Result<(), Code> {
     world.cut_all_power();
     (seed as usize % 2..3).for_each(|place| world.machines[place].empty_disk());
     world.start_on_hold();
-    // Once a search has named it to the others, they vouch for the key, and it has nothing to veto.
-    world.run_for(SECOND);
+    if !wait.is_zero() {
+        world.run_for(wait);
+    }
 
     let plan = world.operator.plan();
     world.recover_with_loss(plan)?;
@@ -152,11 +155,14 @@ fn recover_beside_a_removed_replica(seed: u64) -> Result<(), Code> {
 #[test]
 fn a_removed_replica_that_still_runs_has_no_veto() {
     for_seeds(0..4, |seed| {
-        assert_eq!(recover_beside_a_removed_replica(seed), Ok(()));
+        for wait in [Duration::ZERO, SECOND] {
+            assert_eq!(recover_beside_a_removed_replica(seed, wait), Ok(()));
+        }
     });
     for_seeds(0..2, |seed| {
         Safeguard::RemovedReplicasHaveNoVeto.leave_out();
-        let outcome = recover_beside_a_removed_replica(seed);
+        // If a search names it to the others before it has started, they vouch for the key.
+        let outcome = recover_beside_a_removed_replica(seed, SECOND);
         assert_eq!(outcome, Err(Code::NotAdmitted));
     });
 }
