@@ -5,6 +5,7 @@ copy is all that the operator has.
 """
 
 import itertools
+import json
 import shutil
 import threading
 from contextlib import closing
@@ -62,6 +63,11 @@ class Bank:
         before = len(self.told)
         return within(LONG, lambda: self.halt or len(self.told) > before + 1)
 
+    def checkpoint(self):
+        """The last seqno that it had been told of when it halted."""
+        self._thread.join()
+        return json.loads((self.desk.dir / "service.pem.state").read_text())["checkpoint"]["seqno"]
+
     def _pay(self):
         with self.desk.client(patience=2) as client:
             channel = reference = None
@@ -86,6 +92,7 @@ def sample(site):
     service = site.service(names=names, archive=site.dir / "store", **APPROVALS)
     older = copy_office(service, "older")
     rotate_operator(service)
+    service.operators = directory(service)["operator"]
     service.new_key("late")
     change(service, "bank", "add", "late", service.office / "late.pem")
     service.operate(
@@ -105,6 +112,12 @@ def sample(site):
 
 def status(service, name):
     return service.call(name, "/v1/status", caller=LISTED_OPERATOR)[1]
+
+
+def commit_of(service, name):
+    commit = within(LONG, lambda: status(service, name).get("commit"))
+    require(commit, f"{name} gives no status")
+    return commit
 
 
 def use_a_listed_key(service):
@@ -132,19 +145,39 @@ def ledger(service):
     return found
 
 
-def every_bank_pays_and_has_lost_nothing(service, banks, before, held):
-    """`before` is what each bank had been told at the disaster, and a survivor `held` so much."""
+def every_bank_pays_and_has_lost_nothing(service, banks, held):
+    """A survivor `held` the ledger up to that seqno."""
     for bank in banks:
         expect(bank.pays_or_halts(), "a bank that pays", bank.last_error)
-    found = ledger(service)
-    for bank, told in zip(banks, before, strict=True):
-        lost = {seqno for reference, seqno in told.items() if found.get(reference) != [seqno]}
-        expect(all(seqno > held for seqno in lost), f"each payment up to {held}, once", lost)
-        expect(bool(bank.halt) == bool(lost), f"a halt only for a loss: {lost}", bank.halt)
+    told, found = [dict(bank.told) for bank in banks], ledger(service)
+    doubled = {reference for reference, seqnos in found.items() if reference and len(seqnos) > 1}
+    expect(not doubled, "no payment twice", doubled)
+    for bank, its in zip(banks, told, strict=True):
+        lost = {seqno for reference, seqno in its.items() if found.get(reference) != [seqno]}
+        expect(all(seqno > held for seqno in lost), f"each payment up to {held}", lost)
+        expect(bank.halt or not lost, "a halt at a loss", lost)
         if bank.halt:
+            expect(bank.checkpoint() > held, "no halt of a bank that lost nothing", bank.halt)
             bank.desk.accept(service)
             bank.start()
             expect(bank.pays_or_halts() and not bank.halt, "a bank that pays", bank.halt)
+
+
+def recover(service, banks, held, killed_after=None):
+    survivors = list(filter(service.is_running, service.names))
+    if survivors == MIRRORS:
+        add_clean_machines(service)
+    dry_run, plan = plan_as_advised(service)
+    if killed_after:
+        killed_recovery(service, killed_after, "--approved", plan)
+    recovery = service.recover("--approved", plan)
+    expect(recovery.ok, "a recovery", recovery)
+    said, done = ((loss_after(it), seats(it), it.json["following"]) for it in (dry_run, recovery))
+    expect(said == done, said, done)
+    expect(seats(recovery) <= {*survivors, *CLEAN}, "no seat for a lost machine", seats(recovery))
+    every_bank_pays_and_has_lost_nothing(service, banks, held)
+    operators = directory(service)["operator"]
+    expect(operators == service.operators, service.operators, operators)
 
 
 def test_a_lost_site_is_replaced_with_spares(sample):
@@ -153,10 +186,10 @@ def test_a_lost_site_is_replaced_with_spares(sample):
     use_a_listed_key(service)
     for lost, spare in zip(in_sites("north"), in_sites("south"), strict=True):
         change(service, "replica", "replace", lost, spare)
-    voters = status(service, "spare1")["voters"]
-    expect(set(voters) == set(in_sites("east", "west", "south")), "the spares' votes", voters)
-    told = [dict(bank.told) for bank in banks]
-    every_bank_pays_and_has_lost_nothing(service, banks, told, held=float("inf"))
+    due = set(in_sites("east", "west", "south"))
+    vote = within(LONG, lambda: set(status(service, "spare1").get("voters", [])) == due)
+    expect(vote, "the spares' votes", status(service, "spare1"))
+    every_bank_pays_and_has_lost_nothing(service, banks, held=float("inf"))
 
 
 @pytest.mark.parametrize("killed_after", STEPS)
@@ -167,23 +200,20 @@ def test_a_lost_site_is_replaced_with_spares(sample):
 )
 def test_a_recovery_ends_with_every_bank_paying(sample, sites, killed_after):
     service, banks = sample
-    lost, operators = in_sites(*sites), directory(service)["operator"]
-    service.kill(*lost)
-    survivors = [name for name in service.names if name not in lost]
-    held = max(status(service, name).get("commit", 0) for name in survivors)
-    if len(sites) == 2:  # Three sites had each payment.
-        held = float("inf")
-    if survivors == MIRRORS:
-        add_clean_machines(service)
-    dry_run, plan = plan_as_advised(service)
-    told = [dict(bank.told) for bank in banks]
-    if killed_after:
-        killed_recovery(service, killed_after, "--approved", plan)
-    recovery = service.recover("--approved", plan)
-    expect(recovery.ok, "a recovery", recovery)
-    said, done = ((loss_after(it), seats(it), it.json["following"]) for it in (dry_run, recovery))
-    expect(said == done, said, done)
-    expect(seats(recovery) <= {*survivors, *CLEAN}, "no seat for a lost machine", seats(recovery))
-    every_bank_pays_and_has_lost_nothing(service, banks, told, held)
-    after = directory(service)["operator"]
-    expect(after == operators, operators, after)
+    service.kill(*in_sites(*sites))
+    survivors = filter(service.is_running, service.names)
+    # Three sites had each payment.
+    held = float("inf") if len(sites) == 2 else max(commit_of(service, name) for name in survivors)
+    recover(service, banks, held, killed_after)
+
+
+def test_banks_whose_last_payments_no_mirror_had_halt_and_then_pay(sample):
+    service, banks = sample
+    held = max(commit_of(service, name) for name in MIRRORS)
+    service.stop(*MIRRORS)
+    require(all(bank.pays_or_halts() for bank in banks), "a bank does not pay")
+    service.kill(*SAMPLE)
+    service.start(*MIRRORS)
+    heard = within(LONG, lambda: all(status(service, name).get("role") for name in MIRRORS))
+    require(heard, "a mirror does not answer")
+    recover(service, banks, held)
