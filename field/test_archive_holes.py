@@ -67,13 +67,17 @@ def test_under_a_budget_a_replaced_disk_holds_the_state(site):
     service, archive = archived_service(site, snapshot_every=250, disk_budget="200GB")
     pay_into_archive(service, 2000)
 
-    def has_newest():
-        return (archive / f"snapshots/{max(sealed_ends(archive)):020}.snapshot").exists()
+    def newest_snapshot():
+        return max((int(it.stem) for it in archive.glob("snapshots/*.snapshot")), default=0)
 
     # The archive takes a snapshot only when the ledger has grown by a quarter since its last.
-    while not within(3, has_newest):
-        require(service.paid < 6000, "the archive lacks the newest snapshot")
-        pay_into_archive(service, 250)
+    while (held := newest_snapshot()) < (end := max(sealed_ends(archive))):
+        if end - held >= held // 4:
+            has_come = within(LONG, lambda held=held: newest_snapshot() > held)
+            require(has_come, "the archive lacks a snapshot that is due")
+        else:
+            require(service.paid < 6000, "the archive lacks the newest snapshot")
+            pay_into_archive(service, 250)
     service.stop("replica3")
     empty(service.data("replica3"))
     service.start("replica3")

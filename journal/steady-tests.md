@@ -50,4 +50,4 @@ patience for a call that must succeed. A second reader would have kept the old f
 
 `test_under_a_budget_a_replaced_disk_holds_the_state` waited in its set-up for the archive to take the newest snapshot, and once waited in vain.
 The archive takes one only when the ledger has grown by a quarter, so that depended on when it had taken the one before. The set-up now pays a
-segment at a time until the newest is there. What the test then requires is unchanged.
+segment at a time until one is due, and then waits for it. What the test then requires is unchanged.
