@@ -106,7 +106,8 @@ def test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead(site, way_
     service = mirrored(site, archive=archive, **APPROVALS)
     service.pay(100)
     await_archive(service)
-    service.prepare(*CLEAN)
+    # It stays empty, and so knows nothing against the key. That says nothing for it.
+    service.prepare(*CLEAN, "mirror2")
     older, before = copy_office(service, "older"), shutil.copytree(archive, site.dir / "before")
     revoked = rotate_operator(service)
     service.pay(300)
@@ -115,7 +116,8 @@ def test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead(site, way_
     shutil.rmtree(archive)
     before.rename(archive)
     put_office_back(service, older)
-    service.start(*CLEAN)
+    assert "mirror2" in (service.office / "operator.toml").read_text()
+    service.start(*CLEAN, "mirror2")
 
     def is_refused():
         dry_run = service.recover("--dry-run", "--plan", site.dir / "plan.json", "--accept-loss")
@@ -133,6 +135,20 @@ def test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead(site, way_
     recovery = service.recover("--approved", planned(service, "--accept-loss")[1])
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
     assert revoked not in directory(service)["operator"]
+
+
+def test_a_mirror_on_an_empty_disk_casts_no_doubt_on_the_key(site):
+    archive = site.dir / "store"
+    archive.mkdir()
+    service = mirrored(site, archive=archive, **APPROVALS)
+    service.pay(100)
+    await_archive(service)
+    lose_disks(service, *service.names)
+    dry_run, plan = planned(service, "--accept-loss")
+    expect(dry_run.ok and not dry_run.json["silent_mirrors"], "a plan", dry_run)
+    recovery = service.recover("--approved", plan)
+    expect(recovery.ok and not recovery.names("not_admitted"), "no doubt", recovery.text)
+    assert kept(service) == service.paid
 
 
 @known_issue("a recovery reads none of a mirror's log from before the last recovery")

@@ -417,6 +417,11 @@ impl Log {
         }
     }
 
+    /// Whether the disk can be read, and has no segment of any identity. Blocks.
+    pub fn is_blank(&self) -> bool {
+        self.files().is_ok_and(|files| files.is_empty())
+    }
+
     /// The entries after `previous`, if a segment begins there and no gap follows.
     pub fn entries_after(
         &self,

@@ -75,7 +75,16 @@ impl MirrorNode {
         {
             return mirror.serve_recovery(key, stream).await;
         }
-        let opening = wire::opening(&mut stream).await?;
+        let opening = match wire::opening(&mut stream).await {
+            Ok(opening) => opening,
+            // It is no mirror that calls, so it may be an operator.
+            Err(error) => {
+                if !self.has_directory() {
+                    mirror.say_if_blank(stream).await;
+                }
+                return Err(error);
+            }
+        };
         // A peer that asks under an identity unknown here may have followed a recovery first.
         if let Some(identity) = opening.identity()
             && identity != mirror.swarm.anchor.fingerprint()

@@ -54,6 +54,17 @@ impl Mirror {
             .unwrap_or(Ok(()))
     }
 
+    /// For a mirror that knows no keys. If it has no log either, it says so to anyone: to hang up would
+    /// tell a recovery that it may hold payments, and know the operator's key to be revoked.
+    pub(super) async fn say_if_blank(&self, stream: Stream) {
+        let home = self.home.clone();
+        if offload(move || home.log.is_blank()).await {
+            let message = format!("{} holds nothing, and knows no keys", self.home.setup.name);
+            let refusal = Refusal::new(Code::UnknownIdentity, message);
+            peer::turn_away(stream, &Reply::Err(refusal)).await;
+        }
+    }
+
     /// Blocks.
     pub(super) fn answer_recovery(&self, key: Fingerprint, call: Call) -> Reply {
         let (home, name) = (&self.home, &self.home.setup.name);

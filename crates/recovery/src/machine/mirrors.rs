@@ -95,6 +95,11 @@ impl Machine {
         require(!self.rounds.mirrors.pending.iter().any(is_due))
     }
 
+    /// Whether the mirror has said what it holds, if only that it holds nothing.
+    pub(super) fn has_mirror_answered(&self, id: &ReplicaId) -> bool {
+        self.rounds.mirrors.answers.contains_key(id) || self.sources.blank.contains(id)
+    }
+
     /// What to say of the mirrors that run, and will not talk to this key. They hang up on a stranger.
     ///
     /// The operator's key is rotated, and every replica is lost before the archive has that. A run with the
@@ -103,7 +108,7 @@ impl Machine {
         let round = &self.rounds.mirrors;
         let is_unwilling = |id: ReplicaId| {
             round.refusals.contains_key(&id)
-                && !round.answers.contains_key(&id)
+                && !self.has_mirror_answered(&id)
                 && matches!(self.health_of(&id), Health::Live | Health::Quiet)
         };
         let all = Vec::from_iter(
@@ -121,8 +126,8 @@ impl Machine {
             format!(
                 "{}{more}: this mirror RUNS, but does not answer this key. It may know that the key is \
                  revoked, and hold later payments. Put another operator's `certificate` and `key` in \
-                 operator.toml, and try again. If it answers none, as when it has lost its disk, go on \
-                 without it by naming the seqno with --accept-loss-after",
+                 operator.toml, and try again. If it answers none, go on without it by \
+                 naming the seqno with --accept-loss-after",
                 names(all.into_iter().take(MOST_NAMED))
             )
         })

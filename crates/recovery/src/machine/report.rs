@@ -181,7 +181,7 @@ impl Machine {
         };
         // Where the disks suffice, a real run waits for no mirror.
         let mirrors = &self.rounds.mirrors;
-        let is_silent = |id: &ReplicaId| mirrors.was_asked(id) && !mirrors.answers.contains_key(id);
+        let is_silent = |id: &ReplicaId| mirrors.was_asked(id) && !self.has_mirror_answered(id);
         let silent = plan.mirrors.iter().filter(|one| is_silent(&id_of(one)));
         let silent = silent.filter(|_| self.is_dry_run || choice.signed.is_some());
         Findings {

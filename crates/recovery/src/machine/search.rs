@@ -32,6 +32,8 @@ const MIRRORS_READ: usize = 3;
 pub struct Sources {
     pub ballot: Ballot,
     pub tips: BTreeMap<ReplicaId, Tip>,
+    /// The mirrors that have said that they hold nothing, and know no keys.
+    pub blank: Ids,
     /// Whether the history with the first end holds the second checkpoint, if that can be read.
     pub held: BTreeMap<(Checkpoint, Checkpoint), Option<bool>>,
     /// The machines whose last search left their disks out.
@@ -82,6 +84,9 @@ impl Machine {
             Topic::Mirror => {
                 let tip = (rounds.mirrors.answers.get(&node)).map(|one| Tip::of(&self.plan, one));
                 sources.tips.extend(tip.map(|tip| (node, tip)));
+                if (rounds.mirrors.refusals.get(&node)).is_some_and(|why| Obstacle::Empty.is(why)) {
+                    sources.blank.insert(node);
+                }
             }
             Topic::Compare => {
                 // Without an answer nothing is shown to be held, and a merge decides.
