@@ -147,6 +147,9 @@ def test_a_halt_at_attested_disks_says_that_a_payment_is_gone(site):
     service.start()
     desk = Desk(service, site.dir / "desk")
     require(desk.pay("command") == "settled", "no payment")
+    service.stop()
+    for name in THREE:  # Whole machines go back, or their marks could show the loss.
+        (service.node(name) / "marks").unlink()
     roll_back(service, site.dir / "images")
     require(within(LONG, lambda: service.recover("--disks-intact").ok), "no recovery")
     assert desk.run("accounts").names("does not hold seqno")

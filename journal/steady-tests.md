@@ -51,3 +51,10 @@ patience for a call that must succeed. A second reader would have kept the old f
 `test_under_a_budget_a_replaced_disk_holds_the_state` waited in its set-up for the archive to take the newest snapshot, and once waited in vain.
 The archive takes one only when the ledger has grown by a quarter, so that depended on when it had taken the one before. The set-up now pays a
 segment at a time until one is due, and then waits for it. What the test then requires is unchanged.
+
+## A rollback that the marks could see
+
+`test_a_halt_at_attested_disks_says_that_a_payment_is_gone` put three data directories back and attested them. If a few seconds passed
+after its payment, the `marks` beside the keys had noted that commit, and the recovery rightly refused. The test is about what a bank is
+told when nothing else shows the loss, so it now removes the marks too. With 8 s added after the payment, the old test fails and the new
+one passes. What it requires is unchanged.
