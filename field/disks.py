@@ -1,4 +1,4 @@
-"""Disks whose syncs are slow, or never return. Needs `cc`."""
+"""Disks whose syncs are slow or never return, or that lose what is not synced. Needs `cc`."""
 
 import os
 import subprocess
@@ -31,6 +31,28 @@ int fsync(int fd) { stall(fd); return syscall(SYS_fsync, fd); }
 int fdatasync(int fd) { stall(fd); return syscall(SYS_fdatasync, fd); }
 """
 
+# A sync of the file `pledge` copies it to `pledge.synced`.
+PLEDGES = r"""
+#include <fcntl.h>
+#include <limits.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static void copy(int fd) {
+    char link[32], path[PATH_MAX + 8] = "", bytes[512];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, PATH_MAX) < 0 || strcmp(strrchr(path, '/'), "/pledge")) return;
+    int from = open(path, O_RDONLY), to = open(strcat(path, ".synced"), O_WRONLY | O_CREAT, 0600);
+    if (write(to, bytes, read(from, bytes, sizeof bytes)) < 0) _exit(1);
+    close(from);
+    close(to);
+}
+int fsync(int fd) { copy(fd); return syscall(SYS_fsync, fd); }
+int fdatasync(int fd) { copy(fd); return syscall(SYS_fdatasync, fd); }
+"""
+
 
 def library(site, name, source):
     """Builds a library to preload."""
@@ -40,9 +62,24 @@ def library(site, name, source):
     return file
 
 
+def preload(site, name, source):
+    """Into the nodes that are started from now on."""
+    site.enter_context(patch.dict(os.environ, LD_PRELOAD=str(library(site, name, source))))
+
+
 def use_faulty_disks(site):
     """The disks of nodes that are started from now on can be slowed down or hung."""
-    site.enter_context(patch.dict(os.environ, LD_PRELOAD=str(library(site, "stall", LIBRARY))))
+    preload(site, "stall", LIBRARY)
+
+
+def watch_pledges(site):
+    preload(site, "pledges", PLEDGES)
+
+
+def lose_unsynced_pledge(service, name):
+    """As a power loss may. Needs `watch_pledges`."""
+    pledge, synced = service.node(name) / "pledge", service.node(name) / "pledge.synced"
+    pledge.write_bytes(synced.read_bytes() if synced.exists() else b"")
 
 
 def slow_disks(service, milliseconds, *names):

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from disks import preload
 from rig import LONG, expect, open_segment, require, sealed_ends, within
 
 
@@ -101,3 +102,38 @@ def test_segments_that_are_deleted_under_a_running_replica_come_back(site):
     for segment in sorted(data.glob("ledger/*.segment"))[5:7]:
         segment.unlink()
     expect(within(LONG, lambda: sealed_ends(data) >= wanted), "a repair", "none")
+
+
+# A file `trigger` beside the data directory has the next segment deleted as soon as it is sealed.
+DELETER = r"""
+#include <fcntl.h>
+#include <limits.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int rename(const char *from, const char *to) {
+    char trigger[PATH_MAX + 16];
+    int result = syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
+    if (result || !strstr(from, "-open-") || strstr(to, "-open-")) return result;
+    snprintf(trigger, sizeof trigger, "%.*s/../../trigger", (int)(strrchr(to, '/') - to), to);
+    return unlink(trigger) ? 0 : unlink(to);
+}
+"""
+
+
+def test_a_segment_that_is_deleted_as_it_is_sealed_comes_back(site):
+    preload(site, "deleter", DELETER)
+    service = site.service(snapshot_every=250)
+    name = service.leader()
+    other = next(other for other in service.names if other != name)
+    trigger = service.node(name) / "trigger"
+    trigger.touch()
+    service.pay(1000)
+    require(within(LONG, lambda: not trigger.exists()), "nothing was sealed")
+    wanted = within(LONG, lambda: sealed_ends(service.data(other)))
+    within(LONG, lambda: sealed_ends(service.data(name)) >= wanted or not service.is_running(name))
+    expect(service.is_running(name), "the replica to go on", service.log(name)[-300:])
+    expect(sealed_ends(service.data(name)) >= wanted, "a repair", "none")
+    assert service.payments_from(1, LONG)[0] >= 1000

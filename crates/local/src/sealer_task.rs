@@ -363,7 +363,7 @@ impl SealerTask {
         .write(disk)?;
         let file = SegmentFile {
             name: cut.name(),
-            length: disk.length(&cut.name().to_string())?,
+            length: cut.length(),
         };
         let segment = OwnSegment::new(file, cut.segment().entries_from(Index(0)));
         let vetted = self.seal_progress.borrow().vetted.clone();
