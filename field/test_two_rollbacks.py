@@ -3,11 +3,15 @@
 import shutil
 import signal
 
+import pytest
+from disks import lose_unsynced_pledge, watch_pledges
 from outages import WATCH, leader_first, lose, replicas, takes_payments
 from rig import LONG, empty, expect, known_issue, require, within
 
 
-def test_two_rollbacks_just_after_a_payment_do_not_lose_it(isolated_site):
+@pytest.mark.parametrize("fault", ["a crash", "a power loss"])
+def test_two_rollbacks_just_after_a_payment_do_not_lose_it(isolated_site, fault):
+    watch_pledges(isolated_site)
     service, network = isolated_site.service(names=replicas(7)), isolated_site.network
     service.pay(1)
     require(service.opens(LONG), "the replicas lag")
@@ -27,6 +31,8 @@ def test_two_rollbacks_just_after_a_payment_do_not_lose_it(isolated_site):
     for name in rolled_back:
         empty(service.data(name))
         shutil.copytree(service.node(name) / "image", service.data(name), dirs_exist_ok=True)
+        if fault == "a power loss":
+            lose_unsynced_pledge(service, name)
     service.signal(signal.SIGSTOP, far[2])  # It must hear nothing while the cut moves.
     network.heal()
     network.cut(service.ports_of(*near[:2]), service.ports_of(*rolled_back, *far))

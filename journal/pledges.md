@@ -17,10 +17,14 @@ If every node has restarted and every voter answers, nobody is left to wait for.
 
 **What cannot be closed.** If the pledges go back with the disks, the five that answer hold exactly what they would after a power cut
 with two dark, when they must reopen. The model finds the loss with `PledgeOutlivesTheDisk` off. That takes two images of whole
-machines, or two rollbacks on machines that also lose power within a second of the payment, as the pledge is not synced.
-Syncing it would double every payment's syncs, and leave the images.
+machines.
 
-**Cost.** One unsynced write of 72 bytes for each batch that a node appends, and a trailing field in the roll. Several rolled-back
+**The sync.** At first the pledge was not synced. A model, going through the known issues, showed the same loss on real processes when the
+two machines also lost power. It is now synced, and only after the log. Side by side, a power cut could leave a majority with pledges of an entry
+that no log holds, which is just what a rollback leaves, and the roll call would wait or raise a false alarm.
+
+**Cost.** A second sync, of 72 bytes beside the key, for each batch that a node appends and for each vote. Every payment waits for it.
+The roll has a trailing field. Several rolled-back
 disks no longer reopen while a voter is dark: that takes a recovery.
 
 **Tests.** `model/main.rs`, `stories/old_services.rs` and `field/test_two_rollbacks.py`.

@@ -23,6 +23,7 @@ mod writer;
 
 use kedge_books::Directory;
 use kedge_protocol::Refusal;
+use kedge_store::EntryId;
 use kedge_trust::{Chain, Fingerprint, Seqno};
 
 pub use changes::changes_in;
@@ -51,6 +52,9 @@ pub trait Owner: Send + Sync {
         seqno: Seqno,
         directory: &Directory,
     ) -> Result<(), Refusal>;
+
+    /// Takes the last of the entries that have just become durable, before any is confirmed. Blocks.
+    fn note_synced(&self, identity: Fingerprint, last: EntryId) -> Result<(), Refusal>;
 
     /// Refuses a chain that omits an identity which this node saw open.
     fn check_descent(&self, chain: &Chain) -> Result<(), Refusal>;

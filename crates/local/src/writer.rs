@@ -129,9 +129,13 @@ impl Files {
         if writes.iter().all(|write| matches!(write, Write::Check)) {
             return Ok(self.log.check_in_place()?);
         }
+        let mut appended = None;
         for write in writes {
             match write {
-                Write::Append(entries) => self.log.append(&entries)?,
+                Write::Append(entries) => {
+                    self.log.append(&entries)?;
+                    appended = appended.max(entries.last().map(|entry| entry.id));
+                }
                 Write::TruncateAfter(last) => self.log.truncate_after(last)?,
                 Write::Note(write) => {
                     self.log.sync()?;
@@ -148,6 +152,7 @@ impl Files {
                 }
             }
         }
-        Ok(self.log.sync()?)
+        self.log.sync()?;
+        appended.map_or(Ok(()), |last| self.owner.note_synced(self.identity, last))
     }
 }

@@ -21,6 +21,10 @@ impl Owner for Node {
         Ok(())
     }
 
+    fn note_synced(&self, _: Fingerprint, _: EntryId) -> Result<(), Refusal> {
+        Ok(())
+    }
+
     fn check_descent(&self, _: &Chain) -> Result<(), Refusal> {
         Ok(())
     }

@@ -250,11 +250,6 @@ impl RaftLogStorage<Types> for RaftLog {
         }
         self.writer.queue(write, move || {
             if let Some(entry) = last {
-                let raise = |it: &mut Pledge| it.last = it.last.max(entry);
-                if let Err(cause) = log.host.pledged.change(log.identity, raise) {
-                    durable.io_completed(Err(io::Error::other(cause.to_string())));
-                    return log.host.fail(cause);
-                }
                 log.note_synced(entry.term, log.host.id, last);
             }
             durable.io_completed(Ok(()));

@@ -3,6 +3,7 @@
 use kedge_books::Directory;
 use kedge_local::Owner;
 use kedge_protocol::Refusal;
+use kedge_store::EntryId;
 use kedge_trust::{Chain, Code, Epoch, Fingerprint, Seqno};
 
 use super::Host;
@@ -27,6 +28,10 @@ impl Owner for Host {
             true => Ok(()),
             false => self.operators.note(identity, seqno, directory),
         }
+    }
+
+    fn note_synced(&self, identity: Fingerprint, last: EntryId) -> Result<(), Refusal> {
+        (self.pledged).change(identity, |pledge| pledge.last = pledge.last.max(last))
     }
 
     fn check_descent(&self, chain: &Chain) -> Result<(), Refusal> {

@@ -1,8 +1,7 @@
 //! A node's [`Pledge`], beside its key.
 //!
-//! It is written before each acknowledgement, and not synced: it has to outlast the data directory,
-//! which a restart of the process does not take with it. What a power loss takes of it leaves the
-//! node as if its whole machine had been rolled back.
+//! It is synced before each acknowledgement, and after the log. Were the two synced together, a power
+//! loss could leave a majority with pledges of an entry that no log holds, as a rollback does.
 
 use std::sync::Arc;
 

@@ -3,7 +3,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use kedge_books::Member;
@@ -51,10 +50,10 @@ pub trait Vault: Send + Sync {
     /// Stores the note durably.
     fn put_marks(&self, note: &MarksNote) -> Result<(), Refusal>;
 
-    /// A power loss may have torn it, so damage reads as none.
+    /// It is written over itself, so damage reads as none.
     fn pledge(&self) -> Option<PledgeNote>;
 
-    /// Stores the note so that it outlasts the process.
+    /// Stores the note durably, with one sync.
     fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal>;
 
     /// The run whose planned stop no fence has followed, unless that is not known.
@@ -180,9 +179,15 @@ impl Vault for KeyFolder {
     }
 
     fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal> {
-        let (path, mut options) = (self.0.join(PLEDGE), File::options());
-        let file = options.write(true).create(true).mode(0o600).open(&path);
-        (file.and_then(|mut file| file.write_all(&encode_note(note)))).map_err(|error| {
+        let path = self.0.join(PLEDGE);
+        let written = match File::options().write(true).open(&path) {
+            Ok(mut file) => (file.write_all(&encode_note(note))).and_then(|()| file.sync_data()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                files::replace(&path, &encode_note(note), Readers::Owner)
+            }
+            Err(error) => Err(error),
+        };
+        written.map_err(|error| {
             Refusal::new(Code::StorageFailed, format!("{}: {error}", path.display()))
         })
     }
