@@ -1,6 +1,7 @@
 """Known issues: replicas start again with their disks, and the service does not take them back."""
 
-from outages import WATCH, expect_payments, lose, replicas
+import pytest
+from outages import WATCH, expect_payments, leader_first, lose, replicas
 from rig import SAMPLE, known_issue, require
 
 
@@ -11,6 +12,22 @@ def test_three_crashed_replicas_rejoin_while_a_fourth_is_down(site):
     service.kill(*replicas(3))
     service.start(*replicas(3))
     expect_payments(service, *replicas(6), seconds=WATCH)
+
+
+@known_issue("with three down, a clean stop is like a crash unless just four were running")
+@pytest.mark.parametrize("when", ["beside another", "before the three"])
+def test_a_replica_that_was_stopped_cleanly_rejoins_while_three_are_down(site, when):
+    service = site.service(names=replicas(7))
+    names = leader_first(service)
+    if when == "beside another":
+        lose(service, *names[4:])
+        service.stop(names[3])
+        service.stop(names[2])
+    else:
+        service.stop(names[3])
+        service.kill(*names[4:])
+    service.start(*(name for name in names[:4] if not service.is_running(name)))
+    expect_payments(service, *names[:4], seconds=WATCH)
 
 
 @known_issue("with three down, a site's last replica is not taken back after a clean restart")

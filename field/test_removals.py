@@ -7,7 +7,19 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from rig import LONG, THREE, expect, free_port, kedge, program, require, sealed_ends, within
+from rig import (
+    LONG,
+    THREE,
+    expect,
+    free_port,
+    kedge,
+    known_issue,
+    program,
+    release,
+    require,
+    sealed_ends,
+    within,
+)
 
 
 def service_keys(service, name):
@@ -73,6 +85,21 @@ def test_the_service_itself_refuses_a_removal_that_leaves_too_few_disks(site):
     assert remove("replica4")[0] == 200
     assert remove("replica5")[0] == 200
     service.pay(1)
+
+
+@known_issue("a replica of release 0.3.0 passes a removal on unchecked")
+def test_a_removal_through_a_replica_of_the_last_release_is_checked_too(site):
+    with release("0.3.0"):
+        service = site.service(names=[f"replica{n}" for n in range(1, 6)])
+    for name in service.names[1:]:
+        service.stop(name)
+        service.start(name)
+        require(service.opens(LONG), f"{name} did not come back")
+    service.kill("replica5")
+    service.pay(1)
+    changes = {"changes": [{"remove_replica": {"name": "replica4"}}]}
+    status, reply = service.ask("/v1/directory", changes, "operator", LONG)
+    expect(status == 400, "a refusal", reply)
 
 
 def test_calling_a_replacement_off_does_not_let_the_old_replica_go_unchecked(site):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
 from outages import WATCH, expect_payments, leader_first, lose, repeat_until_done, replicas
-from rig import LONG, SAMPLE, expect, kedge, require, within
+from rig import LONG, SAMPLE, expect, kedge, open_segment, require, within
 
 LONE_SITES = dict(zip((*replicas(5), "spare1"), "aabbcd", strict=True))
 
@@ -155,6 +155,33 @@ def test_a_replica_restarts_cleanly_twice_in_a_row(site):
     mend_disks(service, name)
     service.start(name)
     expect_payments(service, *replicas(4))
+
+
+def test_a_replica_restarts_cleanly_during_the_election_that_the_third_loss_brings(site):
+    service = site.service(names=replicas(7))
+    lose(service, *leader_first(service)[-2:])
+    leader, name, *others = filter(service.is_running, leader_first(service))
+    service.kill(leader)
+    service.stop(name)
+    service.start(name)
+    expect_payments(service, name, *others)
+
+
+def test_a_node_that_is_refused_for_want_of_a_witness_adds_nothing_to_the_log(site):
+    service = site.service(names=LONE_SITES, sites_needed=3)
+    lose(service, "spare1")
+    service.kill("replica5")
+    leader = service.leader()
+    require(says(service, leader, "a payment needs 3 sites"), "no site is missed")
+    service.start("replica5")
+    require(says(service, "replica5", "Start another node of its site"), "it was not refused")
+
+    def has_grown():
+        before = open_segment(service.data(leader)).read_bytes()
+        return within(3, lambda: open_segment(service.data(leader)).read_bytes() != before)
+
+    # A change of leader adds a block too, but not time after time.
+    expect(not all(has_grown() for _ in range(5)), "a log at rest", "more and more blocks")
 
 
 @pytest.mark.parametrize(("is_needed", "are_dark"), [(False, False), (True, False), (True, True)])

@@ -5,6 +5,7 @@ import json
 import ssl
 import time
 from contextlib import closing
+from pathlib import Path
 
 from rig import LONG, THREE, expect, open_segment, require, sealed_ends, within
 from test_lost import lost_after
@@ -44,6 +45,34 @@ def test_repeats_and_conflicts_leave_the_log_as_it_is(site):
     # A block for each takes 250 kB. An election, as on a busy machine, takes 300 bytes.
     grown = log.stat().st_size - before
     expect(grown < 50_000, "no block for each", f"{grown} more bytes")
+
+
+def test_accounts_that_are_opened_again_leave_the_log_as_it_is(site):
+    service = site.service()
+    again = {"accounts": [{"id": "A", "bank": "bank", "currency": "EUR", "credit_limit": 10**9}]}
+    log = open_segment(service.data("replica1"))
+    before = log.stat().st_size
+    for _ in range(200):
+        reply = service.ask("/v1/accounts", again, "operator", LONG)[1]
+        assert reply["results"][0]["status"] == "exists"
+    grown = log.stat().st_size - before
+    expect(grown < 10_000, "no block for each", f"{grown} more bytes")
+
+
+def test_repeats_of_a_large_request_do_not_stay_in_memory(site):
+    service = site.service(names=["replica1"], snapshot_every=200_000)
+    payments = [PAYMENT | {"reference": "x" * 1000}] * 8000
+    request = {"channel": "gateway", "sequence": 1, "payments": payments}
+    status = Path(f"/proc/{service.processes['replica1'].pid}/status")
+
+    def mebibytes_after(repeats):
+        assert len(send_often(service, "replica1", request, repeats)) == 1
+        return int(status.read_text().split("VmRSS:")[1].split()[0]) >> 10
+
+    before = mebibytes_after(20)
+    # To keep them all takes 640 MiB.
+    grown = mebibytes_after(80) - before
+    expect(grown < 256, "level memory", f"{grown} more MiB")
 
 
 def test_a_leader_that_is_cut_off_answers_no_conflict(isolated_site):

@@ -5,7 +5,8 @@ import threading
 import time
 
 import pytest
-from rig import empty, expect, require, within
+from outages import WATCH
+from rig import LONG, empty, expect, known_issue, require, within
 
 
 def test_emptied_replica_on_a_slow_link(site):
@@ -55,6 +56,32 @@ def test_replicas_far_apart_restart_elect_and_recover(site, round_trip):
     assert recovery.ok, recovery
     assert service.try_to_pay(seconds=60)
     assert service.balance() == service.paid
+
+
+@known_issue("no replica leads if every majority is a round trip of 350 ms away, or more")
+def test_payments_flow_between_replicas_that_are_600_ms_apart(site):
+    service = site.service(proxied=True)
+    service.slow_down(round_trip=0.6)
+    time.sleep(2)  # The answers that were on their way run out.
+    expect(service.try_to_pay(seconds=WATCH), "a payment", "none")
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_replicas_that_are_too_far_apart_say_so(site, is_restarted):
+    service = site.service(proxied=True)
+    service.slow_down(round_trip=0.5)
+    if is_restarted:
+        service.kill()
+        service.start()
+
+    def says_so():
+        said = (service.status(name).get("message") or "" for name in service.names)
+        return any("a leader needs one within 350 ms" in message for message in said)
+
+    expect(within(LONG, says_so), "the true reason", service.status("replica1").get("message"))
+    service.slow_down()
+    service.pay(1)
+    assert within(LONG, lambda: not says_so())
 
 
 def test_a_pause_of_the_followers_leaves_no_outcome_unknown(site):

@@ -19,7 +19,8 @@ some. A recovery ends that too.
 The check is no part of the ordering: two removals that are ordered within a commit of each other can both pass it. It looks at the
 directory again after its roll, since a model that attacked it got two through while a dark replica held that up; and at the
 voters too, since it got a replica out by calling its replacement off. A replica of
-release 0.3.0 makes no check, so none is sure until the upgrade is over.
+release 0.3.0 makes no check, so none is sure until the upgrade is over. An upgraded leader could check what such a replica passes on, but
+would not hear whether it was forced; and where 0.3.0 also leads, no new code sees the request. That test is expected to fail.
 
 **Cost.** A removal waits a second for each roll that a dark replica misses, and a refusal takes three. A replacement returns later where few replicas stay. A removed machine that never answers is called every five seconds
 until the next recovery.

@@ -29,3 +29,15 @@ Two more limits hid behind these, found by reading the library: a read's wait fo
 ## Result
 
 On a machine that was busy with builds, all three cases pass, and so does a round trip of 300 ms with a restart, an election and a recovery. The emptied replica's whole test takes 10 s, of which the link alone needs 8.
+
+## Beyond 350 ms
+
+A model, testing the core, found that no leader lasts at a round trip of 600 ms, and that no page gave a limit. On three real replicas,
+330 ms worked and 400 ms did not: the term rose every few seconds, and after a restart each said that it was catching up with the leader.
+
+**Not mended.** The library's one setting is both the lease within which a leader takes entries and the time for which a follower refuses
+other candidates, and it is fixed when Raft starts. To raise it would slow every failover by as much. Our own elections, as above, would
+free it, but they replace the votes of every service for the sake of links that are longer than half the way round the Earth. Nothing is lost meanwhile.
+
+**The status** now gives the reason. A replica whose term has risen twice in ten seconds times its round trip to a majority.
+Both tests are in `field/test_slow_links.py`; the one that pays is expected to fail.

@@ -10,6 +10,7 @@
 
 mod apply;
 mod attest;
+mod distance;
 mod edit;
 mod forward;
 mod gate;
@@ -189,6 +190,8 @@ pub struct Engine {
     promised_at: Mutex<Option<Instant>>,
     /// When another node last asked this one for a commit point.
     last_asked: Mutex<Option<Instant>>,
+    /// The round trip to a majority, while that keeps this replica from leading.
+    too_far: Mutex<Option<Duration>>,
     proposals: mpsc::Sender<sequencer::Proposal>,
     /// Tells the sequencer that a request is waiting which is worth a block by itself.
     bulk_proposed: Notify,

@@ -118,6 +118,7 @@ impl Engine {
                 may_stand: false.into(),
                 promised_at: None.into(),
                 last_asked: None.into(),
+                too_far: None.into(),
                 proposals,
                 bulk_proposed: Default::default(),
                 lineage_noted: Default::default(),
@@ -134,6 +135,7 @@ impl Engine {
         key.into_iter().for_each(|key| engine.take_key(key));
         engine.allow_elections(false);
         tasks.spawn(super::nearest::run(engine.clone()));
+        tasks.spawn(super::distance::run(engine.clone()));
         tasks.spawn(super::standby::run(engine.clone()));
         tasks.spawn(forward::run(engine.clone(), waiting));
         tasks.spawn(sequencer::run(engine.clone(), proposed));

@@ -178,6 +178,9 @@ impl Service for Replica {
             }
             Err(reason) => (Readiness::CatchingUp, Some(reason.message)),
         };
+        if let Some(why) = self.running().and_then(|it| it.engine.too_far()) {
+            status.message = Some(why);
+        }
         if let Some((message, why)) = status
             .message
             .as_mut()

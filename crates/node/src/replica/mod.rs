@@ -166,7 +166,7 @@ impl Replica {
         Ok(replica)
     }
 
-    /// The first step of a planned stop: a leader has another take over. It needs its listener.
+    /// The first step of a planned stop: another replica must lead. It needs its listener.
     pub async fn hand_over(&self) {
         if let Some(running) = self.running() {
             planned_stop::hand_over(self, &running.engine).await;

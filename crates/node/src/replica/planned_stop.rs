@@ -27,20 +27,48 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
 /// Those that are at work commit within this time.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Enough for an election on slow disks.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub const NO_WITNESS: &str = "too few sites are at work without this node, and no other node of its \
     site says that no recovery has fenced it. Start another node of its site, if it has one, or bring \
     another site back";
 
-/// If this replica leads, has another take over, since a leader's tokens end with its process.
+fn is_ready(rolls: &Rolls, id: &ReplicaId) -> bool {
+    rolls.get(id).is_some_and(|(_, roll)| roll.is_cleared())
+}
+
+/// Whether this node and those that are cleared could elect a leader.
+fn can_elect(engine: &Engine, rolls: &Rolls) -> bool {
+    let (quorum, own) = (engine.log_summary().quorum, engine.core.host.id);
+    quorum.may_elect(|id| *id == own || is_ready(rolls, id))
+}
+
+/// Returns once this node leads or follows a leader at work, or none can be elected.
+///
+/// The leader is the third of seven to fail, and a fourth is stopped just then. Nobody takes its
+/// token, and the three that are left can elect nobody to vouch for it.
+async fn await_leader(replica: &Replica, engine: &Engine) {
+    let mut watch = RollWatch::new(replica, engine.core.identity);
+    while engine.core.clearance() == Clearance::Cleared && !engine.has_majority() {
+        watch.next().await;
+        let vote = engine.candidacy();
+        let is_led = (watch.rolls.get(&vote.replica))
+            .is_some_and(|(_, roll)| roll.leading && roll.presence.term == vote.term);
+        if is_led || watch.has_heard_all() && !can_elect(engine, &watch.rolls) {
+            return;
+        }
+    }
+}
+
+/// Sees to it that another replica leads, to keep this node's token. A leader's end with its process.
 pub async fn hand_over(replica: &Replica, engine: &Engine) {
+    let _ = timeout(ELECTION_TIMEOUT, await_leader(replica, engine)).await;
     if !engine.has_majority() {
         return;
     }
-    let (quorum, own) = (engine.log_summary().quorum, replica.host.id);
-    let is_ready =
-        |rolls: &Rolls, id: &ReplicaId| rolls.get(id).is_some_and(|(_, roll)| roll.is_cleared());
-    let can_elect = |rolls: &Rolls| quorum.may_elect(|id| *id == own || is_ready(rolls, id));
+    let quorum = engine.log_summary().quorum;
+    let can_elect = |rolls: &Rolls| can_elect(engine, rolls);
     let rolls = RollWatch::new(replica, engine.core.identity)
         .once(can_elect)
         .await;

@@ -54,6 +54,26 @@ fn a_replica_can_be_stopped_again_at_any_moment_of_its_return() {
 }
 
 #[test]
+fn a_replica_can_be_stopped_at_any_moment_of_the_election_that_the_third_loss_brings() {
+    for_seeds(0..24, |seed| {
+        let mut world = busy(seed, 7);
+        let ranks = world.by_rank();
+        (ranks[5..].iter()).for_each(|place| world.machines[*place].kill());
+        world.until_acknowledged(10);
+        match seed % 2 {
+            0 => world.machines[ranks[0]].kill(),
+            _ => world.machines[ranks[0]].lose_power(),
+        }
+        world.run_for(SECOND / 40 * seed as u32);
+        let stopped = ranks[1 + seed as usize / 2 % 4];
+        world.stop_cleanly(stopped);
+        world.start([stopped]);
+        world.until_open(ranks[1..5].to_vec());
+        world.until_acknowledged(10);
+    });
+}
+
+#[test]
 fn after_a_crash_the_service_waits_and_says_why() {
     for_seeds(SEEDS, |seed| {
         let (mut world, left) = three_down(seed);
