@@ -2,7 +2,8 @@
 
 import shutil
 
-from operators import settle, warnings
+from disks import slow_disks, use_faulty_disks
+from operators import code, kept, settle, warnings
 from rig import LONG, THREE, expect, require, sealed_ends, within
 
 
@@ -54,3 +55,36 @@ def test_the_segments_of_a_branch_that_is_left_are_set_aside(site):
     require((recovery := service.recover_as_advised(*flags)).ok, recovery)
     copies = sum(it.read_bytes().count(b"only-here") for it in opening.rglob("*.segment*"))
     expect(copies >= 500, "the 500 payments that only it held", copies)
+
+
+def with_a_backup_from_before_the_last_recovery(site):
+    service, _ = sealed(site, 1)
+    backup = service.back_up(site.dir / "backup")
+    service.pay(250 * 60)
+    require((recovery := service.recover()).ok and not warnings(recovery), recovery)
+    return service, backup
+
+
+def test_a_machine_that_waits_for_a_ledger_does_not_sweep_away_what_is_handed_in(site):
+    service, backup = with_a_backup_from_before_the_last_recovery(site)
+    use_faulty_disks(site)
+    slow_disks(service, 80, *THREE)
+    service.restore(backup)
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+
+
+def test_an_opening_that_no_machine_can_store_is_no_reason_to_go_back(site):
+    service, backup = with_a_backup_from_before_the_last_recovery(site)
+    service.restore(backup)
+    (opening,) = service.office.glob("service.opening/ledger/*-open-*")
+    last = max(set(opening.parent.iterdir()) - {opening})
+    for name in THREE:
+        (service.data(name) / "ledger" / last.name).mkdir(parents=True)
+    refused = service.recover()
+    expect(code(refused) == "storage_failed", "a refusal that names the disks", refused)
+    assert not refused.names("--identity")
+    for name in THREE:
+        (service.data(name) / "ledger" / last.name).rmdir()
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)

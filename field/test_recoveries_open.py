@@ -263,7 +263,6 @@ def test_a_full_replay_that_lacks_a_segment_is_refused_before_the_fence(site):
     expect(service.try_to_pay(seconds=LONG), "a service that still pays", "a closed one")
 
 
-@known_issue("a full replay finds rot inside a segment only behind its fence")
 def test_a_full_replay_that_meets_rot_leaves_the_service_open(site):
     service, copies = with_old_segments(site)
     for copy in copies:

@@ -13,7 +13,7 @@ use kedge_peer::{Network, Stream};
 use kedge_protocol::steps::{EndDrill, KeepFile, Vitals, Watch};
 use kedge_protocol::{AnchorFile, Call, Connection, Connections, Refusal, Request};
 use kedge_store::ReplicaId;
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 use kedge_wire::Progress;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -63,7 +63,14 @@ pub async fn end_drill(
 }
 
 /// Hands `files` to the first machine of `plan` that takes them all, and gives its name.
-pub async fn hand_in(plan: &Plan, network: Arc<dyn Network>, files: &[KeepFile]) -> Option<String> {
+///
+/// It gives none if a machine has no use for them, or none knows the step. If all that could have taken
+/// them fail, it refuses: to go on would name a loss of payments that the files hold.
+pub async fn hand_in(
+    plan: &Plan,
+    network: Arc<dyn Network>,
+    files: &[KeepFile],
+) -> Result<Option<String>, Refusal> {
     let identity = plan.anchor.fingerprint();
     let probe = async |member: &Member| {
         let connection = Connection::new(network.clone(), member.clone());
@@ -71,17 +78,36 @@ pub async fn hand_in(plan: &Plan, network: Arc<dyn Network>, files: &[KeepFile])
         vitals.map(|_| connection)
     };
     let mut live = FuturesUnordered::from_iter(plan.machines().map(probe));
+    let (mut failures, mut is_unwanted) = (Vec::new(), false);
     'machines: while let Some(answer) = live.next().await {
         let Ok(connection) = answer else { continue };
-        for file in files {
+        let name = connection.peer().name.clone();
+        for (taken, file) in files.iter().enumerate() {
             let call = file.clone().under(identity);
-            if connection.ask(&call, STEP_LIMIT).await.is_err() {
-                continue 'machines;
+            let Err(why) = connection.ask(&call, STEP_LIMIT).await else {
+                continue;
+            };
+            match Obstacle::of(&why) {
+                // Release 0.3.0 hangs up.
+                Obstacle::Silent if taken == 0 => {}
+                Obstacle::Silent | Obstacle::Interrupted | Obstacle::Storage => {
+                    failures.push(format!("{name}: {why}"));
+                }
+                _ => is_unwanted = true,
             }
+            continue 'machines;
         }
-        return Some(connection.peer().name.clone());
+        return Ok(Some(name));
     }
-    None
+    if is_unwanted || failures.is_empty() {
+        return Ok(None);
+    }
+    let message = format!(
+        "the recovery needs the identity's opening from the operator's folder, and no machine could \
+         store it ({}). Mend that, and run this command again",
+        failures.join("; ")
+    );
+    Err(Refusal::new(Code::StorageFailed, message))
 }
 
 async fn drive(

@@ -159,6 +159,15 @@ impl Error {
         }
     }
 
+    /// A seqno in the segment of which no copy is sound, if that is what it is.
+    pub(crate) fn damaged_at(&self) -> Option<Seqno> {
+        match self {
+            Error::Ledger(kedge_ledger::Error::Damaged { seqno, .. }) => Some(*seqno),
+            Error::NoSnapshot { cause, .. } => cause.damaged_at(),
+            _ => None,
+        }
+    }
+
     /// One refusal that tells the first few of `errors`, under the first one's code.
     pub(crate) fn all_of(errors: Vec<Error>) -> Option<Error> {
         let mut errors = errors.into_iter();

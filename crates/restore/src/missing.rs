@@ -9,7 +9,7 @@ use kedge_store::{FileSource, Head, SegmentName, Tail};
 use kedge_trust::{Code, Seqno};
 
 use crate::candidate::Candidate;
-use crate::{Sources, Warning, inspect};
+use crate::{Error, Sources, Warning, inspect};
 
 /// A warning names this many gaps.
 const GAPS_NAMED: usize = 8;
@@ -56,13 +56,18 @@ fn warning(sources: &Sources, gaps: impl IntoIterator<Item = (Seqno, Seqno)>) ->
 /// The first and last seqno of the newest gap before `head`, by names alone. `None` also if any source cannot be
 /// listed, since that one may fill it.
 pub fn last_gap(sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
-    known_gaps(sources, head).pop()
+    known_gaps(sources, head, None).pop()
+}
+
+/// The same, where a segment that a restore's `failure` calls damaged is as good as missing.
+pub fn last_gap_after(failure: &Error, sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
+    known_gaps(sources, head, failure.damaged_at()).pop()
 }
 
 /// The first seqno of each such gap before which a state can be restored: from genesis, or from a
 /// snapshot that follows the gap before it.
 pub(crate) fn gaps_to_fill(sources: &Sources, head: &Head) -> Vec<Seqno> {
-    let gaps = known_gaps(sources, head);
+    let gaps = known_gaps(sources, head, None);
     let cuts = LazyCell::new(|| Candidate::list(sources));
     let has_state = |pair: &&[(Seqno, Seqno)]| {
         let mut cuts = cuts.iter().filter_map(Candidate::named_for);
@@ -74,11 +79,20 @@ pub(crate) fn gaps_to_fill(sources: &Sources, head: &Head) -> Vec<Seqno> {
         .collect()
 }
 
-/// Oldest first.
-fn known_gaps(sources: &Sources, head: &Head) -> Vec<(Seqno, Seqno)> {
+/// Oldest first. No segment counts that holds the seqno `damaged`.
+fn known_gaps(sources: &Sources, head: &Head, damaged: Option<Seqno>) -> Vec<(Seqno, Seqno)> {
     let list = |source: &Arc<dyn FileSource>| segment_names(&**source, Seqno(0)).collect();
     let names: Result<Vec<Vec<_>>, _> = read_all(&sources.sources, list).into_iter().collect();
-    names.map_or(Vec::new(), |names| gaps(names.concat(), head))
+    let Ok(mut names) = names.map(|names| names.concat()) else {
+        return Vec::new();
+    };
+    names.retain(|name| match (name, damaged) {
+        (SegmentName::Sealed { first, last, .. }, Some(seqno)) => {
+            !(*first..=*last).contains(&seqno)
+        }
+        _ => true,
+    });
+    gaps(names, head)
 }
 
 fn gaps(names: Vec<SegmentName>, head: &Head) -> Vec<(Seqno, Seqno)> {

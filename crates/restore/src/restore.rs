@@ -16,15 +16,16 @@ use std::thread;
 
 use bytes::Bytes;
 use kedge_books::State;
+use kedge_ledger::ProvenSegment;
 use kedge_store::{Manifest, Tail};
 use kedge_trust::{Anchor, Code, Format, Seqno};
 
-use crate::anchored::AnchoredLedger;
+use crate::anchored::{AnchoredLedger, in_batches};
 use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
 use crate::divided::{Workers, divided_replay};
 use crate::offered::Offered;
 use crate::progress::{Phase, Progress};
-use crate::replay::{Mode, replay};
+use crate::replay::{Mode, read_ahead, replay};
 use crate::replayed::{Replayed, Stopped, transactions};
 use crate::report::Rejected;
 use crate::restored::{Restored, Snapshot, StateOrigin};
@@ -87,13 +88,19 @@ pub fn restore(
     Ok(restored)
 }
 
-/// Refuses unless the sources have every segment before `tail`, as a full replay needs. It reads only
-/// their summaries.
+/// Refuses unless the sources have a sound copy of every segment before `tail`, as a full replay needs.
+/// It reads and hashes them all, and executes nothing.
 pub fn check_unbroken(sources: &Sources, anchor: &Anchor, tail: &Tail) -> Result<(), Error> {
-    prove_all(
-        &AnchoredLedger::open(sources, anchor, tail)?,
-        &Progress::default(),
-    )
+    let ledger = AnchoredLedger::open(sources, anchor, tail)?;
+    prove_all(&ledger, &Progress::default())?;
+    let reader = &ledger.reader;
+    let read = |segment: &ProvenSegment| reader.all_entries(segment, |_, _| Ok(())).map(drop);
+    in_batches(ledger.segments_after(Seqno(0)), |batch| {
+        let segments = Vec::from_iter(batch.iter().map(|next| &next.segment));
+        Ok(read_ahead(reader, &segments, read, |all| {
+            all.collect::<Result<(), _>>()
+        })?)
+    })
 }
 
 struct Search<'a> {

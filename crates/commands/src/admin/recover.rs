@@ -331,7 +331,7 @@ impl Recovery {
             .published
             .opening_of(&identity)
             .map_err(Refusal::from)?;
-        let taker = recovery::hand_in(plan, self.network(), &files).await;
+        let taker = recovery::hand_in(plan, self.network(), &files).await?;
         let copied = taker.map(|taker| {
             let message = format!(
                 "no source had this identity's opening and all that it rests on, so {} was copied to {taker}",

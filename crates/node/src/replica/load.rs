@@ -183,8 +183,12 @@ impl<'a> Loader<'a> {
         } = *self;
         replica.lasting.lock().restoring = None;
         let (host, own_anchor) = (replica.host.clone(), anchor.clone());
+        let handed_in = replica.searches.handed_in.clone();
         let own = offload(move || {
+            // An operator may be handing in a segment, which is half-written only for a moment.
+            let no_segment_in_flight = handed_in.lock();
             host.durable_state.remove_partial_files()?;
+            drop(no_segment_in_flight);
             Ok::<_, Refusal>(own_log(&*host.setup.disk, &own_anchor))
         });
         let error = match own.await? {

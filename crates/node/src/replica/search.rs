@@ -17,7 +17,7 @@ use kedge_protocol::steps::{
 use kedge_protocol::{Connection, Refusal, Request, Trailing};
 use kedge_restore::{
     Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, check_unbroken,
-    furthest_with, holds, last_gap, missing_history, restore, verify_blocks,
+    furthest_with, holds, last_gap, last_gap_after, missing_history, restore, verify_blocks,
 };
 use kedge_store::{
     Conflict, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, SegmentName, Tail,
@@ -51,7 +51,7 @@ pub(super) struct Searches {
     pub rehearsed: Mutex<Option<(Head, Arc<Directory>)>>,
     /// The holder that the last dry run named.
     pub fetched_from: Mutex<Option<ReplicaId>>,
-    /// The segment that an operator is handing in, as far as it has come.
+    /// The segment that an operator is handing in, as far as it has come. It is locked while it is written.
     pub handed_in: Arc<Mutex<Option<PartOfFile>>>,
     /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
     /// so that a second one waits for it.
@@ -340,12 +340,11 @@ impl Replica {
             return Ok(Tail::clone(&*self.searches.get(end).ok_or_else(gone)?));
         }
         let mut fetched = self.searches.fetched.lock().await;
-        if let Some((.., log)) = fetched
+        // The holder is asked all the same, for it may have found an earlier start since.
+        let same = fetched
             .as_ref()
-            .filter(|it| (it.0, it.1) == (holder.key, end))
-        {
-            return Ok(log.clone());
-        }
+            .filter(|it| (it.0, it.1) == (holder.key, end));
+        let same = same.map(|(.., log)| log.clone());
         // The usual connection may date from before the holder knew this machine, and carries the
         // small calls that must not wait behind these.
         let connection = Connection::new(self.host.setup.network.clone(), holder.clone());
@@ -356,7 +355,13 @@ impl Replica {
             let skip = log.iter().flat_map(Tail::entries).count();
             let skipped = log.as_ref().map(|log| beginning(log, skip));
             let call = FetchFound { end, skip, skipped }.under(anchor.fingerprint());
-            let part = connection.ask(&call, FETCH_TIMEOUT).await?;
+            let part = connection.ask(&call, FETCH_TIMEOUT).await;
+            if let Some(same) = same.as_ref().filter(|_| is_earlier)
+                && !matches!(part, Ok(None))
+            {
+                return Ok(same.clone());
+            }
+            let part = part?;
             if std::mem::take(&mut is_earlier) && part.is_none() {
                 log = None;
                 continue;
@@ -440,7 +445,12 @@ impl Replica {
             }
             Err(error) => {
                 let may_be_gap = is_damaged(&error) && step.sources.0.is_some();
-                let gap = may_be_gap.then(|| last_gap(&sources, log.head())).flatten();
+                // Only a history that was searched for has others to give way to.
+                let gap = may_be_gap.then(|| match step.found {
+                    Some(_) => last_gap_after(&error, &sources, log.head()),
+                    None => last_gap(&sources, log.head()),
+                });
+                let gap = gap.flatten();
                 let (first, last) = gap.ok_or(error)?;
                 (Settings::default(), Err(Gap { first, last }))
             }

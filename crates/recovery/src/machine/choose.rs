@@ -204,6 +204,10 @@ impl Machine {
         if !chosen.warnings.iter().any(has_hole) {
             chosen.warnings.extend(self.rehearsed_hole(&chosen));
         }
+        if chosen.is_in_files && !is_fenced && chosen.warnings.iter().any(has_hole) {
+            self.ask_listed_mirrors()?;
+            self.fill_hole(&chosen)?;
+        }
         if let Fate::Unopened(successor) = &fate {
             // Nothing is asked again before a recorded successor is published.
             self.ask_listed_mirrors()?;

@@ -7,11 +7,12 @@ use kedge_protocol::steps::{Found, Gap, Prepared};
 use kedge_protocol::{Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::choice;
+use kedge_rules::disks::LogSummary;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::safeguards::Safeguard::RemovedReplicasHaveNoVeto;
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code, Completeness, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Code, Completeness, Seqno};
 
 use super::Machine;
 use super::choose::{Choice, log_summaries, with_tokens_out};
@@ -174,7 +175,9 @@ impl Machine {
             return Ok(());
         }
         let logs = log_summaries(&self.reports(is_fenced).answers);
-        let or_attest = match choice::lossless(&logs, true) {
+        let may_attest =
+            !self.plan.attestation.disks_intact && choice::lossless(&logs, false).is_none();
+        let or_attest = match choice::lossless(&logs, true).filter(|_| may_attest) {
             Some(_) => "\nIf no disk was restored or damaged, --disks-intact needs no archive.",
             None => "",
         };
@@ -270,7 +273,7 @@ impl Machine {
 
     pub(super) fn beyond_gap(Gap { first, last }: Gap) -> Refusal {
         let message = format!(
-            "seqnos {first} to {last} are in no segment on any source, so the files that follow them \
+            "seqnos {first} to {last} are in no sound segment on any source, so the files that follow them \
              cannot be restored. If a backup or another archive has those segments, put them back"
         );
         Refusal::new(Code::LedgerDamaged, message)
@@ -359,9 +362,8 @@ impl Machine {
                  again, accept the loss of all that it did with {accept}"
             );
         } else if let Some(through) = choice::lost_through(&logs, &found.log) {
-            let knows = |(_, log): &(_, &kedge_rules::disks::LogSummary)| {
-                log.loss.is_some() || log.committed >= through
-            };
+            let knows =
+                |(_, log): &(_, &LogSummary)| log.loss.is_some() || log.committed >= through;
             let witnesses = Vec::from_iter(logs.iter().filter(knows).map(|(id, _)| plan.name(id)));
             lines = vec![format!(
                 "transactions were committed up to seqno {through}, as {} can tell, and the service \
@@ -378,11 +380,17 @@ impl Machine {
                 _ => format!("only {disks} of the {of} replicas' disks count."),
             }];
             lines.push(self.absences(absent.filter(is_absent).collect(), is_fenced));
-            way_on = match (
-                choice::lossless(&logs, false),
-                choice::lossless(&logs, true),
-            ) {
-                (Some(_), _) => {
+            let attested = choice::lossless(&logs, true).map(|(best, _)| &logs[&best]);
+            let has_tokens_out =
+                |best: &LogSummary| !with_tokens_out(reports, &logs, best).is_empty();
+            // To attest would not help, or has not.
+            let is_contradicted = |best: &LogSummary| {
+                let is_beyond = |point: &Checkpoint| point.seqno > best.seqno;
+                (plan.attestation.disks_intact && !has_tokens_out(best))
+                    || self.witnessed(is_fenced).iter().any(is_beyond)
+            };
+            way_on = match attested {
+                Some(best) if choice::lossless(&logs, false).is_some() || is_contradicted(best) => {
                     lines = vec![
                         "another source, or the floor, shows payments that the disks lack: \
                          several were rolled back, or a successor took them."
@@ -391,22 +399,18 @@ impl Machine {
                     let or_ignore = self.way_past_the_archive();
                     format!("{or_ignore}Reopen from the furthest history with {accept}")
                 }
-                (None, Some((best, _)))
-                    if !with_tokens_out(reports, &logs, &logs[&best]).is_empty() =>
-                {
+                Some(best) if has_tokens_out(best) => {
                     format!(
                         "That is a bare majority, and one of them stopped while a leader that may not be \
                      here needed it. An image of that machine could revive the old service.\nBring another \
                      replica back; or, if the others will never start again, go on with {accept}"
                     )
                 }
-                (None, Some(_)) => {
-                    "That is a bare majority, which is enough only if none of these \
+                Some(_) => "That is a bare majority, which is enough only if none of these \
                      disks was restored from a backup or damaged.\nBring another replica back, or \
                      attest to that with --disks-intact"
-                        .into()
-                }
-                (None, None) => format!(
+                    .into(),
+                None => format!(
                     "{}\nBring more replicas back; or, if the others will never start again with \
                      their data, accept the loss with {accept}",
                     match self.have_whole_sites(is_fenced) {

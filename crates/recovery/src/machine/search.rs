@@ -24,7 +24,7 @@ use crate::outcome::SearchCost;
 use crate::round::Obstacle;
 use crate::{Ids, id_of};
 
-/// A merge reads from this many mirrors at most.
+/// A merge reads from this many mirrors at most, unless the history has a hole.
 const MIRRORS_READ: usize = 3;
 
 /// What the command has learnt of the sources in this attempt.
@@ -56,6 +56,8 @@ pub struct Sources {
     comparing: Vec<(Checkpoint, Checkpoint)>,
     /// Each source's point that a merge has taken into account.
     merged: BTreeSet<(ReplicaId, Checkpoint)>,
+    /// Whether the history has shown a hole, so that every mirror was read for it.
+    has_read_all_mirrors: bool,
     /// The last merge that found anything, and its machine.
     best_merge: Option<(ReplicaId, Found)>,
 }
@@ -96,7 +98,13 @@ impl Machine {
             }
             Topic::Merge => {
                 let merged = rounds.merges.answers.get(&node);
-                if let Some(Ok(found)) = merged.map(|merged| &merged.found) {
+                // Among so many, the slow mirror that alone has the end may have been given up.
+                let reach = |it: &Found| (it.signed.term, it.signed.end.seqno);
+                let earlier = sources.best_merge.as_ref().map(|(_, it)| reach(it));
+                let least = earlier.filter(|_| sources.has_read_all_mirrors);
+                if let Some(Ok(found)) = merged.map(|merged| &merged.found)
+                    && Some(reach(found)) >= least
+                {
                     sources.best_merge = Some((node, found.clone()));
                 }
             }
@@ -210,10 +218,32 @@ impl Machine {
         })
     }
 
-    /// Whether there are only backups, the archive, or what a killed run has left. No upkeep has seen to
-    /// it that those are whole.
+    /// Whether a hole has shown, or there are only backups, the archive, or what a killed run has left. No
+    /// upkeep has seen to it that those are whole.
     fn may_have_gaps(&self) -> bool {
-        !self.rounds.looks.answers.values().any(has_served)
+        self.sources.has_read_all_mirrors || !self.rounds.looks.answers.values().any(has_served)
+    }
+
+    /// Has every mirror read, once, for what `choice` lacks of the history, and that chosen again.
+    ///
+    /// The furthest mirrors have restarted from a snapshot, or a replica has survived that is far behind.
+    /// Neither says that no mirror holds the archive's backlog.
+    pub(super) fn fill_hole(&mut self, choice: &Choice) -> Step<()> {
+        self.await_mirrors()?;
+        if self.sources.has_read_all_mirrors || self.sources.tips.is_empty() {
+            return Ok(());
+        }
+        (self.sources.has_read_all_mirrors, self.sources.rehearsing) = (true, None);
+        // Their warnings may be of this very hole.
+        self.rounds.merges.answers.clear();
+        self.rounds.prefetches = Default::default();
+        let has_answered = |it: &&Member| self.sources.tips.contains_key(&id_of(it));
+        let mut all = Vec::from_iter(self.plan.mirrors.iter().filter(has_answered));
+        all.sort_by_key(|mirror| !self.has_merged_end(mirror));
+        // The first is read with patience, which it has earned if it alone has led this far.
+        let is_patient = all.len() == 1 || !self.sources.favoured.is_empty();
+        let all = all.into_iter().map(id_of).collect();
+        self.read_sources(choice.holder, &self.offers(false), all, is_patient)
     }
 
     /// Once every mirror that leads beyond the merges has been tried, has the best be read again by
@@ -366,7 +396,6 @@ impl Machine {
         is_fenced: bool,
     ) -> Step<T> {
         self.await_mirrors()?;
-        let plan = self.plan.clone();
         let known = self.sources.best_merge.as_ref().map(|(_, found)| found);
         let is_read = |id: &ReplicaId, tip: &Tip| {
             let is_held =
@@ -388,16 +417,6 @@ impl Machine {
             Some(favoured) => tips = vec![*favoured],
             None => tips.truncate(MIRRORS_READ),
         }
-        let terms = SearchTerms {
-            is_patient: tips.len() == 1,
-            fills_gaps: self.may_have_gaps(),
-            ..SearchTerms::default()
-        };
-        let hurried = Ids::from_iter(
-            tips.iter()
-                .map(|(id, _)| **id)
-                .filter(|_| !terms.is_patient),
-        );
         let of_tips = tips
             .iter()
             .flat_map(|(id, tip)| tip.points().map(|it| (**id, it)));
@@ -409,13 +428,28 @@ impl Machine {
             self.check_not_succeeded(&Fate::NoneRecorded, false)?;
             return Err(self.no_ledger(is_fenced).into());
         };
+        let mirrors = Vec::from_iter(tips.iter().map(|(id, _)| **id));
+        let is_patient = mirrors.len() == 1;
+        (self.sources.hurried).extend(mirrors.iter().filter(|_| !is_patient));
+        self.sources.merged.extend(covered);
+        self.read_sources(reader, offers, mirrors, is_patient)
+    }
 
-        let rank = |mirror: &Member| tips.iter().position(|(id, _)| **id == id_of(mirror));
-        let is_wanted = |mirror: &&Member| {
-            rank(mirror).is_some() || known.is_some_and(|found| found.place == mirror.name)
-        };
+    /// Asks for a merge of `offers`, the archive, the `wanted` mirrors and the one on which the last merge ended. That
+    /// one comes last, unless it is among them.
+    fn read_sources<T>(
+        &mut self,
+        reader: ReplicaId,
+        offers: &[(ReplicaId, Found)],
+        wanted: Vec<ReplicaId>,
+        is_patient: bool,
+    ) -> Step<T> {
+        let plan = self.plan.clone();
+        let has_end = |mirror: &Member| self.has_merged_end(mirror);
+        let rank = |mirror: &Member| wanted.iter().position(|id| *id == id_of(mirror));
+        let is_wanted = |mirror: &&Member| rank(mirror).is_some() || has_end(mirror);
         let mut mirrors = Vec::from_iter(plan.mirrors.iter().filter(is_wanted).cloned());
-        mirrors.sort_by_key(|mirror| rank(mirror).unwrap_or(MIRRORS_READ));
+        mirrors.sort_by_key(|mirror| rank(mirror).unwrap_or(usize::MAX));
         let mut disks = Vec::from_iter(offers.iter().filter(|(_, one)| one.is_on_disk));
         disks.dedup_by_key(|(_, found)| found.signed);
         let disks = disks.iter().filter_map(|(id, _)| plan.machine(id).cloned());
@@ -424,14 +458,21 @@ impl Machine {
             mirrors,
             floor: plan.floor,
         };
+        let terms = SearchTerms {
+            is_patient,
+            fills_gaps: self.may_have_gaps(),
+            ..SearchTerms::default()
+        };
         let step = self.search_step(Some(merge), terms);
-        self.sources.hurried.extend(hurried);
-        self.sources.merged.extend(covered);
         self.ask(Topic::Merge, [reader], step);
         require(self.rounds.merges.pending.is_empty())?;
         Err(Stop::Again(
             self.rounds.merges.shortfall("read the other sources"),
         ))
+    }
+
+    fn has_merged_end(&self, mirror: &Member) -> bool {
+        (self.sources.best_merge.as_ref()).is_some_and(|(_, found)| found.place == mirror.name)
     }
 
     /// Why each search or merge found nothing.
