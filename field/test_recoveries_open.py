@@ -20,7 +20,7 @@ from operators import (
     settle,
     warnings,
 )
-from rig import LONG, SAMPLE, THREE, empty, expect, kedge, known_issue, require, sealed_ends, within
+from rig import LONG, SAMPLE, THREE, empty, expect, kedge, require, sealed_ends, within
 from test_mirror_disasters import rot
 
 
