@@ -5,9 +5,12 @@ import shutil
 
 import pytest
 from operators import warnings
-from rig import LONG, THREE, empty, expect, require, within
+from rig import LONG, THREE, empty, expect, require, sealed_ends, within
 from test_archive_holes import archived_service, pay_into_archive, runs
 from test_backup_refresh import files, flip
+
+# The seconds by which the archive may trail the ledger.
+PROMISED = 15
 
 
 def is_whole(service, archive):
@@ -56,6 +59,20 @@ def test_any_one_file_may_be_lost(site, kind, harm):
         expect_whole_or_said(service, archive, f"{file.name} {harm}")
         if not kind.startswith(("ledger", "unsealed")):
             file.write_bytes(content)
+
+
+def test_rot_in_an_archived_segment_is_soon_mended_or_said(site):
+    service, archive = archived_service(site, names=["replica1"])
+    pay_into_archive(service, 2200)
+    require(within(LONG, lambda: len(sealed_ends(archive)) == 2), "not archived")
+    segment = min(archive.glob("ledger/*.segment"))
+    flip(segment, segment.stat().st_size // 2)
+
+    def is_mended_or_said():
+        return not service.is_archived() or service.offline("audit", archive).ok
+
+    is_honest = within(PROMISED, is_mended_or_said)
+    expect(is_honest, "a whole archive, or `unarchived` above 0", "neither")
 
 
 def test_rot_that_no_listing_shows_is_mended_after_a_start(site):

@@ -49,7 +49,9 @@ def test_a_sites_last_node_with_no_witness_names_the_step_that_ends_the_wait(
 
     def advise_rightly():
         said = [service.status(name).get("message") or "" for name in (last, service.leader())]
-        return "site back" in said[0] and all(("--sites-needed" in it) == can_lower for it in said)
+        # A leader that has made no block yet knows of no shortfall, and says nothing.
+        names_the_step = "site back" in said[0] and (not said[1] or "back" in said[1])
+        return names_the_step and all(("--sites-needed" in it) == can_lower for it in said)
 
     expect(within(LONG, advise_rightly), "advice that works", service.status(last).get("message"))
     service.start(lost[-1])

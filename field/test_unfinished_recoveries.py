@@ -18,7 +18,7 @@ from operators import (
     settle,
     warnings,
 )
-from outages import lose_disks, repeat_until_done
+from outages import WATCH, lose_disks, repeat_until_done
 from rig import (
     LONG,
     SAMPLE,
@@ -153,10 +153,13 @@ def test_a_rerun_drops_nothing_that_a_mirror_has_returned_with(site):
 
 def test_a_new_plan_keeps_what_a_mirror_has_returned_with(site):
     service, _ = archive_behind_a_mirror(site, **APPROVALS)
-    first = planned(service, "--accept-loss")[1]
+    dry_run, first = planned(service, "--accept-loss")
     killed_recovery(service, "record", "--approved", first)
     service.start("mirror1")
     successor = named_successor(service, "--approved", first)
+    as_before = "--accept-loss-after", loss_after(dry_run), "--supersede", plan_hash(first)
+    refusal = service.recover("--dry-run", *as_before)
+    expect(not refusal.ok and refusal.names(successor), "no plan that cannot run", refusal)
     flags = ("--supersede", successor)
     flags += "--accept-loss-after", service.recover("--dry-run", *flags).json["error"]["last"]
     recovery = service.recover("--approved", replanned(service, *flags, after=first)[1])
@@ -202,7 +205,7 @@ def test_a_mirrors_history_is_kept_after_a_killed_run_and_the_loss_of_the_backup
     add_clean_machines(service, ["spare10"])
     successor = re.search(r"--supersede (\w{64})", service.recover_as_advised().text)
     require(successor and service.recover_as_advised("--supersede", successor[1]).ok, "no way on")
-    readable = service.payments_from(1, LONG)
+    readable = service.payments_from(1, WATCH)
     expect(readable == (service.paid, 200), "all of the history", readable)
 
 

@@ -19,4 +19,4 @@ Its log says that it needs the certificate. A mirror that began from a snapshot 
 **Cost.** While such an alarm is raised, the node reads its notes once a second.
 
 **Tests.** `field/test_lost_revocations.py` and `field/test_hidden_losses.py`. `e2e/scenarios/lost.rs` and `stories/lost_payments.rs` required the
-stale alarm; they now require that the alarm outlasts a restart until the loss is accepted, and no longer.
+stale alarm; they now require that it lasts until the loss is accepted, and no longer. The first also requires that it outlasts a restart.

@@ -58,3 +58,13 @@ segment at a time until one is due, and then waits for it. What the test then re
 after its payment, the `marks` beside the keys had noted that commit, and the recovery rightly refused. The test is about what a bank is
 told when nothing else shows the loss, so it now removes the marks too. With 8 s added after the payment, the old test fails and the new
 one passes. What it requires is unchanged.
+
+## Tests that had become weaker
+
+A second reader compared each changed test with what it replaced, and found six that required less. They are as strict again:
+
+- Rot in an archived segment must be mended or said within the promised 15 s. The 10 s of the test that showed the bug was the interval of the listing that finds it.
+- Two waits had grown to the rig's long limit, and one input of a rerun was no longer tried.
+- The loss that is offered with an unmounted archive must lie within the last request.
+- A leader's advice, if it gives any, must name the step.
+- The bare 431 was tested as if it were right. It is a known issue again.

@@ -317,7 +317,11 @@ fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
     let without = || cluster.command("recover --without-archive");
     let offer = without().arg("--dry-run").refused().message;
     let (_, after) = offer.rsplit_once("--accept-loss-after ").unwrap();
-    let report = without().with("--accept-loss-after", after.trim()).ok();
+    let (after, end) = (after.trim().parse::<u64>().unwrap(), last.as_u64().unwrap());
+    assert!((end - 60..=end).contains(&after), "{offer}");
+    let report = without()
+        .with("--accept-loss-after", after.to_string())
+        .ok();
     assert_eq!(report["seqno"], last);
     witness.check();
 }
