@@ -2,13 +2,17 @@
 
 import os
 import threading
+from contextlib import closing
 from http.client import HTTPException
 
+import pytest
+from desk import Desk, code, expect_paid, invoices, payment_file
 from rig import LONG, expect, require, sealed_ends, within
 from test_bucket_listings import Bucket, bucket  # noqa: F401
 
 
-def test_a_silent_archive_holds_up_no_proof(site, bucket):  # noqa: F811
+@pytest.fixture
+def is_answering(site, bucket):  # noqa: F811
     is_answering = threading.Event()
 
     class Silent(Bucket):
@@ -19,10 +23,21 @@ def test_a_silent_archive_holds_up_no_proof(site, bucket):  # noqa: F811
     bucket.RequestHandlerClass = Silent
     is_answering.set()
     site.callback(is_answering.set)
-    service = site.service(names=["replica1"], archive="s3://b/p", disk_budget="1MB")
+    return is_answering
+
+
+def on_a_small_disk(site):
+    return site.service(names=["replica1"], archive="s3://b/p", disk_budget="1MB")
+
+
+def drop_old_segments(service):
     service.pay(20_000, os.urandom(100).hex())
     is_dropped = within(LONG, lambda: min(sealed_ends(service.data("replica1")), default=0) > 5000)
     require(is_dropped, "the old segments were not dropped")
+
+
+def test_a_silent_archive_holds_up_no_proof(site, is_answering):
+    drop_old_segments(service := on_a_small_disk(site))
 
     def proof(seqno):
         # A read of a silent archive gives up after 50 s.
@@ -40,3 +55,22 @@ def test_a_silent_archive_holds_up_no_proof(site, bucket):  # noqa: F811
         expect((got := proof(seqno)) == status, f"{status} from seqno {seqno}", got)
     is_answering.set()
     expect(within(LONG, lambda: proof(500) == 200), "a proof once the archive is back", "none")
+
+
+def test_a_silent_archive_stops_only_the_files_that_it_may_hold(site, is_answering):
+    service = on_a_small_disk(site)
+    desk, timeout = Desk(site, service), ("--timeout", 30)
+    old, new = (("--file", payment_file(site.dir / it, invoices(3, it))) for it in ("old", "new"))
+    require(desk.pay(*old).ok, "the old file")
+    drop_old_segments(service)
+
+    is_answering.clear()
+    # They take both of the bank's turns to read history, for 50 s.
+    for seqno in 1500, 2500:
+        statement = site.enter_context(closing(service.connect("replica1")))
+        statement.request("GET", f"/v1/transactions?from={seqno}")
+    expect((done := desk.pay(*new, *timeout)).ok, "a new file to be paid", done)
+    expect(code(done := desk.pay(*old, *timeout)) == "history_unread", "a refusal", done)
+    is_answering.set()
+    expect(within(LONG, lambda: code(desk.pay(*old)) == "already_sent"), "its rows", "none")
+    expect_paid(service, 20_006)

@@ -289,11 +289,10 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
     let mut _turn = None;
     if let Some(items) = items {
         // What a bank needs before it can pay does not queue behind its statements.
-        let is_urgent = matches!(&query, Query::History(query) if query.is_urgent());
-        let turns = if is_urgent {
-            &api.urgent_reads
-        } else {
-            &api.history_reads
+        let turns = match &query {
+            Query::History(query) if query.is_urgent() => &api.urgent_reads,
+            Query::History(HistoryQuery::Sent(..)) => &api.searches,
+            _ => &api.history_reads,
         };
         _turn = Some(caller.unless_gone(turns.wait(&caller.principal)).await??);
         api.metrics.history_reads.inc();

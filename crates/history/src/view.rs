@@ -8,6 +8,7 @@
 
 mod blocks;
 mod consistency;
+mod impatient;
 mod page;
 mod past;
 mod select;
@@ -35,6 +36,7 @@ pub use past::{Past, Present};
 pub use statement::Subject;
 pub use vetted::Vetted;
 
+use self::impatient::Impatient;
 use crate::Error;
 
 const TRACES_KEPT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
@@ -46,8 +48,16 @@ pub struct History {
     files: Arc<Files>,
     /// All before it is in sealed segments.
     open: Arc<OpenPart>,
-    /// Whether it reads no other source than the node's own disk.
-    is_near: bool,
+    reach: Reach,
+}
+
+/// Which sources a view reads.
+#[derive(Clone, Copy)]
+enum Reach {
+    All,
+    /// All, but the archive only while it answers.
+    Answering,
+    OwnDisk,
 }
 
 /// What all views share.
@@ -56,6 +66,9 @@ struct Files {
     archive: Option<Arc<Archive>>,
     /// Over the disk, then any archive, then the peers.
     reader: RwLock<Reader>,
+    impatient_archive: Option<Arc<dyn FileSource>>,
+    /// The same as `reader`, with that in the archive's place.
+    impatient_reader: RwLock<Reader>,
     chain: Chain,
     vetted: Vetted,
     /// The times of the sealed transactions that searches have lately met.
@@ -83,8 +96,11 @@ impl History {
         open: OpenPart,
         vetted: Vetted,
     ) -> Self {
+        let reader = Reader::new(Vec::new());
         let files = Files {
-            reader: RwLock::new(Reader::new(Vec::new())),
+            impatient_archive: archive.clone().map(Impatient::over),
+            impatient_reader: RwLock::new(reader.clone()),
+            reader: RwLock::new(reader),
             disk,
             archive,
             chain,
@@ -95,7 +111,7 @@ impl History {
         let history = History {
             files: Arc::new(files),
             open: Arc::new(open),
-            is_near: false,
+            reach: Reach::All,
         };
         history.set_peers(Vec::new());
         history
@@ -106,20 +122,19 @@ impl History {
         self.set_sources(peers, false);
     }
 
-    pub(crate) fn set_sources(
-        &self,
-        mut others: Vec<Arc<dyn FileSource>>,
-        is_archive_failing: bool,
-    ) {
-        if let Some(archive) = self.archive() {
-            others.insert(
-                if is_archive_failing { others.len() } else { 0 },
-                archive.clone(),
-            );
-        }
-        others.insert(0, self.disk().clone());
-        let mut reader = self.files.reader.write();
-        *reader = reader.over(others);
+    pub(crate) fn set_sources(&self, others: Vec<Arc<dyn FileSource>>, is_archive_failing: bool) {
+        let files = &self.files;
+        let set = |reader: &RwLock<Reader>, archive: Option<Arc<dyn FileSource>>| {
+            let mut sources = others.clone();
+            if let Some(archive) = archive {
+                sources.insert(if is_archive_failing { others.len() } else { 0 }, archive);
+            }
+            sources.insert(0, self.disk().clone());
+            let mut reader = reader.write();
+            *reader = reader.over(sources);
+        };
+        set(&files.reader, files.archive.clone().map(|it| it as _));
+        set(&files.impatient_reader, files.impatient_archive.clone());
     }
 
     /// A later view, up to the end of `open`.
@@ -133,7 +148,15 @@ impl History {
     /// The same view, which fails where it would wait for the archive or a peer.
     pub fn on_own_disk(&self) -> Self {
         History {
-            is_near: true,
+            reach: Reach::OwnDisk,
+            ..self.clone()
+        }
+    }
+
+    /// The same view, which waits only a few seconds for a silent archive, and then not at all.
+    pub fn impatient(&self) -> Self {
+        History {
+            reach: Reach::Answering,
             ..self.clone()
         }
     }
@@ -224,10 +247,10 @@ impl History {
     }
 
     pub(crate) fn reader(&self) -> Reader {
-        let reader = self.files.reader.read();
-        match self.is_near {
-            true => reader.over(vec![self.disk().clone()]),
-            false => reader.clone(),
+        match self.reach {
+            Reach::All => self.files.reader.read().clone(),
+            Reach::Answering => self.files.impatient_reader.read().clone(),
+            Reach::OwnDisk => self.files.reader.read().over(vec![self.disk().clone()]),
         }
     }
 

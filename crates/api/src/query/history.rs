@@ -77,7 +77,11 @@ impl Ledger {
             HistoryQuery::Referenced(page, text) => return self.page(reader?, &page, Some(&text)),
             HistoryQuery::Sent(page, asked) => {
                 let bank = reader?.ok_or_else(|| forbidden(caller, "banks"))?;
-                return self.sent(bank, &page, &asked);
+                let impatient = Self {
+                    history: history.impatient(),
+                    ..self.clone()
+                };
+                return impatient.sent(bank, &page, &asked);
             }
             HistoryQuery::News(_) if reader.clone()?.is_some() => {
                 return Err(forbidden(caller, "nodes"));

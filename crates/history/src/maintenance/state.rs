@@ -343,10 +343,9 @@ impl State {
         }
         for fault in history.reader().take_faults() {
             let source = Arc::as_ptr(&fault.copy.source);
-            let is_archive = |archive: &Arc<_>| std::ptr::addr_eq(source, Arc::as_ptr(archive));
             if std::ptr::addr_eq(source, Arc::as_ptr(history.disk())) {
                 local.insert(seqnos_of(fault.copy.name));
-            } else if history.archive().is_some_and(is_archive) && fault.damaged {
+            } else if fault.copy.source.is_archive() && fault.damaged {
                 archived.insert(seqnos_of(fault.copy.name));
             }
         }

@@ -1,0 +1,74 @@
+//! The archive, for a reader that would rather do without a file than wait for it.
+//!
+//! S3 stops answering. A bank's search for a new file's rows needs nothing from there, but looks
+//! there for where its five days begin. That takes a minute to fail, and no file is paid.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_store::{Archive, FileSource, Watchdog};
+
+/// For each call, beside a second for each MiB of a read, up to 64.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// While a call that it gave up is still unanswered, the next ones fail at once.
+pub(super) struct Impatient {
+    archive: Arc<Archive>,
+    watchdog: Watchdog,
+}
+
+impl Impatient {
+    pub(super) fn over(archive: Arc<Archive>) -> Arc<dyn FileSource> {
+        let watchdog = Watchdog::default();
+        Arc::new(Self { archive, watchdog })
+    }
+
+    fn call<T: Send + 'static>(
+        &self,
+        (name, bytes): (&str, u64),
+        call: impl FnOnce(&Archive, &str) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let limit = PATIENCE + Duration::from_secs((bytes >> 20).min(64));
+        let (archive, name) = (self.archive.clone(), name.to_owned());
+        self.watchdog.run(limit, move || call(&archive, &name))
+    }
+}
+
+impl FileSource for Impatient {
+    fn label(&self) -> String {
+        self.archive.label()
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.call((folder, 0), Archive::list)
+    }
+
+    fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
+        let after = after.to_owned();
+        self.call((folder, 0), move |archive, folder| {
+            archive.list_after(folder, &after, limit)
+        })
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let bytes = range.end.saturating_sub(range.start);
+        self.call((name, bytes), |archive, name| archive.read(name, range))
+    }
+
+    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        self.call((name, count), move |archive, name| {
+            archive.read_end(name, count)
+        })
+    }
+
+    fn is_object_store(&self) -> bool {
+        self.archive.is_object_store()
+    }
+
+    fn is_archive(&self) -> bool {
+        true
+    }
+}
