@@ -1,16 +1,17 @@
 """A client reads from a mirror only on the service's fresh word that it is admitted."""
 
 import json
+import re
 import subprocess
 import sys
 from urllib.parse import urlsplit
 
 import pytest
 from bank_programs import Desk
-from rig import LONG, THREE, expect, program, require, within
+from rig import LONG, THREE, expect, program, release, require, within
 from test_client_doubts import lying, stolen
 
-from kedge import Unavailable
+from kedge import OutcomeUnknown, Payment, Unavailable
 
 READER = """
 import json, sys
@@ -88,3 +89,48 @@ def test_python_without_its_dependencies_passes_a_mirror_for_a_replica(site):
     settings = json.dumps(desk.settings(), default=str)
     read = subprocess.check_output([sys.executable, "-c", BARE_READER, settings], text=True)
     expect(read.strip() == "3", "the balance", read)
+
+
+def upgraded_from_0_1_0(site):
+    """Its certificate names no roster."""
+    with release("0.1.0"):
+        service = site.service(names=(*THREE, "mirror1"))
+        service.pay(3)
+        service.stop()
+    service.start()
+    require(service.opens(LONG), "not open")
+    return service
+
+
+def balance_by(reader, desk, patience):
+    """Or else all that it printed."""
+    if reader == "command":
+        done = desk.run("balance", "B", timeout=patience)
+        return done.json.get("balance", done.text)
+    settings = json.dumps(desk.settings(patience=patience), default=str)
+    script = READER if reader == "python" else BARE_READER
+    done = subprocess.run([sys.executable, "-c", script, settings], capture_output=True, text=True)
+    digits = re.fullmatch(r'(?:{"balance": )?(\d+)}?\n', done.stdout)
+    return int(digits[1]) if digits else done.stdout + done.stderr
+
+
+def test_a_revoked_mirror_is_not_believed_under_a_certificate_from_0_1_0(site):
+    service, readers = upgraded_from_0_1_0(site), ("command", "python", "bare")
+    for reader in readers:
+        node = "replica1" if reader == "bare" else "mirror1"
+        read = balance_by(reader, Desk(service, site.dir / reader, [node]), LONG)
+        require(read == 3, f"{reader} did not read at {node}: {read}")
+    files = stolen(service, "mirror1", site.dir)
+    forged = service.ask("/v1/accounts/B", seconds=LONG)[1] | {"balance": 777}
+    forged["results"] = [{"seqno": 777, "status": "settled"}]
+    service.operate("mirror", "revoke", "mirror1")
+    service.kill()
+
+    with lying(*files, lambda *_: (200, forged)) as url:
+        desks = {reader: Desk(service, site.dir / f"new-{reader}") for reader in readers}
+        for desk in desks.values():
+            desk.urls = [url]
+        read = {reader: balance_by(reader, desk, 2) for reader, desk in desks.items()}
+        expect(777 not in read.values(), "no balance", read)
+        with desks["python"].client(patience=2) as bank, pytest.raises(OutcomeUnknown):
+            bank.channel("gateway", sequence=0).pay([Payment("A", "B", 1, "EUR")])

@@ -22,4 +22,13 @@ It verifies no signature but the handshake's, so it still believed the thief. A 
 client calls no other node. Marking the mirrors' would have left those already issued. Checking the first roster by its hash needs no library, but would
 end at the first change of replicas. It costs that client the mirrors, and replicas that are not upgraded.
 
+## A certificate that 0.1.0 made
+
+Found by a model, attacking this fix. Such a certificate names no roster, and both clients then took every node under it for a replica. The thief's
+balance was believed, and so was its `settled`. They now go by the same subject, and have any other node prove that it is an admitted mirror.
+
+A replica that is not upgraded is therefore not called. No rule could let it in and keep the thief out: its certificate has the same form as a
+mirror's, and it signs nothing that a caller chooses. Remembering that an upgraded replica was once seen would leave every new client open.
+So a service that has had no recovery since 0.1.0 must upgrade a replica before its clients.
+
 **Tests.** `field/test_revoked_mirrors.py`, `crates/client/tests/calls/checkpoints.rs`.

@@ -17,7 +17,7 @@ from kedge.errors import Halted
 from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
 from kedge.model import Checkpoint, Json
 from kedge.transport import Answered, Broken, Credentials, Link, NotSent, Response, Unverified
-from kedge.trust import Held, Trust
+from kedge.trust import Held, Rank, Trust
 from kedge.trust.folder import Ticket, Withheld
 
 if not CANNOT_FOLLOW:
@@ -35,8 +35,8 @@ ATTEMPTS = 3
 """A check is overtaken when another adopts the successor first, or a late reply is stored."""
 LONGEST_REFUSAL = 2.0
 """A balancer leaves an open connection where it is, even at a replica that is cut off."""
-REPLICA = ((("commonName", "Kedge replica"),),)
-"""The subject of the certificate that a holder of the service key issues to itself."""
+REPLICA_NAMES = {"Kedge replica"}
+"""In the subject of the certificate that a holder of the service key issues to itself."""
 
 
 class Disqualified(Exception):
@@ -167,7 +167,9 @@ class Check:
             return False
         is_about_key = refusal.code in ("unknown_key", "forbidden")
         if is_about_key and refusal.status in (401, 403):
-            return not self._trust.rules_out(_key_of(self.link))
+            if self._under.names_roster:
+                return not self._trust.rules_out(_key_of(self.link))
+            return _is_named_replica(self.link)
         return refusal.status == 503
 
     def _passes(self, held: Held) -> bool:
@@ -204,9 +206,7 @@ class Check:
         if era is None or not self.link:
             return False
         self.link.era = era
-        self.link.is_replica = (
-            not identity.names_roster or trust.rank(_key_of(self.link)) == "replica"
-        )
+        self.link.is_replica = self._rank(self.link, identity) == "replica"
         if not self.link.is_replica:
             _check_admitted(self.link, identity)
         # Without this, a bank that is told nothing more before a disaster could not follow.
@@ -218,6 +218,16 @@ class Check:
             )
             return True
         return False
+
+    def _rank(self, node: Link, identity: Identity) -> Rank:
+        """A certificate from release 0.1.0 names no roster, so the node's own must say what it is.
+
+        That of a replica which is not upgraded reads as a mirror's, and a thief of a mirror's key
+        would pass for one.
+        """
+        if identity.names_roster:
+            return self._trust.rank(_key_of(node))
+        return "replica" if _is_named_replica(node) else "other"
 
     def _reach(self, held: Identity) -> bool:
         """Connects, and says whether the node's certificate is under `held`."""
@@ -233,11 +243,12 @@ class Check:
                 raise NotSent(f"{error}; {advice}") from error
             self._open(None)
         # A mirror's certificate outlasts its revocation, and a thief of its key gives any balance.
-        if held.has_unread_roster and self.link and self.link.subject != REPLICA:
+        if not held.can_verify and self.link and not _is_named_replica(self.link):
             self.close()
             raise NotSent(
                 f"the certificate of {self.url} does not say that it is a replica, and "
-                f"{CANNOT_FOLLOW}. Call a replica, or install the package's dependencies"
+                f"{CANNOT_FOLLOW or 'no mirror can be checked'}. Call a replica, or install the "
+                "package's dependencies"
             )
         return self._under == held
 
@@ -257,9 +268,9 @@ class Check:
 
     def _disqualified(self, halted: Halted, held: Held) -> Disqualified:
         is_vouched = self._under == held.identity
-        is_listed, is_later = is_vouched and not held.identity.names_roster, False
+        is_listed = is_later = False
         if self.link and self.link.is_open:
-            is_listed |= self._trust.rank(_key_of(self.link)) != "other"
+            is_listed = self._rank(self.link, held.identity) != "other"
             with suppress(Broken, ValueError):
                 lineage = self._ask("/v1/succession")
                 if lineage.code == "unknown_key":
@@ -313,6 +324,10 @@ def _anchor(identity: Identity) -> "Anchor":
     return Anchor.from_pem(identity.pem.encode())
 
 
+def _is_named_replica(node: Link) -> bool:
+    return node.name in REPLICA_NAMES
+
+
 def _is_under(node: Link, identity: Identity) -> bool:
     issuer = x509.load_pem_x509_certificate(identity.pem.encode())
     with suppress(InvalidSignature, ValueError, TypeError):
@@ -330,8 +345,9 @@ def _check_admitted(node: Link, identity: Identity) -> None:
         signed = bytes.fromhex(response.json()["signed"])
         if admits(signed, _anchor(identity), bytes.fromhex(key), challenge):
             return
+    unless = "" if identity.names_roster else " (or is not upgraded yet)"
     raise NotSent(
-        f"{node.url} is no replica, and has not shown that it is an admitted mirror: "
+        f"{node.url} is no replica{unless}, and has not shown that it is an admitted mirror: "
         f"{response.code or 'the service did not sign its answer'}"
     )
 

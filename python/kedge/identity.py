@@ -16,7 +16,6 @@ except ImportError as missing:
 
 PEM = re.compile(r"-----BEGIN CERTIFICATE-----[\w+/=\s]+-----END CERTIFICATE-----", re.ASCII)
 MINTED = re.compile(rb"urn:kedge:ledger:([0-9a-f]+):epoch:(\d+)")
-ROSTER_NOTE = b"urn:kedge:roster:"
 
 
 @dataclass(frozen=True)
@@ -29,8 +28,6 @@ class Identity:
     minted_for: tuple[str, int] | None = field(compare=False)
     can_verify: bool = field(default=False, compare=False)
     names_roster: bool = field(default=False, compare=False)
-    has_unread_roster: bool = field(default=False, compare=False)
-    """It names a roster, which this installation cannot check."""
 
     @property
     def epoch(self) -> int | None:
@@ -58,5 +55,4 @@ def identity_in(text: str) -> Identity:
     notes = {pem: MINTED.search(ssl.PEM_cert_to_DER_cert(pem)) for pem in found}
     epochs = {pem: int(note[2]) for pem, note in notes.items() if note}
     newest = max(epochs, key=epochs.__getitem__, default="\n".join(found)) + "\n"
-    is_unread = any(ROSTER_NOTE in ssl.PEM_cert_to_DER_cert(pem) for pem in PEM.findall(newest))
-    return Identity(newest, newest, None, has_unread_roster=is_unread)
+    return Identity(newest, newest, None)

@@ -16,8 +16,9 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import chain
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 from urllib.parse import quote, urlsplit
 
 from kedge import threads
@@ -148,8 +149,9 @@ class Link:
             raise kind(f"{url}: {error}") from error
         beat()
         self.certificate: bytes = self._http.sock.getpeercert(binary_form=True) or b""
-        self.subject = (self._http.sock.getpeercert() or {}).get("subject")
-        """None unless the certificate has verified."""
+        subject: Any = (self._http.sock.getpeercert() or {}).get("subject", ())
+        self.name: str | None = dict(chain(*subject)).get("commonName")
+        """That of the certificate's subject, if it has verified."""
 
     def __enter__(self) -> Self:
         return self

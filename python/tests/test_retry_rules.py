@@ -54,19 +54,20 @@ class Scripted(BaseHTTPRequestHandler):
         pass
 
 
-def make_certificate(folder, name):
+def make_certificate(folder, name, subject=None):
     command = (
-        f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -keyout {name}.key"
+        f"openssl req -x509 -newkey ed25519 -nodes -keyout {name}.key"
         f" -out {name}.pem -addext subjectAltName=IP:127.0.0.1"
     )
-    subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
+    words = [*command.split(), "-subj", f"/CN={subject or name}"]
+    subprocess.run(words, cwd=folder, check=True, capture_output=True)
     return folder / f"{name}.pem", folder / f"{name}.key"
 
 
 @pytest.fixture
 def node(tmp_path):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(*make_certificate(tmp_path, "service"))
+    context.load_cert_chain(*make_certificate(tmp_path, "service", "Kedge replica"))
     with ThreadingHTTPServer(("127.0.0.1", 0), Scripted) as server:
         server.socket = context.wrap_socket(server.socket, server_side=True)
         server.seen, server.script = [], []

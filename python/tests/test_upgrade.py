@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from kedge import NewAccount, Payment
+from kedge import Outcome, Payment
 from kedge.verifier import Anchor, verify_receipt
 from real_cluster import Cluster, check_with_public_libraries
 
@@ -34,6 +34,24 @@ with kedge.Client(urls, identity=home / "service.pem", **keys) as bank:
     proven = [verify_receipt(anchor, bank.receipt(each["seqno"])).transaction for each in listed]
 print(json.dumps({"package": kedge.__file__, "listed": listed, "proven": proven}))
 """
+FIRST_DAY = """
+import pathlib, sys
+from kedge import Client, NewAccount, Payment
+
+def client(name, home=pathlib.Path(sys.argv[1])):
+    keys = {"certificate": home / f"{name}.pem", "key": home / f"{name}.key"}
+    return Client(sys.argv[2:], identity=home / "service.pem", **keys)
+
+accounts = [NewAccount("A", "bank01", "EUR", 1000), NewAccount("B", "bank02", "EUR")]
+client("operator").open_accounts(accounts)
+print(client("banks/bank01").channel("gw").pay([Payment("A", "B", 1, "EUR", "format 1")])[0].seqno)
+"""
+
+
+def as_released_bank(cluster, script):
+    environment = os.environ | {"PYTHONPATH": f"{RELEASED}/python"}
+    command = [sys.executable, "-P", "-c", script, cluster.home, *cluster.urls()]
+    return json.loads(subprocess.check_output(command, env=environment))
 
 
 @pytest.fixture(scope="module")
@@ -43,11 +61,7 @@ def upgraded(program, tmp_path_factory):
     old, new = Cluster(Path(RELEASED) / "target/release/kedge", home), Cluster(program, home)
     try:
         old.do("up", "--replicas", "3", "--banks", "2")
-        with old.client("operator") as operator:
-            accounts = [NewAccount("A", "bank01", "EUR", 1000), NewAccount("B", "bank02", "EUR")]
-            operator.open_accounts(accounts)
-        with old.client("banks/bank01") as bank:
-            outcomes = bank.channel("gw").pay([Payment("A", "B", 1, "EUR", "format 1")])
+        outcomes = [Outcome(as_released_bank(old, FIRST_DAY), "settled")]
         old.do("down")
         new.do("up")
         with new.client("banks/bank01") as bank:
@@ -79,9 +93,7 @@ def test_every_verifier_proves_receipts_of_both_formats(upgraded):
 
 def test_the_released_client_pays_and_its_verifier_reads_payments_of_both_formats(upgraded):
     cluster, _ = upgraded
-    environment = os.environ | {"PYTHONPATH": f"{RELEASED}/python"}
-    command = [sys.executable, "-P", "-c", RELEASED_BANK, cluster.home, *cluster.urls()]
-    seen = json.loads(subprocess.check_output(command, env=environment))
+    seen = as_released_bank(cluster, RELEASED_BANK)
     assert Path(seen["package"]).is_relative_to(RELEASED)
     times = [each.pop("time") for each in seen["listed"]]
     assert [each is None for each in times] == [True, False, False, False]

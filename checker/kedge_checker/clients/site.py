@@ -11,7 +11,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
 
-from kedge import Client
+from kedge import Client, check
 from kedge.model import Json
 from kedge.transport import Broken, Connection, Credentials, NotSent
 from kedge_checker.program import PATIENCE, Stalled
@@ -20,6 +20,9 @@ from kedge_checker.record import OPERATOR
 MOVED = "moved.json"
 TIMEOUT = 1.5
 """Short, so that clients give up on attempts that are later applied."""
+
+# The timetable begins under release 0.1.0, which gives every node this name, and revokes no mirror.
+check.REPLICA_NAMES.add("Kedge node")
 
 
 def wait_for(what: str, holds: Callable[[], bool]) -> None:

@@ -11,7 +11,9 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::uri::Authority;
 use hyper::{Request, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use kedge_trust::{Anchor, Checkpoint, Fingerprint, certificate_fingerprint};
+use kedge_trust::{
+    Anchor, Checkpoint, Fingerprint, certificate_fingerprint, certificate_names_replica,
+};
 use kedge_wire::{
     CHECKPOINT_HEADER, FORCE_HEADER, Gathered, POLICY_HEADER, PRECONDITION_HEADER, Problem,
     ProblemBody, SIGNED_CHECKPOINT_HEADER, checkpoint_from_header, checkpoint_to_header,
@@ -126,6 +128,11 @@ impl Connection {
     /// The key that the node has shown that it holds.
     pub(crate) fn key(&self) -> Option<Fingerprint> {
         certificate_fingerprint(&self.certificate).ok()
+    }
+
+    /// Whether `anchor` has issued it the certificate of a replica.
+    pub(crate) fn is_named_replica(&self, anchor: &Anchor) -> bool {
+        certificate_names_replica(&self.certificate) && self.is_under(anchor).is_ok()
     }
 
     pub(crate) fn is_under(&self, anchor: &Anchor) -> Result<(), rustls::Error> {

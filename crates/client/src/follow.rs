@@ -78,12 +78,27 @@ pub(crate) async fn check(
 /// stop them all while the replicas elect a leader.
 fn before_sending(failure: Failure, node: &Connection, trust: &Trust) -> Failure {
     let is_about_key = matches!(failure.code(), Some(Code::UnknownKey | Code::Forbidden));
+    let anchor = trust.newest();
+    let may_be_replica = match anchor.roster() {
+        Some(_) => !trust.rules_out(node.key()),
+        None => node.is_named_replica(&anchor),
+    };
     match failure {
         Failure::Answered {
             status: 401 | 403, ..
-        } if is_about_key && !trust.rules_out(node.key()) => failure,
+        } if is_about_key && may_be_replica => failure,
         Failure::Answered { status: 503, .. } | Failure::Halted(_) => failure,
         other => Failure::NotSent(other.to_string()),
+    }
+}
+
+/// A certificate from release 0.1.0 names no roster, so the node's own must say what it is. That of
+/// a replica which is not upgraded reads as a mirror's, and a thief of a mirror's key would pass for one.
+fn rank(node: &Connection, anchor: &Anchor, trust: &Trust) -> Rank {
+    match anchor.roster() {
+        Some(_) => trust.rank(node.key()),
+        None if node.is_named_replica(anchor) => Rank::Replica,
+        None => Rank::Other,
     }
 }
 
@@ -98,12 +113,7 @@ async fn check_once(
         true => node.stay(&held, confirm).await?,
         false => node.move_on(&held, transport).await?,
     };
-    let is_bare = lead.anchor().roster().is_none();
-    let rank = if is_bare {
-        Rank::Replica
-    } else {
-        trust.rank(node.connection.key())
-    };
+    let rank = rank(node.connection, lead.anchor(), trust);
     if rank != Rank::Replica {
         node.check_admitted(lead.anchor()).await?;
     }
@@ -161,7 +171,7 @@ pub(crate) async fn check_replica(node: &Connection, trust: &Arc<Trust>) -> Resu
     pin_again(node, trust).await;
     let held = trust.held().await;
     Asked::new(node, trust).check_not_stopped(&held)?;
-    match held.anchor.roster().is_none() || trust.rank(node.key()) == Rank::Replica {
+    match rank(node, &held.anchor, trust) == Rank::Replica {
         true => Ok(()),
         false => Err(Failure::NotSent(format!(
             "no roster lists https://{} as a replica",
@@ -303,8 +313,12 @@ impl<'a> Asked<'a> {
             Ok(_) => "the service did not sign its answer".into(),
             Err(failure) => failure.to_string(),
         };
+        let unless = match anchor.roster() {
+            Some(_) => "",
+            None => " (or is not upgraded yet)",
+        };
         Err(Failure::NotSent(format!(
-            "https://{} is no replica, and has not shown that it is an admitted mirror: {why}",
+            "https://{} is no replica{unless}, and has not shown that it is an admitted mirror: {why}",
             self.connection.address
         )))
     }
@@ -357,7 +371,7 @@ impl<'a> Asked<'a> {
         let is_vouched = self.is_under(&held.anchor);
         let is_by_hand = held.anchor.roster().is_none();
         // A mirror lies while the replicas are down. If that were final, it could stop every bank.
-        let is_listed = self.trust.rank(node.key()) != Rank::Other || is_vouched && is_by_hand;
+        let is_listed = rank(node, &held.anchor, self.trust) != Rank::Other;
         // A replica that lags may lack the newest roster.
         let may_lag = is_vouched && matches!(halt, Halt::SuccessionInvalid(_));
         let is_credible = is_listed && !may_lag && !halt.may_pass();

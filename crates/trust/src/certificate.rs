@@ -27,6 +27,7 @@ const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
 const LEDGER_NOTE: &str = "urn:kedge:ledger:";
 const ROSTER_NOTE: &str = "urn:kedge:roster:";
 const POLICY_NOTE: &str = "urn:kedge:policy:";
+const REPLICA_NAME: &str = "Kedge replica";
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// The current identity, as the operator supplied it: the one key that is trusted outright.
@@ -199,6 +200,14 @@ pub fn certificate_spki(der: &[u8]) -> Result<&[u8]> {
     Ok(certificate.tbs_certificate.subject_pki.raw)
 }
 
+/// Whether a DER certificate has the subject that [`ServiceKey::issue_own`] gives.
+pub fn certificate_names_replica(der: &[u8]) -> bool {
+    x509_parser::parse_x509_certificate(der).is_ok_and(|(_, certificate)| {
+        let mut names = certificate.subject().iter_common_name();
+        names.any(|name| name.as_str() == Ok(REPLICA_NAME))
+    })
+}
+
 /// Text without the UTF-8 byte-order mark that some editors put first.
 pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
     text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text)
@@ -249,10 +258,10 @@ impl ServiceKey {
         self.issue_to("Kedge node", subject_spki_der, hosts)
     }
 
-    /// The same for a replica, which holds this key itself. A client that can check no signature
-    /// beyond the handshake's tells it by its name from a mirror, whose key may have been revoked.
+    /// The same for a replica, which holds this key itself. A client that has no roster to go by
+    /// tells it by its name from a mirror, whose key may have been revoked.
     pub fn issue_own(&self, subject_spki_der: &[u8], hosts: &[String]) -> Result<Vec<u8>> {
-        self.issue_to("Kedge replica", subject_spki_der, hosts)
+        self.issue_to(REPLICA_NAME, subject_spki_der, hosts)
     }
 
     fn issue_to(&self, name: &str, subject_spki_der: &[u8], hosts: &[String]) -> Result<Vec<u8>> {

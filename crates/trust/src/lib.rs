@@ -58,8 +58,8 @@ pub use approval::Approval;
 pub use banks_follow::BanksFollow;
 pub use block::BlockHeader;
 pub use certificate::{
-    Anchor, Credentials, certificate_fingerprint, certificate_from_pem, certificate_spki,
-    generate_credentials, read_pem, without_byte_order_mark,
+    Anchor, Credentials, certificate_fingerprint, certificate_from_pem, certificate_names_replica,
+    certificate_spki, generate_credentials, read_pem, without_byte_order_mark,
 };
 pub use chain::Chain;
 pub use checkpoint::Checkpoint;

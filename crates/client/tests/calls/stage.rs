@@ -101,7 +101,7 @@ impl Stage {
 
     pub fn issue(&self, identity: &ServiceKey) {
         for node in &self.nodes {
-            let issued = identity.issue(&node.key.spki(), &["127.0.0.1".into()]);
+            let issued = identity.issue_own(&node.key.spki(), &["127.0.0.1".into()]);
             node.script.lock().certificate = Some(issued.unwrap());
         }
     }
