@@ -33,10 +33,16 @@ fn a_new_bank_joins_pays_and_proves_it_from_the_command_line() {
     let number = paid["sequence"].as_u64().unwrap();
     let repeat = |number| pay().words(&format!("--sequence {number}"));
     assert_eq!(repeat(number).ok(), paid);
-    assert_eq!(pay().ok()["sequence"], number + 1);
+    // A lane, two check digits, and a sequence.
+    let (lane, sequence) = (number / 10_000_000, number % 100_000);
+    let later = |by: u64| {
+        let check = (lane * 100_000 + sequence + by) % 97;
+        (lane * 100 + check) * 100_000 + sequence + by
+    };
+    assert_eq!(pay().ok()["sequence"], later(1));
     assert_eq!(pay().refused().code, "payment_rejected");
     assert_eq!(repeat(number).ok(), paid);
-    assert_eq!(repeat(number + 4).refused().code, "sequence_conflict");
+    assert_eq!(repeat(later(4)).refused().code, "sequence_conflict");
     assert_eq!(repeat(1).refused().code, "already_sent");
     assert_eq!(service.command("balance --as Été ..").ok()["balance"], -40);
     assert_eq!(
