@@ -32,8 +32,12 @@ def test_bad_row_in_a_file_with_windows_line_ends(site):
 
 @pytest.mark.parametrize(
     "whole",
-    ["from,to,currency,amount\nA,B,EUR,1250\n", f"{HEADER}\nA,B,1250,EUR,invoice 1250\n"],
-    ids=["amount", "reference"],
+    [
+        "from,to,currency,amount\nA,B,EUR,1250\n",
+        f"{HEADER}\nA,B,1250,EUR,invoice 1250\n",
+        f'{HEADER}\nA,B,1250,EUR,"monitor 27"""\n',
+    ],
+    ids=["amount", "reference", "doubled quote"],
 )
 def test_a_file_that_is_cut_off_in_its_last_cell(site, whole):
     """With a shorter reference the row is another, and the whole file would pay it again."""
@@ -50,4 +54,12 @@ def test_a_file_of_accounts_that_is_cut_off_in_an_id(site):
     service, file = site.service(), site.dir / "accounts.csv"
     file.write_text("bank,currency,id\nbank,EUR,P1250\n"[:-3])
     refusal = kedge("open-accounts", "--file", file, "--dir", service.office)
+    expect(refusal.names("end its last line"), "a refusal that says what to do", refusal)
+
+
+@pytest.mark.parametrize("row", ["A,500,", '"A"\t"500"\t'])
+def test_a_file_of_changes_that_is_cut_off_before_a_freeze(site, row):
+    service, file = site.service(), site.dir / "changes.csv"
+    file.write_text(row[-1].join(["id", "credit_limit", "frozen"]) + "\n" + row)
+    refusal = kedge("change-accounts", "--file", file, "--dir", service.office)
     expect(refusal.names("end its last line"), "a refusal that says what to do", refusal)

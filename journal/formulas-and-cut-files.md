@@ -18,11 +18,11 @@ cell was no fix, for the same reason. It costs a `'` in text such as `a; -5`. Th
 end. RFC 4180 allows that, and so do editors and any program that joins its lines. The bytes are the same, so a reader must refuse
 both or neither.
 
-Both are refused, with the advice to end the last line, if that cell could mean something else: an amount, an account, a reference, or any cell of an account. A last `"` excuses only a cell that began with one; a model that attacked this cut a file after an inch mark.
+Both are refused, with the advice to end the last line, if that cell could mean something else: an amount, an account, a reference, or any cell of an account. A last `"` excuses no text. A model that attacked this cut a file after an inch mark, and another, reading the fix, between the two quotes of `"27"" wide"`. A file of changes that stops before `frozen` is refused too, since the freeze would be dropped; a third model cut one after a tab, which was trimmed away before the last quote was looked for.
 
 References were let through at first, because files are often saved so, and the right money moves. But the row is then another: when the whole
 file comes, that row is paid again. A refusal costs a line end, and a program that joins its lines must be changed once. The tests are
-`test_a_file_that_is_cut_off_in_its_last_cell` and `test_a_file_of_accounts_that_is_cut_off_in_an_id`.
+those of `field/test_payment_files.py` with `cut_off` in their names.
 
 A payment's cut currency is refused or rejected. A cut at a line end leaves a whole file of fewer rows, which no rule can see. Each is
 paid rightly, and the whole file is then refused with the lines that were paid. JSON shows every cut.

@@ -303,12 +303,11 @@ fn check_is_ended<T: Row>(
     record: &StringRecord,
     raw: &str,
 ) -> anyhow::Result<()> {
-    if let (Some(Some((name, _))), Some(cell)) = (columns.last(), record.get(columns.len() - 1)) {
-        // An inch mark in a cell with no quotes closes nothing.
-        let is_closed = match cell.trim_end().ends_with('"') {
-            true => raw.trim_end().ends_with("\"\"\""),
-            false => raw.trim_end().ends_with('"'),
-        };
+    if let (Some(Some((name, kind))), Some(cell)) = (columns.last(), record.get(columns.len() - 1))
+    {
+        // In text, that quote may be an inch mark, or the first of the two in `"27"" wide"`.
+        let is_closed =
+            !matches!(kind, Cell::Text) && !cell.trim().is_empty() && raw.trim_end().ends_with('"');
         ensure!(
             !T::NEVER_CUT.contains(name) || raw.ends_with(['\r', '\n']) || is_closed,
             "the file stops in the column {name}, at {}, so it may have been cut short. If it is \
@@ -425,7 +424,7 @@ mod tests {
         assert_eq!(plain.as_ref().unwrap()[0].from, "007");
         for saved in [
             "FROM;To;Amount;CURRENCY;Reference\r\n007;B;1250;EUR;a, b\r\n;;;;\r\n",
-            "sep=;\r\nfrom;to;amount;currency;reference\r\n007;B;1250;EUR;\"a, b\"",
+            "sep=;\r\nfrom;to;amount;currency;reference\r\n007;B;1250;EUR;\"a, b\"\r\n",
             "from\tto\tamount\tcurrency\treference\n007\tB\t0001250\tEUR\ta, b\n",
             ",,,,\n\nfrom, to, amount, currency,reference\n007 , B\u{a0}, 1250, EUR,\"a, b\"\n,,\n",
             ",reference,currency,amount,to,from,\r,\"a, b\",EUR,\"1250\",B,007,\r",
@@ -466,6 +465,7 @@ mod tests {
         for file in [
             "from,to,currency,amount\r\nA,B,EUR,1250\r\n",
             "from,to,amount,currency,reference\nA,B,1,EUR,monitor 27\" wide\n",
+            "from,to,amount,currency,reference\nA,B,1,EUR,\"monitor 27\"\" wide\"\n",
             "amount,currency,from,to\n1,EUR,A,B12\n",
             "amount;currency;to;from\r1;EUR;\"B\";A12\r",
         ] {
