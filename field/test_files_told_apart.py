@@ -265,6 +265,15 @@ def test_a_single_payment_with_a_mistyped_number(service, desk, flags):
     expect_paid(service, 1)
 
 
+def test_a_single_payment_repeated_on_another_channel(service, desk):
+    require(all(desk.pay(*ONE, "--channel", it).ok for it in ("north", "south")), "request 2")
+    printed = advice(desk.pay(*ONE, "--channel", "north").text)
+    for flags in ("--channel", "south"), ("--channel", "nroth"), ():
+        done = desk.pay(*ONE, *flags, *printed)
+        expect(done.names("give the --channel"), "a refusal that leads to no new payment", done)
+    expect_paid(service, 3)
+
+
 def test_two_losses_that_each_take_the_same_request_of_a_named_channel(site):
     storm, words = Storm(site, 0), (*ONE, "--channel", "desk")
     desk = storm.desks[0]

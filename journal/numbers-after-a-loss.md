@@ -7,7 +7,7 @@ Found by a model, attacking the fixes to `kedge pay`.
 
 **Cause.** A loss takes a channel back, and the number said nothing of the history in which it was given out.
 
-**Fix.** The printed number also holds five digits of the service's identity. Under each identity the first command on a channel uses up a number
+**Fix.** The printed number also holds four digits of the service's identity. Under each identity the first command on a channel uses up a number
 with a rejected payment, which can now be searched for. A rerun under a later identity is refused if a lower number has been used up since its own ended.
 Otherwise no other command can hold it, and it reports or sends as before.
 

@@ -30,6 +30,8 @@ const LANE_PREFIX: &str = "command-line-";
 const TICKET: Form = Form {
     heads: 100_000_000..900_000_000,
     length: 100_000,
+    modulus: 97,
+    salt: 0,
 };
 /// A channel is taken for good, so a bank with this many lanes uses them again.
 const MOST_LANES: usize = 256;

@@ -8,20 +8,18 @@
 //! others come after that. So a number is still its payment's unless a lower one has been used up
 //! since its identity ended, or none under that identity was kept.
 
+use std::ops::Range;
+
 use kedge_books::RecordedPayment;
 use kedge_client::wire::{PaymentResult, SearchRequest};
 use kedge_client::{Client, Error};
-use kedge_trust::{Fingerprint, Time};
+use kedge_trust::{Fingerprint, Hash, Time};
 
 use super::desk;
 use super::number::Form;
 use super::search::{self, Span};
 
-/// It has 15 digits, and so is no lane's or run's.
-const NAMED: Form = Form {
-    heads: 10_000..100_000,
-    length: 100_000_000,
-};
+const IDENTITIES: Range<u64> = 1000..10_000;
 /// No channel is this long, so a number from here on is one that was printed, or a mistake.
 pub const LEAST_PRINTED: u64 = 10_000_000_000_000;
 
@@ -32,14 +30,27 @@ pub struct Named {
     pub sequence: u64,
 }
 
+/// It has 15 digits, and so is no lane's or run's. Its check covers the channel, since on another
+/// desk's the same sequence may be the next, and the payment would be made again.
+fn form(channel: &str) -> Form {
+    Form {
+        heads: IDENTITIES,
+        length: 100_000_000,
+        modulus: 997,
+        salt: first_bytes(&Hash::sha256(channel.as_bytes()).0),
+    }
+}
+
 /// The number to print. Only a gateway's channel is too long for more than its sequence.
-pub fn number(identity: Fingerprint, sequence: u64) -> u64 {
-    NAMED.write(short(identity), sequence).unwrap_or(sequence)
+pub fn number(identity: Fingerprint, channel: &str, sequence: u64) -> u64 {
+    form(channel)
+        .write(short(identity), sequence)
+        .unwrap_or(sequence)
 }
 
 impl Named {
-    pub fn parse(number: u64) -> Option<Self> {
-        let (identity, sequence) = NAMED.read(number)?;
+    pub fn parse(channel: &str, number: u64) -> Option<Self> {
+        let (identity, sequence) = form(channel).read(number)?;
         Some(Self { identity, sequence })
     }
 
@@ -91,6 +102,9 @@ impl Named {
 }
 
 fn short(identity: Fingerprint) -> u64 {
-    let head = u64::from_le_bytes(*identity.0.first_chunk().expect("a fingerprint is longer"));
-    NAMED.heads.start + head % (NAMED.heads.end - NAMED.heads.start)
+    IDENTITIES.start + first_bytes(&identity.0) % (IDENTITIES.end - IDENTITIES.start)
+}
+
+fn first_bytes(hash: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
 }

@@ -37,7 +37,7 @@ impl Place {
     fn on(channel: &str, number: u64) -> Self {
         Self {
             channel: channel.into(),
-            sequence: Named::parse(number).map_or(number, |it| it.sequence),
+            sequence: Named::parse(channel, number).map_or(number, |it| it.sequence),
             number,
         }
     }
@@ -83,7 +83,7 @@ impl Single<'_> {
                     continue;
                 }
             };
-            let place = Place::on(channel, named::number(identity, next));
+            let place = Place::on(channel, named::number(identity, channel, next));
             if self.send(&place, true, results).await? {
                 self.desk.leave_on(identity, channel, next + 1);
                 return Ok(());
@@ -99,20 +99,14 @@ impl Single<'_> {
         number: u64,
         results: &mut Results<'_>,
     ) -> anyhow::Result<()> {
-        let given = Named::parse(number);
-        if given.is_some() && named.is_none() {
-            let message = format!(
-                "{number} is the number of a payment on a named channel, so nothing was sent. Add \
-                 the --channel that it was printed with"
-            );
-            bail!(Refusal::new(Code::BadRequest, message));
-        }
+        let given = named.and_then(|channel| Named::parse(channel, number));
         let place = match Ticket::parse(number) {
             Some(ticket) => ticket.into(),
             None if given.is_none() && number >= named::LEAST_PRINTED => {
                 let message = format!(
-                    "{number} is not a number that was printed for a single payment, so nothing was \
-                     sent. Check its digits, and do not leave it out"
+                    "{number} is not a number that was printed for this command, so nothing was sent. \
+                     Check its digits, and give the --channel that it was printed with, if any. Do \
+                     not leave the number out"
                 );
                 bail!(Refusal::new(Code::BadRequest, message));
             }
@@ -128,9 +122,10 @@ impl Single<'_> {
         };
         if is_lost || !self.send(&place, false, results).await? {
             let message = format!(
-                "the ledger has no such payment as request {number}, and that number cannot be \
-                 taken now. If it is the last that was printed for this payment, nothing was paid: \
-                 run the same command without --sequence"
+                "the ledger has no such payment as request {number} on the channel {}, and that \
+                 number cannot be taken now. If they are the last that were printed for this \
+                 payment, nothing was paid: run the same command without --sequence",
+                place.channel
             );
             bail!(Refusal::new(Code::SequenceConflict, message));
         }
