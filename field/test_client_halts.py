@@ -138,20 +138,26 @@ def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site, read)
     assert desk.pay("command") == "history_diverged"
 
 
-def test_a_halt_at_attested_disks_says_that_a_payment_is_gone(site):
+@pytest.mark.parametrize(
+    ("caller", "words"),
+    [("banks/bank", "does not hold seqno"), ("lost", "has not shown that it holds seqno")],
+    ids=["alone", "with its key"],
+)
+def test_a_halt_at_attested_disks_says_that_a_payment_is_gone(site, caller, words):
     service = site.service()
     service.stop()
     for name in THREE:
         shutil.copytree(service.data(name), site.dir / "images" / name)
     empty(site.dir / "images/replica3")
     service.start()
-    desk = Desk(service, site.dir / "desk")
+    service.operate("key", "add", "--bank", "bank", service.new_key("lost"))
+    desk = Desk(service, site.dir / "desk", caller=caller)
     require(desk.pay("command") == "settled", "no payment")
     service.stop()
     for name in THREE:  # Whole machines go back, or their marks could show the loss.
         (service.node(name) / "marks").unlink()
     roll_back(service, site.dir / "images")
     require(within(LONG, lambda: service.recover("--disks-intact").ok), "no recovery")
-    assert desk.run("accounts").names("does not hold seqno")
-    with desk.client() as bank, pytest.raises(Halted, match="does not hold seqno"):
+    assert desk.run("accounts").names(words)
+    with desk.client() as bank, pytest.raises(Halted, match=words):
         bank.account("B")

@@ -289,12 +289,18 @@ class Check:
 
     def _say_what_it_lacks(self, halted: Halted, claimed: "Anchor", held: Held) -> None:
         """A recovery that admits no loss lists none, and accepting it gives up the checkpoint."""
+        if not held.checkpoints:
+            return
+        newest = max(held.checkpoints)[0]
+        doubt = f"the node has not shown that it holds seqno {newest} as this caller saw it"
         try:
-            with suppress(NotSent, Answered):
-                follower.prove(self._ask, claimed, held.checkpoints, None)
+            with suppress(NotSent, Broken, Answered):
+                if not follower.prove(self._ask, claimed, held.checkpoints, None).owed:
+                    return
         except Halted as lacks:
             if lacks.code == "history_diverged":
-                halted.message += f"; and {lacks.message}"
+                doubt = lacks.message
+        halted.message += f"; and {doubt}"
 
     def _advised(self, halted: Halted) -> Halted:
         claimed, files = halted.claimed, self._trust.folder.files

@@ -358,10 +358,7 @@ impl<'a> Asked<'a> {
         // A recovery that admits no loss lists none, and accepting it gives up the checkpoint.
         let why = match (&halt, &claimed) {
             (Halt::DisksAttested { .. } | Halt::SuccessionInvalid(_), Some(claimed)) => {
-                let lacks = self
-                    .lacks(claimed, held)
-                    .await
-                    .map(|lacks| lacks.to_string());
+                let lacks = self.lacks(claimed, held).await;
                 why.into_iter()
                     .chain(lacks)
                     .reduce(|why, lacks| format!("{why}; and {lacks}"))
@@ -387,14 +384,18 @@ impl<'a> Asked<'a> {
         }))
     }
 
-    /// What the history of the identity that this node claims lacks of all that was seen.
-    async fn lacks(&self, claimed: &Anchor, held: &Held) -> Option<Halt> {
+    /// What the history of the identity that this node claims lacks of all that was seen, or may.
+    async fn lacks(&self, claimed: &Anchor, held: &Held) -> Option<String> {
+        let newest = held.checkpoints.last()?.seqno;
         let seen = held.seen(false, false);
         match Lead::staying(claimed).prove(self, &seen).await {
             Err(Stop::Halt(halted)) if matches!(halted.halt, Halt::HistoryDiverged(_)) => {
-                Some(halted.halt)
+                Some(halted.halt.to_string())
             }
-            _ => None,
+            Ok(Proved { owed: None, .. }) => None,
+            _ => Some(format!(
+                "the node has not shown that it holds seqno {newest} as this caller saw it"
+            )),
         }
     }
 
