@@ -19,6 +19,7 @@ from desk import (
     payment_file,
 )
 from rig import LONG, expect, kedge, program, release, require
+from test_paying_storm import Storm
 from test_times import clocks_off_by
 
 LONG_FILE = invoices(2 * REQUEST + 5)
@@ -192,6 +193,17 @@ def test_an_outage_is_not_said_to_have_applied_nothing(service, desk, file):
     expect(code(fresh) == "unavailable", "a new payment to be unavailable", fresh)
 
 
+def test_a_halt_leaves_an_earlier_run_in_doubt(site):
+    storm = Storm(site, 0)
+    desk = storm.desks[0]
+    printed = desk.cut_short(*ONE, paid=1)
+    storm.service.restore(storm.service.back_up(site.dir / "backup"))
+    require(storm.service.recover_as_advised().ok, "no recovery")
+    done = desk.pay(*ONE, *printed)
+    is_told = done.json["error"].get("in_doubt") and done.names(" ".join(printed))
+    expect(code(done) == "loss_accepted" and is_told, "doubt, and the number to repeat", done)
+
+
 def test_results_that_cannot_be_printed(service):
     with Path("/dev/full").open("w") as full:
         command = [program(), "pay", *map(str, ONE), "--dir", service.office, "--as", "bank"]
@@ -209,7 +221,7 @@ def test_rejected_rows_are_paid_as_they_were_saved(site, service, desk):
     service.operate("open-accounts", "--bank", "bank", "--currency", "EUR", "P")
     padded = {"from": "P", "to": "B", "amount": 1, "currency": "EUR", "reference": " 007 "}
     files = {
-        "address.csv": HEADER.replace(",", ";") + '\nP;B;1;EUR;"Acme, Inc.\n1, High St, Leeds"',
+        "address.csv": HEADER.replace(",", ";") + '\nP;B;1;EUR;"Acme, Inc.\n1, High St, Leeds"\n',
         "twins.csv": HEADER + "\nA,P,1,EUR,funds\nP,B,1,EUR,fee\nP,B,1,EUR,fee\n",
         "padded.json": json.dumps([padded]),
     }

@@ -32,10 +32,28 @@ def test_an_auditor_who_reads_on_by_seqno_is_told_of_a_loss(site):
             with pytest.raises(HistoryLost) as lost:
                 next(read(start))
             assert (lost.value.after, lost.value.epoch) == (kept, 1)
-        assert next(auditor.transactions(start, reconciled=1))["seqno"] == start
+        identity = auditor.recoveries()[-1]["fingerprint"]
+        assert next(auditor.transactions(start, reconciled=identity))["seqno"] == start
         *_, last = read_again = list(auditor.transactions(kept + 1, kinds="payments"))
         assert len(read_again) == 100
         assert list(auditor.transactions(last["seqno"] + 1, kinds="payments")) == []
+
+
+def test_an_auditor_is_told_of_a_loss_whose_epoch_it_has_reconciled_before(site):
+    """The second recovery goes back behind the first."""
+    service = site.service()
+    backup, first = image_of(service, site.dir / "backup"), service.identity.read_bytes()
+    go_back_to(service, backup)
+    service.pay(50)
+    start, (abandoned,) = service.seqno + 1, service.ask("/v1/recoveries")[1]["recoveries"]
+    service.identity.write_bytes(first)
+    shutil.rmtree(service.office / "service.opening")
+    go_back_to(service, backup)
+    service.pay(100)
+    with Desk(service, site.dir / "desk", caller="operator").client() as auditor:
+        require([each["epoch"] for each in auditor.recoveries()] == [1], "another epoch")
+        with pytest.raises(HistoryLost):
+            auditor.page(start, reconciled=abandoned["fingerprint"])
 
 
 def test_a_reader_that_has_followed_a_loss_goes_on_after_a_second_page(site, monkeypatch):
@@ -83,6 +101,7 @@ def test_a_reference_is_found_by_its_very_bytes_or_refused(site):
     found = service.as_bank("transactions", "--reference", reference).json
     assert [each["seqno"] for each in found["transactions"]] == [service.seqno]
     assert service.as_bank("receipt", service.seqno, "--out", site.dir / "M\udcfcller").ok
+    assert service.as_bank("statement", "B", "--csv", site.dir / "M\udcfcller.csv").ok
 
 
 def test_a_repeated_acknowledgement_has_its_checkpoint(site):

@@ -140,7 +140,7 @@ def ledger(service):
     """Each payment's reference, with its seqnos."""
     desk, found = Desk(service, service.office.parent / "audit", caller=LISTED_OPERATOR), {}
     with desk.client() as operator:
-        for each in operator.transactions(reconciled=2**32):
+        for each in operator.transactions():
             found.setdefault(each.get("reference"), []).append(each["seqno"])
     return found
 

@@ -196,14 +196,14 @@ class Client:
         *,
         cursor: str | None = None,
         wait: float = 0,
-        reconciled: int = 0,
+        reconciled: str | None = None,
         **only: Unpack[Filter],
     ) -> Page:
         """One page, from the seqno `start` or after `cursor`. An empty one takes `wait` seconds.
 
         It raises `HistoryLost` if what was read before has been lost in a recovery, or if `start`
         lies beyond a loss. A bank acknowledges that loss. An auditor or the operator cannot, and
-        gives its epoch as `reconciled`.
+        gives as `reconciled` the fingerprint of the identity under which its books were right.
         """
 
         def read(start: int | None, cursor: str | None) -> Json:
@@ -218,7 +218,7 @@ class Client:
             if not known or not self._trust.has_crossed(lost.epoch):
                 raise
             page = read(None, known)
-        if passed := [loss for loss in page.get("losses", []) if loss["epoch"] > reconciled]:
+        if passed := self._unreconciled(page.get("losses", []), reconciled):
             if not known:
                 raise _passed(passed[0]["after"], passed[0]["epoch"])
             page = read(None, known)
@@ -228,8 +228,14 @@ class Client:
         self._places = dict(list(self._places.items())[-MOST_PLACES:])
         return Page(page["transactions"], page["cursor"], page["next"] is None)
 
+    def _unreconciled(self, losses: list[Json], identity: str | None) -> list[Json]:
+        """An epoch alone would not do. A recovery goes back behind another, and gets its number."""
+        recoveries = self.recoveries() if losses and identity else []
+        epoch = next((each["epoch"] for each in recoveries if each["fingerprint"] == identity), 0)
+        return [loss for loss in losses if loss["epoch"] > epoch]
+
     def transactions(
-        self, start: int = 1, *, reconciled: int = 0, **only: Unpack[Filter]
+        self, start: int = 1, *, reconciled: str | None = None, **only: Unpack[Filter]
     ) -> Iterator[Json]:
         """Every transaction that the caller may read, from the seqno `start`, in ledger order."""
         page = self.page(start, reconciled=reconciled, **only)
@@ -243,7 +249,7 @@ class Client:
         start: int | None = None,
         *,
         cursor: str | None = None,
-        reconciled: int = 0,
+        reconciled: str | None = None,
         **only: Unpack[Filter],
     ) -> Iterator[Page]:
         """Pages for ever, each as soon as it has a transaction, or else after a few seconds."""
@@ -422,7 +428,7 @@ def _refusal(response: Response) -> Refused:
 def _passed(after: int, epoch: int) -> HistoryLost:
     message = (
         f"the recovery into epoch {epoch} lost what came after seqno {after}. Undo what you read "
-        f"of that and read from {after + 1}, or else give reconciled={epoch}"
+        f"of that and read from {after + 1}, or else give that recovery's fingerprint as reconciled"
     )
     return HistoryLost(message, after, epoch)
 

@@ -5,9 +5,10 @@ They come after the ledger has been collected, so that their losses excuse nothi
 
 import contextlib
 import csv
+from typing import Unpack
 
-from kedge import NewAccount
-from kedge.model import Json
+from kedge import Client, NewAccount
+from kedge.model import Filter, Json
 from kedge_checker.clients.gateway import ANSWERED, NO_ANSWER, Teller
 from kedge_checker.clients.reread import reread
 from kedge_checker.clients.site import wait_for
@@ -20,7 +21,6 @@ from kedge_checker.program import Stalled
 BANKS = 5
 HALT = "loss_accepted"
 ONLY_MIRRORS, REAL_LOSS = "only mirrors are left, and one lies", "lose payments with two sites"
-EVERY_LOSS = 2**64  # The operator's searches keep nothing that a loss could undo.
 ON_MIRRORS = "only on mirrors"
 TRUE, FALSE = "the account as it was opened", "an account that no one chose"
 
@@ -91,9 +91,9 @@ def must_keep_what_mirrors_had(stage: Stage, tellers: list[Teller], collected: i
     with stage.cluster.site.operator(stage.cluster.site.replicas) as operator:
         for teller in tellers:
             reference = f"{ON_MIRRORS} {teller.bank}"
-            kept = operator.transactions(collected, reconciled=EVERY_LOSS, reference=reference)
-            stage.note("archive", f"{teller.bank}'s payment on the mirrors", len(list(kept)), 1)
-        since = operator.transactions(collected, reconciled=EVERY_LOSS)
+            kept = _search(operator, collected, reference=reference)
+            stage.note("archive", f"{teller.bank}'s payment on the mirrors", len(kept), 1)
+        since = _search(operator, collected)
         false = [each for each in since if FALSE in str(each)]
         stage.note("archive", "falsified transactions in the ledger", false, [])
 
@@ -166,6 +166,12 @@ def _must_follow(stage: Stage, teller: Teller, after: str) -> None:
     stage.note("following", f"{teller.bank}, which lost nothing, after {after}", (found, held), due)
 
 
+def _search(operator: Client, start: int, **only: Unpack[Filter]) -> list[Json]:
+    """It keeps nothing that a loss could undo."""
+    identity = operator.status()["fingerprint"]
+    return list(operator.transactions(start, reconciled=identity, **only))
+
+
 def _must_halt(stage: Stage, teller: Teller, after: str, since: int) -> None:
     who, reference = f"{teller.bank}, which was told of a loss,", f"after {after} {teller.bank}"
     stage.note("following", f"{who} pays", teller.insist(reference).what, HALT)
@@ -173,7 +179,7 @@ def _must_halt(stage: Stage, teller: Teller, after: str, since: int) -> None:
     teller.start()
     stage.note("following", f"{who} restarts and reads", teller.insist(None).what, HALT)
     with stage.cluster.site.operator(stage.cluster.site.replicas) as operator:
-        applied = list(operator.transactions(since, reconciled=EVERY_LOSS, reference=reference))
+        applied = _search(operator, since, reference=reference)
     stage.note("following", f"{who} has paid since", applied, [])
 
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use kedge_books::Transaction;
-use kedge_trust::{Code, Epoch};
+use kedge_trust::{Code, Epoch, Fingerprint};
 use kedge_wire::{PageParameters, PassedLoss, Problem};
 use tokio::time::sleep;
 
@@ -20,7 +20,7 @@ const WAIT_SECONDS: f64 = 10.0;
 pub struct Feed {
     client: Client,
     parameters: PageParameters,
-    reconciled: Epoch,
+    reconciled: Option<Fingerprint>,
 }
 
 impl Client {
@@ -32,16 +32,16 @@ impl Client {
                 wait: parameters.wait.or(Some(WAIT_SECONDS)),
                 ..parameters
             },
-            reconciled: Epoch(0),
+            reconciled: None,
         }
     }
 }
 
 impl Feed {
     /// For an auditor or the operator, who cannot acknowledge a loss: nothing that this reader
-    /// holds was lost by a recovery up to the one into `epoch`.
-    pub fn reconciled(mut self, epoch: Epoch) -> Self {
-        self.reconciled = epoch;
+    /// holds was lost by a recovery up to the one that made `identity`.
+    pub fn reconciled(mut self, identity: Fingerprint) -> Self {
+        self.reconciled = Some(identity);
         self
     }
 
@@ -49,8 +49,11 @@ impl Feed {
     pub async fn next(&mut self) -> Result<Vec<Transaction>, Error> {
         let asked = Instant::now();
         let page = self.client.page(&self.parameters).await?;
-        if let Some(loss) = page.losses.iter().find(|loss| loss.epoch > self.reconciled) {
-            return Err(passed(*loss));
+        if !page.losses.is_empty() {
+            let reconciled = self.reconciled_epoch().await?;
+            if let Some(loss) = page.losses.iter().find(|loss| loss.epoch > reconciled) {
+                return Err(passed(*loss));
+            }
         }
         // Once `until` has passed no node holds the request, and a loop of calls would spin.
         if self.parameters.until.is_some() && page.transactions.is_empty() && page.next.is_none() {
@@ -59,6 +62,13 @@ impl Feed {
         }
         self.parameters.go_on_from(page.cursor);
         Ok(page.transactions)
+    }
+
+    /// An epoch alone would not do. A recovery goes back behind another, and gets its number.
+    async fn reconciled_epoch(&self) -> Result<Epoch, Error> {
+        let recoveries = self.client.recoveries().await?;
+        let own = (recoveries.iter()).find(|it| Some(it.fingerprint) == self.reconciled);
+        Ok(own.map_or(Epoch(0), |it| it.epoch))
     }
 
     /// The place after the last batch.

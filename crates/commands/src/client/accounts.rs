@@ -228,3 +228,27 @@ fn table<'a>(accounts: impl IntoIterator<Item = &'a Account>) -> String {
     };
     layout(header, accounts.into_iter().map(row))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_list_that_stops_half_way_is_not_said_to_have_applied_nothing() {
+        let row = r#"{"id": "A", "frozen": true}"#;
+        let rows = vec![serde_json::from_str::<AccountChange>(row).unwrap(); MAX_ITEMS + 1];
+        let send = async |part: &[AccountChange]| match part.len() {
+            MAX_ITEMS => Ok(vec![(); MAX_ITEMS]),
+            _ => Err(Error::Unavailable {
+                last: "down".into(),
+            }),
+        };
+        for (rows, code) in [
+            (&rows[..], Code::OutcomeUnknown),
+            (&rows[..1], Code::Unavailable),
+        ] {
+            let error = in_requests(rows, send).await.unwrap_err();
+            assert_eq!(error.downcast_ref::<Error>().unwrap().code(), code);
+        }
+    }
+}

@@ -4,8 +4,9 @@
 use std::fs;
 use std::path::PathBuf;
 
-use kedge_client::{Client, Payment, Settings};
-use kedge_trust::{Code, Seqno};
+use kedge_client::wire::PageParameters;
+use kedge_client::{BanksFollow, Client, Error, Payment, Settings};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -52,9 +53,13 @@ impl Bank {
         });
     }
 
-    fn client(&self, urls: &str, sync_checkpoints: bool) -> Client {
+    fn settings(&self, urls: &str) -> Settings {
         let [certificate, key] = ["pem", "key"].map(|end| self.keys.with_extension(end));
-        let settings = Settings::new(urls.split(','), &self.identity, certificate, key);
+        Settings::new(urls.split(','), &self.identity, certificate, key)
+    }
+
+    fn client(&self, urls: &str, sync_checkpoints: bool) -> Client {
+        let settings = self.settings(urls);
         Client::new(Settings {
             sync_checkpoints,
             ..settings
@@ -207,6 +212,69 @@ fn a_reader_goes_on_past_a_loss_only_from_a_place_that_its_client_gave() {
         from = page.next.unwrap_or(seqno.next());
     }
     assert!(read(from).unwrap().transactions.is_empty());
+
+    // A feed's later pages go by cursor, and lead to places too.
+    let made = [(); 3].map(|()| runtime.block_on(channel.pay(&one())).unwrap()[0].seqno);
+    let mut feed = client.feed(PageParameters {
+        from: Some(from),
+        limit: Some(1),
+        ..PageParameters::default()
+    });
+    for seqno in made {
+        assert_eq!(runtime.block_on(feed.next()).unwrap()[0].seqno, seqno);
+    }
+    assert!(read(made[2].next()).unwrap().transactions.is_empty());
+}
+
+#[test]
+fn an_auditors_feed_is_told_of_each_loss_that_it_has_not_reconciled() {
+    let (cluster, witness, all) = approving();
+    lose(&cluster, || _ = witness.pay(3));
+    let mut auditor = Bank::of(&cluster, "auditor");
+    let (payer, runtime) = (auditor.client(&all, false), runtime());
+    let mut channel = payer.channel_after("gw", 0);
+    let [_, from] = [(); 2].map(|()| runtime.block_on(channel.pay(&one())).unwrap()[0].seqno);
+    auditor.keys = cluster.dir().join("operator");
+    let feed = || {
+        auditor.client(&all, false).feed(PageParameters {
+            from: Some(from),
+            ..PageParameters::default()
+        })
+    };
+    let abandoned = Fingerprint([7; 32]);
+    for mut feed in [feed(), feed().reconciled(abandoned)] {
+        let lost = runtime.block_on(feed.next()).unwrap_err();
+        assert!(lost.lost_after().is_some_and(|it| it < from), "{lost}");
+    }
+    let page = runtime.block_on(feed().reconciled(auditor.holds()).next());
+    assert_eq!(page.unwrap()[0].seqno, from);
+}
+
+#[test]
+fn a_new_clients_choice_of_lossless_outlasts_the_old_ones_closing() {
+    let (cluster, witness, all) = approving();
+    let (bank, runtime) = (Bank::of(&cluster, "gateway"), runtime());
+    let client = |follow| {
+        let settings = bank.settings(&all);
+        Client::new(Settings { follow, ..settings }).unwrap()
+    };
+    let old = client(Some(BanksFollow::Approved));
+    runtime.block_on(old.pay("gw", 1, &one())).unwrap();
+    let new = client(Some(BanksFollow::Lossless));
+    drop(old);
+    runtime.block_on(new.sequence("gw")).unwrap();
+    lose(&cluster, || _ = witness.pay(3));
+
+    // An earlier run may have sent the first of these, and none the second.
+    let repeat = runtime.block_on(new.channel_after("gw", 1).pay(&one()));
+    let fresh = runtime.block_on(new.pay_new("gw", 2, &one()));
+    for (answer, in_doubt) in [(repeat, true), (fresh, false)] {
+        let Err(Error::Halted(halted)) = answer else {
+            panic!("no halt: {answer:?}");
+        };
+        assert!(halted.to_string().contains("only lossless"), "{halted}");
+        assert_eq!(halted.in_doubt, in_doubt);
+    }
 }
 
 #[test]
