@@ -7,6 +7,8 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from disks import mend_disks, slow_disks, use_faulty_disks
+from outages import leader_first, lose, replicas
 from rig import (
     LONG,
     THREE,
@@ -58,15 +60,38 @@ def test_the_last_replica_cannot_be_removed(site):
     service.pay(1)
 
 
-def test_a_removal_that_leaves_too_few_disks_needs_force(site):
+@pytest.mark.parametrize("words", [("remove", "replica4"), ("replace", "replica4", "replica3")])
+def test_a_removal_that_leaves_too_few_disks_needs_force(site, words):
     service = site.service(names=[f"replica{n}" for n in range(1, 6)])
     service.kill("replica5")
     service.pay(1)
-    removal = kedge("replica", "remove", "replica4", "--dir", service.office)
+    removal = kedge("replica", *words, "--dir", service.office)
     expect(not removal.ok, "a refusal", removal)
     assert removal.names("replica5") and removal.names("--force")
-    service.operate("replica", "remove", "replica4", "--force")
+    service.operate("replica", *words, "--force")
     service.pay(1)
+
+
+@pytest.mark.parametrize("role", ["replica", "spare"])
+def test_a_needed_sites_last_working_node_is_removed_only_by_force(site, role):
+    last, down = f"{role}6", f"{role}7"
+    names = dict(zip([*replicas(5), last, down], "aaabbcc", strict=True))
+    service = site.service(names=names, sites_needed=3)
+    lose(service, down)
+    changes = {"changes": [{f"remove_{role}": {"name": last}}]}
+    status, reply = service.ask("/v1/directory", changes, "operator")
+    expect(status == 400 and "payments would stop" in str(reply), "a refusal", reply)
+    service.pay(1)
+    # A forced one waits for that site, like any change.
+    with ThreadPoolExecutor() as pool:
+        forced = pool.submit(kedge, role, "remove", last, "--force", "--dir", service.office)
+        within(LONG, lambda: service.status(service.leader()).get("too_few_sites") or forced.done())
+        service.start(down)
+        assert not forced.result().names("change_refused")
+    service.pay(1)
+    assert last not in str(
+        service.ask("/v1/directory", caller="operator", seconds=LONG)[1][f"{role}s"]
+    )
 
 
 def test_the_service_itself_refuses_a_removal_that_leaves_too_few_disks(site):
@@ -87,19 +112,104 @@ def test_the_service_itself_refuses_a_removal_that_leaves_too_few_disks(site):
     service.pay(1)
 
 
-@known_issue("a replica of release 0.3.0 passes a removal on unchecked")
-def test_a_removal_through_a_replica_of_the_last_release_is_checked_too(site):
+UNCHECKED = known_issue("a leader of release 0.3.0 checks no removal")
+
+
+@pytest.mark.parametrize("old", ["the follower", pytest.param("the leader", marks=UNCHECKED)])
+def test_a_removal_is_checked_during_an_upgrade(site, old):
     with release("0.3.0"):
-        service = site.service(names=[f"replica{n}" for n in range(1, 6)])
-    for name in service.names[1:]:
+        service = site.service(names=replicas(5))
+    leader, asked, dead, removed, _ = leader_first(service)
+    for name in set(service.names) - {leader if old == "the leader" else asked}:
         service.stop(name)
         service.start(name)
         require(service.opens(LONG), f"{name} did not come back")
-    service.kill("replica5")
-    service.pay(1)
-    changes = {"changes": [{"remove_replica": {"name": "replica4"}}]}
-    status, reply = service.ask("/v1/directory", changes, "operator", LONG)
-    expect(status == 400, "a refusal", reply)
+    if old == "the follower" and service.leader() == asked:
+        with release("0.3.0"):
+            service.stop(asked)
+            service.start(asked)
+        require(service.opens(LONG), f"{asked} did not come back")
+    lose(service, dead)
+    changes = {"changes": [{"remove_replica": {"name": removed}}]}
+    status, reply = service.call(asked, "/v1/directory", changes, "operator")
+    if service.leader() == asked:
+        pytest.skip("the replica that was to pass the removal on has come to lead")
+    expect(status != 200, "a refusal", reply)
+    assert service.ask("/v1/directory", changes, "operator", LONG)[0] == 400
+
+
+def test_two_removals_at_once_are_judged_one_after_the_other(site):
+    use_faulty_disks(site)
+    service = site.service(names=replicas(6))
+    _, dead, *others = leader_first(service)
+    lose(service, dead)
+
+    def remove(name, through):
+        changes = {"changes": [{"remove_replica": {"name": name}}]}
+        return service.call(through, "/v1/directory", changes, "operator")[0]
+
+    # On slow disks neither is committed before the other is judged.
+    slow_disks(service, 100, *service.names)
+    with ThreadPoolExecutor() as pool:
+        statuses = list(pool.map(remove, others[:2], others[2:]))
+    mend_disks(service, *service.names)
+    listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["replicas"]
+    expect(len(listed) >= 5, "one removal at most", statuses)
+
+
+def test_a_replica_keeps_its_vote_through_a_restart_while_its_replacement_is_awaited(site):
+    service = site.service()
+    service.prepare("replica4")
+    prepared = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
+    newcomer = next(node for node in prepared if node["name"] == "replica4")
+    changes = [{"add_replica": newcomer}, {"remove_replica": {"name": "replica3"}}]
+    require(service.ask("/v1/directory", {"changes": changes}, "operator", LONG)[0] == 200, "no")
+
+    def has_left():
+        return "replica3" not in service.status("replica1").get("voters", ["replica3"])
+
+    service.stop("replica3")
+    expect(not within(5, has_left), "replica3 to keep its vote", "two voters")
+    service.start("replica4")
+    assert within(LONG, has_left)
+    assert within(LONG, lambda: "replica4" in service.status("replica1").get("voters", []))
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_removal_does_not_succeed_while_only_a_silent_replica_has_some_history(site, returns):
+    service = site.service(snapshot_every=250)
+    service.pay(2000)
+
+    def are_complete():
+        return all(service.status(name).get("history_complete") for name in THREE)
+
+    require(service.opens(LONG) and within(LONG, are_complete), "no history")
+    service.stop()
+    for name in THREE[:2]:
+        min(service.data(name).glob("ledger/*-*-*.segment")).unlink()
+    # The one copy is out of reach until its replica is down.
+    first = min(service.data("replica3").glob("ledger/*-*-*.segment"))
+    hidden = first.rename(site.dir / "hidden")
+    service.start()
+    require(service.opens(LONG), "closed")
+    lose(service, "replica3")
+    hidden.rename(first)
+
+    def votes():
+        return "replica3" in service.status("replica1").get("voters", ["replica3"])
+
+    with ThreadPoolExecutor() as pool:
+        removal = pool.submit(kedge, "replica", "remove", "replica3", "--dir", service.office)
+        require(within(LONG, lambda: not votes()), "it still votes")
+        if returns:
+            expect(not within(3, removal.done), "the command to wait", "its end")
+            service.start("replica3")
+            assert removal.result().ok, removal.result()
+            service.kill("replica3")
+            assert service.payments_from(1, LONG)[0] >= 2000
+        else:
+            expect(removal.result().names("history_incomplete"), "a refusal", removal.result())
+            service.operate("replica", "remove", "replica3", "--force")
 
 
 def test_calling_a_replacement_off_does_not_let_the_old_replica_go_unchecked(site):

@@ -16,13 +16,22 @@
 A thief who answers for a removed replica cannot keep its vote by claiming history, unless a majority of the others really lack
 some. A recovery ends that too.
 
-The check is no part of the ordering: two removals that are ordered within a commit of each other can both pass it. It looks at the
-directory again after its roll, since a model that attacked it got two through while a dark replica held that up; and at the
-voters too, since it got a replica out by calling its replacement off. A replica of
-release 0.3.0 makes no check, so none is sure until the upgrade is over. An upgraded leader could check what such a replica passes on, but
-would not hear whether it was forced; and where 0.3.0 also leads, no new code sees the request. That test is expected to fail.
+A model that attacked these fixes found more:
 
-**Cost.** A removal waits a second for each roll that a dark replica misses, and a refusal takes three. A replacement returns later where few replicas stay. A removed machine that never answers is called every five seconds
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Old replicas were paused for 4 s during a move. `replica remove` succeeded, they were retired, and no earlier payment could be read. | A leaver that missed one roll was taken for dead, and the command looked only at the voters. | It still loses its vote, since a dead one must. The status names it as `leaving` until its history is handed over, and the command waits for that, or fails. |
+| The old replica was restarted while its replacement was awaited, and three voters became two. | The same roll. | A silent leaver stays until some newcomer takes a seat. |
+| Two removals at once both passed. | Each replica checked before it passed the request on. | The leader checks, one at a time, against the end of its log. |
+| Removing a needed site's last working node stopped payments. | The check counted only disks. | It counts the sites that answer a fresh heartbeat too, also for a spare. |
+| `replica replace`, with a new replica that voted already, skipped the check. | It was always forced. | It is forced only with `--force`. |
+
+The check looks at the directory again after its roll, since a forced removal may overtake it; and at the voters too, since a replica
+could be got out by calling its replacement off. A leader of release 0.3.0 makes no check, and that test is expected to fail. A follower of that
+release does not pass on whether a removal is forced, so the leader has its caller try another node.
+
+**Cost.** A removal waits a second for each roll that a dark replica misses, and a refusal takes three. A replacement returns later where few replicas stay. Where history has a hole, removing a dead
+replica takes 30 s and ends in `history_incomplete`. A forwarded request is two bytes longer. A removed machine that never answers is called every five seconds
 until the next recovery.
 
 **Tests.** `field/test_removals.py`.

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kedge_books::{Change, Precondition, Principal, Request};
+use kedge_books::{Precondition, Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
 use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
@@ -79,11 +79,6 @@ pub trait Service: Send + Sync + 'static {
         None
     }
 
-    /// Refuses `changes` that would leave too few replicas at work to reopen after a restart.
-    async fn check_removals(&self, _changes: &[Change]) -> Result<(), Refusal> {
-        Ok(())
-    }
-
     /// Applies a request. `Ok` is the acknowledgement. After `outcome_unknown` it may have been
     /// applied; after any other refusal it never will be. The leader refuses with `unknown_key`
     /// if its directory no longer lists `key`, the caller's, in a role that may ask for this.
@@ -94,7 +89,18 @@ pub trait Service: Send + Sync + 'static {
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal>;
 
-    /// The same with no precondition.
+    /// The same, but a removal is refused if it would leave too few sites at work to pay, or too
+    /// few replicas to reopen after a restart.
+    async fn submit_checked(
+        &self,
+        key: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
+        self.submit_with(key, request, precondition).await
+    }
+
+    /// With no precondition, and no check.
     async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
         self.submit_with(key, request, None).await
     }

@@ -171,20 +171,18 @@ async fn write(
         let principal = caller.principal.clone();
         offload(move || parse(&principal, &json)).await?
     };
-    if let Request::Changes(changes) = &request
-        && !is_forced
-    {
-        api.service.check_removals(changes).await?;
-    }
     let items = request.items();
     let place = match &request {
         Request::Payments(batch) => Some((batch.channel().to_owned(), batch.sequence())),
         _ => None,
     };
-    let done = api
-        .service
-        .submit_with(caller.key, request, precondition)
-        .await?;
+    let done = match request.removes_a_log_holder() && !is_forced {
+        true => api
+            .service
+            .submit_checked(caller.key, request, precondition),
+        false => api.service.submit_with(caller.key, request, precondition),
+    };
+    let done = done.await?;
     Ok(with_checkpoint(
         respond(api, done.reply, items, place)?,
         done.checkpoint,

@@ -56,6 +56,17 @@ impl Request {
         }
     }
 
+    /// Whether it removes a replica or a spare.
+    pub fn removes_a_log_holder(&self) -> bool {
+        let is_removal = |change: &Change| {
+            matches!(
+                change,
+                Change::RemoveReplica { .. } | Change::RemoveSpare { .. }
+            )
+        };
+        matches!(self, Self::Changes(changes) if changes.iter().any(is_removal))
+    }
+
     /// Whether the holder of a key in this role may ask for it.
     pub fn suits(&self, role: &Principal) -> bool {
         let suits = |change: &Change| match (change, role) {

@@ -76,7 +76,7 @@ fn framed<T: DeserializeOwned>(frame: &[u8]) {
 }
 
 fn call(frame: &[u8]) {
-    if let Ok((_, Call::Service(_, ServiceCall::Submit(Submit(_, requests, _))))) =
+    if let Ok((_, Call::Service(_, ServiceCall::Submit(Submit(_, requests, ..))))) =
         peer::decode(frame)
     {
         replicas_agree_on(&requests);
@@ -121,9 +121,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
         commit: None,
         floor: protocol::Trailing(None),
     };
-    let service = requests()
-        .into_iter()
-        .map(|request| Submit(key, vec![request], protocol::Trailing(None)).into());
+    let service = requests().into_iter().map(|request| {
+        Submit(
+            key,
+            vec![request],
+            protocol::Trailing(None),
+            protocol::Trailing(None),
+        )
+        .into()
+    });
     let calls = service
         .chain([ServiceCall::Append(append)])
         .map(|call| Call::Service(key, call));

@@ -95,13 +95,21 @@ pub struct Redeem {
 }
 
 /// Requests from the holder of this key, each of which has an answer of its own. One that has a
-/// precondition comes alone.
+/// precondition, or a removal to check, comes alone.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Submit(
     pub Fingerprint,
     pub Vec<kedge_books::Request>,
     pub Trailing<kedge_books::Precondition>,
+    pub Trailing<Removals>,
 );
+
+/// Whether the leader is to judge that a removal leaves enough replicas and sites at work.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Removals {
+    Checked,
+    Forced,
+}
 
 /// The reply to a request that is committed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -72,6 +72,9 @@ pub struct Status {
     pub leader: Option<String>,
     /// The replicas that vote. One that was added appears here once it has caught up.
     pub voters: Vec<String>,
+    /// The removed replicas whose history a majority of the others is not yet known to have.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaving: Vec<String>,
     /// Whether this node has verified a copy of every sealed segment: on its disk or, under a disk
     /// budget, in the archive.
     pub history_complete: bool,
@@ -145,6 +148,7 @@ impl Status {
             term: 0,
             leader: None,
             voters: Vec::new(),
+            leaving: Vec::new(),
             history_complete: false,
             refilling: false,
             history_copies: 0,

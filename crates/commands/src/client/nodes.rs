@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
-use kedge_client::wire::Role;
+use kedge_client::wire::{Role, Status};
 use kedge_client::{Change, Client, Member};
 use kedge_trust::Code;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use super::changes::Changer;
 use super::rows;
@@ -19,6 +20,8 @@ use crate::admin::node_lists::List;
 use crate::output::{Output, Refusal};
 
 const POLL_GAP: Duration = Duration::from_millis(100);
+/// A removed replica that may hold history which the others lack is waited for this long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Replica {
@@ -28,12 +31,11 @@ pub enum Replica {
         #[command(flatten)]
         changer: Changer,
     },
-    /// Remove a replica, and wait until it no longer votes
+    /// Remove a replica, and wait until it no longer votes and the others have its history
     Remove {
         name: String,
-        /// Even if too few replicas would be at work to reopen after a restart
-        #[arg(long)]
-        force: bool,
+        #[command(flatten)]
+        force: Force,
         #[command(flatten)]
         changer: Changer,
     },
@@ -42,8 +44,18 @@ pub enum Replica {
         old: String,
         new: String,
         #[command(flatten)]
+        force: Force,
+        #[command(flatten)]
         changer: Changer,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Force {
+    /// Remove even if too few sites would be at work to pay, or too few replicas to reopen after a
+    /// restart; and wait for no history
+    #[arg(long = "force")]
+    pub is_forced: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -75,13 +87,21 @@ pub enum Mirror {
 
 impl Replica {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let is_checked = matches!(self, Self::Remove { force: false, .. });
-        let (old, new, mut changer) = match self {
-            Self::Add { name, changer } => (None, Some(name), changer),
-            Self::Remove { name, changer, .. } => (Some(name), None, changer),
-            Self::Replace { old, new, changer } => (Some(old), Some(new), changer),
+        let (old, new, is_forced, mut changer) = match self {
+            Self::Add { name, changer } => (None, Some(name), false, changer),
+            Self::Remove {
+                name,
+                force,
+                changer,
+            } => (Some(name), None, force.is_forced, changer),
+            Self::Replace {
+                old,
+                new,
+                force,
+                changer,
+            } => (Some(old), Some(new), force.is_forced, changer),
         };
-        changer.is_forced = !is_checked;
+        changer.is_forced = is_forced;
         let connection = &changer.connection;
         anyhow::ensure!(old != new, "a replica cannot replace itself");
         let client = connection.client()?;
@@ -132,7 +152,8 @@ impl Replica {
             out.say(format_args!(
                 "Waiting for {name} to catch up; it must be running."
             ));
-            voters = wait_for_voters(&client, |voters| voters.contains(name)).await?;
+            let leader = wait_for_voters(&client, |voters| voters.contains(name)).await?;
+            voters = leader.voters;
             connection
                 .refile(std::slice::from_ref(name), List::Replicas, out)
                 .await;
@@ -141,11 +162,16 @@ impl Replica {
             if let Some(removal) = removing {
                 changer.make(&[removal]).await?;
             }
-            out.say(format_args!("Waiting until {name} no longer votes. If it works, any replica that was added must vote first, and the others must have its history."));
-            voters = wait_for_voters(&client, |voters| !voters.contains(name)).await?;
+            out.say(format_args!("Waiting until {name} no longer votes. Any replica that was added must vote first, and the others must have its history."));
+            let leader = wait_for_voters(&client, |voters| !voters.contains(name)).await?;
             connection
                 .refile(std::slice::from_ref(name), List::Removed, out)
                 .await;
+            if leader.leaving.contains(name) && !is_forced {
+                let old = find(&listed, name).or_else(|_| connection.prepared_node(name))?;
+                wait_for_history(&client, &old, &leader).await?;
+            }
+            voters = leader.voters;
         }
         out.print(
             &json!({ "voters": voters }),
@@ -154,23 +180,54 @@ impl Replica {
     }
 }
 
-/// Waits until the leader's voters are as wanted. Catching up takes as long as it takes.
+/// Of the listed replicas that serve.
+async fn statuses(client: &Client) -> anyhow::Result<Vec<Status>> {
+    let listing = client.directory().await;
+    let replicas = listing.map_err(kedge_client::Error::in_doubt)?.replicas;
+    let statuses = join_all(replicas.iter().map(|replica| client.status(&replica.url))).await;
+    Ok(Vec::from_iter(
+        statuses.into_iter().flatten().filter(Status::serves),
+    ))
+}
+
+/// Waits until the leader's voters are as wanted, and gives its status. Catching up takes as long
+/// as it takes.
 async fn wait_for_voters(
     client: &Client,
     wanted: impl Fn(&[String]) -> bool,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<Status> {
     loop {
-        let listing = client.directory().await;
-        let replicas = listing.map_err(kedge_client::Error::in_doubt)?.replicas;
-        let statuses = join_all(replicas.iter().map(|replica| client.status(&replica.url))).await;
-        let leader = (statuses.into_iter().flatten())
-            .filter(|status| status.role == Role::Leader && status.serves())
+        let leader = (statuses(client).await?.into_iter())
+            .filter(|status| status.role == Role::Leader)
             .max_by_key(|status| (status.epoch, status.term));
         match leader {
-            Some(leader) if wanted(&leader.voters) => return Ok(leader.voters),
-            _ => tokio::time::sleep(POLL_GAP).await,
+            Some(leader) if wanted(&leader.voters) => return Ok(leader),
+            _ => sleep(POLL_GAP).await,
         }
     }
+}
+
+/// Waits until some replica that is as far as `leader` was has seen that the history of `old` is
+/// handed over. One that is silent for a moment loses its vote before that.
+async fn wait_for_history(client: &Client, old: &Member, leader: &Status) -> anyhow::Result<()> {
+    let (name, mut last_hope) = (&old.name, Instant::now());
+    while last_hope.elapsed() < LONGEST_SILENCE {
+        let statuses = statuses(client).await?;
+        let knows =
+            |status: &&Status| status.commit >= leader.commit && status.epoch == leader.epoch;
+        if (statuses.iter().filter(knows)).any(|status| !status.leaving.contains(name)) {
+            return Ok(());
+        }
+        if statuses.iter().any(|status| status.refilling) || client.status(&old.url).await.is_ok() {
+            last_hope = Instant::now();
+        }
+        sleep(POLL_GAP).await;
+    }
+    let message = format!(
+        "{name} no longer votes, but it does not answer, and may hold history that the others lack. \
+         Keep its disk, start it, and repeat this command. If its disk is lost, nothing is left to do"
+    );
+    Err(Refusal::new(Code::HistoryIncomplete, message).into())
 }
 
 impl Mirror {

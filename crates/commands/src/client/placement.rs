@@ -7,7 +7,7 @@ use kedge_trust::{BanksFollow, Code};
 use serde_json::json;
 
 use super::changes::Changer;
-use super::nodes::find;
+use super::nodes::{Force, find};
 use crate::admin::node_lists::{self, List};
 use crate::output::{Output, Refusal};
 
@@ -16,7 +16,12 @@ pub enum Spare {
     /// List prepared machines as spares, which then hold the ledger with no vote
     Add(Spares),
     /// Take spares off the list
-    Remove(Spares),
+    Remove {
+        #[command(flatten)]
+        spares: Spares,
+        #[command(flatten)]
+        force: Force,
+    },
 }
 
 #[derive(clap::Args)]
@@ -29,9 +34,13 @@ pub struct Spares {
 
 impl Spare {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let (Self::Add(Spares { names, changer }) | Self::Remove(Spares { names, changer })) =
-            &self;
-        let (connection, is_added) = (&changer.connection, matches!(self, Self::Add(_)));
+        let (mut spares, is_added, is_forced) = match self {
+            Self::Add(spares) => (spares, true, false),
+            Self::Remove { spares, force } => (spares, false, force.is_forced),
+        };
+        spares.changer.is_forced = is_forced;
+        let Spares { names, changer } = &spares;
+        let connection = &changer.connection;
         let listed = connection.client()?.directory().await?;
         let mut changes = Vec::new();
         for name in names {

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Request;
-use kedge_protocol::Acknowledgement;
-use kedge_protocol::Refusal;
+use kedge_protocol::{Acknowledgement, Refusal, Removals};
 use kedge_trust::Fingerprint;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -43,7 +42,7 @@ pub async fn run(engine: Arc<Engine>, mut waiting: mpsc::Receiver<Forwarded>) {
         for (key, (requests, responders)) in by_key {
             let engine = engine.clone();
             calls.spawn(async move {
-                let replies = engine.forward(key, requests, None).await;
+                let replies = engine.forward(key, requests, None, Removals::Forced).await;
                 for (responder, reply) in responders.into_iter().zip(replies) {
                     let _ = responder.send(reply);
                 }

@@ -82,6 +82,7 @@ pub async fn dismiss(engine: Arc<Engine>) {
         };
         let due = untold();
         if due != was_due {
+            (engine.handed_over.lock()).retain(|key| !engine.is_member(key));
             (was_due, pause) = (due.clone(), Duration::ZERO);
         }
         if due.is_empty()
@@ -99,6 +100,7 @@ pub async fn dismiss(engine: Arc<Engine>) {
         let call = &Dismiss(directory.lineage().rosters().to_vec()).under(engine.core.identity);
         let due = untold();
         let ready = (handover.done_by(&engine, &Vec::from_iter(&due), &staying)).await;
+        (engine.handed_over.lock()).extend(ready.iter().map(|member| member.key));
         let tell = async |member: &Member| {
             let connection = engine.core.host.connection(member);
             let answer = connection.ask(call, DISMISS_TIMEOUT).await;
@@ -159,6 +161,13 @@ impl Engine {
         let listed = Vec::from_iter(directory.log_holders().map(RosterEntry::from));
         let departed = succession::departed(&rosters, &listed).into_iter().cloned();
         (departed.map(|RosterEntry { name, url, key }| Member { name, url, key })).collect()
+    }
+
+    /// The names of those that may still hold history which the others lack.
+    pub fn leaving(&self) -> Vec<String> {
+        let mut departed = self.departed();
+        departed.retain(|member| !self.handed_over.lock().contains(&member.key));
+        departed.into_iter().map(|member| member.name).collect()
     }
 
     /// Those of them that no majority can need any more.

@@ -10,12 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kedge_books::{Change, Directory, Member};
-use kedge_protocol::{CallRoll, Refusal, Request as _};
+use kedge_books::Member;
+use kedge_protocol::{CallRoll, Request as _};
 use kedge_rules::quorum::Quorum;
-use kedge_rules::removal;
 use kedge_store::{Membership, ReplicaId};
-use kedge_trust::{Code, Roster, RosterEntry};
+use kedge_trust::{Roster, RosterEntry};
 use openraft::ChangeMembers;
 use tokio::time::sleep;
 
@@ -26,8 +25,6 @@ use super::sequencer::Proposal;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// A replica that is only busy may miss one.
-const ROLLS_BEFORE_REFUSAL: usize = 3;
 
 pub async fn run(engine: Arc<Engine>) {
     let mut handover = Handover::default();
@@ -91,7 +88,9 @@ async fn next_change(
     // its history is handed over. It erases its keys as it goes, and the newcomer may never join.
     let leavers = working_leavers(engine, now, &next).await;
     let staying = Vec::from_iter(next.iter().map(|id| wanted[id]));
-    if !leavers.is_empty() && next.len() < wanted.len()
+    // One that is silent may only be restarting, so it too stays unless some newcomer takes a seat.
+    let may_leave_early = leavers.is_empty() && (!next.is_subset(voters) || next == *voters);
+    if next.len() < wanted.len() && !may_leave_early
         || handover.done_by(engine, &leavers, &staying).await != leavers
     {
         return None;
@@ -103,7 +102,9 @@ async fn next_change(
     (next != *voters && has_roster).then(|| ChangeMembers::ReplaceAllVoters(raw(&next)))
 }
 
-fn by_id<'a>(members: impl Iterator<Item = &'a Member>) -> BTreeMap<ReplicaId, &'a Member> {
+pub(super) fn by_id<'a>(
+    members: impl Iterator<Item = &'a Member>,
+) -> BTreeMap<ReplicaId, &'a Member> {
     members
         .map(|member| (ReplicaId::of(&member.key), member))
         .collect()
@@ -154,67 +155,7 @@ async fn would_work(
     Quorum::new([voters.clone()]).may_commit(|id| working.contains(id))
 }
 
-impl Engine {
-    /// Refuses `changes` after which one more restart could close the service until a recovery. A
-    /// replica that they add counts, since none that works leaves before that one votes.
-    pub async fn check_removals(&self, changes: &[Change]) -> Result<(), Refusal> {
-        let current = async || {
-            // With too few sites nothing is confirmed, and the request may be the one to mend that.
-            let _ = self.catch_up().await;
-            self.core.directory.load_full()
-        };
-        let mut listed = current().await;
-        loop {
-            self.check_removals_from(&listed, changes).await?;
-            // Another removal may have been made while a dark replica kept the roll waiting.
-            let checked = std::mem::replace(&mut listed, current().await);
-            if checked.replicas().eq(listed.replicas()) {
-                return Ok(());
-            }
-        }
-    }
-
-    async fn check_removals_from(
-        &self,
-        listed: &Directory,
-        changes: &[Change],
-    ) -> Result<(), Refusal> {
-        let mut after = listed.clone();
-        for change in changes {
-            let _the_leader_judges_that = after.apply(change);
-        }
-        let quorum = |of: &Directory| Quorum::new([by_id(of.replicas()).into_keys().collect()]);
-        let (now, next) = (quorum(listed), quorum(&after));
-        if next == now {
-            return Ok(());
-        }
-        // One that is no longer listed still votes while it waits for a newcomer, and leaves without it.
-        let (voters, members) = (self.log_summary().quorum, self.membership().members);
-        let voting = members.iter().filter(|(id, _)| voters.contains(id));
-        let asked = by_id(voting.map(|(_, voter)| voter).chain(listed.replicas()));
-        let mut idle = Vec::from_iter(asked.into_values());
-        for _ in 0..ROLLS_BEFORE_REFUSAL {
-            let mut work = join_all(idle.iter().map(|it| is_cleared(self, it)))
-                .await
-                .into_iter();
-            idle.retain(|_| work.next() == Some(false));
-            let works = |id: &ReplicaId| idle.iter().all(|it| ReplicaId::of(&it.key) != *id);
-            let leaves_too_few = |from| removal::leaves_too_few_disks(from, &next, works);
-            if idle.is_empty() || !(leaves_too_few(&now) || leaves_too_few(&voters)) {
-                return Ok(());
-            }
-        }
-        let message = format!(
-            "too few replicas would be at work to reopen after a restart. These are not at work: {}. \
-             Start, replace or remove them first. If a replica must go now, as when its keys are \
-             stolen, add --force, or the header `Kedge-Force: true`",
-            Vec::from_iter(idle.iter().map(|replica| replica.name.as_str())).join(", ")
-        );
-        Err(Refusal::new(Code::ChangeRefused, message))
-    }
-}
-
-async fn is_cleared(engine: &Engine, member: &Member) -> bool {
+pub(super) async fn is_cleared(engine: &Engine, member: &Member) -> bool {
     let host = &engine.core.host;
     if member.key == host.setup.key {
         return true;

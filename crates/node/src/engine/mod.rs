@@ -28,6 +28,7 @@ mod pace;
 mod policy;
 mod receipts;
 mod release;
+mod removals;
 mod requests;
 mod sealed;
 mod send_order;
@@ -203,6 +204,10 @@ pub struct Engine {
     commit_points: Batched<EntryId>,
     /// Held from the check of the clearance until Raft has taken the vote.
     voting: tokio::sync::Mutex<()>,
+    /// Held from the check of a removal until it is in the log.
+    removing: tokio::sync::Mutex<()>,
+    /// The replicas that have left, and whose history the others were seen to have.
+    handed_over: Mutex<BTreeSet<Fingerprint>>,
     /// Tasks that are simply dropped when the engine stops.
     tasks: Mutex<JoinSet<()>>,
     /// Tasks that write files, and are waited for.

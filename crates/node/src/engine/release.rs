@@ -244,6 +244,11 @@ impl Release {
         !quorum.may_commit(|id| *id == self.own || led.is_answering(id))
     }
 
+    /// Whether `node` is this leader, or has answered lately with a disk that does not hang.
+    pub fn is_answering(&self, node: &ReplicaId) -> bool {
+        *node == self.own || self.led.lock().is_answering(node)
+    }
+
     /// Whether too few sites have answered lately, however new this leader is.
     pub fn lacks_sites(&self) -> bool {
         self.led.lock().lacks_sites(self.own)

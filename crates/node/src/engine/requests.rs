@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kedge_protocol::Refusal;
 use kedge_protocol::{
-    self as protocol, Acknowledgement, Confirm, Connection, ServiceCall, Submit, Trailing,
+    self as protocol, Acknowledgement, Confirm, Connection, Removals, ServiceCall, Submit, Trailing,
 };
 
 use crate::host::Host;
@@ -52,11 +52,27 @@ impl Engine {
             queued.map_err(not_queued)?;
             reply.await.ok()
         } else {
-            Box::pin(self.forward(key, vec![request], precondition))
+            Box::pin(self.forward(key, vec![request], precondition, Removals::Forced))
                 .await
                 .pop()
         };
         reply.unwrap_or_else(|| Err(Refusal::outcome_unknown()))
+    }
+
+    /// The same for a removal, which the leader is to check first.
+    pub async fn submit_checked(
+        &self,
+        key: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
+        if self.is_leading() {
+            return self.propose_checked(key, request, precondition).await;
+        }
+        let mut replies = self
+            .forward(key, vec![request], precondition, Removals::Checked)
+            .await;
+        (replies.pop()).unwrap_or_else(|| Err(Refusal::outcome_unknown()))
     }
 
     /// Passes requests to the leader in one call, and gives the answer to each.
@@ -65,10 +81,16 @@ impl Engine {
         key: Fingerprint,
         requests: Vec<Request>,
         precondition: Option<Precondition>,
+        removals: Removals,
     ) -> Vec<Result<Acknowledgement, Refusal>> {
         let (count, call) = (
             requests.len(),
-            Submit(key, requests, Trailing(precondition)),
+            Submit(
+                key,
+                requests,
+                Trailing(precondition),
+                Trailing(Some(removals)),
+            ),
         );
         let replies = self
             .ask_leader(call, Host::forwarding_connection, COMMIT_TIMEOUT)

@@ -127,6 +127,8 @@ impl Engine {
                 commit_points,
                 forwarded,
                 voting: Default::default(),
+                removing: Default::default(),
+                handed_over: Default::default(),
                 own_holdings: Default::default(),
                 tasks: Default::default(),
                 writing: Default::default(),

@@ -247,8 +247,9 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::Redeem(asked) => {
             Redeem::reply(planned_stop::honour(replica, engine, caller, asked).await)
         }
-        ServiceCall::Submit(Submit(key, requests, precondition)) => {
-            let propose = |request| engine.propose(Some(key), request, precondition.0);
+        ServiceCall::Submit(Submit(key, requests, precondition, removals)) => {
+            let propose =
+                |request| engine.propose_forwarded(key, request, precondition.0, removals.0);
             Submit::reply(Ok(futures::future::join_all(
                 requests.into_iter().map(propose),
             )

@@ -16,7 +16,7 @@ use arc_swap::ArcSwapOption;
 use async_trait::async_trait;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
-use kedge_books::{Change, Member, Precondition, Principal, Request};
+use kedge_books::{Member, Precondition, Principal, Request};
 use kedge_follow::{KeyCheck, members};
 use kedge_peer::Stream;
 use kedge_protocol::{RecoveryStep, Refusal, Reply};
@@ -322,8 +322,13 @@ impl Service for Port {
         self.https().policy_version()
     }
 
-    async fn check_removals(&self, changes: &[Change]) -> Result<(), Refusal> {
-        self.https().check_removals(changes).await
+    async fn submit_checked(
+        &self,
+        key: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
+        (self.https().submit_checked(key, request, precondition)).await
     }
 
     async fn submit_with(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use kedge_api::query::{self, Answer, Query};
 use kedge_api::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
-use kedge_books::{Change, Directory, Precondition, Principal, Request, View};
+use kedge_books::{Directory, Precondition, Principal, Request, View};
 use kedge_follow as follow;
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::{Refusal, Reply};
@@ -70,6 +70,7 @@ impl Running {
             .filter(|(id, _)| membership.voters.iter().any(|set| set.contains(id)));
         status.voters = voters.map(|(_, member)| member.name.clone()).collect();
         status.voters.sort();
+        status.leaving = engine.leaving();
         status.recovery_due = engine.recovery_due();
         status.role = if engine.is_leading() {
             Role::Leader
@@ -102,6 +103,12 @@ impl Replica {
     /// The running engine if the replica is open, or else why it is not.
     pub(super) fn open(&self) -> Result<Arc<Running>, Refusal> {
         self.phase.load().cleared()
+    }
+
+    fn taking(&self, request: &Request) -> Result<Arc<Running>, Refusal> {
+        // After a restart with too few sites nothing is applied, so nobody is cleared, until this is.
+        let ends_shortfall = |running: &Arc<Running>| running.engine.is_held_up_for(request);
+        (self.serving()).or_else(|why| self.running().filter(ends_shortfall).ok_or(why))
     }
 
     pub(super) fn known_directory(&self) -> Option<Arc<Directory>> {
@@ -224,12 +231,14 @@ impl Service for Replica {
         policy.map(|policy| policy.version)
     }
 
-    async fn check_removals(&self, changes: &[Change]) -> Result<(), Refusal> {
-        let is_removal = |change: &Change| matches!(change, Change::RemoveReplica { .. });
-        match changes.iter().any(is_removal) {
-            true => self.open()?.engine.check_removals(changes).await,
-            false => Ok(()),
-        }
+    async fn submit_checked(
+        &self,
+        key: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
+        let running = self.taking(&request)?;
+        (running.engine.submit_checked(key, request, precondition)).await
     }
 
     async fn submit_with(
@@ -238,11 +247,8 @@ impl Service for Replica {
         request: Request,
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
-        // After a restart with too few sites nothing is applied, so nobody is cleared, until this is.
-        let ends_shortfall = |running: &Arc<Running>| running.engine.is_held_up_for(&request);
-        let running =
-            (self.serving()).or_else(|why| self.running().filter(ends_shortfall).ok_or(why));
-        (running?.engine.submit_with(key, request, precondition)).await
+        let running = self.taking(&request)?;
+        (running.engine.submit_with(key, request, precondition)).await
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {

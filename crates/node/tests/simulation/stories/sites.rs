@@ -216,6 +216,7 @@ fn a_spare_is_warm_without_the_key_and_gets_it_only_as_a_replica() {
                 OPERATOR,
                 vec![Request::Changes(vec![Change::SitesNeeded(1)])],
                 Trailing(None),
+                Trailing(None),
             );
             async move {
                 let key = leader.ask(&FetchKey.under(identity), SECOND).await.err();
