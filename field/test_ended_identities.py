@@ -2,12 +2,15 @@
 
 import shutil
 import signal
+import time
+import zlib
 
 import pytest
 from bank_programs import APPROVALS, recover_approved
 from operators import CLEAN, add_clean_machines, change, directory, killed_recovery, planned
-from outages import lose_disks, repeat_until_done
+from outages import lose_disks, repeat_until_done, takes_payments
 from rig import LONG, THREE, expect, kedge, known_issue, require, within
+from test_long_branch import header
 
 NEW = ("spare1", "spare2", "spare3")
 # A roll call that may be held at all is over in about a second.
@@ -109,7 +112,7 @@ def test_a_notice_outlasts_a_second_loss_while_the_archive_is_away(site, kept_by
     shutil.rmtree(archive, ignore_errors=True)
     (site.dir / "away").rename(archive)
     require(within(LONG, lambda: notices(archive)), "no notice at all")
-    is_posted = within(LONG, (archive / f"kedge-archive-ended-{first}").exists)
+    is_posted = within(WATCH, (archive / f"kedge-archive-ended-{first}").exists)
     expect(is_posted, "the first identity's notice", notices(archive))
     service.kill(*NEW)
     service.identity = old
@@ -221,6 +224,39 @@ def test_replicas_that_were_only_out_of_reach_stop_by_themselves(site):
 
     stopped = within(LONG, lambda: sum(map(is_fenced, THREE)) >= 2)
     expect(stopped, "the ended identity to stop", answering(service))
+
+
+def test_replicas_that_were_frozen_through_the_recovery_acknowledge_nothing(site):
+    service, archive = archived_service(site)
+    service.signal(signal.SIGSTOP, *THREE)
+    frozen = time.monotonic()
+    recover_elsewhere(service, archive)
+    # A replica thinks nothing of a sleep of under three seconds.
+    require(within(LONG, lambda: time.monotonic() - frozen > 3), "time stands still")
+    service.signal(signal.SIGCONT, *THREE)
+
+    def has_ended():
+        served = [name for name in THREE if takes_payments(service, name)] + answering(service)
+        expect(not served, "no answer under the ended identity", served)
+        return sum(service.status(name).get("state") == "recovering" for name in THREE) >= 2
+
+    expect(within(LONG, has_ended), "the ended identity to stop", answering(service))
+
+
+def test_a_notice_that_junk_hides_is_put_in_front_again(site):
+    service, archive = archived_service(site)
+    service.kill(*THREE)
+    recover_elsewhere(service, archive)
+    (file,) = notices(archive)
+    tag, real = file.read_bytes()[:4], file.read_bytes()[17:]
+    ended = bytes.fromhex(file.name[-64:])
+    junk = real.replace(ended, bytes(32)).replace(ended.hex().encode(), b"0" * 64)
+    require(junk != real, "the notice has another form")
+    body = bytes([65]) + 64 * junk + real
+    file.write_bytes(header(tag, len(body), zlib.crc32(body)) + body)
+    expect(within(LONG, lambda: file.read_bytes()[17:].startswith(real)), "the notice", "junk")
+    service.kill(*NEW)
+    expect_shut(service, *THREE)
 
 
 def test_a_notice_that_leaves_the_archive_is_put_back(site):

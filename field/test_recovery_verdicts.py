@@ -15,7 +15,7 @@ from operators import (
     settle,
 )
 from outages import leader_first, lose, replicas
-from rig import LONG, expect, require, within
+from rig import LONG, THREE, expect, require, within
 
 from kedge import Payment
 
@@ -162,3 +162,17 @@ def test_an_unsigned_recovery_that_was_never_reported_halts_banks_and_the_dry_ru
     said, done = service.recover("--dry-run"), service.recover()
     require(said.ok and done.ok, f"{said}, {done}")
     expect(said.json["following"] == done.json["following"], done.json["following"], said.json)
+
+
+def test_the_dry_run_knows_that_no_replica_signs_once_one_of_a_bare_majority_has_restarted(site):
+    service = site.service(names=[*THREE, "spare1"])
+    service.kill("replica3")
+    service.pay(1)
+    settle(service, *THREE[:2], "spare1")
+    killed_recovery(service, "record")
+    service.kill("replica1")
+    service.start("replica1")
+    dry_run = within(LONG, lambda: (it := service.recover("--dry-run", "--disks-intact")).ok and it)
+    require(dry_run and (recovery := service.recover("--disks-intact")).ok, "no recovery")
+    said, done = dry_run.json["following"], recovery.json["following"]
+    expect(said == done, f"{said}, as the dry run said", done)

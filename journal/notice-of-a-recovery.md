@@ -22,7 +22,7 @@ and it would let a copy that was recovered for a test stop the real service when
 **What remains.** Old replicas that reach no listed node under the successor, and cannot read the notice, are in the same state as
 after a power cut, which they must ride out. That is so with no archive, with one that is down for them, or if the lost part of the
 ledger changed the operators or the directory's version. [Other gaps](notices-that-ended-nothing.md) were closed later.
-Those that were running all along pay for up to five seconds more.
+Those that were running all along pay for up to five seconds more, [unless they were frozen](frozen-through-a-recovery.md).
 
 **Cost.** One read of the archive beside a roll call, which waits a second at most, and one every five seconds for each replica.
 A recovery signs once, and each new replica syncs one more small file before it opens. The `Open` step has a trailing field.

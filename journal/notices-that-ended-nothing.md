@@ -8,6 +8,7 @@ lost replicas returned, could read the archive, and settled payments. The tests 
 | A second loss was accepted before the archive was back | a node kept one notice | it keeps all. So does the operator's note on each identity, from which the next recovery hands them on |
 | A run was killed once it had published, and a new plan finished it | that plan, and so its notice, is for the unopened identity | the notice is signed before the certificate is published, and kept in that note |
 | Two operators abandoned a successor | its replicas wanted a plan for their own identity | one that supersedes it by name will do. Allowing for one version was tried first, and failed for a successor's successor |
+| 64 false notices were put in front of the real one | readers take the first 64, and the new replicas found theirs still in the file | they go by the first 64 too, and so put it back in front within a minute |
 | The lost replicas started just before the archive's mount, under `banks_follow = "approved"` | their own reopening moved the version on, so the plan had lapsed | a replica notes the version at each approved change, and judges a notice by that. A reopening counts once the archive has shown no notice for an hour |
 
 Counting the reopening at the first read that finds no notice was tried on paper. It fails when the archive returns for both sides at

@@ -5,7 +5,8 @@
 //! Invariants:
 //! - An entry is written before it is executed, and synced within about a second.
 //! - A file is deleted only once the archive holds all of it, or to stay within the bound. What
-//!   follows the [base](super::base) goes only if the archive holds all before it too.
+//!   follows the [base](super::base) goes only for the bound. With no base, a file goes only if the
+//!   archive holds all before it too.
 //! - What the service's history turns out to lack is set aside, and never deleted.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -312,7 +313,9 @@ impl Log {
             };
             bytes += length;
             let is_too_much = bytes > most || kept.len() >= MOST_FILES;
-            if may_delete && next.is_some_and(|next| is_too_much || holds(needed_from, next)) {
+            // The archive may be lost with the replicas, and a base serves only under its log.
+            let is_spent = |next| !(follows_base && base.is_some()) && holds(needed_from, next);
+            if may_delete && next.is_some_and(|next| is_too_much || is_spent(next)) {
                 self.disk.remove(&name.to_string())?;
             } else {
                 kept.push(name);

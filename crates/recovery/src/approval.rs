@@ -18,7 +18,7 @@ impl Plan {
             disks_intact: self.attestation.disks_intact,
             accept_loss_after,
             without_archive: self.without_archive,
-            supersedes: self.supersedes.clone(),
+            supersedes: &self.supersedes | &preview.abandons,
             banks_follow: match preview.settings.follows_approved {
                 true => BanksFollow::Approved,
                 false => BanksFollow::Lossless,

@@ -30,7 +30,7 @@ pub use kedge_protocol::Choices;
 pub use kedge_rules::disks::Attestation;
 pub use machine::{Action, Ending, Event, Machine, Ticket};
 pub use outcome::{Findings, Following, Outcome, Preview, Refused, ReplicaWork, StepTime};
-pub use publication::{Opening, Publication, Unreported};
+pub use publication::{Opening, Publication, Unreported, ancestry};
 pub use timers::Timer;
 
 /// What the operator asks for.
@@ -54,6 +54,8 @@ pub struct Plan {
     /// The successors of the identity that were published to the operator, each with its link if
     /// that was kept.
     pub published: BTreeMap<Fingerprint, Option<Link>>,
+    /// The parent of every identity that was published to the operator.
+    pub parents: BTreeMap<Fingerprint, Fingerprint>,
     /// What the run that published the identity did, if it did not live to say so.
     pub unreported: Option<Unreported>,
     /// How that run would have gone on.
@@ -123,6 +125,7 @@ impl Plan {
             own_key: None,
             notices: Vec::new(),
             published: BTreeMap::new(),
+            parents: BTreeMap::new(),
             unreported: None,
             opening: None,
             has_opening: false,

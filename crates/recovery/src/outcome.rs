@@ -1,6 +1,6 @@
 //! What a recovery reports: what it did, what it would do, or why it will not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use kedge_books::Member;
@@ -52,6 +52,8 @@ pub struct Preview {
     pub accepts_loss_after: Option<Seqno>,
     /// With a loss: the highest signed commit point, which the recovered history will hold.
     pub floor: Option<Checkpoint>,
+    /// The later identities that it would end too.
+    pub abandons: BTreeSet<Fingerprint>,
     #[serde(flatten)]
     pub findings: Findings,
     /// The machines that answered, and would be stopped.
@@ -302,6 +304,12 @@ impl fmt::Display for Preview {
         writeln!(f, "{}.", grounds(self.completeness))?;
         if !self.completeness.is_drill() {
             writeln!(f, "{}", self.findings)?;
+        }
+        for identity in &self.abandons {
+            writeln!(
+                f,
+                "It would abandon identity {identity}, and all that it did."
+            )?;
         }
         if let Some(needed) = self.sites_needed {
             writeln!(f, "It would set sites_needed to {needed}.")?;

@@ -2,11 +2,14 @@
 //!
 //! The machines that knew it may all be gone by the time that it is needed.
 
+use std::collections::BTreeMap;
+use std::iter::successors;
+
 use kedge_books::Member;
 use kedge_protocol::steps::Prepared;
 use kedge_restore::Warning;
 use kedge_rules::notice::Served;
-use kedge_trust::{Completeness, Lineage, Link};
+use kedge_trust::{Completeness, Fingerprint, Lineage, Link};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -68,4 +71,12 @@ impl Unreported {
     pub fn needs_plan(&self) -> bool {
         self.loss.is_some() || self.is_unsigned
     }
+}
+
+/// `identity`, and then its ancestors as far as `parents` has them.
+pub fn ancestry(
+    identity: Fingerprint,
+    parents: &BTreeMap<Fingerprint, Fingerprint>,
+) -> impl Iterator<Item = Fingerprint> {
+    successors(Some(identity), |child| parents.get(child).copied()).take(parents.len() + 1)
 }

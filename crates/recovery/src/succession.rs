@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kedge_protocol::statements::{FencedDisk, Grounds};
 use kedge_protocol::steps::Verdict;
 use kedge_protocol::{Minted, Successor};
-use kedge_rules::succession::is_mid_change;
+use kedge_rules::disks::LogSummaries;
+use kedge_rules::succession::{is_mid_change, meets_every_record};
 use kedge_store::ReplicaId;
 use kedge_trust::{Lineage, Roster, Signature, Signed};
 
@@ -18,7 +19,6 @@ pub fn grounds(fenced: &Fenced, minted: &Minted, attested: Vec<Signature>) -> Op
     let all = Vec::from_iter(minted.lineage.rosters.iter().map(|one| &one.statement));
     let (new_roster, earlier) = all.split_last()?;
     let parent = link.claims().previous.fingerprint();
-    let voters = |roster: &Roster| BTreeSet::from_iter(roster.keys().iter().map(ReplicaId::of));
     let changing = is_mid_change(&voters(earlier.last()?), &fenced.choice.log.quorum);
     let rosters = &earlier[earlier.len().checked_sub(1 + usize::from(changing))?..];
     let may_be_followed =
@@ -66,7 +66,22 @@ pub fn may_yet_settle(successor: &Successor, verdicts: &BTreeMap<ReplicaId, Verd
     are_enough(successor, |id| !matches!(verdicts.get(id), Some(Err(_))))
 }
 
-pub fn are_enough(successor: &Successor, signs: impl Fn(&ReplicaId) -> bool) -> bool {
+/// Whether enough would sign for `successor` in a rerun, by the `logs` of the machines that `answer`.
+pub fn would_settle(
+    successor: &Successor,
+    logs: &LogSummaries,
+    answers: impl Fn(&ReplicaId) -> bool,
+) -> bool {
+    let is_met =
+        |it: &Grounds| meets_every_record(logs, &Vec::from_iter(it.rosters.iter().map(voters)));
+    successor.grounds.as_ref().is_none_or(is_met) && are_enough(successor, answers)
+}
+
+fn voters(roster: &Roster) -> BTreeSet<ReplicaId> {
+    roster.keys().iter().map(ReplicaId::of).collect()
+}
+
+fn are_enough(successor: &Successor, signs: impl Fn(&ReplicaId) -> bool) -> bool {
     let Some(Grounds { link, rosters, .. }) = &successor.grounds else {
         return true;
     };

@@ -16,7 +16,7 @@ use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link};
 
 use crate::Fork;
 use crate::history::History;
-use crate::identities::{Identity, identities};
+use crate::identities::{Identity, identities_with};
 
 /// The anchor's side of every comparison.
 pub(crate) struct Trunk<'a> {
@@ -27,7 +27,7 @@ pub(crate) struct Trunk<'a> {
     pub only_descendants: bool,
 }
 
-/// A branch that the anchor's history has left behind.
+/// A branch that the anchor's history leaves behind.
 pub(crate) struct Abandoned {
     pub message: String,
     /// Set if it parts from the anchor's own epoch, so that no recovery has recorded its loss yet.
@@ -35,9 +35,32 @@ pub(crate) struct Abandoned {
 }
 
 impl Trunk<'_> {
+    /// The fork, if `other` is of no later epoch, is no ancestor, and went on after this history ended.
+    ///
+    /// The operators go back behind a recovery, and pay on. In the next disaster they have only an old copy
+    /// of their folder, with the certificate that they abandoned. Its loss begins where the two part.
+    pub fn outlived_by(&self, source: &dyn FileSource, other: &Identity) -> Option<Abandoned> {
+        let log = other.log(source)?;
+        let trunk = History::of_log(self.reader, self.tail);
+        let branch = History::of_log(self.reader, &log);
+        (branch.last_time()? > trunk.last_time()?).then_some(())?;
+        let chain = self.reader.chain(self.anchor, self.tail.head(), &[]).ok()?;
+        let is_ancestor = (chain.links().iter()).any(|link| link.claims().previous == other.key);
+        other.link.as_ref().filter(|_| !is_ancestor)?;
+        let (place, after) = (other.file(source), trunk.shared_with(&branch));
+        let message = format!(
+            "{place} belongs to identity {}, on a branch that parts from this history after seqno \
+             {after} and has LATER transactions. If the service went on there, use that certificate",
+            other.fingerprint()
+        );
+        let end = branch.at(branch.last()).ok()??;
+        let fork = Some(Fork { place, after, end });
+        Some(Abandoned { message, fork })
+    }
+
     /// `None` if `later`, which has opened, may be where the service went on.
     pub fn has_abandoned(&self, source: &dyn FileSource, later: &Identity) -> Option<Abandoned> {
-        let known = identities(source).ok()?.into_iter();
+        let known = identities_with(source, Some(later)).ok()?.into_iter();
         let known = known.filter_map(|identity| identity.link);
         let chain = self.reader.chain(self.anchor, self.tail.head(), &[]).ok()?;
         let links: BTreeMap<_, _> = (known.chain(chain.links().iter().cloned()))

@@ -126,6 +126,14 @@ impl Identity {
 /// The tree of identities on a source, dangling branches included, in the order of their epochs.
 /// It costs one small read an identity.
 pub fn identities(source: &dyn FileSource) -> Result<Vec<Identity>, Error> {
+    identities_with(source, None)
+}
+
+/// The same, with the ancestors of `other`, which may be no tip: its branch may have been outgrown.
+pub(crate) fn identities_with(
+    source: &dyn FileSource,
+    other: Option<&Identity>,
+) -> Result<Vec<Identity>, Error> {
     let names = names_on(source)?;
     let by_end: BTreeMap<_, _> = names
         .iter()
@@ -137,6 +145,7 @@ pub fn identities(source: &dyn FileSource) -> Result<Vec<Identity>, Error> {
     let mut found = BTreeMap::new();
     let mut pending = tips(source, &names);
     found.extend(pending.iter().map(|tip| (tip.fingerprint(), tip.clone())));
+    pending.extend(other.cloned());
     while let Some(child) = pending.pop() {
         let unseen = child
             .link

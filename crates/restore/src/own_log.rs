@@ -119,14 +119,17 @@ impl Others {
         later: &Identity,
     ) -> Result<(), Error> {
         if !self.passed.contains(&later.fingerprint()) {
-            let Abandoned { message, fork } = (trunk.has_abandoned(source, later))
+            let branch = (trunk.has_abandoned(source, later))
                 .ok_or_else(|| stale(source, trunk.anchor.fingerprint(), later))?;
-            self.warnings
-                .push(Warning::new(Code::HistoryDiverged, message));
-            self.forks.extend(fork);
+            self.note(branch);
             self.passed.push(later.fingerprint());
         }
         Ok(())
+    }
+
+    pub fn note(&mut self, Abandoned { message, fork }: Abandoned) {
+        (self.warnings).push(Warning::new(Code::HistoryDiverged, message));
+        self.forks.extend(fork);
     }
 }
 

@@ -186,7 +186,8 @@ fn shows(logs: &LogSummaries, best: &LogSummary, claimed: Completeness) -> bool 
     choice::without_loss(logs, best, false).is_ok_and(is_as_good)
 }
 
-fn meets_every_record(logs: &LogSummaries, rosters: &[BTreeSet<ReplicaId>]) -> bool {
+/// Whether no record can be hidden from these `logs`. Otherwise no replica signs.
+pub fn meets_every_record(logs: &LogSummaries, rosters: &[BTreeSet<ReplicaId>]) -> bool {
     let quorum = Quorum::new(rosters.iter().cloned());
     let counts = |id: &ReplicaId| logs.get(id).is_some_and(|log| log.counts);
     quorum.outlasts_a_rollback(counts) || quorum.may_elect(|id| counts(id) && logs[id].cleared)

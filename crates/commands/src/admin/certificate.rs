@@ -14,7 +14,7 @@ use kedge_protocol::Connection;
 use kedge_protocol::files::CHUNK;
 use kedge_protocol::steps::KeepFile;
 use kedge_protocol::{AnchorFile, AnchorPath};
-use kedge_recovery::Publication;
+use kedge_recovery::{Publication, ancestry};
 use kedge_restore::{Warning, keep_opening};
 use kedge_store::{FileSource, LEDGER, LocalDisk, SegmentName};
 use kedge_tasks::offload;
@@ -117,22 +117,42 @@ impl Published {
         (self.path()).with_extension(format!("before-{identity:.16}.pem"))
     }
 
-    /// The successors of `parent` that were published here, each with its link if that was kept.
-    pub fn successors_of(
-        &self,
-        parent: &Anchor,
-    ) -> anyhow::Result<BTreeMap<Fingerprint, Option<Link>>> {
+    /// The parent of each identity that was published here.
+    pub fn parents(&self) -> anyhow::Result<BTreeMap<Fingerprint, Fingerprint>> {
         let mut certificates = Vec::new();
         for entry in std::fs::read_dir(self.path().with_file_name("."))? {
             let path = entry?.path();
             let is_pem = path.extension().is_some_and(|it| it == "pem");
             certificates.extend(is_pem.then(|| folder::anchor_in(&path).ok()).flatten());
         }
-        let follows =
-            |it: &Fingerprint| folder::anchor_in(&self.before(it)).is_ok_and(|it| it == *parent);
-        let successors = certificates.iter().map(Anchor::fingerprint).filter(follows);
-        let with_link = |it| Ok((it, read_note(self.path(), &it)?.and_then(|note| note.link)));
-        successors.map(with_link).collect()
+        let with_parent = |it| Some((it, folder::anchor_in(&self.before(&it)).ok()?.fingerprint()));
+        let identities = certificates.iter().map(Anchor::fingerprint);
+        Ok(identities.filter_map(with_parent).collect())
+    }
+
+    /// The successors of `identity` that were published here, each with its link if that was kept.
+    ///
+    /// If the file's own identity is on another branch, the first of that branch is among them, with
+    /// whichever link parts the two sooner. Banks were told of its payments too.
+    pub fn successors_of(
+        &self,
+        identity: Fingerprint,
+        parents: &BTreeMap<Fingerprint, Fingerprint>,
+    ) -> anyhow::Result<BTreeMap<Fingerprint, Option<Link>>> {
+        let link_of = |it| anyhow::Ok(read_note(self.path(), it)?.and_then(|note| note.link));
+        let mut successors = BTreeMap::new();
+        for (child, _) in parents.iter().filter(|(_, parent)| **parent == identity) {
+            successors.insert(*child, link_of(child)?);
+        }
+        let line = |last| Vec::from_iter(ancestry(last, parents));
+        let (own, held) = (line(identity), self.held.map(line).unwrap_or_default());
+        let mut steps = (held.windows(2)).flat_map(|it| own.windows(2).map(move |own| (it, own)));
+        if let Some((theirs, own)) = steps.find(|(it, own)| it[1] == own[1] && it[0] != own[0]) {
+            let links = link_of(&theirs[0])?.into_iter().chain(link_of(&own[0])?);
+            let parting = |link: &Link| link.claims().lost_after().unwrap_or(link.claims().last);
+            successors.insert(theirs[0], links.min_by_key(parting));
+        }
+        Ok(successors)
     }
 
     /// Notes that the operator has been told all that this command's recovery did.

@@ -156,10 +156,12 @@ impl Recovery {
         let published = Published::new(operator.identity.clone(), anchor.clone());
         let (certificate, identity) = (operator.identity.clone(), anchor.fingerprint());
         let note = read_note(&certificate, &identity)?.unwrap_or_default();
+        let parents = published.parents()?;
         let mut plan = Plan {
             operator: Some(key.fingerprint()),
             own_key: Some(OwnKey::from_pem(&folder::read(&operator.key)?)?.into()),
-            published: published.successors_of(&anchor)?,
+            published: published.successors_of(identity, &parents)?,
+            parents,
             unreported: note.unreported,
             opening: note.opening,
             notices: note.notices,

@@ -83,6 +83,15 @@ async fn every_mirror_keeps_the_replicas_own_entries_until_the_archive_has_them(
     *fleet.ledger.archived.lock() = unarchived;
     go_on(&fleet, &running, 1).await;
     sleep(seconds(3)).await;
+    // They follow the snapshot that each has saved, until it saves the next.
+    assert!(
+        running
+            .iter()
+            .all(|one| kept(one)[3].head.first() == unarchived)
+    );
+    sleep(seconds(60)).await;
+    go_on(&fleet, &running, 1).await;
+    sleep(seconds(3)).await;
     for one in &running {
         assert_eq!(kept(one)[0].head.first(), unarchived);
         assert!(kept(one) == expected(&fleet, one));

@@ -247,12 +247,23 @@ impl Service for Replica {
         request: Request,
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
-        let running = self.taking(&request)?;
-        (running.engine.submit_with(key, request, precondition)).await
+        let engine = &self.taking(&request)?.engine;
+        if !self.is_awake(engine).await {
+            return Err(Refusal::no_leader());
+        }
+        let outcome = engine.submit_with(key, request, precondition).await;
+        match self.is_awake(engine).await {
+            true => outcome,
+            false => Err(Refusal::outcome_unknown()),
+        }
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
-        self.serving()?.answer(caller, query).await
+        let running = self.serving()?;
+        if !self.is_awake(&running.engine).await {
+            return Err(Refusal::no_leader());
+        }
+        running.answer(caller, query).await
     }
 
     async fn refresh(&self) -> Result<(), Refusal> {

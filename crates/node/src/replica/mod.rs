@@ -39,6 +39,7 @@ mod signing;
 mod sources;
 mod steps;
 mod supervisor;
+mod waking;
 mod whereabouts;
 mod workers;
 
@@ -111,6 +112,7 @@ pub struct Replica {
     drill: drill::Drill,
     lasting: Mutex<Lasting>,
     claims: kedge_api::Claims,
+    pulse: waking::Pulse,
     /// How history stands, since the last engine ended.
     last_maintenance: Mutex<kedge_history::MaintenanceStatus>,
     orders: mpsc::Sender<Order>,
@@ -151,6 +153,7 @@ impl Replica {
             drill: Default::default(),
             lasting: Mutex::default(),
             claims: Default::default(),
+            pulse: Default::default(),
             orders,
             job: Mutex::default(),
             stopping: CancellationToken::new(),

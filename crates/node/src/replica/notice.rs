@@ -127,12 +127,14 @@ fn put(host: &Host, archive: &Archive, ledger: LedgerId) -> kedge_store::Result<
     for (ended, own) in &by_identity {
         let name = name_in_archive(ended);
         let there = read_note::<Vec<Served>>(archive, &name).ok().flatten();
-        let there = there.unwrap_or_default();
+        let mut there = there.unwrap_or_default();
+        // One that junk has pushed beyond these is as good as gone.
+        there.truncate(MOST_READ);
         if !own.iter().all(|it| there.contains(it))
             && Marker::read(archive)?.is_some_and(|marker| marker.ledger == ledger)
         {
             // Another node may keep one that this does not.
-            let all = merge(own.clone(), there.into_iter().take(MOST_READ));
+            let all = merge(own.clone(), there);
             archive.put(&name, encode_note(&all)).in_file(&name)?;
         }
     }

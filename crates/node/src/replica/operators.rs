@@ -182,12 +182,10 @@ impl Replica {
         let recovered = operators_at(finished.report.seqno, &directory);
         let noted = self.host.operators.noted();
         let is_named_by_root = self.named_by_root() == Some(caller);
-        // An ancestor's seqnos may have been lost and used again, so its note is never the later.
-        let is_ancestor = |identity: &Fingerprint| {
-            (chain.links().iter()).any(|link| link.claims().previous.fingerprint() == *identity)
-        };
+        // The seqnos of an ancestor or an abandoned identity may have been used again, so its note is
+        // never the later.
         let own = noted
-            .filter(|(under, _)| !is_ancestor(under))
+            .filter(|(under, _)| *under == anchor.fingerprint())
             .map(|(_, note)| note);
         let peers = [self.views_of_peers(&chain.anchor().fingerprint()), views].concat();
         let notes = own.iter().chain(peers.iter().map(|peer| &peer.committed));

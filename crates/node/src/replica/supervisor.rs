@@ -63,7 +63,9 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
         let anchor = replica.anchor.load_full();
         let serving = replica.serve(&anchor, &job, std::mem::take(&mut handover));
         let following = job.cancelled.run_until_cancelled(replica.follow(&anchor));
+        let pulsing = (job.cancelled).run_until_cancelled(replica.keep_pulse(anchor.fingerprint()));
         tokio::join!(
+            pulsing,
             serving,
             following,
             replica.watch_anchor(&anchor, &job, &mut recovery)

@@ -4,7 +4,7 @@
 //! The decisions are those of [`kedge_rules::choice`]. A recovery that has its disks waits for the
 //! archive only briefly, and before its fence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
 use kedge_protocol::steps::{Found, LogEnd, Look};
@@ -15,7 +15,7 @@ use kedge_rules::histories::SignedEnd;
 use kedge_rules::planned_stop::is_fence_firm;
 use kedge_rules::{choice, disks, fence, succession};
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Checkpoint, Code, Completeness, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Code, Completeness, Fingerprint, Seqno};
 
 use super::successors::{Fate, link_of};
 use super::{Machine, Step, Topic};
@@ -47,6 +47,8 @@ pub struct Choice {
     pub completeness: Completeness,
     /// An earlier attempt's successor, which must be finished instead of minting another.
     pub adopts: Option<Successor>,
+    /// The later identities that it leaves behind.
+    pub abandons: BTreeSet<Fingerprint>,
     pub warnings: Vec<Warning>,
 }
 
@@ -85,6 +87,7 @@ impl Choice {
             members: found.members,
             replicas: found.replicas,
             adopts: None,
+            abandons: BTreeSet::new(),
             warnings: Vec::new(),
         }
     }
@@ -111,6 +114,7 @@ impl Choice {
             replicas: reports[&holder].replicas.clone(),
             completeness: how,
             adopts: None,
+            abandons: BTreeSet::new(),
             warnings: Vec::new(),
         }
     }
@@ -221,6 +225,7 @@ impl Machine {
             self.check_unlisted(&chosen.members, is_fenced)?;
             self.ask_listed_mirrors()?;
             chosen.completeness = self.accept_loss(&chosen, &fate, is_fenced)?;
+            chosen.abandons = self.abandoned(&fate);
         } else if plan.attestation.accept_loss_after > Some(chosen.log.seqno) {
             return Err(self.ends_sooner(chosen.log.seqno).into());
         }

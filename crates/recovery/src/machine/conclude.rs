@@ -167,7 +167,7 @@ impl Machine {
         require(is_kept || round.pending.is_empty())?;
         let unreported = self.done_so_far(&concluding);
         self.unreported = Some(unreported.clone());
-        let notice = self.notice(&concluding.anchor);
+        let notice = self.notice(&concluding);
         let plan = Arc::make_mut(&mut self.plan);
         plan.notices = merge(std::mem::take(&mut plan.notices), notice);
         let note = Publication {
@@ -285,10 +285,11 @@ impl Machine {
 
     /// Only replicas that were taken for lost need one: any other recovery has fenced enough of them.
     /// A drill ends nothing, and an import leaves the service alone whose history it takes.
-    fn notice(&self, successor: &Anchor) -> Option<Served> {
+    fn notice(&self, concluding: &Concluding) -> Option<Served> {
         let plan = &self.plan;
         let key = (plan.own_key.as_ref()).filter(|_| !plan.drill && plan.import.is_none())?;
-        let (mut ended, successor) = (plan.supersedes.clone(), successor.fingerprint());
+        let mut ended = &plan.supersedes | &concluding.fenced.choice.abandons;
+        let successor = concluding.anchor.fingerprint();
         if self.unreported.as_ref().is_some_and(|it| it.loss.is_some()) {
             ended.extend([self.origin(), plan.anchor.fingerprint()]);
         }

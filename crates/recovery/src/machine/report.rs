@@ -12,7 +12,7 @@ use kedge_trust::{
 };
 
 use super::Machine;
-use super::choose::Choice;
+use super::choose::{Choice, log_summaries};
 use super::conclude::Concluding;
 use super::successors::link_of;
 use crate::outcome::{Claim, Source, SourceKind, names};
@@ -107,8 +107,9 @@ impl Machine {
     /// How banks would come by the certificate of a recovery on these grounds.
     fn following(&self, choice: &Choice, completeness: Completeness) -> Following {
         let answers = |id: &ReplicaId| self.rounds.looks.answers.contains_key(id);
+        let logs = log_summaries(&self.rounds.looks.answers);
         let has_signers =
-            (choice.adopts.as_ref()).is_none_or(|it| succession::are_enough(it, answers));
+            (choice.adopts.as_ref()).is_none_or(|it| succession::would_settle(it, &logs, answers));
         let settings = self.settings();
         let needs_plan = self.plan.unreported.iter().any(Unreported::needs_plan);
         match self.unreported_loss().unwrap_or(completeness) {
@@ -361,6 +362,7 @@ impl Machine {
                 false => choice.signed.map(|signed| signed.end),
             }
             .map(within_adopted),
+            abandons: choice.abandons.clone(),
             findings: self.findings(choice, completeness, false),
             stops: self.names_of(&self.rounds.looks.answered()),
             sites: self.sites_of(&onto),

@@ -1,6 +1,8 @@
 //! The identities that have followed the one being recovered: by the disks' records, by what
 //! machines and mirrors have noted, and by the operator's own folder.
 
+use std::collections::BTreeSet;
+
 use kedge_books::Member;
 use kedge_protocol::{DiskReport, Refusal, Successor};
 use kedge_restore::Warning;
@@ -11,10 +13,10 @@ use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Link, Pins, 
 
 use super::choose::{Choice, log_summaries};
 use super::{Machine, Step};
-use crate::id_of;
 use crate::outcome::names;
 use crate::round::Obstacle;
 use crate::seats::are_enough;
+use crate::{ancestry, id_of};
 
 /// What has become of the successor that the disks have recorded.
 pub enum Fate {
@@ -240,6 +242,23 @@ impl Machine {
         let all = self.plan.published.iter();
         let others = all.filter(|(identity, _)| is_real && Some(**identity) != recorded);
         others.map(|(it, link)| (it, link.as_ref())).collect()
+    }
+
+    /// Each successor that a loss passes over, named or not, and all that were published after one.
+    ///
+    /// The operator takes the way back, and the lost successor's replicas return. With no notice of
+    /// their own identity's end, they would reopen it.
+    pub(super) fn abandoned(&self, fate: &Fate) -> BTreeSet<Fingerprint> {
+        let lost = match fate {
+            Fate::Lost(successor) => Anchor::from_pem(successor.certificate.as_bytes()).ok(),
+            _ => None,
+        };
+        let published = self.published(fate).into_iter().map(|(it, _)| *it);
+        let first = BTreeSet::from_iter(published.chain(lost.map(|it| it.fingerprint())));
+        let parents = &self.plan.parents;
+        let descends = |it: &Fingerprint| ancestry(*it, parents).any(|it| first.contains(&it));
+        let later = BTreeSet::from_iter(parents.keys().copied().filter(descends));
+        &first | &later
     }
 
     /// Refuses an identity whose successor a node has followed, by the replicas' own word.

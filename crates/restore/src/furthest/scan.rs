@@ -346,12 +346,21 @@ impl<'a> Scan<'a> {
 
     /// See [`check_not_superseded`]. Only an identity that has opened uploads runs.
     pub fn check_not_superseded(&self, trunk: &Trunk) -> Result<Others, Error> {
-        let epoch = trunk.tail.head().epoch;
-        let later = self.other_runs.iter().filter(|run| run.epoch > epoch);
-        let later = later.filter_map(|run| Identity::of_run(self.source, run));
-        let mut others = Others::default();
-        for later in later.filter(|other| other.ledger == trunk.tail.head().ledger) {
-            others.pass_over(self.source, trunk, &later)?;
+        let (head, mut others) = (trunk.tail.head(), Others::default());
+        let parent =
+            (head.link.as_ref()).map(|link| (&link.claims().previous.fingerprint()).into());
+        let may_be_rival = |run: &UnsealedName| {
+            !trunk.only_descendants && run.epoch.0 > 0 && Some(run.identity) != parent
+        };
+        let runs =
+            (self.other_runs.iter()).filter(|run| run.epoch > head.epoch || may_be_rival(run));
+        let found = runs.filter_map(|run| Identity::of_run(self.source, run));
+        for other in found.filter(|other| other.ledger == head.ledger) {
+            if other.epoch > head.epoch {
+                others.pass_over(self.source, trunk, &other)?;
+            } else if let Some(branch) = trunk.outlived_by(self.source, &other) {
+                others.note(branch);
+            }
         }
         check_not_superseded(self.source, &self.names, trunk, self.mark, others)
     }

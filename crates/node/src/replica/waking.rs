@@ -1,0 +1,57 @@
+//! A replica that has been frozen looks for a successor before it answers anyone, as one that starts does.
+//!
+//! Every replica is frozen, and taken for lost. The service is recovered elsewhere. They wake with their
+//! leader, and would acknowledge payments until their next look.
+
+use std::time::Duration;
+
+use kedge_tasks::watch;
+use kedge_trust::Fingerprint;
+use tokio::time::{Instant, sleep};
+
+use super::Replica;
+use crate::engine::Engine;
+
+const PULSE: Duration = Duration::from_millis(500);
+/// No operator takes a replica for lost any sooner.
+const FROZEN_AFTER: Duration = Duration::from_secs(3);
+
+/// When this process was last seen to run, with no sleep since that it has not looked into.
+pub(super) struct Pulse(watch::Sender<Instant>);
+
+impl Default for Pulse {
+    fn default() -> Self {
+        Self(watch::Sender::new(Instant::now()))
+    }
+}
+
+fn is_recent(pulse: &Instant) -> bool {
+    pulse.elapsed() < FROZEN_AFTER
+}
+
+impl Replica {
+    /// Ends once `identity` is fenced.
+    pub(super) async fn keep_pulse(&self, identity: Fingerprint) {
+        while !self.host.durable_state.get().is_fenced(&identity) {
+            let now = Instant::now();
+            self.pulse.0.send_replace(now);
+            sleep(PULSE).await;
+            if !is_recent(&now) && self.running().is_some() && self.is_succeeded().await {
+                return;
+            }
+        }
+    }
+
+    /// Waits for the look that follows a sleep. False if that, or anything else, has ended `engine`.
+    pub(super) async fn is_awake(&self, engine: &Engine) -> bool {
+        if is_recent(&self.pulse.0.borrow()) {
+            return true;
+        }
+        let mut pulse = self.pulse.0.subscribe();
+        tokio::select! {
+            biased;
+            _ = engine.ended() => false,
+            _ = pulse.wait_for(is_recent) => true,
+        }
+    }
+}

@@ -1,0 +1,142 @@
+"""The operators go back behind one recovery or more. What they leave stays ended, and is no bar."""
+
+import shutil
+
+import pytest
+from operators import (
+    APPROVALS,
+    await_archive,
+    copy_office,
+    kept,
+    loss_after,
+    planned,
+    put_office_back,
+    settle,
+)
+from outages import lose_disks, replicas
+from rig import LONG, THREE, empty, expect, kedge, require, within
+from test_ended_identities import NEW, TWO_OPERATORS, expect_shut
+
+
+def recover(service, settings, *flags):
+    if not settings:
+        return service.recover_as_advised(*flags)
+    after = service.recover("--dry-run", *flags).json.get("error", {}).get("last")
+    dry_run, plan = planned(service, *flags, *(["--accept-loss-after", after] if after else []))
+    require(dry_run.ok, dry_run)
+    return service.recover("--approved", plan, *flags)
+
+
+@pytest.mark.parametrize(
+    ("settings", "recoveries"),
+    [({}, 1), ({}, 2), (TWO_OPERATORS, 2), (APPROVALS, 1)],
+    ids=["one", "descendant", "two operators", "followed"],
+)
+def test_the_way_back_ends_each_identity_that_it_leaves(site, settings, recoveries):
+    archive, away = site.dir / "archive", site.dir / "away"
+    service = site.service(archive=archive, **settings)
+    service.pay(100)
+    await_archive(service)
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    archive.rename(away)
+    for _ in range(recoveries):
+        require((done := recover(service, settings)).ok, done)
+        service.pay(1)
+        settle(service)
+    left = shutil.copy(service.identity, site.dir / "left.pem")
+    service.kill()
+    shutil.rmtree(archive, ignore_errors=True)
+    away.rename(archive)
+    service.prepare(*NEW)
+    service.start(*NEW)
+    way_back = recover(service, settings, "--identity", first, "--onto", ",".join(NEW))
+    require(way_back.ok, way_back)
+    notice = archive / f"kedge-archive-ended-{done.json['fingerprint']}"
+    expect(within(LONG, notice.exists), "a notice for the identity that was left", "none")
+    service.kill(*NEW)
+    service.identity = left
+    expect_shut(service, *THREE)
+
+
+def behind_two_recoveries(site):
+    """A service that has gone back and outgrown its old branch; the operator's folder of that
+    branch; and where they part."""
+    archive = site.dir / "archive"
+    service = site.service(archive=archive, snapshot_every=400)
+    service.pay(600)
+    first, left = shutil.copy(service.identity, site.dir / "first.pem"), []
+    for _ in range(2):
+        require((done := service.recover()).ok, done)
+        left.append(done.json["fingerprint"])
+        service.pay(500)
+        settle(service)
+    await_archive(service)
+    last = copy_office(service, "earlier")
+    lose_disks(service, *THREE)
+    shutil.copytree(archive, site.dir / "earlier archive")
+    way_back = service.recover_as_advised("--identity", first, "--supersede", left[0])
+    require(way_back.ok, way_back)
+    service.paid = kept(service)
+    service.pay(3000)
+    await_archive(service)
+    return service, last, loss_after(way_back)
+
+
+def test_an_outgrown_branch_of_two_identities_does_not_make_the_newest_stale(site):
+    service, _, _ = behind_two_recoveries(site)
+    drill = kedge("rehearse", "--archive", site.dir / "archive", "--identity", service.identity)
+    expect(drill.ok, "a drill", drill)
+    lose_disks(service, *THREE)
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+
+
+@pytest.mark.parametrize("known_to", ["the operator's folder", "the archive"])
+def test_a_return_to_an_abandoned_branch_dates_its_loss_where_the_two_part(site, known_to):
+    service, earlier, shared = behind_two_recoveries(site)
+    if known_to == "the archive":
+        put_office_back(service, earlier)
+    else:
+        service.kill()
+        shutil.rmtree(site.dir / "archive")
+        shutil.copytree(site.dir / "earlier archive", site.dir / "archive")
+    lose_disks(service, *THREE)
+    recovery = service.recover_as_advised("--identity", earlier / "service.pem")
+    require(recovery.ok, recovery)
+    expect(loss_after(recovery) <= shared, f"a loss after {shared}", loss_after(recovery))
+    service.pay(1)
+
+
+def test_a_note_from_an_abandoned_identity_brings_back_no_operator(site):
+    *others, sleeper = names = replicas(5)
+    service = site.service(names=names)
+
+    def lose_all(names, backup, holder):
+        service.kill()
+        for name in names:
+            empty(service.data(name))
+        shutil.copytree(backup, service.data(holder), dirs_exist_ok=True)
+        service.start(*names)
+
+    service.pay(100)
+    older, newer = service.back_up(site.dir / "older"), site.dir / "newer"
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    service.pay(2000)
+    require((left := service.recover()).ok, left)
+    key = service.new_key("added")
+    service.operate("key", "add", "--operator", service.office / "added.pem")
+    service.pay(1)
+    settle(service)
+    lose_all(others, older, others[0])
+    flags = "--identity", first, "--supersede", left.json["fingerprint"]
+    require((way_back := service.recover_as_advised(*flags)).ok, way_back)
+
+    def is_listed():
+        return key in service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
+
+    expect(not is_listed(), "the operators of the history that was kept", "one more")
+    require(kedge("backup", "--data", service.data(others[0]), "--to", newer).ok, "no backup")
+    shutil.copy(service.identity, service.node(sleeper) / "service.pem")
+    lose_all(names, newer, sleeper)
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    expect(not is_listed(), "the operators of the history that was kept", "one more")
