@@ -3,6 +3,7 @@
 import json
 import time
 
+import pytest
 from rig import LONG, expect, require, sealed_ends, within
 
 ONE = ["replica1"]
@@ -98,6 +99,20 @@ def test_a_page_is_bounded_by_its_bytes(site):
         expect(sum(lengths) == 5000 and max(lengths) <= 2048, "pages of 2 MiB", lengths)
 
 
+@pytest.mark.parametrize("name", ["replica1", "mirror1"])
+def test_a_page_of_text_that_json_escapes_is_bounded_too(site, name):
+    service = site.service(names=[*ONE, "mirror1"])
+    service.pay(3000, "\x01" * 1024)
+    lengths, seqnos, start = [], [], 1
+    while start:
+        path = f"/v1/transactions?limit=10000&from={start}"
+        page = within(LONG, lambda path=path: (it := service.call(name, path))[0] == 200 and it[1])
+        lengths, start = [*lengths, len(page["transactions"])], page["next"]
+        seqnos += [transaction["seqno"] for transaction in page["transactions"]]
+    expect(len(set(seqnos)) == len(seqnos) == 3000, "each payment once", len(seqnos))
+    expect(max(lengths) * 6 * 1024 < 5 << 20, "pages of about 4 MiB", lengths)
+
+
 def test_a_lost_segment_hides_nothing_before_it(site):
     service = site.service(names=ONE)
     service.pay(500)
@@ -110,6 +125,7 @@ def test_a_lost_segment_hides_nothing_before_it(site):
     for _ in range(3):
         post(service, [payment("C", "D")] * 1000)
     require(within(LONG, lambda: max(sealed_ends(service.data("replica1"))) > lost + 2000), "open")
+    pay_until_saved(service, lost)
     service.stop()
     next(service.data("replica1").glob(f"ledger/*-{lost:020}-*")).unlink()
     service.start()
@@ -133,9 +149,11 @@ def test_an_account_exists_with_its_first_limit_and_with_todays(site):
 def test_an_account_that_is_often_named_and_never_moves_has_a_past(site):
     """Each of 6,400 mentions is a read of its own, which is more than any search may make."""
     service = site.service(names=ONE, snapshot_every=200_000)
-    open_accounts(service, "bank", "T")
-    mark = post(service, [payment("A", "T")])
-    part = [payment("A", "T"), payment("T", "B")] + [payment("A", "B")] * 510
+    open_accounts(service, "bank", "T", "F")
+    mark = post(service, [payment("A", "T"), payment("A", "F")])
+    freeze = {"changes": [{"id": "F", "frozen": True}]}
+    require(service.ask("/v1/account-changes", freeze, "operator", LONG)[0] == 200, "not frozen")
+    part = [payment("A", "T"), payment("T", "B"), payment("A", "F")] + [payment("A", "B")] * 509
     payments, node = json.dumps(part * 16), service.connect("replica1", timeout=LONG)
     site.callback(node.close)
     sequence = 1
@@ -146,8 +164,9 @@ def test_an_account_that_is_often_named_and_never_moves_has_a_past(site):
         require(reply.read() and reply.status in (200, 503, 504), reply.status)
         sequence += reply.status == 200
     require(is_indexed(service), "no index")
-    account = service.ask(f"/v1/accounts/T?as_of={mark}", seconds=LONG)[1]
-    expect(account.get("balance") == 1, "a balance of 1", account)
+    for name in "TF":
+        account = service.ask(f"/v1/accounts/{name}?as_of={mark}", seconds=LONG)[1]
+        expect(account.get("balance") == 1, "a balance of 1", account)
 
 
 def test_a_cursor_at_the_end_of_a_lost_segment_reads_on(site):

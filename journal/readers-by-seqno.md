@@ -19,9 +19,17 @@ lost history up to N. The folder, the call and the ledger are the same in both c
 
 The refusal is the safe error: a reader that does as it says reads the same payments again, and ends with the right books.
 
-**Many large pages at once grow a replica by 350 to 490 MiB.** A page of the longest references reserves 10 MiB, and
-grows the process by 13 to 17. Turning huge pages off left 385 MiB. Two fixes were weighed, and neither was tried. Reserving more would
+**Many large pages at once grow a replica beyond its 256 MiB.** A page of the longest references reserves 10 MiB, and 25 are admitted together.
+
+| tried | growth in MiB, on a busy machine |
+| --- | --- |
+| each page decoded whole, then encoded | 358, 383; earlier up to 490 |
+| encoded one transaction at a time, and cut at 4 MiB of JSON (kept) | 240, 308, 340 |
+| that, with the allocator giving freed memory back at once | 223, 256 |
+| that, with no huge pages either | 209, 211 |
+
+So the rest is memory that was freed and is not given back yet. Those settings would apply to every payment's allocations, and were not kept. Reserving more would
 refuse the feeds of 14 banks, which read together and ask for full pages. A queue for the whole node would let a few reads that wait for the archive
-hold up all others. Encoding a page without first decoding all of it would save some.
+hold up all others. The cut has a test in `field/test_history_reads.py`: before it, control characters made a page of 12 MiB.
 
 **Tests,** both expected to fail: `field/test_readers.py`, `field/test_page_memory.py`.

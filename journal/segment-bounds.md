@@ -46,5 +46,5 @@ resealing all do. Beyond the usual length, blanks now count as 200 bytes, like e
 **Tests.** `field/test_segment_bounds.py`, `store/tests/store/swollen.rs`, `node/src/engine/sequencer/closing.rs`,
 `e2e/offline/running.rs`.
 
-**An hour's worth.** Three replicas of the release build of 34e876d took 360,000 requests of 20 payments, half repeats and half conflicts,
-which is 100 a second for an hour. Each held 40 or 41 MiB after every 36,000, and the open segment stayed at 3,712 bytes.
+**An hour's worth.** Three replicas of d960754 took 360,000 requests of 20 payments, half repeats and half conflicts,
+which is 100 a second for an hour. Each held 49 to 51 MiB after every 36,000, and the open segment stayed at 3,718 bytes.

@@ -10,9 +10,10 @@ use kedge_books::{
 use kedge_history::{AccountIndex, History, Past, Present, Subject};
 use kedge_protocol::{Horizon, Refusal};
 use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno};
-use kedge_wire::{Account, Kinds, MAX_PAGE, Page, PassedLoss, Recoveries, Recovery};
+use kedge_wire::{Account, Kinds, MAX_PAGE, PassedLoss, Recoveries, Recovery};
 
 use super::cursor::{Lineage, Loss, Place};
+use super::page_body::PageBody;
 use super::{
     Answer, FarReads, Filter, HistoryQuery, Moment, News, PageQuery, Start, forbidden, json,
     not_found, only_bank, state,
@@ -133,20 +134,15 @@ impl Ledger {
         let page = self
             .select(reader, (&query.filter, reference), from..end, limit)
             .map_err(unreadable)?;
-        let transactions = page.leaves.iter().map(|leaf| Transaction::decode(leaf));
-        let next = page.next.unwrap_or(end);
-        let is_over = page.next.is_none() && end < ledger_end;
-        let place = self.place(next);
-        let body = json(&Page {
-            transactions: transactions.collect::<Result<_, _>>().map_err(unreadable)?,
-            next: page.next,
-            cursor: place.to_string(),
-            losses,
-        });
+        let is_empty = page.leaves.is_empty();
+        let (body, left_out) = PageBody::of(page.leaves)?;
+        let next = left_out.or(page.next);
+        let is_over = next.is_none() && end < ledger_end;
+        let place = self.place(next.unwrap_or(end));
         Ok(Answer::Checkpointed {
-            body,
+            body: body.finish(next, place.to_string(), losses),
             checkpoint: self.checkpoint_to_keep(),
-            nothing_yet: (page.leaves.is_empty() && !is_over).then_some(place.cursor),
+            nothing_yet: (is_empty && !is_over).then_some(place.cursor),
         })
     }
 

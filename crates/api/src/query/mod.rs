@@ -9,6 +9,7 @@ mod checkpoint;
 mod cursor;
 mod history;
 mod news;
+mod page_body;
 mod sent;
 mod state;
 mod times;
