@@ -39,3 +39,6 @@ taken for root's word. The tests in `field/` are what hold those.
 
 **A check that checked nothing.** At first the deposed leader's partition healed as soon as it was killed. The bytes that had been
 held back then arrived before any election, so its tail was committed, and 150 seeds passed without the fix. Only putting the fault back showed that.
+
+**A wrong judge.** One seed in 500 failed after a machine that the operator had started with `--hold` lost power. The simulation started it
+again without, so the same command rightly refused, before any fence, and named that step. The operator now takes it, and the service must then open.

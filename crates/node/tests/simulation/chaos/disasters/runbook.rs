@@ -22,6 +22,8 @@ pub struct Command {
     attestation: Attestation,
     onto: Option<Vec<Member>>,
     pub approved: Option<Proposal>,
+    /// The machines that were started with `--hold` for it. One that restarts comes back without.
+    held: Vec<String>,
 }
 
 impl Command {
@@ -99,6 +101,7 @@ impl Disasters {
             attestation: Attestation::default(),
             onto: None,
             approved: None,
+            held: Vec::new(),
         };
         let wants_plan = self.random.random();
         let mut keys = Vec::from_iter(self.keys.iter().map(|key| key.fingerprint()));
@@ -174,6 +177,7 @@ impl Disasters {
                 machine.kill();
                 if scene.clean.contains(&place) {
                     machine.start_on_hold();
+                    command.held.push(machine.member.name.clone());
                 } else {
                     machine.is_shelved = true;
                     // It may hold the furthest history.
@@ -283,9 +287,15 @@ impl Disasters {
                 let has_lost_grounds = upset == Upset::Restarts
                     && matches!(preview.completeness, Completeness::MajorityRunning { .. })
                     && [Code::TooFewLedgers, Code::TooFewReplicas].contains(&why.refusal.code);
+                // The refusal says to start those on hold again.
+                let objectors = why.refusal.message.split_once(" missed changes");
+                let was_held = |name: &str| command.held.iter().any(|held| held == name);
+                let has_lost_hold = upset == Upset::Restarts
+                    && objectors.is_some_and(|(names, _)| names.split(", ").all(was_held));
                 if has_opened && why.refusal.is(Code::NotApproved) {
                     None
-                } else if has_lost_grounds || (!has_fenced && upset > Upset::Kills) {
+                } else if has_lost_grounds || has_lost_hold || (!has_fenced && upset > Upset::Kills)
+                {
                     return Err(why);
                 } else {
                     let state = self.world.describe();
