@@ -76,7 +76,8 @@ def behind_two_recoveries(site):
     shutil.copytree(archive, site.dir / "earlier archive")
     way_back = service.recover_as_advised("--identity", first, "--supersede", left[0])
     require(way_back.ok, way_back)
-    service.paid = kept(service)
+    expect(kept(service) == 600, "all that the first identity had", kept(service))
+    service.paid = 600
     service.pay(3000)
     await_archive(service)
     return service, last, loss_after(way_back)

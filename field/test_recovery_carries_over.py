@@ -17,8 +17,9 @@ from operators import (
     put_office_back,
     rotate_operator,
     settle,
+    warnings,
 )
-from outages import WATCH, leader_first, lose_disks, repeat_until_done, takes_payments
+from outages import leader_first, lose_disks, repeat_until_done, takes_payments
 from rig import LONG, THREE, expect, kedge, known_issue, require, within
 from test_final_times import balance_at, stamp
 from test_mirror_disasters import (
@@ -151,11 +152,19 @@ def test_a_mirror_on_an_empty_disk_casts_no_doubt_on_the_key(site):
     assert kept(service) == service.paid
 
 
-@known_issue("a recovery reads none of a mirror's log from before the last recovery")
-def test_a_mirrors_log_of_an_earlier_identity_fills_a_hole(site):
+WITHIN_ONE = known_issue("a mirror's earlier log fills no gap that holds the end of an identity")
+
+
+@pytest.mark.parametrize(
+    "since", ["a snapshot", "no snapshot", pytest.param("two recoveries", marks=WITHIN_ONE)]
+)
+def test_a_mirrors_log_of_an_earlier_identity_fills_a_hole(site, since):
     service, backup = mirrored(site, snapshot_every=200), site.dir / "backup"
     service.pay(500)
     repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    if since == "two recoveries":
+        service.pay(500)
+        require(service.recover().ok, "no recovery")
     # More segments than `service.opening/` keeps.
     for _ in range(20):
         service.pay(1000)
@@ -166,9 +175,15 @@ def test_a_mirrors_log_of_an_earlier_identity_fills_a_hole(site):
     await_saved(service, opened)
     await_mirror(service)
     lose_replicas(service)
+    if since == "no snapshot":
+        service.kill("mirror1")
+        shutil.rmtree(service.data("mirror1") / "snapshots")
+        service.start("mirror1")
     shutil.copytree(backup, service.data(THREE[0]), dirs_exist_ok=True)
     service.start(*THREE)
     recovery = service.recover_as_advised()
-    require(recovery.ok and recovery.names("history_incomplete"), recovery.text)
-    readable = service.payments_from(1, WATCH)
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+    expect("history_incomplete" not in warnings(recovery), "no hole", recovery.json["warnings"])
+    readable = service.payments_from(1, LONG)
     expect(readable == (service.paid, 200), "all of the history", readable)
+    assert within(LONG, lambda: service.offline("audit", service.data(THREE[1])).ok)

@@ -1,8 +1,12 @@
 """History that only a former machine or an imported folder holds is fetched, or alarmed of."""
 
+import shutil
 import subprocess
 
-from rig import LONG, THREE, empty, expect, kedge, program, require, within
+from operators import killed_recovery
+from outages import WATCH, lose_disks
+from rig import LONG, THREE, empty, expect, kedge, known_issue, program, require, within
+from test_mirror_disasters import await_mirror, mirrored
 
 
 def test_imported_history_can_be_read(site):
@@ -43,3 +47,30 @@ def test_history_is_fetched_from_the_machines_of_two_moves_ago(site):
     is_whole = within(LONG, lambda: service.status("replica5").get("history_complete"))
     expect(is_whole, "the whole history", service.status("replica5"))
     assert not is_alarmed()
+
+
+@known_issue("new replicas that restart forget the machine without a seat that has the backup")
+def test_a_backup_on_a_machine_without_a_seat_is_fetched_after_a_restart(site):
+    service = mirrored(site, snapshot_every=500)
+    service.pay(6000)
+    backup = service.back_up(site.dir / "backup")
+    service.pay(100)
+    await_mirror(service)
+    lose_disks(service, *THREE)
+    service.prepare("spare1")
+    shutil.copytree(backup, service.data("spare1"), dirs_exist_ok=True)
+    service.start("spare1")
+    plan, key = site.dir / "plan.json", service.office / "operator"
+    require(service.recover("--dry-run", "--accept-loss", "--plan", plan).ok, "no plan")
+    require(kedge("approve", plan, "--cert", f"{key}.pem", "--key", f"{key}.key").ok, "unsigned")
+    killed_recovery(service, "publish", "--approved", plan)
+    service.kill(*THREE)
+    service.start(*THREE)
+    require((recovery := service.recover("--approved", plan)).ok, recovery)
+    whole = service.paid, 200
+    fetched = service.payments_from(1, WATCH)
+    for segment in backup.glob("ledger/*-*-*.segment"):
+        if "-open-" not in segment.name:
+            shutil.copy(segment, service.data(THREE[0]) / "ledger")
+    require(service.payments_from(1, LONG) == whole, "the backup's segments did not help")
+    expect(fetched == whole, "all of the history", fetched)

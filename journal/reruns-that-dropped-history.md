@@ -16,8 +16,7 @@ A gap that follows an older one is filled only if some snapshot lies between the
 the fix, found that rot before the gap then stopped a recovery which a later snapshot would have carried. So the search restores the longer
 log before it takes it.
 
-**Not fixed:** a mirror's log from before the last recovery fills nothing. What a recovery restores and seals is one epoch's log, and there
-was no time to make it take several. The hole is named; with no snapshot beyond it, the recovery is refused. `test_a_mirrors_log_of_an_earlier_identity_fills_a_hole` is expected to fail.
+A mirror's log from before the last recovery [has a way of its own](mirror-log-of-an-earlier-identity.md).
 
 **Cost.** A recovery from backups or the archive alone waits for the mirrors and merges once, even if they have nothing more. It lists the
 archive's segments beside its rehearsal. Neither was timed. A rerun after a record

@@ -166,7 +166,7 @@ pub struct Prefetch {
     pub restorers: Vec<Member>,
 }
 
-/// Restores a log beside whatever the replica is doing. Changes nothing.
+/// Restores a log beside whatever the replica is doing. Changes nothing, but may add missing segments.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Rehearse {
     pub anchor: String,
@@ -177,6 +177,8 @@ pub struct Rehearse {
     pub found: Option<Checkpoint>,
     /// The machines that could supply files to the restore.
     pub sources: Trailing<Vec<Member>>,
+    /// The certificate before the anchor, and the mirrors whose logs of that identity may fill a gap.
+    pub earlier: Trailing<(String, Vec<Member>)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

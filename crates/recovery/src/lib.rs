@@ -54,6 +54,8 @@ pub struct Plan {
     /// The successors of the identity that were published to the operator, each with its link if
     /// that was kept.
     pub published: BTreeMap<Fingerprint, Option<Link>>,
+    /// The certificate that the identity succeeded, if the operator has it.
+    pub parent: Option<Anchor>,
     /// The parent of every identity that was published to the operator.
     pub parents: BTreeMap<Fingerprint, Fingerprint>,
     /// What the run that published the identity did, if it did not live to say so.
@@ -125,6 +127,7 @@ impl Plan {
             own_key: None,
             notices: Vec::new(),
             published: BTreeMap::new(),
+            parent: None,
             parents: BTreeMap::new(),
             unreported: None,
             opening: None,

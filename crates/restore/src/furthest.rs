@@ -11,6 +11,7 @@
 mod ahead;
 mod choose;
 mod disputed;
+mod earlier;
 mod known;
 mod mirror;
 mod mirror_snapshot;
@@ -34,6 +35,7 @@ pub use self::ahead::{Expected, ReadAhead};
 pub use self::choose::signed_end;
 use self::choose::{Chosen, choose, logs_in};
 pub use self::disputed::Disputed;
+pub use self::earlier::seal_earlier;
 use self::known::Known;
 use self::mirror::Mirrored;
 pub use self::mirror_snapshot::MirrorSnapshot;

@@ -80,7 +80,11 @@ pub(crate) fn gaps_to_fill(sources: &Sources, head: &Head) -> Vec<Seqno> {
 }
 
 /// Oldest first. No segment counts that holds the seqno `damaged`.
-fn known_gaps(sources: &Sources, head: &Head, damaged: Option<Seqno>) -> Vec<(Seqno, Seqno)> {
+pub(crate) fn known_gaps(
+    sources: &Sources,
+    head: &Head,
+    damaged: Option<Seqno>,
+) -> Vec<(Seqno, Seqno)> {
     let list = |source: &Arc<dyn FileSource>| segment_names(&**source, Seqno(0)).collect();
     let names: Result<Vec<Vec<_>>, _> = read_all(&sources.sources, list).into_iter().collect();
     let Ok(mut names) = names.map(|names| names.concat()) else {

@@ -1,4 +1,4 @@
-//! A replica's search for the furthest history, when too few disks count. Nothing here writes.
+//! A replica's search for the furthest history, when too few disks count. It writes only missing segments.
 //!
 //! What it finds may be nobody's own log: the archive's runs, say, and a mirror's entries after
 //! them. So it is kept in memory, and the other new replicas fetch it from here. They thereby agree
@@ -17,10 +17,11 @@ use kedge_protocol::steps::{
 use kedge_protocol::{Connection, Refusal, Request, Trailing};
 use kedge_restore::{
     Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, check_unbroken,
-    furthest_with, holds, last_gap, last_gap_after, missing_history, restore, verify_blocks,
+    furthest_with, holds, last_gap, last_gap_after, missing_history, restore, seal_earlier,
+    verify_blocks,
 };
 use kedge_store::{
-    Conflict, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, SegmentName, Tail,
+    Conflict, Cut, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, SegmentName, Tail,
 };
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
@@ -384,13 +385,50 @@ impl Replica {
 
     /// Restores a log as a recovery would, for its directory and the operator's receipts. Blocks.
     pub(super) fn rehearse(&self, step: Rehearse) -> Result<Rehearsed, Refusal> {
-        let (anchor, mut sources) = (Anchor::from_pem(step.anchor.as_bytes())?, self.near());
+        let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
         let peers = (step.sources.0.iter().flatten()).filter(|it| it.key != self.host.setup.key);
         let peers = Vec::from_iter(peers.map(|it| files::of_peer(&self.host, it, &self.stopping)));
+        let mut sources = self.near();
         sources.sources.extend(peers.iter().cloned());
+        let rehearse = || self.rehearse_from((&sources, &peers), &anchor, step.clone());
+        let rehearsed = rehearse()?;
+        let is_whole = rehearsed.hole.0.is_none() && !matches!(rehearsed.outlook.0, Some(Err(_)));
+        let found = step.found.and_then(|end| self.searches.get(end));
+        let Some((log, (parent, mirrors))) =
+            found.zip(step.earlier.0.as_ref()).filter(|_| !is_whole)
+        else {
+            return Ok(rehearsed);
+        };
+        let (parent, disk) = (Anchor::from_pem(parent.as_bytes())?, &*self.host.setup.disk);
+        let open = |mirror| files::of_mirror(&self.host, mirror, &self.stopping, true);
+        let keep = |cut: &Cut| {
+            let _no_sweep_meanwhile = self.searches.handed_in.lock();
+            cut.write_copy(disk)
+        };
+        let sealed = seal_earlier(
+            &sources,
+            (&anchor, &log),
+            &parent,
+            mirrors.iter().map(open),
+            keep,
+        );
+        match sealed
+            .inspect_err(|why| tracing::warn!("could not seal a mirror's earlier log: {why}"))
+        {
+            Ok(true) => rehearse(),
+            _ => Ok(rehearsed),
+        }
+    }
+
+    fn rehearse_from(
+        &self,
+        (sources, peers): (&Sources, &[Arc<dyn FileSource>]),
+        anchor: &Anchor,
+        step: Rehearse,
+    ) -> Result<Rehearsed, Refusal> {
         let log = match step.found {
             Some(end) => self.searches.get(end).as_deref().cloned(),
-            None => Some(self.read_log(&anchor)?),
+            None => Some(self.read_log(anchor)?),
         };
         // A receipt that a shorter log lacks would say nothing about the ledger.
         let mut log = (log.filter(|log| log.last_id() >= step.log.last()))
@@ -406,7 +444,7 @@ impl Replica {
             if let Some((_, directory)) = known {
                 return Ok(directory);
             }
-            let restored = restore(&sources, &anchor, log, &options)?;
+            let restored = restore(sources, anchor, log, &options)?;
             let directory = restored.executor.committed().directory();
             *self.searches.rehearsed.lock() = Some((log.head().clone(), directory.clone()));
             match options.receipts.is_empty() {
@@ -418,7 +456,7 @@ impl Replica {
         let (mut rehearsed, hole) = std::thread::scope(|scope| {
             let look = || {
                 step.found
-                    .and_then(|_| missing_history(&sources, log.head()))
+                    .and_then(|_| missing_history(sources, log.head()))
             };
             let looking = scope.spawn(look);
             (
@@ -436,7 +474,7 @@ impl Replica {
             rehearsed = rehearse(&log);
         }
         if must_replay && rehearsed.is_ok() {
-            check_unbroken(&sources, &anchor, &log)?;
+            check_unbroken(sources, anchor, &log)?;
         }
         let (settings, outlook) = match rehearsed {
             Ok(directory) => {
@@ -447,8 +485,8 @@ impl Replica {
                 let may_be_gap = is_damaged(&error) && step.sources.0.is_some();
                 // Only a history that was searched for has others to give way to.
                 let gap = may_be_gap.then(|| match step.found {
-                    Some(_) => last_gap_after(&error, &sources, log.head()),
-                    None => last_gap(&sources, log.head()),
+                    Some(_) => last_gap_after(&error, sources, log.head()),
+                    None => last_gap(sources, log.head()),
                 });
                 let gap = gap.flatten();
                 let (first, last) = gap.ok_or(error)?;

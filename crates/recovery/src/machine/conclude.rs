@@ -197,6 +197,7 @@ impl Machine {
         if concluding.minted.is_none() {
             // The plan's floor lies in the parent, whose end is now fixed.
             let plan = Arc::make_mut(&mut self.plan);
+            plan.parent = Some(plan.anchor.clone());
             (plan.anchor, plan.floor) = (concluding.anchor.clone(), None);
             (plan.published, plan.opening, plan.has_opening) = Default::default();
             self.gap = None;

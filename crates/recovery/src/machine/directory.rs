@@ -58,7 +58,12 @@ impl Machine {
             (self.sources.rehearsing, self.rounds.rehearsals) = (subject, Default::default());
             let answered = self.rounds.looks.answers.keys();
             let sources = answered.filter_map(|id| self.plan.machine(id).cloned());
+            let mirrors = self.plan.mirrors.iter();
+            let mirrors = mirrors.filter(|it| self.sources.tips.contains_key(&id_of(it)));
+            let parent = self.plan.parent.as_ref();
+            let earlier = parent.map(|it| (it.pem().into(), mirrors.cloned().collect()));
             let step = Rehearse {
+                earlier: Trailing(earlier),
                 anchor: self.plan.anchor.pem().into(),
                 choices: self.plan.choices.clone(),
                 log: choice.end,

@@ -97,6 +97,23 @@ impl Mirrored {
         None
     }
 
+    /// `mirror`'s unbroken log of `anchor` from the segment that begins at `first` to that which holds `last`.
+    pub fn span(
+        mirror: &dyn FileSource,
+        anchor: &Anchor,
+        (first, last): (Seqno, Seqno),
+    ) -> Option<Tail> {
+        let mut names = open_names(mirror).ok()?;
+        names.retain(|it| it.is_open_under(&anchor.fingerprint()) && it.first() <= last);
+        names.iter().find(|it| it.first() == first)?;
+        let (known, newest) = (Known::new(&[], None), names.last()?.to_string());
+        let log = Self::default().signed_part(mirror, (anchor, &known), &newest)?;
+        match log.head().first() == first {
+            true => Some(log),
+            false => Self::reach_back(mirror, (anchor, &known), log, |_| Some(first)),
+        }
+    }
+
     fn offer_unjoined(&mut self, mirror: &dyn FileSource, log: Option<Tail>) {
         if let Some(log) = log.filter(|log| !mirror_snapshot::under(mirror, log).is_empty()) {
             self.offer(mirror, log, Origin::OnSnapshot);

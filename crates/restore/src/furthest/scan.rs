@@ -287,7 +287,8 @@ impl<'a> Scan<'a> {
     }
 
     /// Offers the last sealed segment of each branch that is the anchor's and leads beyond the
-    /// source's logs. In place of one that is damaged, it tries the one before.
+    /// source's logs. In place of one that is damaged, it tries the one before; and in place of a later
+    /// identity's, the one in which that identity's parent ended.
     fn sealed_tips(&mut self, anchor: &Anchor, has_log: bool, gap: Option<Seqno>) {
         let source = self.source;
         let logs = self.offers.iter().filter_map(Offer::log);
@@ -302,20 +303,23 @@ impl<'a> Scan<'a> {
         for _ in 0..MOST_TIPS {
             pending.retain(|name| last_of(name) > reached);
             let offers = read_all(&pending, |name| sealed_offer(source, anchor, *name));
-            let mut damaged = Vec::new();
+            // The seqnos that follow the segments to try next.
+            let mut firsts = Vec::new();
             for (name, offer) in pending.iter().zip(offers) {
                 match offer {
-                    Ok(offer) => self.offers.extend(offer),
+                    Ok(Tip::Own(offer)) => self.offers.push(offer),
+                    Ok(Tip::Later { first }) => firsts.push(first.min(name.first())),
+                    Ok(Tip::Other) => {}
                     Err(error) => {
                         // Beside a log of its own, a source's later segments are none of its ledger.
                         let last = last_of(name).filter(|_| !has_log);
                         self.fault(error, last.map_or(Cure::Unneeded, Cure::Reaching));
-                        damaged.push(name.first());
+                        firsts.push(name.first());
                     }
                 }
             }
             let precedes = |name: &&SegmentName| {
-                last_of(name).is_some_and(|last| damaged.contains(&last.next()))
+                last_of(name).is_some_and(|last| firsts.contains(&last.next()))
             };
             pending = self.names.iter().filter(precedes).copied().collect();
             if pending.is_empty() {
@@ -457,20 +461,41 @@ pub(super) fn keep_signed(
     Ok(())
 }
 
+/// Whose a sealed segment is.
+enum Tip {
+    Own(Offer),
+    /// That of an identity which may descend from the anchor, and began at `first`.
+    Later {
+        first: Seqno,
+    },
+    Other,
+}
+
+impl Tip {
+    fn of_another(head: &Head, anchor: &Anchor) -> Self {
+        let is_later = |(ledger, epoch)| ledger == head.ledger && epoch < head.epoch;
+        let link = head
+            .link
+            .as_ref()
+            .filter(|_| anchor.minted_for().is_none_or(is_later));
+        link.map_or(Self::Other, |link| Self::Later {
+            first: link.claims().last.next(),
+        })
+    }
+}
+
 /// `None` if the segment is another identity's, or if its summary is damaged and its head says so.
-fn sealed_offer(
-    source: &dyn FileSource,
-    anchor: &Anchor,
-    name: SegmentName,
-) -> Result<Option<Offer>, Error> {
+fn sealed_offer(source: &dyn FileSource, anchor: &Anchor, name: SegmentName) -> Result<Tip, Error> {
     let (text, file) = (name.to_string(), place(source, name));
     let sealed = match Sealed::open_end(source, &text) {
         Ok(sealed) if sealed.head().key == anchor.key() => sealed,
-        Ok(_) => return Ok(None),
-        Err(_) if Head::read(source, &text).is_ok_and(|head| head.key != anchor.key()) => {
-            return Ok(None);
+        Ok(other) => return Ok(Tip::of_another(other.head(), anchor)),
+        Err(error) => {
+            return match Head::read(source, &text) {
+                Ok(head) if head.key != anchor.key() => Ok(Tip::of_another(&head, anchor)),
+                _ => Err(Error::reading(source, name.first(), error)),
+            };
         }
-        Err(error) => return Err(Error::reading(source, name.first(), error)),
     };
     let header = signed_header(sealed.head(), &sealed.summary().signature)
         .map_err(|problem| Error::damaged(&file, sealed.last(), problem))?;
@@ -478,7 +503,7 @@ fn sealed_offer(
         let problem = "it does not end where its summary says";
         return Err(Error::damaged(&file, sealed.last(), problem));
     }
-    Ok(Some(Offer {
+    Ok(Tip::Own(Offer {
         origin: Origin::Sealed(Box::new(sealed), header),
         file,
     }))
