@@ -120,3 +120,20 @@ def test_a_mirror_with_the_shortest_segments_goes_on_across_a_recovery(site):
     service.stop("mirror1")
     done, listed = lost_after(service.data("mirror1"), after)
     expect(done.ok and listed == 42, "an unbroken log", f"{listed}, {done}")
+
+
+def test_a_mirror_that_has_synced_nothing_is_known_for_one(site):
+    service = mirrored(site, snapshot_every=200_000)
+    service.pay(1)
+    after = service.seqno
+    service.kill("mirror1")
+    empty(service.data("mirror1"))
+    service.start("mirror1")
+    service.pay(5)
+    await_mirror(service)
+    service.kill("mirror1")
+    # On a busy disk this note is still being synced.
+    (service.data("mirror1") / "known").unlink(missing_ok=True)
+    done, listed = lost_after(service.data("mirror1"), after)
+    committed = [row["committed"] for row in done.json["transactions"]]
+    expect(listed == 5 and all(committed), "five that were committed", committed)

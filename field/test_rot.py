@@ -1,7 +1,7 @@
 """Rot in an acknowledged block never passes for a write that a power cut left unfinished."""
 
 import pytest
-from rig import LONG, expect, known_issue, open_segment, require, within
+from rig import LONG, expect, open_segment, require, within
 from test_mirror_disasters import await_mirror, mirrored
 
 NUL = "\0"
@@ -46,7 +46,6 @@ def test_no_reference_makes_rot_pass_for_an_unfinished_write(site, references):
     expect(not service.is_current("replica1"), "it to stay shut", service.status("replica1"))
 
 
-@known_issue("on a mirror's disk, rot in a last block with NULs reads as an unfinished write")
 def test_nor_does_one_in_a_mirrors_log(site):
     service = mirrored(site)
     service.pay(200, NUL * 1024)

@@ -18,4 +18,14 @@ The search for revocations reads the same files. The gap itself is still named, 
 
 At first a torn end was named without `--after` too, so that a mirror's power cut made the command fail for good. A model attacking the fix found that.
 
+## A mirror's disk was taken for a replica's
+
+**How it showed.** The test of short segments failed once under load: all 42 payments were listed, but "7 transactions cannot be read".
+205 runs on two busy cores did not repeat it. Deleting `commit` and `known` gave the same message, with the same two numbers.
+
+**Cause.** A mirror's disk was known by `commit`, which came only after its first sync. Without that, its logs were not joined, and its
+payments were given as not committed. Looking for `known` too narrowed the window, but that note also waits for a sync.
+
+**Fix.** `commit` is written, unsynced, with the first entries and before they are executed. One function says whose disk it is.
+
 **Tests.** `field/test_lost_on_mirrors.py`; each failed first.

@@ -67,12 +67,15 @@ lie in the bad frame itself: a lost write after it used to excuse its rot. A log
 **Cost.** Two more syncs for a batch with such an entry. Besides NULs, that is the few entries whose last zero bytes spill into a new
 sector, such as 1 empty block in 256.
 
-**Tests.** `field/test_rot.py`, which failed both ways before, and five in `crates/store/tests/store/log.rs` from `zeros_in_a_reference_…` on.
+**Mirrors** kept no note at first, and a model that attacked the fix got `log_torn` from `rehearse` there, in place of a refusal. Taking all of
+a mirror's zeros for damage would make `kedge lost` fail after its power cuts, and syncing before each such block is executed would let a
+slow disk hold up reads. So the note follows its sync of each second, and a mirror now syncs as it stops, for 10 s at most. What a killed
+mirror had not synced can still read as torn, as any unsynced write may.
+
+**Tests.** `field/test_rot.py`, which failed all three ways before, and five in `crates/store/tests/store/log.rs` from `zeros_in_a_reference_…` on.
 
 ## What remains
 
 A last entry whose final sector is zeroed after it was synced reads as torn, and so do a file that is
 cut short and zeros among the last entries, which no block yet signs as committed. No reader can know better. That disk has been rolled back, which the protocol allows for.
-A log that an earlier release wrote has no note until this one has opened it, nor has a copy of `ledger/` alone. Nor has a mirror, which
-acknowledges nothing: a model that attacked the fix got `log_torn` from `rehearse` there, in place of a refusal. Taking all of a mirror's zeros for
-damage would make `kedge lost` fail after its power cuts, so that stays a known issue.
+A log that an earlier release wrote has no note until this one has opened it, nor has a copy of `ledger/` alone.

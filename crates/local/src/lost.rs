@@ -147,11 +147,18 @@ fn compare_one(
 
 fn committed(disk: &dyn FileSource, log: &Tail) -> Seqno {
     let head = log.head();
-    match disk.read(COMMIT, 0..1) {
+    match is_a_mirrors(disk) {
         // A mirror is fed only what is committed.
-        Ok(_) => log.last_seqno(),
-        Err(_) => discard::signed_commit(log.entries(), &head.key).max(head.start.seqno()),
+        true => log.last_seqno(),
+        false => discard::signed_commit(log.entries(), &head.key).max(head.start.seqno()),
     }
+}
+
+/// A mirror writes [`COMMIT`] with its first entries. A power cut may take that, but not `known`.
+fn is_a_mirrors(disk: &dyn FileSource) -> bool {
+    [COMMIT, "known"]
+        .iter()
+        .any(|name| disk.read(name, 0..1).is_ok())
 }
 
 impl EndedLog {

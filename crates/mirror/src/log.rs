@@ -3,7 +3,9 @@
 //! The files are open segments, as a replica writes them, and are never sealed.
 //!
 //! Invariants:
-//! - An entry is written before it is executed, and synced within about a second.
+//! - An entry is written before it is executed, and synced within about a second. The note
+//!   [`Synced`] then covers it if it looks like a lost write.
+//! - [`COMMIT`] comes with the first entries, since it tells a mirror's disk from a replica's.
 //! - A file is deleted only once the archive holds all of it, or to stay within the bound. What
 //!   follows the [base](super::base) goes only for the bound. With no base, a file goes only if the
 //!   archive holds all before it too.
@@ -20,7 +22,7 @@ use kedge_local::lost;
 use kedge_store::snapshot;
 use kedge_store::{
     COMMIT, Disk, DiskFile, Entry, EntryId, Head, Index, LEDGER, LostBranch, OpenSegment,
-    SET_ASIDE, SegmentName, Tail, keep_copy, move_aside, remove_log,
+    SET_ASIDE, SegmentName, Synced, Tail, end_of_zeros, keep_copy, move_aside, remove_log,
 };
 use kedge_trust::{Fingerprint, Link, Seqno};
 use parking_lot::Mutex;
@@ -40,7 +42,10 @@ type Outcome<T = ()> = Result<T, Box<dyn Error + Send + Sync>>;
 pub(super) struct Log {
     disk: Arc<dyn Disk>,
     writing: Mutex<Writing>,
-    noting: Mutex<()>,
+    /// Whether [`COMMIT`] has been written since the start. Held while it is.
+    noting: Mutex<bool>,
+    /// The note on the disk. Held throughout a sync.
+    syncing: Mutex<Option<Synced>>,
     alarms: Mutex<Alarms>,
     lost: lost::Alarms,
 }
@@ -86,6 +91,8 @@ struct Open {
     ahead: VecDeque<Entry>,
     /// The file's bytes before those.
     length: u64,
+    /// Where the file's last entry that fills a sector with zeros ends, or 0.
+    zeros_until: u64,
 }
 
 #[derive(Default)]
@@ -105,6 +112,7 @@ impl Log {
         });
         Self {
             lost: lost::Alarms::read(&*disk),
+            syncing: Mutex::new(Synced::read(&*disk)),
             disk,
             writing,
             noting: Mutex::default(),
@@ -139,6 +147,14 @@ impl Log {
 
     /// Adds blocks that are about to be executed. `checkpoint` is the signed one at their end.
     pub fn append(&self, blocks: &[Logged], checkpoint: &Bytes, archived: Archived) {
+        self.write(blocks, checkpoint, archived);
+        // If it is held, the file is being written.
+        if self.noting.try_lock().is_some_and(|is_noted| !*is_noted) {
+            self.report(self.note_commit());
+        }
+    }
+
+    fn write(&self, blocks: &[Logged], checkpoint: &Bytes, archived: Archived) {
         let Some(last) = blocks.last() else { return };
         let writing = &mut *self.writing.lock();
         writing.archived = Some(archived);
@@ -174,10 +190,16 @@ impl Log {
     /// `before` is the file that has just ended.
     fn begin(&self, head: &Head, before: Option<&Open>) -> Outcome<Open> {
         let (name, start) = (head.open_name().to_string(), head.encode());
+        let mut zeros_until = 0;
         let (file, ahead) = match self.read(&name) {
             Some(held) if held.head == *head => {
-                let entries = held.entries.iter().map(Entry::encoded_len);
-                let sound = (start.len() + entries.sum::<usize>()) as u64;
+                let (mut sound, mut frame) = (start.len() as u64, Vec::new());
+                for entry in &held.entries {
+                    entry.encode(&mut frame);
+                    zeros_until = end_of_zeros(&frame, sound).unwrap_or(zeros_until);
+                    sound += frame.len() as u64;
+                    frame.clear();
+                }
                 if self.disk.length(&name)? > sound {
                     keep_copy(&*self.disk, &name)?;
                 }
@@ -213,6 +235,7 @@ impl Log {
             next,
             ahead,
             length,
+            zeros_until,
         })
     }
 
@@ -223,6 +246,7 @@ impl Log {
                 format!("the feed gave entry {} in place of {}", entry.id, open.next).into(),
             );
         }
+        let before = bytes.len();
         match open.ahead.pop_front() {
             Some(held) if held == *entry => {}
             // Every replica was rolled back, and the service has gone another way.
@@ -231,9 +255,14 @@ impl Log {
                 self.set_aside(&open.name)?;
                 (open.file, open.ahead) = (self.disk.create(&open.name)?, VecDeque::new());
                 open.file.append(&shared)?;
+                open.zeros_until = open.zeros_until.min(open.length);
                 entry.encode(bytes);
             }
             None => entry.encode(bytes),
+        }
+        if bytes.len() > before {
+            open.zeros_until =
+                end_of_zeros(&bytes[before..], open.length).unwrap_or(open.zeros_until);
         }
         open.next = Index::after(Some(entry.id));
         open.length += entry.encoded_len() as u64;
@@ -242,9 +271,12 @@ impl Log {
 
     /// Makes what has been added durable, and deletes what is no longer needed.
     pub fn sync(&self) {
-        let (unsynced, archived, may_trim) = {
+        let noted = &mut *self.syncing.lock();
+        let (zeros, unsynced, archived, may_trim) = {
             let mut writing = self.writing.lock();
+            let last = writing.open.as_ref().filter(|open| open.is_last);
             (
+                last.map(|open| (open.name.clone(), open.zeros_until)),
                 std::mem::take(&mut writing.unsynced),
                 writing.archived.take(),
                 writing.is_reconciled,
@@ -252,7 +284,7 @@ impl Log {
         };
         let Some(archived) = archived else { return };
         let has_failed = self.alarms.lock().sync_failure.is_some();
-        let sync = || {
+        let mut sync = || {
             let kept = self.trim(&archived, may_trim)?;
             for name in unsynced.iter().filter(|name| kept.contains(name)) {
                 // A failed sync may have left the bytes in memory only, and marked as written.
@@ -266,6 +298,9 @@ impl Log {
             // There is no folder until the first segment begins.
             if !kept.is_empty() {
                 self.disk.sync_folder(LEDGER)?;
+            }
+            if let Some((name, length)) = &zeros {
+                Synced::set(noted, &*self.disk, name, *length)?;
             }
             Ok(())
         };
@@ -283,12 +318,13 @@ impl Log {
 
     /// Brings the file [`COMMIT`] up to the log's end. It proves itself, so it is not synced.
     pub fn note_commit(&self) -> Outcome {
-        let _one_at_a_time = self.noting.lock();
+        let mut is_noted = self.noting.lock();
         let end = self.writing.lock().end.clone();
         if let Some((_, checkpoint)) = &end {
             let draft = format!("{COMMIT}.partial");
             self.disk.create(&draft)?.append(checkpoint)?;
             self.disk.rename(&draft, COMMIT)?;
+            *is_noted = true;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use kedge_books::{Precondition, Principal, Request};
 use kedge_follow::{Search, unless_inquiry};
 use kedge_peer::Stream;
 use kedge_protocol::{AnchorFile, Call, FileCall, Refusal, Reply};
-use kedge_tasks::watch;
+use kedge_tasks::{offload, watch};
 use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -21,6 +22,8 @@ use super::anchor_file::Watched;
 use super::home::Home;
 use super::host::EARLY;
 use super::{Mirror, Setup, wire};
+
+const LAST_SYNC_WITHIN: Duration = Duration::from_secs(10);
 
 /// A node's mirror, under the newest identity that it has followed to or been given.
 pub struct MirrorNode {
@@ -57,6 +60,19 @@ impl MirrorNode {
     pub fn stop(&self) {
         self.stopped.cancel();
         self.mirror().stop();
+    }
+
+    /// [`Self::stop`], and then syncs its log, unless the disk hangs.
+    pub async fn shut_down(&self) {
+        self.stop();
+        let home = self.home.clone();
+        let sync = offload(move || {
+            let _turn = home.executing.lock();
+            home.log.sync();
+        });
+        if timeout(LAST_SYNC_WITHIN, sync).await.is_err() {
+            tracing::warn!("stopping before the log is synced, since the disk is slow");
+        }
     }
 
     /// Answers a call for files on the caller's thread: see [`kedge_peer::Network::call_in_place`].

@@ -68,4 +68,4 @@ pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};
 pub use unsealed::{LONGEST_RUN, UNSEALED, Unsealed, UnsealedName};
 pub use watchdog::Watchdog;
-pub use zeros::SYNCED;
+pub use zeros::{SYNCED, Synced, end_of_zeros};

@@ -22,7 +22,7 @@ use crate::{
     set_aside::{keep_copy, move_aside},
     source::LEDGER,
     tail::{self, OpenSegment, REPLACEMENT, Tail},
-    zeros::{self, Synced},
+    zeros::{Synced, end_of_zeros},
 };
 
 /// Frames are written once this many bytes wait, which keeps the buffer in the processor's cache.
@@ -298,10 +298,7 @@ impl Layout {
             Payload::Block(block) => seqno = block.last(),
         }
         let length = self.length() + frame.len() as u64;
-        let zeros_until = match zeros::any_sector(frame, self.length(), frame.len()) {
-            true => length,
-            false => self.zeros_until(),
-        };
+        let zeros_until = end_of_zeros(frame, self.length()).unwrap_or(self.zeros_until());
         self.marks.push(Mark {
             id: entry.id,
             seqno,

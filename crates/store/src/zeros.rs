@@ -29,9 +29,14 @@ pub(crate) fn any_sector(bytes: &[u8], offset: u64, length: usize) -> bool {
     parts.any(|part| part.iter().all(|byte| *byte == 0))
 }
 
+/// Where the entry `frame`, which lies at `offset` in its file, ends, if it holds such zeros.
+pub fn end_of_zeros(frame: &[u8], offset: u64) -> Option<u64> {
+    any_sector(frame, offset, frame.len()).then_some(offset + frame.len() as u64)
+}
+
 /// An open segment has been synced up to `length`, where its last entry with such zeros ends.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Synced {
+pub struct Synced {
     file: String,
     length: u64,
 }
@@ -45,7 +50,7 @@ impl Synced {
     }
 
     /// Whether the byte at `offset` of `file` may have been noted as synced.
-    pub fn covers(source: &dyn FileSource, file: &str, offset: u64) -> bool {
+    pub(crate) fn covers(source: &dyn FileSource, file: &str, offset: u64) -> bool {
         Self::read(source).is_none_or(|note| offset < note.length_of(file))
     }
 

@@ -190,7 +190,7 @@ impl Node {
     async fn shut_down(&self) -> anyhow::Result<()> {
         match self {
             Self::Replica(replica) => replica.shutdown().await,
-            Self::Mirror(mirror) => mirror.stop(),
+            Self::Mirror(mirror) => mirror.shut_down().await,
         }
         Ok(())
     }

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use kedge_books::Block;
 use kedge_restore::{Identity, identities};
 use kedge_store::{
-    Ancestry, COMMIT, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
+    Ancestry, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
     MovedLog, OpenSegment, Result, Sealed, SegmentFile, SegmentName, Tail, block_ends,
 };
 use kedge_trust::{Checkpoint, Fingerprint, Link, PublicKey, Seqno};
 
-use super::committed;
+use super::{committed, is_a_mirrors};
 
 #[derive(Default)]
 pub struct Listing {
@@ -334,13 +334,6 @@ fn links_after<'a>(
         .filter(follows)
         .filter(|it| is_a_mirrors(disk) || it.has_opened(disk));
     opened.filter_map(|it| it.link.as_ref()).collect()
-}
-
-/// A mirror writes its note `known` as it joins, and [`COMMIT`] only once it has synced its log.
-fn is_a_mirrors(disk: &dyn FileSource) -> bool {
-    [COMMIT, "known"]
-        .iter()
-        .any(|name| disk.read(name, 0..1).is_ok())
 }
 
 fn with_moved_logs(disk: &Arc<dyn FileSource>) -> Result<Vec<Arc<dyn FileSource>>> {
