@@ -1,6 +1,7 @@
 """A status, a drill and an audit claim what holds: no more, and no less."""
 
 import json
+import shutil
 from contextlib import closing
 
 from disks import hang_disks, mend_disks, use_faulty_disks
@@ -51,7 +52,7 @@ def test_an_audit_since_an_earlier_one_goes_back_to_a_loss(site):
     service.pay(2500)
     service.restore(backup)
     reached = service.seqno
-    require(service.recover_as_advised().ok, "no recovery")
+    require((recovery := service.recover_as_advised()).ok, "no recovery")
     service.pay(3500)
     require(within(LONG, lambda: max(sealed_ends(data)) > reached), "not sealed")
     service.stop()
@@ -61,8 +62,29 @@ def test_an_audit_since_an_earlier_one_goes_back_to_a_loss(site):
 
     first = audit(reached).json["first"]
     expect(first < 800, "an audit of all that took the lost seqnos", f"one from {first}")
-    first = audit(reached, "--since-epoch", 1).json["first"]
+    first = audit(reached, "--since-identity", recovery.json["fingerprint"]).json["first"]
     expect(first > 800, "no second audit of those", f"one from {first}")
+
+
+def test_an_audit_since_one_of_an_abandoned_identity_checks_everything(site):
+    service = site.service(names=ONE, snapshot_every=500)
+    data = service.data("replica1")
+    service.pay(750)
+    backup = back_up(service, site.dir / "backup")
+    founding = shutil.copy(service.identity, site.dir / "founding.pem")
+    service.pay(1500)
+    require(service.recover().ok, "no first recovery")
+    service.pay(250)
+    last = service.offline("audit", back_up(service, site.dir / "audited")).json
+    service.restore(backup)
+    require((recovery := service.recover_as_advised("--identity", founding)).ok, recovery)
+    service.pay(3000)
+    require(within(LONG, lambda: max(sealed_ends(data)) > last["seqno"]), "not sealed")
+    service.stop()
+    since = "--since", last["seqno"], "--since-identity", last["fingerprint"]
+    done = kedge("audit", "--data", data, "--identity", service.identity, *since)
+    require(done.ok and done.json["epoch"] == last["epoch"], f"another epoch: {done}")
+    expect(done.json["first"] == 1, "a whole audit", f"one from {done.json['first']}")
 
 
 def test_an_old_backups_kept_snapshot_is_joined_to_the_new_identity(site):

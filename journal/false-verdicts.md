@@ -11,7 +11,7 @@ for the alarms', which is beside their code.
 | A drill of a cut-off leader's backup gave balances that never were | Its uncommitted end was taken for ledger, unsaid | A recovery from it would keep that end, so the drill does too, and names the seqnos |
 | A restored backup raised the alarm of lost commits, with none lost | A refresh removed the first of that leader's two open files, and kept the second for ever | It sets aside each one whose start the ledger has sealed |
 | `audit` passed with every note in `ranges/` destroyed | That folder and several notes were in none of its lists | They are checked |
-| `audit --since` skipped history that was new since an accepted loss | A seqno does not say which history it means | It goes back to each loss after `--since-epoch` |
+| `audit --since` skipped history that was new since an accepted loss | A seqno does not say which history it means | It goes back to each loss after `--since-identity`. That was first an epoch's number; a model showed that a recovery from an earlier certificate uses the number again, so an identity that is not on the chain now gets a whole audit |
 | A snapshot that was kept by renaming it failed every audit | A name that is no number was taken to claim seqno 0 | It claims nothing |
 | `sidecars` refused a backup from before a recovery, though given the archive | It looked only for the directory's own log | It then takes the furthest history |
 | `inspect` found a gap on a running node | It read `reach` after the log | It reads it first |

@@ -11,7 +11,7 @@ use kedge_history::{History, Maintenance, Pace, Settings, Vetted};
 use kedge_local::lost;
 use kedge_restore::{Options, Sources, audit, inspect, own_log, restore};
 use kedge_store::{Hole, MemoryDisk, ReplicaId, Sealed, SegmentName, Tail, write_atomic};
-use kedge_trust::{Epoch, Format, Seqno};
+use kedge_trust::{Format, Seqno};
 
 use crate::sample::{Sample, both};
 use crate::{pick, picking};
@@ -128,7 +128,7 @@ fn restores_only_the_true_state(sample: &Sample, disk: &Arc<MemoryDisk>) {
                 Some(&**disk),
                 &sources,
                 anchor,
-                (Seqno(1), Epoch(0)),
+                (Seqno(1), None),
                 &Options::default(),
             )
             .ok()

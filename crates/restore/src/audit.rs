@@ -10,7 +10,7 @@ mod segments;
 use kedge_books::State;
 use kedge_store::FileSource;
 use kedge_store::snapshot::SnapshotFile;
-use kedge_trust::{Anchor, Chain, Code, Epoch, Seqno};
+use kedge_trust::{Anchor, Chain, Code, Epoch, Fingerprint, Seqno};
 use serde::Serialize;
 
 use self::files::Truth;
@@ -45,7 +45,7 @@ pub fn audit(
     data: Option<&dyn FileSource>,
     sources: &Sources,
     anchor: &Anchor,
-    since: (Seqno, Epoch),
+    since: (Seqno, Option<Fingerprint>),
     options: &Options,
 ) -> Result<Audit, Error> {
     let end = furthest(sources, anchor)?.whole(data)?;
@@ -109,11 +109,20 @@ pub fn audit(
     })
 }
 
-/// The first seqno that an audit which reached `seqno`, in `epoch` or later, may not have seen.
+/// The first seqno that an audit which reached `seqno`, under `identity` if that is known, may not have seen.
 ///
 /// An audit reaches seqno 3,000; a recovery loses all after 500; and the seqnos are used again. To go
 /// on from 3,000 would leave the new 501 to 3,000 unread by every later audit.
-fn first_new((seqno, epoch): (Seqno, Epoch), chain: &Chain) -> Seqno {
+///
+/// An identity that a recovery went back behind is not on the chain, though its epoch's number may be.
+/// Nothing here says where its history parted from this one.
+fn first_new((seqno, identity): (Seqno, Option<Fingerprint>), chain: &Chain) -> Seqno {
+    let is_its = |epoch: &Epoch| {
+        identity.is_none() || chain.key_of(*epoch).map(|key| key.fingerprint()) == identity
+    };
+    let Some(epoch) = (0..=chain.epoch().0).map(Epoch).find(is_its) else {
+        return Seqno(1);
+    };
     let losses = Loss::all_in(chain).into_iter();
     let later = losses.filter(|loss| loss.epoch > epoch);
     later.fold(seqno, |first, loss| first.min(loss.after.next()))

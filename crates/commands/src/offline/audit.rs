@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::time::Instant;
 
 use kedge_restore::{Audit, Options, audit};
-use kedge_trust::{Epoch, Seqno};
+use kedge_trust::{Fingerprint, Seqno};
 
 use super::{Ledger, gauge, with_warnings};
 use crate::output::{Output, Refusal};
@@ -16,10 +16,10 @@ pub struct Arguments {
     /// Check the ledger only from this seqno on, starting at the last snapshot before it
     #[arg(long, value_name = "SEQNO", default_value_t = 1)]
     since: u64,
-    /// The epoch of the audit that reached --since. Without it, the audit goes back to any loss
+    /// The fingerprint in the report of the audit that reached --since. Without it, the audit goes back to any loss
     /// that was accepted below that seqno
-    #[arg(long, value_name = "EPOCH", default_value_t = 0, requires = "since")]
-    since_epoch: u64,
+    #[arg(long, value_name = "FINGERPRINT", requires = "since")]
+    since_identity: Option<Fingerprint>,
 }
 
 impl Arguments {
@@ -27,7 +27,7 @@ impl Arguments {
         let started = Instant::now();
         let (located, options) = (self.ledger.locate()?, Options::default());
         let (sources, anchor) = (&located.sources, &located.anchor);
-        let since = (Seqno(self.since), Epoch(self.since_epoch));
+        let since = (Seqno(self.since), self.since_identity);
         let work = || audit(located.data(), sources, anchor, since, &options);
         let mut audit = gauge::showing(&options.progress, work)?;
         audit.report.seconds = started.elapsed().as_secs_f64();
