@@ -60,7 +60,15 @@ impl Reader {
         {
             return Err(segment.damaged("its index points outside it"));
         }
-        self.with_index(segment, |indexed| indexed.excerpt(seqnos))
+        self.with_index(segment, |indexed| {
+            let (_, bytes) = indexed.place(seqnos)?;
+            let (source, length) = (
+                indexed.copy.source.label(),
+                bytes.end.saturating_sub(bytes.start),
+            );
+            let _flight = self.memory.in_flight.begin(source, length);
+            indexed.excerpt(seqnos)
+        })
     }
 
     /// The transaction of `tree` at `seqno`, with nodes enough to prove it under that tree.
@@ -183,17 +191,26 @@ fn is_at(leaf: &[u8], seqno: Seqno) -> bool {
 }
 
 impl Indexed<'_> {
-    /// `seqnos` lie in the segment.
-    fn excerpt(&self, seqnos: &RangeInclusive<Seqno>) -> Result<Excerpt, Error> {
+    /// The tiles that hold `seqnos`, which lie in the segment, and where those are in the file.
+    fn place(
+        &self,
+        seqnos: &RangeInclusive<Seqno>,
+    ) -> Result<(&[CompactRange], Range<u64>), Error> {
         let (first, last, tiles) = (*seqnos.start(), *seqnos.end(), &self.index.tiles);
         let tiles = &tiles[tiles.partition_point(|tile| tile.end() < first.0)..];
         let tiles = &tiles[..tiles.partition_point(|tile| tile.start() < last.0)];
         let (start, end) = (tiles[0].start(), tiles[tiles.len() - 1].end());
         let bytes = self.index.stripes.bytes_of(Seqno(start + 1), Seqno(end));
-        let entries = self.entries_at(bytes.ok_or_else(|| self.misplaced(first))?)?;
+        Ok((tiles, bytes.ok_or_else(|| self.misplaced(first))?))
+    }
+
+    fn excerpt(&self, seqnos: &RangeInclusive<Seqno>) -> Result<Excerpt, Error> {
+        let (tiles, bytes) = self.place(seqnos)?;
+        let (start, end) = (tiles[0].start(), tiles[tiles.len() - 1].end());
+        let entries = self.entries_at(bytes)?;
         let leaves = leaves_in(&entries, Seqno(start + 1)..=Seqno(end));
         if leaves.len() as u64 != end - start {
-            return Err(self.misplaced(first));
+            return Err(self.misplaced(*seqnos.start()));
         }
         let hashes: Vec<Hash> = leaves.iter().map(|leaf| merkle::leaf_hash(leaf)).collect();
         for tile in tiles {

@@ -22,6 +22,7 @@ mod description;
 mod error;
 mod excerpt;
 mod foresee;
+mod in_flight;
 mod links;
 mod meter;
 mod names;

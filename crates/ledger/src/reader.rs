@@ -13,6 +13,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 
 use crate::description::{Derived, Description};
+use crate::in_flight::InFlight;
 use crate::names::Listed;
 use crate::{Error, ProvenSegment, SegmentCopy, Windows};
 
@@ -38,6 +39,7 @@ pub(crate) struct Memory {
     pub listed: Mutex<Listed>,
     descriptions: Cache<Description>,
     pub indexes: Cache<SegmentIndex>,
+    pub in_flight: InFlight,
     faults: Mutex<Vec<Fault>>,
     rejected: Mutex<HashSet<SegmentCopy>>,
 }
@@ -57,6 +59,7 @@ impl Reader {
             listed: Mutex::default(),
             descriptions: Cache::new(SUMMARIES_KEPT),
             indexes: Cache::new(INDEXES_KEPT),
+            in_flight: InFlight::default(),
             faults: Mutex::default(),
             rejected: Mutex::default(),
         };
