@@ -1,5 +1,6 @@
 """`kedge lost` lists all that a returning machine alone holds, or fails and says why."""
 
+import csv
 import shutil
 import subprocess
 
@@ -154,3 +155,13 @@ def test_a_replica_that_is_handed_the_certificate_learns_of_its_loss_from_a_mirr
     service.start("replica2")
     listed = within(LONG, lambda: lost(service.data("replica2"))[1])
     expect(listed == 40, "its 40 payments to be listed", listed)
+
+
+def test_the_table_names_the_account_of_a_lost_freeze(site):
+    service = site.service(names=["replica1"])
+    service.pay(1)
+    service.operate("change-accounts", "B", "--freeze")
+    service.kill()
+    lost_after(service.data("replica1"), service.seqno, "--csv", file := site.dir / "lost.csv")
+    (row,) = csv.DictReader(file.read_text("utf-8-sig").splitlines())
+    expect((row.get("id"), row.get("frozen")) == ("B", "true"), "the freeze of B", row)

@@ -4,6 +4,7 @@ import json
 import shutil
 from contextlib import closing
 
+import pytest
 from disks import hang_disks, mend_disks, use_faulty_disks
 from rig import LONG, SAMPLE, THREE, expect, kedge, require, sealed_ends, within
 
@@ -85,6 +86,22 @@ def test_an_audit_since_one_of_an_abandoned_identity_checks_everything(site):
     done = kedge("audit", "--data", data, "--identity", service.identity, *since)
     require(done.ok and done.json["epoch"] == last["epoch"], f"another epoch: {done}")
     expect(done.json["first"] == 1, "a whole audit", f"one from {done.json['first']}")
+
+
+def test_an_audit_since_a_seqno_beyond_the_end_says_so(site):
+    service = site.service(names=ONE, snapshot_every=500)
+    service.pay(750)
+    backup = back_up(service, site.dir / "backup")
+    done = kedge("audit", "--data", backup, "--identity", service.identity, "--since", 9000)
+    expect(done.names("history_incomplete") and done.names(9000), "a warning", done.text)
+
+
+@pytest.mark.parametrize("name", ["notices", "mirrors", "kedge-archive-ended-00"])
+def test_a_note_that_was_emptied_fails_the_audit(site, name):
+    service = site.service(names=ONE, snapshot_every=500)
+    service.pay(750)
+    ((backup := back_up(service, site.dir / "backup")) / name).touch()
+    expect(not (done := service.offline("audit", backup)).ok, "a refusal", done)
 
 
 def test_an_old_backups_kept_snapshot_is_joined_to_the_new_identity(site):

@@ -15,4 +15,18 @@ All were **found by** models, testing reads and the clients. The tests are in `f
 A limit of one second on every proof would have been simpler. But a client goes on without a proof that cannot be read, so a busy
 disk would have switched off its check for rollbacks.
 
-**Still open.** Many of the largest pages at once grow a replica by more than the stated 256 MiB. `field/test_page_memory.py` shows it.
+## Many large pages at once
+
+28 pages of long references, from 14 banks, grew a replica by 400 MiB. A page is cut from whole blocks, one request can make a block of
+10 MB, and each page read up to eight stretches at once. Now no excerpt of a source begins while 16 MiB of it are being read
+(`ledger/src/in_flight.rs`). Each source counts apart, so an archive that hangs holds up no read of the disk. The cost is that such pages wait for each other.
+
+| growth in MiB, one run each | blocks of 3 MB | of 8 MB | references of control characters |
+| --- | --- | --- | --- |
+| before | 405 | | |
+| with the bound | 260 | 480 | 863 |
+| and `MIMALLOC_PURGE_DELAY=50` | 234 | 314 | 365 |
+| and `MIMALLOC_PURGE_DELAY=0` | 138 | 159 | 202 |
+
+**Still open.** So what pages hold is within the 256 MiB, but the allocator keeps what they have freed for a second. Having it give that
+back needs unsafe code, which the project denies, and a delay of 0 would be paid for by every payment. `field/test_page_memory.py` shows it.

@@ -96,7 +96,7 @@ fn mends_and_sets_aside(sample: &Sample, shared: Arc<MemoryDisk>) {
     {
         drop(hole.fill(disk, &own, &own));
     }
-    drop(lost::note_beyond(disk, sample.chain.links()));
+    drop(lost::note_beyond_given(disk, sample.chain.links(), &[]));
     let began = sample.chain.links().last().map(|link| link.claims().last);
     let kept = lost::Kept::AtLeast(began.unwrap_or_default().next());
     let listing = lost::Listing::beyond(shared, &kept, &[]);

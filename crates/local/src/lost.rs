@@ -3,6 +3,7 @@
 //! This is the only way in which such a log leaves a disk. [`kedge_rules::ended`] says why.
 
 mod alarms;
+mod awaiting;
 mod listing;
 
 use std::cell::OnceCell;
@@ -17,7 +18,9 @@ use kedge_store::{
 use kedge_trust::{Checkpoint, Epoch, Fingerprint, Link, Seqno};
 
 pub use self::alarms::Alarms;
+pub use self::awaiting::await_comparison;
 pub use self::listing::{Kept, Listing, Log, goes_on_from};
+use self::listing::{known_on, line_from};
 
 /// An ended identity's log on this disk, as it compares with the ledger.
 pub(crate) struct EndedLog {
@@ -54,7 +57,8 @@ pub(crate) fn compare(
 }
 
 /// The identities with open segments here that the ledger has left behind, each with the links that
-/// came after it. Besides ancestors, those are their rivals, which another recovery superseded.
+/// came after it. Besides ancestors, those are their rivals, which another recovery superseded, and
+/// what descends from a rival.
 fn ended_identities<'a>(
     disk: &dyn FileSource,
     links: &'a [Link],
@@ -67,7 +71,7 @@ fn ended_identities<'a>(
             ended.insert(links[at].claims().previous.fingerprint(), &links[at..]);
         } else if !links.iter().any(is_its_start)
             && let Ok(head) = Head::read(disk, &name.to_string())
-            && let Some(at) = links.iter().position(|link| is_rival(link, &head))
+            && let Some(at) = superseded_at(disk, links, &head)?
         {
             ended.insert(head.key.fingerprint(), &links[at..]);
         }
@@ -75,9 +79,27 @@ fn ended_identities<'a>(
     Ok(ended)
 }
 
-fn is_rival(link: &Link, head: &Head) -> bool {
+/// The link that took the place of `head`'s identity, which is not on their chain.
+///
+/// The operators go back behind two recoveries. The second of those has no link of its own epoch.
+fn superseded_at(disk: &dyn FileSource, links: &[Link], head: &Head) -> Result<Option<usize>> {
     let is_drill = (head.link.as_ref()).is_some_and(|own| own.claims().completeness.is_drill());
-    (link.claims().ledger, link.claims().epoch) == (head.ledger, head.epoch) && !is_drill
+    let Some(newest) = links
+        .last()
+        .filter(|it| it.claims().ledger == head.ledger && !is_drill)
+    else {
+        return Ok(None);
+    };
+    if head.epoch <= newest.claims().epoch {
+        return Ok(links.iter().position(|it| it.claims().epoch == head.epoch));
+    }
+    // Otherwise it may be the links that are out of date.
+    let known = known_on(disk)?;
+    let line = line_from(head.link.as_ref(), &known);
+    let is_later = line
+        .iter()
+        .any(|it| it.claims().previous == newest.signer());
+    Ok((!is_later).then_some(links.len() - 1))
 }
 
 /// `end` is the link that ended the log's own identity, if that is an ancestor.
@@ -223,12 +245,6 @@ impl EndedLog {
     }
 }
 
-/// Sets aside what `disk` holds beyond `links`, on a node that cannot read the ledger which they led
-/// to. Gives any new alarms that need no [review](Alarms::review). The logs stay where they are. Blocks.
-pub fn note_beyond(disk: &dyn Disk, links: &[Link]) -> Result<Vec<String>> {
-    note_beyond_given(disk, links, &[])
-}
-
 /// Whether the ledger that went on holds each of some checkpoints.
 pub type Answers = Vec<(Checkpoint, bool)>;
 
@@ -254,7 +270,9 @@ pub fn next_to_compare(
     Ok(next.into_inner())
 }
 
-/// [`note_beyond`], on a node that has had some `answers` from those who can. Blocks.
+/// Sets aside what `disk` holds beyond `links`, on a node that cannot read the ledger which they led
+/// to, and has had some `answers` from those who can. Gives any new alarms that need no
+/// [review](Alarms::review). The logs stay where they are. Blocks.
 pub fn note_beyond_given(
     disk: &dyn Disk,
     links: &[Link],
@@ -262,5 +280,6 @@ pub fn note_beyond_given(
 ) -> Result<Vec<String>> {
     let logs = compare(disk, links, &|own| answer(answers, own))?;
     let alarms = logs.iter().map(|log| log.set_aside(disk));
-    Ok(alarms.collect::<Result<Vec<_>>>()?.concat())
+    let alarms = alarms.collect::<Result<Vec<_>>>()?.concat();
+    awaiting::note_compared(disk, links, &logs).map(|()| alarms)
 }

@@ -28,6 +28,7 @@ mod packing;
 mod pieces;
 mod position;
 mod reads;
+mod reconcile;
 mod rejoin;
 mod relay;
 mod roots;

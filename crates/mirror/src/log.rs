@@ -18,11 +18,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::Directory;
-use kedge_local::lost;
+use kedge_local::lost::{self, Answers};
 use kedge_store::snapshot;
 use kedge_store::{
     COMMIT, Disk, DiskFile, Entry, EntryId, Head, Index, LEDGER, LostBranch, OpenSegment,
-    SET_ASIDE, SegmentName, Synced, Tail, end_of_zeros, keep_copy, move_aside, remove_log,
+    SET_ASIDE, SegmentName, Synced, Tail, end_of_zeros, keep_copy, move_aside, move_forked,
+    remove_log,
 };
 use kedge_trust::{Fingerprint, Link, Seqno};
 use parking_lot::Mutex;
@@ -384,10 +385,26 @@ impl Log {
         }
     }
 
-    /// Sets aside what the log holds beyond the history that `links` led to, and reviews the alarms
-    /// about that by its `directory`.
-    pub fn reconcile(&self, links: impl FnOnce() -> Vec<Link>, directory: &Directory) {
-        if self.writing.lock().is_reconciled {
+    pub fn is_reconciled(&self) -> bool {
+        self.writing.lock().is_reconciled
+    }
+
+    /// Has the disk show that it is not, until it has been with the history of `identity`.
+    pub fn await_reconciling(&self, identity: Fingerprint) {
+        if !self.is_reconciled() {
+            self.report(lost::await_comparison(&*self.disk, identity).map_err(Into::into));
+        }
+    }
+
+    /// Sets aside what the history that `links` led to lacks, by them and the replicas' `answers`, and
+    /// reviews the alarms about that by its `directory`.
+    pub fn reconcile(
+        &self,
+        links: impl FnOnce() -> Vec<Link>,
+        answers: &Answers,
+        directory: &Directory,
+    ) {
+        if self.is_reconciled() {
             if self.lost.are_raised() {
                 self.lost.review(&*self.disk, &[], Some(directory));
             }
@@ -395,13 +412,8 @@ impl Log {
         }
         let links = links();
         let reconcile = || {
-            for parent in links
-                .iter()
-                .map(|link| link.claims().previous.fingerprint())
-            {
-                self.close_gaps(&parent)?;
-            }
-            let alarms = lost::note_beyond(&*self.disk, &links)?;
+            self.close_gaps(&links)?;
+            let alarms = lost::note_beyond_given(&*self.disk, &links, answers)?;
             alarms.iter().for_each(|alarm| tracing::error!("{alarm}"));
             self.alarms.lock().set_aside.extend(alarms);
             for branch in LostBranch::list(&*self.disk)? {
@@ -415,7 +427,12 @@ impl Log {
     }
 
     /// Only a log without a gap can be compared, so what lies before one is kept unexamined.
-    fn close_gaps(&self, identity: &Fingerprint) -> Outcome {
+    pub fn close_gaps(&self, links: &[Link]) -> Outcome {
+        let mut parents = links.iter().map(|it| it.claims().previous.fingerprint());
+        parents.try_for_each(|parent| self.close_gaps_of(&parent))
+    }
+
+    fn close_gaps_of(&self, identity: &Fingerprint) -> Outcome {
         while let Some(log) = Tail::read(&*self.disk, identity)?.filter(|log| log.damage.is_some())
         {
             let is_later = |(name, _): &(SegmentName, u64)| {
@@ -517,7 +534,7 @@ impl Log {
             "the service's history has forked from the one that this mirror executed, so its disks \
              were rolled back. What this mirror held is in {SET_ASIDE}/; have every bank reconcile"
         ));
-        Ok(move_aside(&*self.disk, name)?)
+        Ok(move_forked(&*self.disk, name)?)
     }
 
     /// A file whose head is damaged may still hold the only copy of some payments.

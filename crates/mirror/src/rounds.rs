@@ -16,7 +16,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Mirror;
 use super::backoff::Backoff;
-use super::books::Applied;
 use super::host::Fleet;
 use super::pieces::{Fetched, HeldSnapshot, Unavailable};
 use super::position::Position;
@@ -81,6 +80,7 @@ impl Mirror {
             self.keep_checking(),
             self.keep_saving(),
             self.keep_syncing(),
+            self.keep_reconciling(),
             self.get_certified_soon(),
             self.keep_noting_contacts()
         );
@@ -299,12 +299,7 @@ impl Mirror {
         loop {
             sleep(SYNC_EVERY).await;
             let home = self.home.clone();
-            let own = self.books.applied().filter(Applied::is_own);
-            offload(move || {
-                home.log.sync();
-                own.inspect(|own| home.log.reconcile(|| own.links(), &own.directory));
-            })
-            .await;
+            offload(move || home.log.sync()).await;
         }
     }
 }

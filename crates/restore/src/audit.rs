@@ -27,6 +27,8 @@ use crate::{Error, Loss, Options, Rejected, Report, Sources, Warning, furthest};
 pub struct Audit {
     #[serde(flatten)]
     pub report: Report,
+    /// The identity whose ledger it is.
+    pub fingerprint: Fingerprint,
     /// The first seqno that was checked.
     pub first: Seqno,
     pub snapshots_verified: u64,
@@ -64,7 +66,17 @@ pub fn audit(
     };
     let origin = StateOrigin::open(sources, anchor, tail, options)?;
     let (ledger, sources) = (&origin.ledger, &origin.sources);
-    let start = start_before(first_new(since, &ledger.chain), ledger, sources, progress)?;
+    let new_from = first_new(since, &ledger.chain);
+    if new_from > tail.last_seqno().next() {
+        let message = format!(
+            "this ledger ends at seqno {}, and no accepted loss explains why the last audit reached \
+             {}. It is an older copy, or was rolled back",
+            tail.last_seqno(),
+            since.0
+        );
+        (found.warnings).push(Warning::new(Code::HistoryIncomplete, message));
+    }
+    let start = start_before(new_from, ledger, sources, progress)?;
     let first = start.state.seqno().next();
     let (replayed, audited) = ranges::check(ledger, start, tail.head(), progress, &mut found)?;
     let truth = Truth {
@@ -104,6 +116,7 @@ pub fn audit(
     }
     Ok(Audit {
         report,
+        fingerprint: anchor.fingerprint(),
         first,
         snapshots_verified,
     })

@@ -62,7 +62,9 @@ pub use segment::{
     EvidenceLeaf, Head, Manifest, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder,
     SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE, bounds,
 };
-pub use set_aside::{LostBranch, LostLogs, MovedLog, keep_copy, move_aside, remove_log};
+pub use set_aside::{
+    LostBranch, LostLogs, MovedLog, has_forked, keep_copy, move_aside, move_forked, remove_log,
+};
 pub use snapshot::{Packing, Retention, Staged};
 pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     disk::{self, Disk},
-    error::{InFile, Result},
+    error::{InFile, Result, if_present},
     note::{read_note, write_note},
     segment::SegmentName,
     source::{self, FileSource, LEDGER, SET_ASIDE},
@@ -21,6 +21,7 @@ use crate::{
 
 const NOTE: &str = ".branch";
 const COPY: &str = ".lost";
+const FORKED: &str = "set-aside/forked";
 
 /// Transactions of an ended identity that the ledger lacks. Copies of their open segments lie beside
 /// this note, and any sealed ones stay in `ledger/`. The fields are frozen: they are its format.
@@ -186,6 +187,19 @@ pub fn move_aside(disk: &dyn Disk, name: &str) -> Result<()> {
     disk.rename(name, &name_aside(disk, name)?).in_file(name)?;
     disk::sync_folder(disk, SET_ASIDE)?;
     disk::sync_folder(disk, LEDGER)
+}
+
+/// [`move_aside`], for a file that the service's history has forked from, nobody knows where.
+pub fn move_forked(disk: &dyn Disk, name: &str) -> Result<()> {
+    if !has_forked(disk)? {
+        write_note(disk, FORKED, &())?;
+    }
+    move_aside(disk, name)
+}
+
+/// Whether `set-aside/` holds such a file.
+pub fn has_forked(source: &dyn FileSource) -> Result<bool> {
+    Ok(if_present(source.read(FORKED, 0..1).in_file(FORKED))?.is_some())
 }
 
 /// Durably copies a file of `ledger/` to `set-aside/`, and gives the copy's name.

@@ -47,8 +47,8 @@ impl Arguments {
         }
         write!(
             text,
-            "{sound}.\n{} snapshots verify.",
-            audit.snapshots_verified
+            "{sound}.\nIts identity is {}.\n{} snapshots verify.",
+            audit.fingerprint, audit.snapshots_verified
         )?;
         out.print(&audit, with_warnings(&report.warnings, text))
     }

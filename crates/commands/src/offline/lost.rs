@@ -22,7 +22,7 @@ use crate::client::rows::{csv_writer, make_inert};
 use crate::client::table::{layout, word};
 use crate::output::{Output, Refusal};
 
-const COLUMNS: [&str; 16] = [
+const COLUMNS: [&str; 18] = [
     "seqno",
     "time",
     "kind",
@@ -39,6 +39,8 @@ const COLUMNS: [&str; 16] = [
     "committed",
     "identity",
     "verdict",
+    "id",
+    "frozen",
 ];
 
 #[derive(clap::Args)]
@@ -276,7 +278,7 @@ fn describe(
     format!("Seqnos {first} to {last} of identity {identity} {are} lost. {how}")
 }
 
-fn save(file: &Path, rows: impl Iterator<Item = [String; 16]>) -> anyhow::Result<()> {
+fn save(file: &Path, rows: impl Iterator<Item = [String; COLUMNS.len()]>) -> anyhow::Result<()> {
     let mut csv = csv_writer(Vec::new())?;
     csv.write_record(COLUMNS)?;
     for mut row in rows {

@@ -12,11 +12,12 @@ use kedge_books::Block;
 use kedge_restore::{Identity, identities};
 use kedge_store::{
     Ancestry, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
-    MovedLog, OpenSegment, Result, Sealed, SegmentFile, SegmentName, Tail, block_ends,
+    MovedLog, OpenSegment, Result, SET_ASIDE, Sealed, SegmentFile, SegmentName, Tail, block_ends,
+    has_forked,
 };
 use kedge_trust::{Checkpoint, Fingerprint, Link, PublicKey, Seqno};
 
-use super::{committed, is_a_mirrors};
+use super::{awaiting, committed, is_a_mirrors};
 
 #[derive(Default)]
 pub struct Listing {
@@ -116,12 +117,27 @@ impl Listing {
                 listing.note_damage(&*source, Tail::of_file(&*source, &name.to_string()))?;
             }
         }
+        if let Some(identity) = awaiting::awaited(&*disk)? {
+            listing.unread.push(format!(
+                "this node has not been able to compare its log with the ledger of identity \
+                 {identity}, so give --after"
+            ));
+        }
+        if has_forked(&*disk)? {
+            listing.unread.push(format!(
+                "the service's history forked from this mirror's, whose files are in {SET_ASIDE}/, \
+                 so give --after the last seqno from before the rollback, and --nothing-kept"
+            ));
+        }
         let known = known_on(&*disk)?;
         for log in &mut listing.logs {
             // What cannot be read has just been named.
             (log.before_gap, _) = before_gap(&*disk, &log.branch, &log.tail)?;
             let ends = links_after(&log.branch.identity, &known, &*disk);
             log.judge_noted(ends.first().copied().filter(|_| ends.len() == 1))?;
+        }
+        if is_a_mirrors(&*disk) {
+            listing.join_logs();
         }
         Ok(listing)
     }
@@ -342,7 +358,7 @@ fn with_moved_logs(disk: &Arc<dyn FileSource>) -> Result<Vec<Arc<dyn FileSource>
     Ok([disk.clone()].into_iter().chain(moved).collect())
 }
 
-fn known_on(disk: &dyn FileSource) -> Result<Vec<Identity>> {
+pub(super) fn known_on(disk: &dyn FileSource) -> Result<Vec<Identity>> {
     identities(disk).map_err(|error| Error::Io {
         file: LEDGER.into(),
         source: std::io::Error::other(error),
@@ -350,7 +366,7 @@ fn known_on(disk: &dyn FileSource) -> Result<Vec<Identity>> {
 }
 
 /// `link`, and those of its ancestors that are `known`.
-fn line_from<'a>(link: Option<&'a Link>, known: &'a [Identity]) -> Vec<&'a Link> {
+pub(super) fn line_from<'a>(link: Option<&'a Link>, known: &'a [Identity]) -> Vec<&'a Link> {
     let earlier = |link: &&Link| {
         let parent = known.iter().find(|it| it.key == link.claims().previous)?;
         parent.link.as_ref()

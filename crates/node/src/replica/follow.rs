@@ -84,6 +84,9 @@ impl Replica {
             // It was given the new certificate by hand, and may have no place under it.
             let earlier = (self.host.durable_state.get().opened)
                 .filter(|opened| *opened != anchor.fingerprint() && self.running().is_none());
+            if earlier.is_some() && !has_compared {
+                self.await_comparison(anchor.fingerprint()).await;
+            }
             if let Some(earlier) = earlier.filter(|_| !has_compared && went_on.is_none())
                 && self.host.setup.vault.get(&anchor.fingerprint()).is_none()
                 && let Some((links, followed)) = search
@@ -158,6 +161,13 @@ impl Replica {
         let fenced = self.fence_for(anchor, None).await;
         fenced.unwrap_or_else(|cause| self.host.fail(cause));
         true
+    }
+
+    async fn await_comparison(&self, identity: Fingerprint) {
+        let disk = self.host.setup.disk.clone();
+        if let Err(error) = offload(move || lost::await_comparison(&*disk, identity)).await {
+            tracing::warn!("{error}");
+        }
     }
 
     async fn with_noted_mirrors(&self, nodes: Vec<Member>) -> Vec<Member> {

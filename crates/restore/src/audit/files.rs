@@ -29,12 +29,18 @@ const NOTES: &[&str] = &[
     "contacts",
     "kedge-archive-conflict",
     "known",
+    "mirrors",
+    "notice-version",
+    "notices",
     "parent",
     "seen",
     "standing",
     "time-floor",
+    "uncompared",
     "verified",
 ];
+/// What the name of a recovery's notice in the archive begins with.
+const NOTICE: &str = "kedge-archive-ended-";
 /// The note that a node rewrites in place and never syncs.
 const HINT: &str = "tail";
 /// No piece is longer, so no more of one is read.
@@ -295,7 +301,7 @@ impl Files<'_> {
             .map_err(|error| Error::reading(self.source, Seqno(0), error))?
         {
             true => Ok(Verdict::Sound),
-            false if NOTES.contains(&name) || Ranges::is_name(name) => {
+            false if NOTES.contains(&name) || name.starts_with(NOTICE) || Ranges::is_name(name) => {
                 Err(self.damaged(name, Seqno(0), "it holds no note"))
             }
             false => Ok(Verdict::NotOurs),

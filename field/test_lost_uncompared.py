@@ -1,0 +1,133 @@
+"""A node that has the new certificate says that it holds nothing lost only once roots show that."""
+
+import shutil
+
+import pytest
+from operators import loss_after
+from rig import LONG, THREE, empty, expect, kedge, require, within
+from test_lost import lost
+from test_mirror_disasters import await_mirror, mirrored
+
+SPARES = ["spare1", "spare2", "spare3"]
+
+
+def give_the_certificate(service, name):
+    shutil.copy(service.identity, service.node(name) / "service.pem")
+    service.start(name)
+
+
+@pytest.mark.parametrize("returning", ["mirror1", "replica2"])
+def test_a_node_that_finds_nobody_to_ask_does_not_pass_for_empty(site, returning):
+    service, backup = mirrored(site), site.dir / "backup"
+    service.pay(300)
+    require(service.opens(LONG), "a node lags")
+    require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
+    after = service.seqno
+    service.pay(500)
+    require(service.opens(LONG), "a node lags")
+    service.kill()
+    moved = site.add_spares(service, SPARES)
+    moved.stop("spare1")
+    shutil.copytree(backup, moved.data("spare1"), dirs_exist_ok=True)
+    moved.start("spare1")
+    require((recovery := service.recover_as_advised()).ok, recovery)
+
+    give_the_certificate(service, returning)
+    data = service.data(returning)
+    is_said = within(LONG, lambda: lost(data)[0].names("give --after. Keep this disk"))
+    expect(is_said and not lost(data)[0].ok, "a failure that names --after", lost(data)[0])
+    done, listed = lost(data, "--after", after)
+    expect(done.ok and listed == 500, "the 500 payments", (listed, done))
+
+
+def roll_back_and_pay_more(site, service):
+    """The mirror alone has 500 payments. The replicas pay 750 others, and are then recovered."""
+    service.stop(*THREE)
+    for name in THREE:
+        shutil.copytree(service.data(name), site.dir / name)
+    service.start(*THREE)
+    service.pay(500, "lost")
+    await_mirror(service)
+    service.stop()
+    for name in THREE:
+        empty(service.data(name))
+        shutil.copytree(site.dir / name, service.data(name), dirs_exist_ok=True)
+    service.start(*THREE)
+    service.paid -= 500
+    service.pay(750, "new")
+
+
+def test_a_mirror_lists_what_a_rollback_took_although_the_link_ends_beyond_it(site):
+    service = mirrored(site)
+    service.pay(300)
+    roll_back_and_pay_more(site, service)
+    # The mirror then starts from a snapshot, and is fed nothing that its own log contradicts.
+    for name in THREE:
+        require(within(LONG, lambda name=name: service.status(name).get("snapshot_seqno")), name)
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    give_the_certificate(service, "mirror1")
+    data = service.data("mirror1")
+    expect(within(LONG, lambda: lost(data)[1] == 500), "the 500 payments", lost(data))
+    assert {row["reference"] for row in lost(data)[0].json["transactions"]} == {"lost"}
+    assert within(LONG, lambda: service.status("mirror1").get("alarms"))
+
+
+def test_nor_does_a_mirror_that_set_a_forked_log_aside_pass_for_empty(site):
+    service = mirrored(site, snapshot_every=200_000)
+    service.pay(300)
+    after = service.seqno
+    roll_back_and_pay_more(site, service)
+    service.start("mirror1")
+    data = service.data("mirror1")
+    require(within(LONG, lambda: list(data.glob("set-aside/*.segment.*"))), "nothing was set aside")
+    expect(not (done := lost(data)[0]).ok, "a failure", done)
+    rows = lost(data, "--after", after, "--nothing-kept")[0].json["transactions"]
+    assert sum(row.get("reference") == "lost" for row in rows) == 500
+
+
+@pytest.mark.parametrize("returning", ["mirror1", "replica3"])
+def test_a_log_from_two_abandoned_recoveries_on_is_lost(site, returning):
+    service, backup = mirrored(site), site.dir / "backup"
+    service.pay(300)
+    require(service.opens(LONG), "a node lags")
+    require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
+    founding = shutil.copy(service.identity, site.dir / "founding.pem")
+    for _ in range(2):
+        require((recovery := service.recover()).ok, recovery)
+        service.pay(100, "abandoned")
+        require(service.opens(LONG), "a node lags")
+    service.stop()
+    disk = shutil.move(service.data(returning), site.dir / "disk")
+    service.data(returning).mkdir()
+    service.names.remove("mirror1")
+    service.restore(backup)
+    require((recovery := service.recover_as_advised("--identity", founding)).ok, recovery)
+    service.stop(returning)
+    shutil.rmtree(service.data(returning))
+    shutil.move(disk, service.data(returning))
+
+    give_the_certificate(service, returning)
+    data = service.data(returning)
+    if returning == "mirror1":
+        expect(within(LONG, lambda: lost(data)[1] == 200), "the 200 payments", lost(data)[1:])
+        assert within(LONG, lambda: service.status(returning).get("alarms"))
+    else:
+        # A replica takes the certificate for a stale one, and so never loads that ledger.
+        expect(within(LONG, lambda: not lost(data)[0].ok), "a failure", "exit 0")
+        rows = lost(data, "--after", loss_after(recovery))[0].json["transactions"]
+        assert sum(row.get("reference") == "abandoned" for row in rows) == 200
+
+
+def test_a_mirror_that_only_lagged_has_lost_nothing(site):
+    service = mirrored(site)
+    service.pay(300)
+    await_mirror(service)
+    service.stop("mirror1")
+    service.pay(2500)
+    require((recovery := service.recover()).ok, recovery)
+    give_the_certificate(service, "mirror1")
+    await_mirror(service)
+    data = service.data("mirror1")
+    require(within(LONG, (data / "uncompared").exists), "it has noted nothing")
+    expect(within(LONG, lambda: lost(data)[0].ok), "it to compare its log", lost(data)[0])
+    assert lost(data)[1] == 0 and not service.status("mirror1")["alarms"]
