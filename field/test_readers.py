@@ -187,6 +187,8 @@ def test_a_head_that_is_not_read_gets_a_bare_431_and_applies_nothing(site, count
         reply = node.getresponse()
         assert (reply.status, reply.read(), reply.will_close) == (431, b"", True)
     except (ConnectionError, ssl.SSLEOFError):
-        pass  # A node that hangs up with part of the request unread resets the connection.
+        # A node that hangs up with part of the request unread resets the connection.
+        if length == 1:
+            raise
     assert service.balance() == 0
     assert service.ask("/v1/payments", request, seconds=LONG)[0] == 200
