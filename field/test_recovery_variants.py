@@ -129,3 +129,18 @@ def test_after_a_restart_the_spares_to_remove_are_those_of_the_log(site):
     dry_run = service.recover("--dry-run", "--disks-intact")
     require(dry_run.ok, dry_run)
     expect(dry_run.names("spare2: this spare gets no seat"), "its removal", dry_run.text)
+
+
+def test_no_following_is_promised_if_the_lost_part_turned_approvals_off(site):
+    service = site.service(**APPROVALS)
+    service.pay(100)
+    backup = service.back_up(site.dir / "backup")
+    change(service, "policy", "--banks-follow", "lossless")
+    change(service, "key", "require", 1)
+    service.pay(1)
+    settle(service)
+    service.restore(backup)
+    dry_run, plan = planned(service, "--accept-loss")
+    require(dry_run.ok and (recovery := service.recover("--approved", plan)).ok, dry_run)
+    said, done = dry_run.json["following"], recovery.json["following"]
+    expect(said == done == "by_hand", "no following, as the dry run said", (said, done))
