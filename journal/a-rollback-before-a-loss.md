@@ -20,7 +20,13 @@ Found by a model, testing the reads.
 | `history_diverged` for every lost cursor | every reader would need the operator after each accepted loss |
 
 **What is left.** With an accepted loss, the rollback is missed if the ledger's times do not show it: the clocks went back with the disks, or the
-recovery kept the older of the two histories and saw nothing of the other. To know its root at any `after`, a cursor would have to grow with the ledger.
+recovery kept the older of the two histories and saw nothing of the other.
+
+No cursor of a fixed size can close that. Take a ledger that was kept up to `after`, and two readers beyond it. One read that very history, and one
+read another that parted sooner. What either read beyond `after` is gone, so the service can check no root that covers it. It can tell them apart only by
+a hash that ends at or before `after`, and after the parting. Both lie anywhere, and the cursor is made before they are known, so it would need a root for
+every seqno. A few more, such as that of its term's first transaction, would narrow the gap; none was tried. The one answer that is always right is
+`history_diverged` for every lost cursor, which ends the promise that a reader is told where to go back to.
 
 **Cost.** Cursors are 16 characters longer, and each page reads one more time. A reader that lost payments to disks that were falsely attested
 must ask the operator for `after`.

@@ -13,7 +13,7 @@ say in their own entries what was run on processes.
 | The plan showed a new operator's key, and the ledger got the revoked one | the dry run believed the note of a replica that joined after the backup, and the minter did not | both go by one rule |
 | Payments stopped for good, with four sound replicas | a leader behind a partial cut counted a follower whose disk hung | such a node counts for no majority, and refuses a ping |
 
-The fourth has no test on processes. The simulation met it in one seed of 300, which passed with the fix.
+The simulation met the fourth in one seed of 300. Its test on processes is in `field/test_recovery_variants.py`.
 
 **What stays.** The first refusal says to stop the replica even if it holds the furthest history. The simulated operator puts
 a backup of it on a clean machine, and starts that with `--hold`. A report can say that banks will not follow, when a replica
