@@ -1,6 +1,7 @@
 """`kedge pay` when a run is cut short, or a payment comes a second time."""
 
 import json
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -139,6 +140,17 @@ def test_equal_payments_at_once_from_two_folders(site, service, desk, flags):
     expect_paid(service, 40)
     channels = service.ask("/v1/channels")[1]["channels"]
     expect(len(channels) <= 4, "a channel for each command that runs at once", channels)
+
+
+def test_equal_payments_at_once_under_two_keys_of_one_bank(site, service, desk):
+    service.operate("key", "add", "--bank", "bank", service.new_key("next"))
+    other = Desk(site, service, "other")
+    for ending in "pem", "key":
+        shutil.copy(service.office / f"next.{ending}", other.dir / f"bank.{ending}")
+    for _ in range(10):
+        runs = [each.start("pay", *ONE) for each in (desk, other) * 2]
+        require(all(run.outcome().ok for run in runs), "a payment failed")
+    expect_paid(service, 40)
 
 
 @pytest.mark.parametrize("flags", [(), ("--channel", "machine")])

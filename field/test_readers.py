@@ -8,7 +8,7 @@ from itertools import islice
 
 import pytest
 from bank_programs import APPROVALS, Desk, go_back_to, image_of
-from rig import LONG, expect, kedge, known_issue, require, within
+from rig import LONG, THREE, expect, kedge, known_issue, require, within
 
 from kedge import HistoryLost, Refused
 from kedge.client import CONDITIONAL
@@ -37,6 +37,19 @@ def test_an_auditor_who_reads_on_by_seqno_is_told_of_a_loss(site):
         *_, last = read_again = list(auditor.transactions(kept + 1, kinds="payments"))
         assert len(read_again) == 100
         assert list(auditor.transactions(last["seqno"] + 1, kinds="payments")) == []
+
+
+def test_a_long_poll_at_a_mirror_names_a_loss(site):
+    service = site.service(names=(*THREE, "mirror1"))
+    go_back_to(service, image_of(service, site.dir / "backup"))
+    shutil.copy(service.identity, service.node("mirror1") / "service.pem")
+    service.pay(5)
+    path = f"/v1/transactions?from={service.seqno + 1}&wait=0.2"
+    require(within(LONG, lambda: service.is_current("mirror1")), "the mirror does not follow")
+    with Desk(service, site.dir / "desk", ["mirror1"], "operator").client() as auditor:
+        assert auditor.call(path).json().get("losses")
+        with pytest.raises(HistoryLost):
+            auditor.page(service.seqno + 1, wait=0.2)
 
 
 def test_an_auditor_is_told_of_a_loss_whose_epoch_it_has_reconciled_before(site):

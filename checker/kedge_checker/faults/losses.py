@@ -168,7 +168,7 @@ def _must_follow(stage: Stage, teller: Teller, after: str) -> None:
 
 def _search(operator: Client, start: int, **only: Unpack[Filter]) -> list[Json]:
     """It keeps nothing that a loss could undo."""
-    identity = operator.status()["fingerprint"]
+    identity = operator.recoveries()[-1]["fingerprint"]
     return list(operator.transactions(start, reconciled=identity, **only))
 
 
