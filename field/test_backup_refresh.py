@@ -187,6 +187,27 @@ def test_a_good_snapshot_outlasts_the_replicas_rotten_one(site):
     assert drill.json["path"] == "snapshot"
 
 
+@pytest.mark.parametrize("name", ["year-end.snapshot", "2026.snapshot.keep"])
+def test_a_snapshot_that_was_renamed_keeps_its_pieces(site, name):
+    service, backup = site.service(snapshot_every=250), site.dir / "backup"
+    data = service.data("replica1")
+    service.pay(600)
+    require(within(LONG, lambda: len(list(data.glob("snapshots/*.snapshot"))) > 1), "too few")
+    require(refresh(service, backup).ok, "no backup")
+    newest = max(backup.glob("snapshots/*.snapshot"))
+    pinned = newest.rename(newest.with_name(name))
+    (backup / "snapshots/README").write_text("The renamed one is for the auditors.")
+    # Enough for a new base, so that later snapshots share none of its deltas.
+    service.pay(20_000)
+    require(service.opens(LONG), "a replica lags")
+    service.stop()
+    # The replica has thinned them all but its newest.
+    for older in sorted(data.glob("snapshots/*.snapshot"))[:-1]:
+        older.unlink()
+    require((done := kedge("backup", "--data", data, "--to", backup)).ok, done)
+    expect((done := kedge("verify", "--identity", service.identity, pinned)).ok, "it whole", done)
+
+
 @pytest.mark.parametrize("fate", ["rotted", "dropped"])
 def test_an_open_segment_stays_if_its_sealed_form_cannot_be_copied(site, fate):
     service, backup = site.service(), site.dir / "backup"

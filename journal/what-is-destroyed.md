@@ -1,7 +1,7 @@
 # Every place that destroys a file, or takes "unread" for "none"
 
 A model read each call that removes, renames, truncates or replaces a file of a ledger, and each `.ok()`, `let _` and `unwrap_or` in
-`restore`, `local::lost` and the offline commands. A second pass read the lines of those kinds that were added since, in every crate but the clients. Neither read the older ones of the recovery's machine. Paths are under `crates/`.
+`restore`, `local::lost` and the offline commands. Two more passes read the lines of those kinds that were added since, in every crate but the clients. Neither read the older ones of the recovery's machine. Paths are under `crates/`.
 
 ## Files
 
@@ -20,11 +20,12 @@ A model read each call that removes, renames, truncates or replaces a file of a 
 | `history/maintenance/snapshots.rs` | a lost branch's snapshot of the same seqno | Derived: that branch's segments have other names, and stay |
 | `history/maintenance/runs.rs` | a run of the same name | **Mended**, below |
 | `history/index`, `restore/sidecars.rs`, `ranges/` | indexes, sidecars, ranges | Derived |
-| `mirror/log.rs` | old files of the log | The archive holds them and no fork is suspected, or the bound of 1 GiB requires it. The rest is set aside |
+| `mirror/log.rs` | old files of the log | The archive holds them and no fork is suspected, or the bound of 1 GiB requires it. The rest is set aside. [Mended](lost-without-a-comparison.md) |
 | `mirror/pieces/cache.rs` | older snapshots | A newer one is synced first |
 | `restore/backup.rs`, `backup/guard.rs` | open segments | The backup's ledger holds them by root, or they are copied aside |
 | `restore/backup.rs` | a sealed segment that is cut or rotten | The replica's has the same root in its name, and its checksums are right |
 | `restore/backup/snapshots.rs` | snapshots | The replica has thinned them, and a later one of the same stretch stays. [Mended](refresh-without-a-comparison.md) |
+| the same | pieces | No snapshot that stays names them. **Mended**, below |
 | `restore/backup/recheck.rs` | a segment or piece that has rotted in the backup | The replica's has the same name, and its checksums or its hash are right |
 | `store/zeros.rs`, `local/lost/alarms.rs` | their own notes | Each is replaced whole, and no log goes with it |
 | `node/replica/notice.rs` | the archive's notices, and the node's own if they cannot be read | No transaction goes. A node that keeps a notice puts it back |
@@ -58,8 +59,20 @@ A model read each call that removes, renames, truncates or replaces a file of a 
 | `backup/guard.rs` | "cannot tell" | [Mended](refresh-without-a-comparison.md) |
 | `backup/opening.rs` | a short copy | [Mended](kept-openings.md) |
 | `local/lost.rs` | an earlier start of the loss, or "not exact" | `kedge lost` then exits 1 |
+| `mirror/reconcile.rs` | no question for the replicas | Reconciling meets the same error, raises an alarm, and leaves the log uncompared |
+| `furthest/earlier.rs` | that mirror's earlier log fills no gap | The gap is named |
 | `local/lost/listing.rs` | no known ancestors | **Mended**: the failure to list is an error |
 | `commands/offline/mod.rs` | the kept opening is not read | The command then refuses the certificate |
+
+## A renamed snapshot lost its pieces
+
+**Found by** a model reading the backup's code, and shown by another that looked for that report's test.
+
+**How it showed.** A backup's snapshot was kept as `2026.snapshot.keep`. A later refresh deleted its pieces, and it no longer verified.
+
+**Cause and fix.** Only names that end in `.snapshot` protected pieces. Now any file in the backup's `snapshots/` that reads as a snapshot does.
+
+**Test.** `test_a_snapshot_that_was_renamed_keeps_its_pieces`, in `field/test_backup_refresh.py`.
 
 ## The archive's runs were overwritten
 

@@ -129,17 +129,22 @@ impl Copier<'_> {
             let ends_stretch = newest.values().any(|cut| *cut == other.seqno);
             if is_thinned && !ends_stretch && other.name == snapshot::name(other.seqno) {
                 unwanted.extend([snapshot::sidecar_name(&other.name), other.name.clone()]);
+            }
+        }
+        let names =
+            |folder| listing(self.to, folder).map(|all| all.into_iter().map(|(name, _)| name));
+        // A snapshot may have been given any name, such as `….snapshot.keep`.
+        for name in names(SNAPSHOTS)? {
+            if kept.contains(&name) || unwanted.contains(&name) || name.ends_with(".endorsements") {
                 continue;
             }
-            match Ready::read(&other.name, self.to, &[self.to]) {
+            match Ready::read(&name, self.to, &[self.to]) {
                 Ok(stays) => needed.extend(stays.pieces.iter().map(|piece| piece.hash)),
                 Err(error) if error.is_not_found() => {}
                 Err(kedge_store::Error::Damaged { .. }) => {}
                 Err(error) => return Err(Error::storage(self.to, error)),
             }
         }
-        let names =
-            |folder| listing(self.to, folder).map(|all| all.into_iter().map(|(name, _)| name));
         self.remove(
             SNAPSHOTS,
             names(SNAPSHOTS)?.filter(|name| unwanted.contains(name)),
