@@ -5,6 +5,7 @@ They come after the ledger has been collected, so that their losses excuse nothi
 
 import contextlib
 import csv
+import functools
 from typing import Unpack
 
 from kedge import Client, NewAccount
@@ -114,6 +115,9 @@ def _lose_payments(stage: Stage, tellers: list[Teller]) -> None:
     loss.exactly_the_told_must_halt()
     for holder in replicas:
         _must_list(stage, holder, loss.paid)
+    for node in cluster.nodes:
+        if node not in victims:
+            stage.note("following", f"kedge lost on {node.name}", _listed(stage, node), [])
 
 
 class RealLoss:
@@ -185,15 +189,8 @@ def _must_halt(stage: Stage, teller: Teller, after: str, since: int) -> None:
 
 def _must_list(stage: Stage, holder: Node, lost: dict[str, int]) -> None:
     """A lost machine returns, finds out by itself what happened, and lists the lost payments."""
-    cluster, file = stage.cluster, stage.scratch / "lost.csv"
+    cluster, listed = stage.cluster, functools.partial(_listed, stage, holder)
     cluster.start([holder])
-
-    def listed(*flags: str) -> list[tuple[int, str]]:
-        file.unlink(missing_ok=True)
-        cluster.program.run("lost", "--data", holder.data, "--csv", file, *flags)
-        rows = csv.DictReader(file.read_text("utf-8-sig").splitlines()) if file.exists() else ()
-        return [(int(row["seqno"]), row["reference"]) for row in rows if row["reference"]]
-
     wait_for(f"{holder.name} to list what was lost", lambda: bool(listed()))
     due = {bank: (seqno, f"lost {bank}") for bank, seqno in lost.items()}
     stage.note("following", "kedge lost", listed(), sorted(due.values()))
@@ -201,6 +198,15 @@ def _must_list(stage: Stage, holder: Node, lost: dict[str, int]) -> None:
         stage.note("following", f"kedge lost for {bank}", listed("--bank", bank), [payment])
     stage.must_alarm(holder, "as the operators accepted", serves=False)
     cluster.kill([holder])
+
+
+def _listed(stage: Stage, node: Node, *flags: str) -> list[tuple[int, str]]:
+    """The seqno and reference of each payment that `kedge lost` lists."""
+    file = stage.scratch / "lost.csv"
+    file.unlink(missing_ok=True)
+    stage.cluster.program.run("lost", "--data", node.data, "--csv", file, *flags)
+    rows = csv.DictReader(file.read_text("utf-8-sig").splitlines()) if file.exists() else ()
+    return [(int(row["seqno"]), row["reference"]) for row in rows if row["reference"]]
 
 
 def pay_everywhere(stage: Stage, tellers: list[Teller], reference: str) -> int:
