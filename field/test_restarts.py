@@ -6,8 +6,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
-from outages import WATCH, expect_payments, leader_first, lose, repeat_until_done, replicas
-from rig import LONG, SAMPLE, expect, kedge, open_segment, require, within
+from outages import (
+    WATCH,
+    expect_payments,
+    leader_first,
+    lose,
+    repeat_until_done,
+    replicas,
+    takes_payments,
+)
+from rig import LONG, SAMPLE, expect, kedge, open_segment, require, sealed_ends, within
 
 LONE_SITES = dict(zip((*replicas(5), "spare1"), "aabbcd", strict=True))
 
@@ -240,5 +248,23 @@ def test_a_needed_site_catches_up_from_before_the_leaders_log(site, returning):
     service.kill(*staying)
     service.start(*replicas(5))
     require(says(service, service.leader(), "sites"), "no site is missed")
+    service.start(*returning)
+    expect_payments(service, *replicas(5))
+
+
+@pytest.mark.parametrize("returning", [("spare1", "spare2", "spare3"), ("replica6", "replica7")])
+def test_a_needed_site_catches_up_past_segments_that_a_disk_budget_has_dropped(site, returning):
+    (archive := site.dir / "archive").mkdir()
+    service = site.service(names=SAMPLE, sites_needed=3, archive=archive, disk_budget="150kB")
+    lose(service, *returning)
+    service.pay(110_000, "x" * 1000)  # More than a leader keeps in memory.
+
+    def have_dropped_the_first():
+        service.pay(250)
+        return all(min(sealed_ends(service.data(name)), default=0) > 3000 for name in replicas(5))
+
+    require(within(LONG, have_dropped_the_first), "no segment was dropped")
+    service.kill(*(name for name in list(SAMPLE)[5:] if name not in returning))
+    require(within(LONG, lambda: not takes_payments(service, "replica1")), "payments flow")
     service.start(*returning)
     expect_payments(service, *replicas(5))

@@ -12,9 +12,11 @@ task that applies entries. That task waits until an entry is in enough sites, an
 restore. Raft hears of the conflict only once it does, and so never asks for the snapshot. Applying without waiting was no
 choice: what the leader has applied is how the followers learn what is released.
 
-**What remains,** by reading. A leader gives up a sealed segment that it cannot read back through the same task. If the follower that
-needs that segment is also the missing site, they wait for each other until another site returns or the leader restarts.
+**Under a disk budget** it happened with no restart. A model reproduced that from this entry: once the site was 96 MiB behind, the leader
+could not read the segments that it had dropped, and Raft asked for the snapshot with no conflict. A leader that is short of sites now sends such a node to
+restore, and then hands over, since only a new term makes Raft look at that node afresh. Two other ways were weighed. To report the node's new end to
+Raft breaks the library's assertions, and would count unanswered messages as answered. To reload the leader leaves it cleared with an old state, or else suspect.
 
-**Cost.** One more round trip for each conflict, which is when a follower is first probed or has lost entries.
+**Cost.** One more round trip for each conflict, which is when a follower is first probed or has lost entries. Under a budget, an election.
 
-**Test.** `test_a_needed_site_catches_up_from_before_the_leaders_log`, in `field/test_restarts.py`.
+**Tests.** The two `test_a_needed_site_catches_up` ones in `field/test_restarts.py`.

@@ -42,6 +42,8 @@ pub struct RaftLog {
     last_vote: Arc<Mutex<Option<Cast>>>,
     /// A sealed segment that a follower needs and that cannot be read, until Raft has given it up.
     pub unreadable: watch::Sender<Option<OwnSegment>>,
+    /// The last entry of the newest such segment, given up or not.
+    pub last_unreadable: Arc<Mutex<Option<Index>>>,
     host: Arc<Host>,
     identity: Fingerprint,
     /// The sealed segment that this reader is working through.
@@ -69,6 +71,7 @@ impl RaftLog {
             vote: Arc::new(Mutex::new(vote)),
             last_vote: Arc::default(),
             unreadable: watch::Sender::new(None),
+            last_unreadable: Arc::default(),
             host,
             identity,
             reread: Arc::default(),
@@ -126,6 +129,8 @@ impl RaftLog {
             let disk = self.host.setup.disk.clone();
             let read = offload(move || segment.read(&*disk)).await;
             self.reread = Arc::new(read.inspect_err(|_| {
+                let mut last = self.last_unreadable.lock();
+                *last = Some(segment.last).max(*last);
                 self.unreadable
                     .send_modify(|first| _ = first.get_or_insert(segment));
             })?);

@@ -37,6 +37,7 @@ mod spare;
 mod stamps;
 mod standby;
 mod start;
+mod stranded;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};

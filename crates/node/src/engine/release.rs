@@ -71,9 +71,12 @@ impl Led {
         term == self.copies.term()
     }
 
-    fn is_answering(&self, id: &ReplicaId) -> bool {
+    fn is_heard(&self, id: &ReplicaId) -> bool {
         (self.answers.get(id)).is_some_and(|(_, when)| when.elapsed() < SITE_SILENCE)
-            && !self.is_stuck(id)
+    }
+
+    fn is_answering(&self, id: &ReplicaId) -> bool {
+        self.is_heard(id) && !self.is_stuck(id)
     }
 
     fn is_stuck(&self, id: &ReplicaId) -> bool {
@@ -242,6 +245,11 @@ impl Release {
     pub fn lacks_disks(&self, quorum: &Quorum) -> bool {
         let led = self.led.lock();
         !quorum.may_commit(|id| *id == self.own || led.is_answering(id))
+    }
+
+    /// Whether `node` has answered lately, even if it stores nothing.
+    pub fn is_heard(&self, node: &ReplicaId) -> bool {
+        self.led.lock().is_heard(node)
     }
 
     /// Whether `node` is this leader, or has answered lately with a disk that does not hang.
