@@ -54,3 +54,15 @@ Parsing 250 lines at a time in place of 10,000 takes 3.5 µs a line in place of 
 
 **Fuzzing the clients' files** found nothing in Rust, where `serde` checks every type. The Python client took any JSON for
 its state, and crashed later in 21 different ways. It now checks each field, and begins afresh as the Rust client does.
+
+## The whole timetable on one machine
+
+The timetable had never passed whole, and read only a tenth of history. `checker/check one-machine` now plays it with a network namespace and a
+loop device for each machine, and reads all of history from every replica. One machine cannot keep to the clock, so the clock stands still
+while an act runs over. The version for separate machines is unchanged.
+
+| run | result | cause |
+| --- | --- | --- |
+| 1 | failed | The rig: a machine booted faster than the office could see it go. A boot now takes 4 s. |
+| 2, on 78759d8 | only `safeguards` failed | The product: [an empty mirror cast doubt on the operator's key](mirror-turned-the-key-away.md). |
+| 3, on a829793 | all 22 checks that it can make held | |

@@ -53,3 +53,18 @@ In three more runs the replicas served after 0.9 to 1.0 s under both. An import 
 
 These runs have no archive either, so they do not show a lossless recovery's search of it, or the notice. A model, testing the clients,
 found once that a page by cursor takes 2.3 to 3.8 times the processor time, since its root is now proved.
+
+## With the pledge synced
+
+The same method, on 12d30be. Each batch of the log now waits for a second sync.
+
+| | 0.3.0 | with the fixes |
+| --- | --- | --- |
+| p50 at 30,000 a second, ms | 6.3, 5.6, 6.1 | 6.9, 7.5, 7.4 |
+| p99, ms | 21.1, 13.8, 15.3 | 13.6, 18.0, 17.2 |
+| peak, million a second | 1.11, 1.35, 1.15 | 1.18, 1.15, 1.12 |
+| the largest replica at that peak, MiB | 591, 546, 624 | 653, 738, 847 |
+| an old page: p50, ms | 2.8, 2.8, 3.6 | 4.1, 4.9, 4.9 |
+
+The median payment takes 0.6 to 1.9 ms longer, in every pair, and the runs took 6% more processor time. A disk that syncs more slowly than
+this one pays more.
