@@ -7,11 +7,10 @@
 | The only node of a needed site was restarted cleanly while another site was down, and stayed out. | It had no witness that it was not fenced. | It leaves a token, as a replica does that the majority depends on. A spare may too. A fence voids the token. |
 | With three of seven down, a second clean restart before `open` closed the service. | The first token was spent, and only a cleared replica left one. | One that the same leader has vouched for leaves another. One that was stopped while it showed its token shows it again first. |
 | The leader was the third of seven to fail, and a fourth was restarted cleanly just then. | It stopped before the election, so nobody took its token and nobody could be elected. | A stop waits, for up to 5 s, while an election can be won. |
-| A node that was refused for want of a witness asked again without end, and each time added a block that could not be released. | The leader committed the barrier before it looked for the witness. | With too few sites it looks first. |
 | A voter was down while all the others were replaced, and never rejoined. | It called machines that were gone, and turned the new ones away. | A replica shows the rosters to a member that does not answer it, which so learns whom to call. They reach back four recoveries, which it may have missed too. Waiting to be turned away failed now and then, and always if the old machines were dark. We did not push the grant: a removed replica can sign one. |
 | Replicas that all restarted with too few sites could not lower `sites_needed`. | Nothing was applied, so none was cleared, and only a cleared one took a request. | A leader with a majority and too few sites takes the change that would end that. The sequencer checks the key against its committed log, as always. |
 
-**Cost.** A stop of a lone site's node waits up to 0.3 s for the leader. An image of its whole machine that is made during such a stop
+**Cost.** Every clean stop first asks the leader whether it still leads. A stop of a lone site's node waits up to 0.3 s for the leader. An image of its whole machine that is made during such a stop
 holds the token, and would undo a later fence, as any image of it did in 0.3.0.
 
 **Tests.** `field/test_restarts.py`, `field/test_lowering_sites.py`, `stories/planned_stops.rs`, `model/lone_sites.rs` and `model/main.rs`.
