@@ -173,12 +173,8 @@ def test_a_cursor_at_the_end_of_a_lost_segment_reads_on(site):
     service = site.service(names=ONE)
     _, lost, _, _ = (post(service, [payment("A", "B")] * 1000) for _ in range(4))
     data = service.data("replica1")
-
-    def starts_without_it():
-        saved = service.status("replica1").get("snapshot_seqno") or 0
-        return saved > lost and lost in sealed_ends(data)
-
-    require(within(LONG, starts_without_it), "no later snapshot")
+    pay_until_saved(service, lost)
+    require(within(LONG, lambda: lost in sealed_ends(data)), "no segment ends there")
     cursor = service.ask(f"/v1/transactions?from={lost}&limit=1", seconds=LONG)[1]["cursor"]
     service.stop()
     next(data.glob(f"ledger/*-{lost:020}-*")).unlink()
