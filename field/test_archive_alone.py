@@ -69,7 +69,7 @@ def test_rot_in_an_archived_segment_is_soon_mended_or_said(site):
     flip(segment, segment.stat().st_size // 2)
 
     def is_mended_or_said():
-        return not service.is_archived() or service.offline("audit", archive).ok
+        return service.status("replica1").get("unarchived") or service.offline("audit", archive).ok
 
     is_honest = within(PROMISED, is_mended_or_said)
     expect(is_honest, "a whole archive, or `unarchived` above 0", "neither")

@@ -68,3 +68,13 @@ The same method, on 12d30be. Each batch of the log now waits for a second sync.
 
 The median payment takes 0.6 to 1.9 ms longer, in every pair, and the runs took 6% more processor time. A disk that syncs more slowly than
 this one pays more.
+
+A recovery, on 7195073:
+
+| seconds | 0.3.0 | with the fixes |
+| --- | --- | --- |
+| recovery under load | 1.49, 1.41, 1.37 | 1.32, 1.46, 1.45 |
+| cold reopen of 1 GB, to the first payment | 0.55, 0.43, 0.41 | 0.54, 0.77, 0.48 |
+| the same, until all are open | 0.79, 0.69, 0.64 | 1.26, 1.49, 1.47 |
+
+The last row is the wait for the archive, as above. These runs have no mirrors, so they do not show the merge that fills a hole.

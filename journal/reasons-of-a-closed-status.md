@@ -10,7 +10,7 @@
 | "or lower the number" of sites | the leader had no majority, so that could not commit | that only beside a majority |
 | "waiting for a leader to vouch for it", for good | it was cut off from the leader alone | which replicas do not answer |
 
-A tester also saw that each call of a node that lacked a witness made a block, which could not be released: about fifteen a second,
+A model also saw that each call of a node that lacked a witness made a block, which could not be released: about fifteen a second,
 and 9 MB of the leader's memory in 75 s. A leader that is short of sites now looks for the witness first.
 
 **Tests.** `field/test_restarts.py`.

@@ -13,6 +13,6 @@ replica, or every replica and spare, and kills each recovery after each of its f
 
 The cases of ransomware fail on 0.3.0. Writing the test found [a mirror that was taken for dead](mirror-turned-the-key-away.md).
 
-A second reader found that the first version did not look for the payment in flight, and never made a bank halt. Both are checked now.
+A model that reviewed it found that the first version did not look for the payment in flight, and never made a bank halt. Both are checked now.
 
 **Not covered.** The nodes are processes on loopback, so the steps with `scp` and systemd are done by copying and starting.

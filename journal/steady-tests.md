@@ -61,7 +61,7 @@ one passes. What it requires is unchanged.
 
 ## Tests that had become weaker
 
-A second reader compared each changed test with what it replaced, and found six that required less. They are as strict again:
+A model that had written none of them compared each changed test with what it replaced, and found six that required less. They are as strict again:
 
 - Rot in an archived segment must be mended or said within the promised 15 s. The 10 s of the test that showed the bug was the interval of the listing that finds it.
 - Two waits had grown to the rig's long limit, and one input of a rerun was no longer tried.
