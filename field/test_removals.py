@@ -175,6 +175,16 @@ def test_a_replica_keeps_its_vote_through_a_restart_while_its_replacement_is_awa
     assert within(LONG, lambda: "replica4" in service.status("replica1").get("voters", []))
 
 
+def test_a_dead_replica_is_removed_although_a_newcomer_is_awaited(site):
+    service = site.service(names=replicas(5))
+    lose(service, "replica5")
+    newcomer = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
+    changes = [{"add_replica": newcomer}, {"remove_replica": {"name": "replica5"}}]
+    require(service.ask("/v1/directory", {"changes": changes}, "operator", LONG)[0] == 200, "no")
+    has_left = within(LONG, lambda: len(service.status("replica1").get("voters", [])) == 4)
+    expect(has_left, "four voters", service.status("replica1").get("voters"))
+
+
 @pytest.mark.parametrize("returns", [True, False])
 def test_a_removal_does_not_succeed_while_only_a_silent_replica_has_some_history(site, returns):
     service = site.service(snapshot_every=250)
@@ -252,12 +262,18 @@ def test_one_request_replaces_the_only_replica_of_a_site_that_is_needed(site):
     service = site.service(names=dict(zip(THREE, "abc", strict=True)), sites_needed=3)
     service.sites["replica4"] = "c"
     service.prepare("replica4")
-    service.start("replica4")
     plan, operator = site.dir / "plan.json", service.office / "operator"
     words = ("replica", "replace", "replica3", "replica4")
     service.operate(*words, "--plan", plan)
     approval = kedge("approve", plan, "--cert", f"{operator}.pem", "--key", f"{operator}.key")
     require(approval.ok, f"approve: {approval}")
+    prepared = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
+    newcomer = next(node for node in prepared if node["name"] == "replica4")
+    sited = {"site": {"name": "replica4", "site": "c"}}
+    changes = [{"add_replica": newcomer}, sited, {"remove_replica": {"name": "replica3"}}]
+    early = service.ask("/v1/directory", {"changes": changes}, "operator")
+    expect("payments would stop" in str(early), "a refusal while the newcomer is down", early)
+    service.start("replica4")
     replaced = kedge(*words, "--approved", plan, "--dir", service.office)
     expect(replaced.ok, "the replacement", replaced)
     service.pay(1)

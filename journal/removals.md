@@ -21,9 +21,9 @@ A model that attacked these fixes found more:
 | how it showed | cause | fix |
 | --- | --- | --- |
 | Old replicas were paused for 4 s during a move. `replica remove` succeeded, they were retired, and no earlier payment could be read. | A leaver that missed one roll was taken for dead, and the command looked only at the voters. | It still loses its vote, since a dead one must. The status names it as `leaving` until its history is handed over, and the command waits for that, or fails. |
-| The old replica was restarted while its replacement was awaited, and three voters became two. | The same roll. | A silent leaver stays until some newcomer takes a seat. |
+| The old replica was restarted while its replacement was awaited, and three voters became two. | The same roll. | While a newcomer is awaited, a leaver stays until it has been silent for 15 s. At first it stayed for good, and another model found that no dead replica could then be removed. A longer restart still costs its vote. |
 | Two removals at once both passed. | Each replica checked before it passed the request on. | The leader checks, one at a time, against the end of its log. |
-| Removing a needed site's last working node stopped payments. | The check counted only disks. | It counts the sites that answer a fresh heartbeat too, also for a spare. |
+| Removing a needed site's last working node stopped payments. | The check counted only disks. | It counts the sites that answer a fresh heartbeat too, also for a spare. A node that the same request adds counts only if it runs. |
 | `replica replace`, with a new replica that voted already, skipped the check. | It was always forced. | It is forced only with `--force`. |
 
 The check looks at the directory again after its roll, since a forced removal may overtake it; and at the voters too, since a replica

@@ -25,6 +25,7 @@ use super::sequencer::Proposal;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
+const RESTART_TIME: Duration = Duration::from_secs(15);
 
 pub async fn run(engine: Arc<Engine>) {
     let mut handover = Handover::default();
@@ -88,8 +89,10 @@ async fn next_change(
     // its history is handed over. It erases its keys as it goes, and the newcomer may never join.
     let leavers = working_leavers(engine, now, &next).await;
     let staying = Vec::from_iter(next.iter().map(|id| wanted[id]));
-    // One that is silent may only be restarting, so it too stays unless some newcomer takes a seat.
-    let may_leave_early = leavers.is_empty() && (!next.is_subset(voters) || next == *voters);
+    // One that has only just fallen silent may be restarting, and stays too.
+    let is_gone = |id| engine.core.log.release.silence_of(id) > RESTART_TIME;
+    let may_leave_early =
+        leavers.is_empty() && (!next.is_subset(voters) || voters.difference(&next).all(is_gone));
     if next.len() < wanted.len() && !may_leave_early
         || handover.done_by(engine, &leavers, &staying).await != leavers
     {

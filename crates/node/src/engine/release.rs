@@ -252,6 +252,12 @@ impl Release {
         self.led.lock().is_heard(node)
     }
 
+    /// For how long `node` has not answered this leader.
+    pub fn silence_of(&self, node: &ReplicaId) -> Duration {
+        let led = self.led.lock();
+        (led.answers.get(node).map_or(led.began, |(_, when)| *when)).elapsed()
+    }
+
     /// Whether `node` is this leader, or has answered lately with a disk that does not hang.
     pub fn is_answering(&self, node: &ReplicaId) -> bool {
         *node == self.own || self.led.lock().is_answering(node)

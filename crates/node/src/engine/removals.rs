@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use kedge_books::{Change, Directory, Precondition, Reply, Request};
-use kedge_protocol::{Acknowledgement, Refusal, Removals};
+use kedge_books::{Change, Directory, Member, Precondition, Reply, Request};
+use kedge_protocol::{Acknowledgement, CallRoll, Refusal, Removals, Request as _};
 use kedge_rules::quorum::Quorum;
 use kedge_rules::removal;
 use kedge_rules::sites::Sites;
@@ -82,15 +82,21 @@ impl Engine {
         self.check_disks(listed, &after).await
     }
 
-    /// A node that is added counts, since it is fed at once.
+    /// A node that is added counts if it runs, since it is fed at once.
     async fn check_sites(&self, listed: &Directory, after: &Directory) -> Result<(), String> {
         let (now, next) = (Sites::of(listed), Sites::of(after));
-        let is_new = |id: &ReplicaId| now.mates(*id).is_none();
-        let works = |id: &ReplicaId| is_new(id) || self.core.log.release.is_answering(id);
         // The executor refuses to leave too few sites on the list.
         if next.needed() <= 1 || !next.suffice(|_| true) {
             return Ok(());
         }
+        let mut added = by_id(after.log_holders());
+        added.retain(|id, _| now.mates(*id).is_none());
+        let mut run = join_all(added.values().map(|node| self.is_running(node)))
+            .await
+            .into_iter();
+        added.retain(|_, _| run.next() == Some(true));
+        let is_new = |id: &ReplicaId| added.contains_key(id);
+        let works = |id: &ReplicaId| is_new(id) || self.core.log.release.is_answering(id);
         let answered = self.until_answered(|_, has| next.suffice(|id| is_new(id) || has(id)));
         let _ = timeout(ANSWER_TIMEOUT, answered).await;
         if next.suffice(works) || !now.suffice(works) {
@@ -103,6 +109,16 @@ impl Engine {
             next.needed(),
             Vec::from_iter(next.with(works)).join(", ")
         ))
+    }
+
+    /// One that is not listed yet may turn this replica away, which shows as much.
+    async fn is_running(&self, node: &Member) -> bool {
+        let (connection, call) = (
+            self.core.host.connection(node),
+            CallRoll.under(self.core.identity),
+        );
+        let answer = connection.ask(&call, ANSWER_TIMEOUT).await;
+        !answer.is_err_and(|why| why.is_silence())
     }
 
     /// A replica that is added counts, since none leaves before that one votes.
