@@ -4,6 +4,7 @@ from contextlib import closing, suppress
 from http.client import HTTPException
 from itertools import cycle
 from json import dumps
+from signal import SIGSTOP
 from subprocess import DEVNULL, Popen
 
 from rig import LONG, empty, expect, program, require, within
@@ -70,3 +71,19 @@ def begin_recovery(site, service, *flags):
     command = site.enter_context(Popen(words, stdin=DEVNULL))
     site.callback(command.kill)
     return command
+
+
+def pay_while_pausing(service, leader, others, payments):
+    """Leaves `payments` uncommitted in the log of `leader`, which soon misses the paused `others`.
+
+    So the handshake and the body are done with before the signal.
+    """
+    body = dumps({"channel": "x", "sequence": 1, "payments": payments}).encode()
+    with closing(service.connect(leader, timeout=LONG)) as node:
+        node.request("GET", "/v1/status")
+        node.getresponse().read()
+        node.sock.settimeout(5)
+        service.signal(SIGSTOP, *others)
+        node.request("POST", "/v1/payments", body)
+        with suppress(OSError, HTTPException):
+            node.getresponse().read()

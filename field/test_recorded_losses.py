@@ -23,6 +23,7 @@ from operators import (
     take_images,
     warnings,
 )
+from outages import pay_while_pausing
 from rig import LONG, THREE, empty, expect, require, within
 
 
@@ -37,9 +38,8 @@ def test_loss_begins_before_a_deposed_leaders_tail(site):
     settle(service)
     shared, leader = service.seqno, service.leader()
     others = [name for name in FIVE if name != leader]
-    service.signal(signal.SIGSTOP, *others)
     payments = [{"from": "A", "to": "B", "amount": 7, "currency": "EUR"}] * 300
-    service.call(leader, "/v1/payments", {"channel": "x", "sequence": 1, "payments": payments})
+    pay_while_pausing(service, leader, others, payments)
     service.kill()
     service.start(*others)
     service.pay(200)

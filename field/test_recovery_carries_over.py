@@ -19,7 +19,7 @@ from operators import (
     settle,
     warnings,
 )
-from outages import leader_first, lose_disks, repeat_until_done, takes_payments
+from outages import WATCH, leader_first, lose_disks, repeat_until_done, takes_payments
 from rig import LONG, THREE, expect, kedge, known_issue, require, within
 from test_final_times import balance_at, stamp
 from test_mirror_disasters import (
@@ -184,6 +184,6 @@ def test_a_mirrors_log_of_an_earlier_identity_fills_a_hole(site, since):
     recovery = service.recover_as_advised()
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
     expect("history_incomplete" not in warnings(recovery), "no hole", recovery.json["warnings"])
-    readable = service.payments_from(1, LONG)
+    readable = service.payments_from(1, WATCH)
     expect(readable == (service.paid, 200), "all of the history", readable)
     assert within(LONG, lambda: service.offline("audit", service.data(THREE[1])).ok)

@@ -1,7 +1,6 @@
 """Rules of a recovery that other tests show on one path, on the paths beside it."""
 
 import shutil
-import signal
 
 import pytest
 from bank_programs import go_back_to, image_of
@@ -20,7 +19,7 @@ from operators import (
     rotate_operator,
     settle,
 )
-from outages import leader_first, lose_disks
+from outages import leader_first, lose_disks, pay_while_pausing
 from rig import LONG, SAMPLE, THREE, expect, kedge, open_segment, require, within
 
 TWO_OPERATORS = {"operators": 3, "operators_needed": 2}
@@ -31,9 +30,8 @@ def test_a_deposed_leaders_tail_on_a_follower_dates_no_plan_or_page_too_late(sit
     service.pay(100)
     settle(service)
     (leader, follower, *others), shared = leader_first(service), service.seqno
-    service.signal(signal.SIGSTOP, *others)
     tail = [{"from": "A", "to": "B", "amount": 7, "currency": "EUR", "reference": "tail"}] * 300
-    service.call(leader, "/v1/payments", {"channel": "x", "sequence": 1, "payments": tail})
+    pay_while_pausing(service, leader, others, tail)
     log = open_segment(service.data(follower))
     require(within(LONG, lambda: log.read_bytes().count(b"tail") >= 300), "it took no tail")
     service.kill()
