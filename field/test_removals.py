@@ -155,6 +155,12 @@ def test_two_removals_at_once_are_judged_one_after_the_other(site):
     mend_disks(service, *service.names)
     listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["replicas"]
     expect(len(listed) >= 5, "one removal at most", statuses)
+    # On a busy machine both calls may have timed out. Repeated in turn, just one succeeds.
+    for name in others[:2]:
+        changes = {"changes": [{"remove_replica": {"name": name}}]}
+        service.ask("/v1/directory", changes, "operator", LONG)
+    listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["replicas"]
+    assert len(listed) == 5
 
 
 def test_a_replica_keeps_its_vote_through_a_restart_while_its_replacement_is_awaited(site):

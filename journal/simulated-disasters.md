@@ -41,4 +41,5 @@ taken for root's word. The tests in `field/` are what hold those.
 held back then arrived before any election, so its tail was committed, and 150 seeds passed without the fix. Only putting the fault back showed that.
 
 **A wrong judge.** One seed in 500 failed after a machine that the operator had started with `--hold` lost power. The simulation started it
-again without, so the same command rightly refused, before any fence, and named that step. The operator now takes it, and the service must then open.
+again without, so the last run rightly refused before its own fence, and named that step; an earlier run had got as far as sending its fence. In
+just that case the operator now starts the machine on hold and makes a new plan, which must open the service. That the old plan would then do is not checked.

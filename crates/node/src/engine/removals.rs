@@ -10,7 +10,7 @@ use kedge_rules::quorum::Quorum;
 use kedge_rules::removal;
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 use tokio::time::timeout;
 
 use super::Engine;
@@ -111,14 +111,14 @@ impl Engine {
         ))
     }
 
-    /// One that is not listed yet may turn this replica away, which shows as much.
+    /// One that is not listed yet may hang up on this replica, but only after it has proved its key.
     async fn is_running(&self, node: &Member) -> bool {
         let (connection, call) = (
             self.core.host.connection(node),
             CallRoll.under(self.core.identity),
         );
         let answer = connection.ask(&call, ANSWER_TIMEOUT).await;
-        !answer.is_err_and(|why| why.is_silence())
+        !answer.is_err_and(|why| why.is(Code::Unreachable))
     }
 
     /// A replica that is added counts, since none leaves before that one votes.
