@@ -51,6 +51,18 @@ def test_the_only_replica_leaves_once_its_replacement_has_the_history(site):
     assert service.payments_from(1, LONG)[0] >= 2000
 
 
+@known_issue(
+    "replacing the only replica by a listed spare ends in outcome_unknown, though it is done"
+)
+def test_a_spare_replaces_the_only_replica(site):
+    service = site.service(names=THREE[:1])
+    service.prepare("replica2")
+    service.start("replica2")
+    service.operate("spare", "add", "replica2")
+    words = ("replica", "replace", "replica1", "replica2", "--timeout", 10)
+    expect((done := kedge(*words, "--dir", service.office)).ok, "success", done)
+
+
 def test_the_last_replica_cannot_be_removed(site):
     service = site.service()
     changes = [{"remove_replica": {"name": name}} for name in THREE]
@@ -119,7 +131,7 @@ UNCHECKED = known_issue("a leader of release 0.3.0 checks no removal")
 def test_a_removal_is_checked_during_an_upgrade(site, old):
     with release("0.3.0"):
         service = site.service(names=replicas(5))
-    leader, asked, dead, removed, _ = leader_first(service)
+    leader, asked, *_ = leader_first(service)
     for name in set(service.names) - {leader if old == "the leader" else asked}:
         service.stop(name)
         service.start(name)
@@ -129,6 +141,8 @@ def test_a_removal_is_checked_during_an_upgrade(site, old):
             service.stop(asked)
             service.start(asked)
         require(service.opens(LONG), f"{asked} did not come back")
+    # Neither leads, so that no election follows.
+    dead, removed = [name for name in leader_first(service)[1:] if name != asked][:2]
     lose(service, dead)
     changes = {"changes": [{"remove_replica": {"name": removed}}]}
     status, reply = service.call(asked, "/v1/directory", changes, "operator")

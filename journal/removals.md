@@ -30,6 +30,9 @@ The check looks at the directory again after its roll, since a forced removal ma
 could be got out by calling its replacement off. A leader of release 0.3.0 makes no check, and that test is expected to fail. A follower of that
 release does not pass on whether a removal is forced, so the leader has its caller try another node.
 
+**Not mended,** for want of time. Replacing the only replica by a listed spare is done, but the command goes on calling the old one, which has exited,
+and ends in `outcome_unknown`. Its test is expected to fail.
+
 **Cost.** A removal waits a second for each roll that a dark replica misses, and a refusal takes three. A replacement returns later where few replicas stay. Where history has a hole, removing a dead
 replica takes 30 s and ends in `history_incomplete`. A forwarded request is two bytes longer. A removed machine that never answers is called every five seconds
 until the next recovery.
