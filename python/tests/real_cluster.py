@@ -51,9 +51,9 @@ class Cluster:
             node["url"] for node in json.loads((self.home / "cluster.json").read_text())["nodes"]
         ]
 
-    def client(self, name):
+    def client(self, name, **more):
         keys = {"certificate": self.home / f"{name}.pem", "key": self.home / f"{name}.key"}
-        return Client(self.urls(), identity=self.identity, **keys)
+        return Client(self.urls(), identity=self.identity, **keys, **more)
 
     def curl(self, path, *options):
         bank = ["--cert", self.home / "banks/bank01.pem", "--key", self.home / "banks/bank01.key"]

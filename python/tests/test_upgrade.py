@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from kedge import Outcome, Payment
+from kedge import Outcome, Payment, Unavailable
 from kedge.verifier import Anchor, verify_receipt
 from real_cluster import Cluster, check_with_public_libraries
 
@@ -62,6 +62,10 @@ def upgraded(program, tmp_path_factory):
     try:
         old.do("up", "--replicas", "3", "--banks", "2")
         outcomes = [Outcome(as_released_bank(old, FIRST_DAY), "settled")]
+        # Its replicas cannot be told from the thief of a mirror's key.
+        refusal = pytest.raises(Unavailable, match="not upgraded yet")
+        with old.client("banks/bank01", patience=0) as bank, refusal:
+            bank.account("A")
         old.do("down")
         new.do("up")
         with new.client("banks/bank01") as bank:
