@@ -81,6 +81,40 @@ def test_nor_does_a_mirror_that_set_a_forked_log_aside_pass_for_empty(site):
     data = service.data("mirror1")
     require(within(LONG, lambda: list(data.glob("set-aside/*.segment.*"))), "nothing was set aside")
     expect(not (done := lost(data)[0]).ok, "a failure", done)
+    await_mirror(service)
+    rows = lost(data, "--after", after, "--nothing-kept")[0].json["transactions"]
+    assert sum(row.get("reference") == "lost" for row in rows) == 500
+    living = {row["verdict"] for row in rows if row.get("reference") == "new"}
+    expect("lost" not in living, "no living payment to be called lost", living)
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_a_mirror_that_comes_back_from_a_snapshot_sets_aside_what_a_rollback_took(
+    site, is_recovered
+):
+    service = mirrored(site)
+    service.pay(300)
+    after, data = service.seqno, service.data("mirror1")
+    roll_back_and_pay_more(site, service)
+
+    def has_snapshots():
+        service.pay(1000, "new")
+        return all((service.status(name).get("snapshot_seqno") or 0) > 2500 for name in THREE)
+
+    require(within(LONG, has_snapshots), "no snapshot")
+    service.start("mirror1")
+    if is_recovered:
+        # It stops before its first comparison, unless the machine is busy.
+        await_mirror(service)
+        service.stop("mirror1")
+        require((recovery := service.recover_as_advised()).ok, recovery)
+        give_the_certificate(service, "mirror1")
+    else:
+        alarms = within(LONG, lambda: service.status("mirror1").get("alarms"))
+        expect("rolled back" in str(alarms), "an alarm", alarms)
+    is_said = within(LONG, lambda: lost(data)[0].names("forked"))
+    expect(is_said and not lost(data)[0].ok, "a failure", lost(data)[0])
+    require(within(LONG, lambda: list(data.glob("set-aside/*.segment.*"))), "nothing was set aside")
     rows = lost(data, "--after", after, "--nothing-kept")[0].json["transactions"]
     assert sum(row.get("reference") == "lost" for row in rows) == 500
 

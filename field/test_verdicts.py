@@ -92,8 +92,10 @@ def test_an_audit_since_a_seqno_beyond_the_end_says_so(site):
     service = site.service(names=ONE, snapshot_every=500)
     service.pay(750)
     backup = back_up(service, site.dir / "backup")
-    done = kedge("audit", "--data", backup, "--identity", service.identity, "--since", 9000)
-    expect(done.names("history_incomplete") and done.names(9000), "a warning", done.text)
+    end = service.offline("audit", backup).json["seqno"]
+    for since in end, end + 1:
+        done = kedge("audit", "--data", backup, "--identity", service.identity, "--since", since)
+        expect(done.names("history_incomplete") == (since > end), "a warning beyond it", done.text)
 
 
 @pytest.mark.parametrize("name", ["notices", "mirrors", "kedge-archive-ended-00"])

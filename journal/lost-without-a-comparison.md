@@ -12,11 +12,15 @@ listed none of them, and exited 0.
 | It had moved a forked log aside | That has no note of a branch, since nobody knows where it parted | `set-aside/forked` makes the command exit 1 |
 | The operators had gone back behind two recoveries. The mirror then **deleted** the payments as archived | An abandoned identity was known only by a link of the same epoch | A log of a later epoch counts too, unless it descends from the newest link |
 
+A model that attacked this found two more. The advice for a forked mirror named `--nothing-kept`, which then called the living payments on
+that disk `lost` too; there every row is now `may_be_kept`. And with no recovery at all, a mirror that came back from a snapshot never looked at
+what lay before its gap, and deleted it as archived. Before it deletes anything after a start, it now asks about the end of each such stretch.
+
 **What remains.** A replica with a log from behind two abandoned recoveries takes the new certificate for a stale one. It compares
 nothing, so the command needs `--after` there. If the new history has a hole where a mirror's log ends, the mirror goes by the links after
 five tries, and the command goes on exiting 1.
 
-**Cost.** Two small synced notes on a node that starts with an ended identity's log, and usually one proof from a replica. For a second
+**Cost.** Two small synced notes on a node that starts with an ended identity's log, and usually one proof from a replica. A mirror reads its log once after each start. For a second
 or so after a mirror rejoins, `kedge lost` exits 1.
 
 **Tests.** `field/test_lost_uncompared.py`.

@@ -22,10 +22,10 @@ use kedge_local::lost::{self, Answers};
 use kedge_store::snapshot;
 use kedge_store::{
     COMMIT, Disk, DiskFile, Entry, EntryId, Head, Index, LEDGER, LostBranch, OpenSegment,
-    SET_ASIDE, SegmentName, Synced, Tail, end_of_zeros, keep_copy, move_aside, move_forked,
-    remove_log,
+    SET_ASIDE, SegmentName, Synced, Tail, block_ends, end_of_zeros, keep_copy, move_aside,
+    move_forked, remove_log,
 };
-use kedge_trust::{Fingerprint, Link, Seqno};
+use kedge_trust::{Checkpoint, Fingerprint, Link, Seqno};
 use parking_lot::Mutex;
 
 use super::relay::{Archived, Logged};
@@ -424,6 +424,44 @@ impl Log {
         };
         self.report(reconcile());
         self.lost.review(&*self.disk, &links, Some(directory));
+    }
+
+    /// Where each unbroken stretch of the log of `identity` ends, newest first, but the one that is being
+    /// written.
+    pub fn ends_left_behind(&self, identity: &Fingerprint) -> Vec<Checkpoint> {
+        let open = (self.writing.lock().open.as_ref()).map(|open| open.name.clone());
+        let stretches = self.stretches_without(open.as_ref(), identity);
+        stretches.into_iter().map(|(end, _)| end).collect()
+    }
+
+    /// Sets aside the stretch with that `end`, which the service's history lacks.
+    pub fn set_aside_stretch(&self, identity: &Fingerprint, end: Checkpoint) {
+        let writing = self.writing.lock();
+        let open = writing.open.as_ref().map(|open| &open.name);
+        let stretches = self.stretches_without(open, identity).into_iter();
+        let mut names = stretches.filter(|it| it.0 == end).flat_map(|it| it.1);
+        self.report(names.try_for_each(|name| self.set_aside(&name)));
+    }
+
+    fn stretches_without(
+        &self,
+        open: Option<&String>,
+        identity: &Fingerprint,
+    ) -> Vec<(Checkpoint, Vec<String>)> {
+        let (mut stretches, mut later) = (Vec::<(_, Vec<_>)>::new(), None);
+        for file in self.segments(identity) {
+            if later.is_none() || file.next_head() != later {
+                let ends = block_ends(&file.head, file.entries.iter());
+                let end = ends.last().copied();
+                stretches.push((end.unwrap_or(Checkpoint::of(&file.head.start)), Vec::new()));
+            }
+            if let Some((_, names)) = stretches.last_mut() {
+                names.push(file.head.open_name().to_string());
+            }
+            later = Some(file.head);
+        }
+        stretches.retain(|(_, names)| open.is_none_or(|open| !names.contains(open)));
+        stretches
     }
 
     /// Only a log without a gap can be compared, so what lies before one is kept unexamined.

@@ -1,4 +1,4 @@
-//! Compares the logs of ended identities with the history that went on, by their roots.
+//! Compares what a mirror logged before it started, or under an ended identity, with the history that went on, by their roots.
 //!
 //! A link shows only where its own history ended. Every disk is rolled back, pays more than it lost,
 //! and is recovered: the link then ends beyond this mirror's log, whose payments are gone all the same.
@@ -10,11 +10,12 @@ use kedge_books::Member;
 use kedge_follow::Search;
 use kedge_local::lost::{self, Answers};
 use kedge_tasks::offload;
-use kedge_trust::Link;
+use kedge_trust::{Checkpoint, Fingerprint, Link, Seqno};
 use tokio::time::sleep;
 
 use super::Mirror;
 use super::books::Applied;
+use super::log::Log;
 
 const EVERY: Duration = Duration::from_secs(1);
 /// Replicas that confirm reads, and leave a question open so often, have a hole in their history.
@@ -53,7 +54,18 @@ impl Mirror {
         answers: &mut Answers,
     ) -> bool {
         let (network, anchor) = (self.home.setup.network.clone(), self.swarm.anchor.clone());
+        let (identity, home) = (anchor.fingerprint(), self.home.clone());
         let search = Search::new(network, anchor, &self.key);
+        let known = links.clone();
+        for (under, end) in offload(move || before_gaps(&home.log, identity, &known)).await {
+            let home = self.home.clone();
+            match search.is_held_by(replicas, end).await {
+                Some(false) => offload(move || home.log.set_aside_stretch(&under, end)).await,
+                None if under == identity => return false,
+                // What lies before a gap in an ended log is kept in any case.
+                Some(true) | None => {}
+            }
+        }
         loop {
             let (home, links, known) = (self.home.clone(), links.clone(), answers.clone());
             let next = offload(move || {
@@ -68,4 +80,25 @@ impl Mirror {
             }
         }
     }
+}
+
+/// The ends of the stretches that a gap cuts off from their log, and that no recovery admits to have
+/// lost. A rollback leaves its payments there, once the mirror has come back from a snapshot. Blocks.
+fn before_gaps(log: &Log, identity: Fingerprint, links: &[Link]) -> Vec<(Fingerprint, Checkpoint)> {
+    let own = log.ends_left_behind(&identity).into_iter();
+    let (mut ends, mut kept) = (
+        Vec::from_iter(own.map(|end| (identity, end))),
+        Seqno(u64::MAX),
+    );
+    for claims in links.iter().rev().map(Link::claims) {
+        kept = kept.min(claims.lost_after().unwrap_or(claims.last));
+        let parent = claims.previous.fingerprint();
+        let earlier = log.ends_left_behind(&parent).into_iter().skip(1);
+        ends.extend(
+            earlier
+                .filter(|end| end.seqno <= kept)
+                .map(|end| (parent, end)),
+        );
+    }
+    ends
 }

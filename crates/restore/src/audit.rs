@@ -67,7 +67,7 @@ pub fn audit(
     let origin = StateOrigin::open(sources, anchor, tail, options)?;
     let (ledger, sources) = (&origin.ledger, &origin.sources);
     let new_from = first_new(since, &ledger.chain);
-    if new_from > tail.last_seqno().next() {
+    if new_from == since.0 && new_from > tail.last_seqno().max(Seqno(1)) {
         let message = format!(
             "this ledger ends at seqno {}, and no accepted loss explains why the last audit reached \
              {}. It is an older copy, or was rolled back",

@@ -126,7 +126,7 @@ impl Listing {
         if has_forked(&*disk)? {
             listing.unread.push(format!(
                 "the service's history forked from this mirror's, whose files are in {SET_ASIDE}/, \
-                 so give --after the last seqno from before the rollback, and --nothing-kept"
+                 so give --after the last seqno from before the rollback"
             ));
         }
         let known = known_on(&*disk)?;
@@ -218,8 +218,9 @@ impl Listing {
                 };
                 match kept {
                     Kept::By(link) if !is_living => log.leave_out_kept(link)?,
-                    Kept::Exactly(_) => log.doubtful = after,
-                    Kept::By(_) | Kept::AtLeast(_) => {}
+                    // A mirror that has forked holds the living history too, under the same identity.
+                    Kept::Exactly(_) if !has_forked(&*disk)? => log.doubtful = after,
+                    _ => {}
                 }
                 if log.branch.last > log.branch.after {
                     listing.logs.push(log);
