@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from disks import mend_disks, slow_disks, use_faulty_disks
-from outages import leader_first, lose, replicas
+from outages import WATCH, leader_first, lose, replicas
 from rig import (
     LONG,
     THREE,
@@ -312,6 +312,17 @@ def test_a_replica_that_is_removed_while_it_is_paused_erases_its_keys_when_it_wa
     service.signal(signal.SIGCONT, paused)
     has_left = within(LONG, lambda: not service.is_running(paused))
     expect(has_left and not service_keys(service, paused), "no keys", service_keys(service, paused))
+
+
+@known_issue("a removed replica that restarts before it has erased its keys may keep them")
+def test_a_replica_that_restarts_as_it_is_removed_erases_its_keys(site):
+    service = site.service(names=replicas(4))
+    old = leader_first(service)[-1]
+    lose(service, old)
+    service.operate("replica", "remove", old)
+    service.start(old)
+    within(WATCH, lambda: not service_keys(service, old))
+    expect(not service_keys(service, old), "no service key", "one")
 
 
 def test_a_replica_that_comes_back_as_a_spare_gives_up_the_service_key(site):

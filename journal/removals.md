@@ -31,7 +31,8 @@ could be got out by calling its replacement off. A leader of release 0.3.0 makes
 release does not pass on whether a removal is forced, so the leader has its caller try another node.
 
 **Not mended,** for want of time. Replacing the only replica by a listed spare is done, but the command goes on calling the old one, which has exited,
-and ends in `outcome_unknown`. Its test is expected to fail.
+and ends in `outcome_unknown`. Its test is expected to fail. So is that of a removed replica which restarts before it has erased its keys, and then
+keeps them. By reading, it has applied no roster yet, so it cannot verify the one that drops it.
 
 **Cost.** A removal waits a second for each roll that a dark replica misses, and a refusal takes three. A replacement returns later where few replicas stay. Where history has a hole, removing a dead
 replica takes 30 s and ends in `history_incomplete`. A forwarded request is two bytes longer. A removed machine that never answers is called every five seconds
