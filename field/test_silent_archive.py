@@ -7,17 +7,19 @@ from http.client import HTTPException
 
 import pytest
 from desk import Desk, code, expect_paid, invoices, payment_file
-from rig import LONG, expect, require, sealed_ends, within
+from rig import LONG, expect, known_issue, require, sealed_ends, within
 from test_bucket_listings import Bucket, bucket  # noqa: F401
 
 
 @pytest.fixture
 def is_answering(site, bucket):  # noqa: F811
+    """While it is clear, each reply is held for its `delay`, or for good."""
     is_answering = threading.Event()
+    is_answering.delay = None
 
     class Silent(Bucket):
         def reply(self, *words, **headers):
-            is_answering.wait()
+            is_answering.wait(is_answering.delay)
             super().reply(*words, **headers)
 
     bucket.RequestHandlerClass = Silent
@@ -74,3 +76,19 @@ def test_a_silent_archive_stops_only_the_files_that_it_may_hold(site, is_answeri
     is_answering.set()
     expect(within(LONG, lambda: code(desk.pay(*old)) == "already_sent"), "its rows", "none")
     expect_paid(service, 20_006)
+
+
+UNINDEXED = known_issue("a restarted replica needs the archive for what it has not indexed")
+
+
+@pytest.mark.parametrize("delay", [4.5, pytest.param(None, marks=UNINDEXED)])
+def test_a_new_file_is_paid_after_a_restart_beside_a_slow_archive(site, is_answering, delay):
+    drop_old_segments(service := on_a_small_disk(site))
+    service.stop()
+    service.start()
+    require(within(LONG, lambda: service.status("replica1").get("index_complete")), "no index")
+    is_answering.delay = delay
+    is_answering.clear()
+    done = Desk(site, service).pay("--file", payment_file(site.dir / "new", invoices(3)))
+    require(done.ok or code(done) == "history_unread", done)
+    expect(done.ok, "a new file to be paid", done)

@@ -153,7 +153,7 @@ impl History {
         }
     }
 
-    /// The same view, which waits only a few seconds for a silent archive, and then not at all.
+    /// The same view, which waits only briefly for a silent archive, and then not at all.
     pub fn impatient(&self) -> Self {
         History {
             reach: Reach::Answering,

@@ -11,8 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use kedge_store::{Archive, FileSource, Watchdog};
 
-/// For each call, beside a second for each MiB of a read, up to 64.
-const PATIENCE: Duration = Duration::from_secs(4);
+/// For each call, beside a second for each MiB of a read, up to 64. A search makes several, so with
+/// a slower archive it would outlast the 30 s of a command anyway.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// While a call that it gave up is still unanswered, the next ones fail at once.
 pub(super) struct Impatient {
