@@ -3,9 +3,10 @@
 import shutil
 import subprocess
 
+import pytest
 from operators import killed_recovery
-from outages import WATCH, lose_disks
-from rig import LONG, THREE, empty, expect, kedge, known_issue, program, require, within
+from outages import lose_disks
+from rig import LONG, THREE, empty, expect, kedge, program, require, within
 from test_mirror_disasters import await_mirror, mirrored
 
 
@@ -49,8 +50,8 @@ def test_history_is_fetched_from_the_machines_of_two_moves_ago(site):
     assert not is_alarmed()
 
 
-@known_issue("new replicas that restart forget the machine without a seat that has the backup")
-def test_a_backup_on_a_machine_without_a_seat_is_fetched_after_a_restart(site):
+@pytest.mark.parametrize("restarted", [THREE, [*THREE, "spare1"]], ids=["replicas", "all"])
+def test_a_backup_on_a_machine_without_a_seat_is_fetched_after_a_restart(site, restarted):
     service = mirrored(site, snapshot_every=500)
     service.pay(6000)
     backup = service.back_up(site.dir / "backup")
@@ -64,13 +65,10 @@ def test_a_backup_on_a_machine_without_a_seat_is_fetched_after_a_restart(site):
     require(service.recover("--dry-run", "--accept-loss", "--plan", plan).ok, "no plan")
     require(kedge("approve", plan, "--cert", f"{key}.pem", "--key", f"{key}.key").ok, "unsigned")
     killed_recovery(service, "publish", "--approved", plan)
-    service.kill(*THREE)
-    service.start(*THREE)
+    service.kill(*restarted)
+    service.start(*restarted)
     require((recovery := service.recover("--approved", plan)).ok, recovery)
-    whole = service.paid, 200
-    fetched = service.payments_from(1, WATCH)
-    for segment in backup.glob("ledger/*-*-*.segment"):
-        if "-open-" not in segment.name:
-            shutil.copy(segment, service.data(THREE[0]) / "ledger")
-    require(service.payments_from(1, LONG) == whole, "the backup's segments did not help")
-    expect(fetched == whole, "all of the history", fetched)
+    fetched = service.payments_from(1, LONG)
+    expect(fetched == (service.paid, 200), "all of the history", fetched)
+    notes = [service.data(name) / "unseated" for name in THREE]
+    expect(within(LONG, lambda: not any(it.exists() for it in notes)), "no note left", notes)

@@ -43,9 +43,6 @@ lost branch shut out, [until that is done again](alarms-about-losses.md). **Test
 
 ## Not fixed
 
-**New replicas forget an unseated machine with the backup.** They learn of it only from the fence. If all restart before they have fetched from it, old
-history gives 503, with an alarm, until its segments are copied in. Nothing is lost, and no fix was tried. The test is in `field/test_stranded_history.py`.
-
 **A tail that a loss keeps can be dated before a time that was final.** A leader writes a payment dated 17:59, and is cut off. The others
 give a statement up to 18:00, and are then lost. Either they had the payment and committed it, or they never had it. The leader's disk is
 the same in both cases, and the statement lists the payment only in the first.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
 use futures::FutureExt;
-use futures::future::{OptionFuture, select_ok};
+use futures::future::{OptionFuture, join, select_ok};
 use kedge_books::{Member, Plan, Proposal};
 use kedge_local::Loaded;
 use kedge_protocol::Refusal;
@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use super::Replica;
 use super::job::{Handover, SupervisorJob};
 use super::steps::{admit, change_fence, interrupted};
-use super::{key, minting};
+use super::{key, minting, unseated};
 use crate::host::Host;
 
 const KEY_RETRY: Duration = Duration::from_millis(100);
@@ -241,6 +241,11 @@ impl Attempt {
         let successor = minted.opening.head.key.fingerprint();
         fetch_key(replica, &successor, step.minter, job).await?;
         let draft = OptionFuture::from(self.drafting.take()).await;
+        let seated = members_of(&minted.opening);
+        let mut others = self.sources.clone();
+        others.retain(|other| seated.iter().all(|member| member.key != other.key));
+        let disk = host.setup.disk.clone();
+        let noting = offload(move || unseated::remember(&*disk, others));
         let installing = self.with_restored(&replica.host, step.ballot, move |restored| {
             let RestoredLog { finished, log, .. } = restored;
             finished.draft = draft.and_then(Result::ok).flatten();
@@ -248,7 +253,9 @@ impl Attempt {
             let (chain, signature) = minting::install(&host, finished, log, &minted)?;
             Ok(((minted.opening, chain), signature))
         });
-        let (installed, signature) = installing.await?;
+        let (installed, noted) = join(installing, noting).await;
+        let (installed, signature) = installed?;
+        noted?;
         grant_key(replica, &installed.0);
         replica.installed.lock().insert(successor);
         self.installed = Some(installed);
@@ -332,7 +339,12 @@ async fn fetch_key(
 
 /// Lets the replicas of `opening`, and nobody else, fetch its key from this one.
 fn grant_key(replica: &Replica, opening: &FirstSegment) {
-    let (successor, membership) = (opening.head.key.fingerprint(), opening.tail().membership());
-    let members = (membership.into_iter()).flat_map(|(_, all)| all.members.into_values());
+    let successor = opening.head.key.fingerprint();
+    let members = members_of(opening).into_iter();
     *replica.new_replicas.lock() = members.map(|member| (successor, member.key)).collect();
+}
+
+fn members_of(opening: &FirstSegment) -> Vec<Member> {
+    let membership = opening.tail().membership().into_iter();
+    (membership.flat_map(|(_, all)| all.members.into_values())).collect()
 }

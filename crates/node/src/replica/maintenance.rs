@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::Replica;
+use super::{Replica, unseated};
 use crate::engine::Engine;
 use peers::Peers;
 
@@ -340,7 +340,11 @@ impl MaintenanceTask {
     /// Tells maintenance who the peers are and what they hold.
     async fn listen(&self, mut peers: Peers) {
         // After a recovery onto new machines, only replicas that no longer vote hold early history.
-        let mut former = self.replica.contacts();
+        let contacts = self.replica.contacts();
+        let disk = self.replica.host.setup.disk.clone();
+        let mut former = offload(move || unseated::recall(&*disk)).await;
+        let mut is_noted = !former.is_empty();
+        former.extend(contacts);
         former.retain(|_| !self.engine.core.chain.is_drill());
         let Shared {
             history,
@@ -360,6 +364,10 @@ impl MaintenanceTask {
                 .watch_the_time((self.replica.host.setup.clock)());
             maintenance.note_time((self.replica.host.setup.clock)());
             let is_complete = status.borrow().coverage == Coverage::Complete;
+            if is_complete && std::mem::take(&mut is_noted) {
+                let disk = self.replica.host.setup.disk.clone();
+                offload(move || unseated::forget(&*disk)).await;
+            }
             let is_upgraded = self.engine.core.applied.borrow().format >= Format::V3;
             peers.ask_for_checks(is_upgraded && maintenance.shares_checks());
             let mut heard = peers.update(

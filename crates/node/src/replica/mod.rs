@@ -39,6 +39,7 @@ mod signing;
 mod sources;
 mod steps;
 mod supervisor;
+mod unseated;
 mod waking;
 mod whereabouts;
 mod workers;

@@ -37,6 +37,7 @@ const NOTES: &[&str] = &[
     "standing",
     "time-floor",
     "uncompared",
+    "unseated",
     "verified",
 ];
 /// What the name of a recovery's notice in the archive begins with.

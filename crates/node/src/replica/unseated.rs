@@ -1,0 +1,36 @@
+//! Remembers the machines that a recovery fenced and gave no seat, until the history is whole.
+//!
+//! The backup is put on a machine that gets no seat. The new replicas restart before they have fetched
+//! it. Neither their settings nor the directory name that machine, so they would never ask it.
+//!
+//! These are only addresses to ask: what is fetched must prove itself.
+
+use kedge_books::Member;
+use kedge_store::{Disk, read_note, write_note};
+
+const NOTE: &str = "unseated";
+const MOST_NOTED: usize = 32;
+
+/// Damage reads as none. Blocks.
+pub fn recall(disk: &dyn Disk) -> Vec<Member> {
+    read_note(disk, NOTE).ok().flatten().unwrap_or_default()
+}
+
+/// Adds `machines` to those of earlier recoveries, which may still have the only copy. Blocks.
+pub fn remember(disk: &dyn Disk, mut machines: Vec<Member>) -> kedge_store::Result<()> {
+    if machines.is_empty() {
+        return Ok(());
+    }
+    let mut earlier = recall(disk);
+    earlier.retain(|old| machines.iter().all(|new| new.key != old.key));
+    machines.extend(earlier);
+    machines.truncate(MOST_NOTED);
+    write_note(disk, NOTE, &machines)
+}
+
+/// Blocks.
+pub fn forget(disk: &dyn Disk) {
+    if let Err(why) = disk.remove(NOTE) {
+        tracing::debug!("the note of unseated machines stays: {why}");
+    }
+}
