@@ -6,15 +6,17 @@ import pytest
 from operators import (
     APPROVALS,
     await_archive,
+    change,
     copy_office,
     kept,
+    killed_recovery,
     loss_after,
     planned,
     put_office_back,
     settle,
 )
 from outages import lose_disks, replicas
-from rig import LONG, THREE, empty, expect, kedge, require, within
+from rig import LONG, THREE, empty, expect, kedge, known_issue, require, within
 from test_ended_identities import NEW, TWO_OPERATORS, expect_shut
 
 
@@ -135,9 +137,78 @@ def test_a_note_from_an_abandoned_identity_brings_back_no_operator(site):
     def is_listed():
         return key in service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
 
-    expect(not is_listed(), "the operators of the history that was kept", "one more")
+    service.operate("key", "revoke", service.office / "added.pem")
+    service.pay(1)
+    settle(service, *others)
+    require(not is_listed(), "it is not revoked")
     require(kedge("backup", "--data", service.data(others[0]), "--to", newer).ok, "no backup")
     shutil.copy(service.identity, service.node(sleeper) / "service.pem")
     lose_all(names, newer, sleeper)
     require((recovery := service.recover_as_advised()).ok, recovery)
     expect(not is_listed(), "the operators of the history that was kept", "one more")
+
+
+@pytest.mark.parametrize("settings", [{}, APPROVALS], ids=["one operator", "approvals"])
+@pytest.mark.parametrize("steps", ["rotate recover", "recover rotate"])
+def test_the_way_back_keeps_out_an_operators_key_that_the_replicas_know_revoked(
+    site, settings, steps
+):
+    service = site.service(**(settings or {"operators": 3}))
+    office = service.office
+    # The second operator runs the commands, and the first one leaves.
+    for kind in ("pem", "key"):
+        shutil.copy(office / f"operator.{kind}", office / f"leaver.{kind}")
+        shutil.copy(office / f"operators/operator2.{kind}", office / f"operator.{kind}")
+
+    def status():
+        return service.ask("/v1/directory", caller="leaver", seconds=5)[0]
+
+    service.pay(100)
+    backup = service.back_up(site.dir / "backup")
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    for step in steps.split():
+        if step == "rotate":
+            service.new_key("next")
+            words = "key", "rotate", office / "leaver.pem", office / "next.pem"
+            change(service, *words) if settings else service.operate(*words)
+        else:
+            require((left := recover(service, settings)).ok, left)
+        service.pay(1)
+        settle(service)
+    require(status() != 200, "it was not revoked")
+    service.restore(backup)
+    flags = "--identity", first, "--supersede", left.json["fingerprint"]
+    require((way_back := recover(service, settings, *flags)).ok, way_back)
+    service.pay(1)
+    expect(status() != 200, "the revoked key to stay out", 200)
+
+
+NEVER_OPENED = known_issue("a way back that was published and never opened counts as a successor")
+
+
+@pytest.mark.parametrize("held", ["its own", pytest.param("the way back's", marks=NEVER_OPENED)])
+def test_a_way_back_that_never_opened_does_not_make_the_live_identity_stale(site, held):
+    service = site.service()
+    service.pay(100)
+    backup = service.back_up(site.dir / "backup")
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    require(service.recover().ok, "no recovery")
+    service.pay(500)
+    settle(service)
+    live = shutil.copy(service.identity, site.dir / "live.pem")
+    service.kill()
+    service.prepare(*NEW)
+    shutil.copytree(backup, service.data(NEW[0]), dirs_exist_ok=True)
+    service.start(*NEW)
+    flags = "--identity", first, "--onto", ",".join(NEW)
+    after = service.recover("--dry-run", *flags).json["error"]["last"]
+    killed_recovery(service, "publish", *flags, "--accept-loss-after", after)
+    if held == "its own":
+        shutil.copy(live, service.identity)
+    service.start(*THREE)
+    service.names, newest, service.identity = list(THREE), service.identity, live
+    service.pay(5)
+    recovery = service.recover("--identity", live, "--onto", ",".join(THREE))
+    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    service.identity = newest
+    assert kept(service) == service.paid

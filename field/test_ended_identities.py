@@ -4,6 +4,8 @@ import shutil
 import signal
 import time
 import zlib
+from contextlib import closing, suppress
+from http.client import HTTPException
 
 import pytest
 from bank_programs import APPROVALS, recover_approved
@@ -11,6 +13,7 @@ from operators import CLEAN, add_clean_machines, change, directory, killed_recov
 from outages import lose_disks, repeat_until_done, takes_payments
 from rig import LONG, THREE, expect, kedge, known_issue, require, within
 from test_long_branch import header
+from test_mirror_disasters import await_mirror
 
 NEW = ("spare1", "spare2", "spare3")
 # A roll call that may be held at all is over in about a second.
@@ -241,6 +244,27 @@ def test_replicas_that_were_frozen_through_the_recovery_acknowledge_nothing(site
         return sum(service.status(name).get("state") == "recovering" for name in THREE) >= 2
 
     expect(within(LONG, has_ended), "the ended identity to stop", answering(service))
+
+
+def test_a_mirror_that_wakes_with_its_replicas_gives_no_old_balance(site):
+    service, archive = archived_service(site, names=[*THREE, "mirror1"])
+    await_mirror(service)
+    with closing(service.connect("mirror1")) as bank:
+        bank.request("GET", "/v1/accounts/B")
+        bank.getresponse().read()
+        service.signal(signal.SIGSTOP, *THREE, "mirror1")
+        frozen, service.names = time.monotonic(), list(NEW)
+        require((done := service.recover_as_advised("--onto", ",".join(NEW))).ok, done)
+        service.pay(7)
+        require(within(LONG, lambda: notices(archive)), "no notice")
+        require(within(LONG, lambda: time.monotonic() - frozen > 4), "time stands still")
+        bank.request("GET", "/v1/accounts/B")
+        service.signal(signal.SIGCONT, *THREE, "mirror1")
+        status, body = 0, b""
+        with suppress(OSError, HTTPException):
+            reply = bank.getresponse()
+            status, body = reply.status, reply.read()
+    expect(status != 200 or b'"balance":107' in body, "no balance, or all 107 payments", body)
 
 
 def test_a_notice_that_junk_hides_is_put_in_front_again(site):

@@ -9,10 +9,17 @@ certificate. The tests are in `field/test_abandoned_identities.py`.
 | Behind two recoveries, once the ledger had outgrown the old branch, drills and the archive alone called the newest certificate stale | links were collected only from the highest sealed segment, so the old branch no longer led back to where it parted | they are collected from the later identity too |
 | With the abandoned certificate, a recovery dropped 3,000 later payments, and dated its loss 600 seqnos after the branches part | only successors and later epochs were looked for | the branch of the folder's own certificate counts as a successor. So does any identity in the archive that is no ancestor and has later transactions: it is a fork, with a warning |
 | The way back kept only what the first identity had sent as runs, once nothing at all, though the archive had its sealed segments. A test of the fixes above failed now and then | only the last segment of each branch was tried, and that was a successor's | from a later identity's segment the search steps back to where its parent ended |
-| An operator's key of the abandoned identity was listed again, even after its revocation, and nothing said so | the minter took its own note for the later one by seqno, unless it was an ancestor's | only a note of the very identity counts, as it does for the command and the peers |
+| An operator's key of the abandoned identity was listed again, even after its revocation, and nothing said so | the minter took its own note for the later one by seqno, unless it was an ancestor's | another identity's note counts only on the way back: if the minter's own certificate is of a later epoch than the one recovered |
+| The way back let in an operator's key that every replica knew to be revoked. A third model found it, attacking the fix above | that fix first took only a note of the very identity, and so none from a successor | the same |
 
 **What is left.** An identity that the operator's folder does not show, and no disk has recorded, is ended only by `--supersede`. A branch is seen
-in the archive only by the runs on the pages that a search lists anyway. A revocation under an abandoned identity is lost with it.
+in the archive only by the runs on the pages that a search lists anyway. A note does not say which branch it is of,
+so a minter that still holds the certificate of an abandoned later epoch believes its note, and one that was given the earlier certificate does not.
+
+**Not fixed: a way back that never opened.** It is killed once it has published, and the replicas that were taken for lost return and pay. The folder's
+certificate is now of another branch, so a recovery of the live identity is refused as stale, or records a loss. The third row's fix brought this. It stays, since
+the bug before it dropped payments unsaid. The folder cannot tell the two cases apart: a published identity may open by itself and pay, with no command left to note it.
+Only its replicas could say that it never did, and no step asks them. With the live certificate put back in the folder, the recovery is lossless; the test shows both.
 
 **Cost.** A plan that passes over a successor now supersedes it unasked, and says so. A search without enough disks reads one run of each other identity that it lists,
 but for the parent's and the first.

@@ -238,7 +238,8 @@ impl Service for Replica {
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
         let running = self.taking(&request)?;
-        (running.engine.submit_checked(key, request, precondition)).await
+        let write = running.engine.submit_checked(key, request, precondition);
+        running.while_awake(write).await
     }
 
     async fn submit_with(
@@ -247,20 +248,14 @@ impl Service for Replica {
         request: Request,
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
-        let engine = &self.taking(&request)?.engine;
-        if !self.is_awake(engine).await {
-            return Err(Refusal::no_leader());
-        }
-        let outcome = engine.submit_with(key, request, precondition).await;
-        match self.is_awake(engine).await {
-            true => outcome,
-            false => Err(Refusal::outcome_unknown()),
-        }
+        let running = self.taking(&request)?;
+        let write = running.engine.submit_with(key, request, precondition);
+        running.while_awake(write).await
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
         let running = self.serving()?;
-        if !self.is_awake(&running.engine).await {
+        if !running.is_awake().await {
             return Err(Refusal::no_leader());
         }
         running.answer(caller, query).await

@@ -113,7 +113,7 @@ pub struct Replica {
     drill: drill::Drill,
     lasting: Mutex<Lasting>,
     claims: kedge_api::Claims,
-    pulse: waking::Pulse,
+    pulse: Arc<waking::Pulse>,
     /// How history stands, since the last engine ended.
     last_maintenance: Mutex<kedge_history::MaintenanceStatus>,
     orders: mpsc::Sender<Order>,

@@ -183,9 +183,15 @@ impl Replica {
         let noted = self.host.operators.noted();
         let is_named_by_root = self.named_by_root() == Some(caller);
         // The seqnos of an ancestor or an abandoned identity may have been used again, so its note is
-        // never the later.
+        // never the later. But on the way back, this replica has seen what the recovered ledger loses.
+        let is_ancestor = |identity: &Fingerprint| {
+            (chain.links().iter()).any(|link| link.claims().previous.fingerprint() == *identity)
+        };
+        let (head, minted_for) = (finished.head(), self.anchor.load().minted_for());
+        let goes_back =
+            minted_for.is_some_and(|(ledger, epoch)| ledger == head.ledger && epoch > head.epoch);
         let own = noted
-            .filter(|(under, _)| *under == anchor.fingerprint())
+            .filter(|(under, _)| *under == anchor.fingerprint() || goes_back && !is_ancestor(under))
             .map(|(_, note)| note);
         let peers = [self.views_of_peers(&chain.anchor().fingerprint()), views].concat();
         let notes = own.iter().chain(peers.iter().map(|peer| &peer.committed));

@@ -8,6 +8,7 @@ use kedge_rules::clearance::Clearance;
 use kedge_trust::{Code, Fingerprint, Seqno};
 
 use super::maintenance::MaintenanceHandle;
+use super::waking::Pulse;
 use crate::engine::Engine;
 
 /// A running engine, with what reads and tends the history behind it.
@@ -16,6 +17,7 @@ pub struct Running {
     pub maintenance: MaintenanceHandle,
     /// The identities for which the disk counted as the engine started. Their logs are its own work.
     pub counted_for: BTreeSet<Fingerprint>,
+    pub(super) pulse: Arc<Pulse>,
 }
 
 /// What a replica's own log says, while its state is being restored.

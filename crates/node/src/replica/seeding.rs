@@ -79,12 +79,18 @@ impl Source for Running {
     }
 
     async fn confirm(&self) -> Result<Checkpoint, Refusal> {
+        if !self.is_awake().await {
+            return Err(Refusal::no_leader());
+        }
         self.engine.catch_up().await?;
         let machine = self.engine.core.ledger.machine.read().await;
         Ok(Checkpoint::of(machine.executor.committed().frontier()))
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        if !self.is_awake().await {
+            return Err(Refusal::no_leader());
+        }
         self.answer(caller, query).await
     }
 }

@@ -226,6 +226,7 @@ impl Replica {
             engine: engine.clone(),
             maintenance: MaintenanceHandle::start(self, &engine),
             counted_for: self.host.durable_state.get().counts_for.clone(),
+            pulse: self.pulse.clone(),
         });
         let upkeep = running.maintenance.upkeep().clone();
         (engine.own_holdings).get_or_init(|| Box::new(move || upkeep.holdings()));

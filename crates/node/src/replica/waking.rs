@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
+use kedge_protocol::Refusal;
 use kedge_tasks::watch;
 use kedge_trust::Fingerprint;
 use tokio::time::{Instant, sleep};
 
-use super::Replica;
-use crate::engine::Engine;
+use super::{Replica, Running};
 
 const PULSE: Duration = Duration::from_millis(500);
 /// No operator takes a replica for lost any sooner.
@@ -41,17 +41,34 @@ impl Replica {
             }
         }
     }
+}
 
-    /// Waits for the look that follows a sleep. False if that, or anything else, has ended `engine`.
-    pub(super) async fn is_awake(&self, engine: &Engine) -> bool {
+impl Running {
+    /// Waits for the look that follows a sleep. False if that, or anything else, has ended the engine.
+    pub(super) async fn is_awake(&self) -> bool {
         if is_recent(&self.pulse.0.borrow()) {
             return true;
         }
         let mut pulse = self.pulse.0.subscribe();
         tokio::select! {
             biased;
-            _ = engine.ended() => false,
+            _ = self.engine.ended() => false,
             _ = pulse.wait_for(is_recent) => true,
+        }
+    }
+
+    /// Takes no `write` after a sleep, and tells of no outcome, until the look is over.
+    pub(super) async fn while_awake<T>(
+        &self,
+        write: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        if !self.is_awake().await {
+            return Err(Refusal::no_leader());
+        }
+        let outcome = write.await;
+        match self.is_awake().await {
+            true => outcome,
+            false => Err(Refusal::outcome_unknown()),
         }
     }
 }
