@@ -137,6 +137,7 @@ def test_a_note_from_an_abandoned_identity_brings_back_no_operator(site):
     def is_listed():
         return key in service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
 
+    expect(is_listed(), "the operators that the replicas remember", "one fewer")
     service.operate("key", "revoke", service.office / "added.pem")
     service.pay(1)
     settle(service, *others)

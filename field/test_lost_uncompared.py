@@ -105,6 +105,7 @@ def test_a_mirror_that_comes_back_from_a_snapshot_sets_aside_what_a_rollback_too
     service.start("mirror1")
     if is_recovered:
         # It stops before its first comparison, unless the machine is busy.
+        service.pay(1, "new")
         await_mirror(service)
         service.stop("mirror1")
         require((recovery := service.recover_as_advised()).ok, recovery)

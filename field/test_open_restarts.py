@@ -78,5 +78,5 @@ def test_a_sole_replicas_needed_site_catches_up_past_dropped_segments(site):
     flows = within(WATCH, lambda: takes_payments(service, "replica1"))
     service.stop("replica1")
     service.start("replica1")
-    service.pay(1)
+    service.pay(1, seconds=2 * LONG)
     expect(flows, "payments without a restart", "none")

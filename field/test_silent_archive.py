@@ -89,6 +89,8 @@ def test_a_new_file_is_paid_after_a_restart_beside_a_slow_archive(site, is_answe
     require(within(LONG, lambda: service.status("replica1").get("index_complete")), "no index")
     is_answering.delay = delay
     is_answering.clear()
-    done = Desk(site, service).pay("--file", payment_file(site.dir / "new", invoices(3)))
+    file = payment_file(site.dir / "new", invoices(3))
+    # The slow archive alone takes a minute of this.
+    done = Desk(site, service).pay("--file", file, "--timeout", 2 * LONG if delay else LONG)
     require(done.ok or code(done) == "history_unread", done)
     expect(done.ok, "a new file to be paid", done)

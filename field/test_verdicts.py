@@ -96,6 +96,7 @@ def test_an_audit_since_a_seqno_beyond_the_end_says_so(site):
     for since in end, end + 1:
         done = kedge("audit", "--data", backup, "--identity", service.identity, "--since", since)
         expect(done.names("history_incomplete") == (since > end), "a warning beyond it", done.text)
+        expect(done.ok and (since == end or done.names(since)), f"seqno {since}", done.text)
 
 
 @pytest.mark.parametrize("name", ["notices", "mirrors", "kedge-archive-ended-00"])
