@@ -132,7 +132,7 @@ def test_an_equal_payment_on_a_named_channel_after_an_accepted_loss(site):
 
 
 def test_numbers_on_a_named_channel_across_two_losses(site):
-    """A number reports what was kept, and sends what was lost unless another may have it now."""
+    """A number reports what was kept, and sends what was lost, once."""
     storm, words, paid = Storm(site, 0), (*ONE, "--channel", "desk"), 0
     desk, other = storm.desks
     for name in ("first", "second"):
@@ -142,13 +142,13 @@ def test_numbers_on_a_named_channel_across_two_losses(site):
         storm.lose(backup)
         expect(desk.pay(*words, *advice(kept.text)).json == kept.json, "what was kept", kept)
         expect(desk.pay(*words, *lost[0]).ok, "the first that was lost to be sent", lost)
-        # It uses up the second's number, and holds the third's.
         held = other.cut_short(*words)
-        codes = [code(desk.pay(*words, *flags)) for flags in lost]
-        expect(codes == [None, "sequence_conflict", "sequence_conflict"], "two refusals", codes)
-        expect(other.pay(*words, *held).ok, "the other desk's payment", held)
-        expect(not desk.pay(*ONE, *held).ok, "a refusal without the channel", held)
-        expect_paid(storm.service, paid := paid + 3)
+        runs = [desk.pay(*words, *flags) for flags in lost] + [other.pay(*words, *held)]
+        expect(all(it.ok for it in runs), "each to be reported or sent", runs)
+        seqnos = {it.json["results"][0]["seqno"] for it in runs}
+        expect(len(seqnos) == 4, "a payment of its own for each", runs)
+        expect(desk.pay(*ONE, *held).json == runs[-1].json, "the same without the channel", held)
+        expect_paid(storm.service, paid := paid + 5)
 
 
 def test_a_lane_is_not_used_again_after_an_accepted_loss(site):
@@ -265,25 +265,28 @@ def test_a_single_payment_with_a_mistyped_number(service, desk, flags):
     expect_paid(service, 1)
 
 
-def test_a_single_payment_repeated_on_another_channel(service, desk):
-    require(all(desk.pay(*ONE, "--channel", it).ok for it in ("north", "south")), "request 2")
-    printed = advice(desk.pay(*ONE, "--channel", "north").text)
-    for flags in ("--channel", "south"), ("--channel", "nroth"), ():
-        done = desk.pay(*ONE, *flags, *printed)
-        expect(done.names("give the --channel"), "a refusal that leads to no new payment", done)
-    expect_paid(service, 3)
+@pytest.mark.parametrize("arrived", [True, False], ids=["arrived", "lost"])
+def test_a_single_payment_repeated_on_another_channel(service, desk, arrived):
+    # The SHA-256 of the last is that of "north", modulo 997: no few digits tell all names apart.
+    others = ["south", "desk-420"]
+    require(all(desk.pay(*ONE, "--channel", it).ok for it in ("north", *others)), "one each")
+    printed = desk.cut_short(*ONE, "--channel", "north", paid=4 if arrived else None)
+    wrong = [("--channel", it) for it in (*others, "nroth")]
+    runs = [desk.pay(*ONE, *flags, *printed) for flags in (*wrong, (), ("--channel", "north"))]
+    expect_paid(service, 4)
+    expect(all(it.ok and it.json == runs[-1].json for it in runs), "its own result", runs)
 
 
 def test_two_losses_that_each_take_the_same_request_of_a_named_channel(site):
     storm, words = Storm(site, 0), (*ONE, "--channel", "desk")
     desk = storm.desks[0]
-    require(desk.pay(*words).ok, "request 2, which is kept")
+    require(desk.pay(*words).ok, "the first, which is kept")
     backup = storm.service.back_up(site.dir / "first")
     earlier = [advice(desk.pay(*words).text) for _ in range(2)]
     storm.lose(backup)
     backup = storm.service.back_up(site.dir / "second")
     later = advice(desk.pay(*words).text)
-    require(later[1][-8:] == earlier[1][1][-8:], "both to be request 4")
     storm.lose(backup)
     require(all(desk.pay(*words, *flags).ok for flags in earlier), "the first two to be sent")
-    expect_paid(storm.service, 3 + desk.pay(*words, *later).ok)
+    expect((done := desk.pay(*words, *later)).ok, "the third to be sent", done)
+    expect_paid(storm.service, 4)

@@ -10,9 +10,18 @@ Found by a model, testing the clients.
 of `sequence_conflict` advise paying anew.
 
 A model, attacking this, repeated a number with another desk's `--channel`. It was the next there, and paid again; on an unused channel the refusal advised paying
-anew. So a named channel's number has three check digits, modulo 997, which cover the channel's name too.
+anew. Three check digits over the channel's name let one wrong channel in 997 pass: `north`'s number paid again on `desk-420`.
 
-**Cost.** A lane holds 100,000 payments, not ten million; then the desk takes another. One wrong channel in 997 passes the check, and one identity in 9,000
-is taken for another: 15 digits hold no more, and longer numbers are rounded by some JSON parsers.
+So `pay` no longer gives out numbers on a named channel. Every new single payment goes on a lane, which its number names in full, and `--channel` plays no part in
+a rerun. That also ended the four digits for the service's identity, which took one identity in 9,000 for another.
+
+| tried on paper | why not |
+| --- | --- |
+| more check digits | a number must stay below 2^53, or some JSON parsers round it. There are more names than numbers, so some always share a check |
+| refuse a number that fits another of the bank's channels too | it refuses the right channel as well, and a loss can take the right one from the list |
+| give each name a slot in the ledger | a search of all history for each rerun, which a silent archive stops |
+
+**Cost.** A lane holds 100,000 payments, not ten million; then the desk takes another. The ledger no longer shows a single payment under its desk's `--channel`, unless
+the caller chooses the `--sequence`. A bank that has used all 4,096 channels, and has no lane, must choose it too.
 
 **Tests.** `test_a_single_payment_with_a_mistyped_number`, `test_a_single_payment_repeated_on_another_channel`.

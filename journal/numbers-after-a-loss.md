@@ -27,3 +27,5 @@ a search. A recovery costs a bank a lane for each desk. A number that a program 
 **Tests.** `test_an_equal_payment_on_a_named_channel_after_an_accepted_loss`, `test_numbers_on_a_named_channel_across_two_losses`,
 `test_a_lane_is_not_used_again_after_an_accepted_loss`, and a round of `field/test_paying_storm.py`. That round showed a race in the test itself: a command
 that was killed after it had printed its result was not run again after the loss.
+
+**Since then** single payments [all go on lanes](mistyped-numbers.md), so the digits for the identity and their search are gone. The same tests now require that every lost payment's number sends it.

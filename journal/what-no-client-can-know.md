@@ -8,7 +8,7 @@ A model reread each limit and warning in those pages, and looked for a fix. In e
 | Retired operators lead away a client that slept through their removal | they were removed, or were not. The client holds the same policy | the same. `--follow lossless` trusts no operator's approval |
 | An approved recovery of living replicas leads away a bank that is cut off from them | they live, or are dead. Both are silent | follow, as the operators' `banks_follow = "approved"` asks. It is not the default |
 | A revoked mirror is believed for up to a minute on a connection that was open | its key was revoked since its last proof, or was not | a proof for each read would send every read to the replicas |
-| After a loss, a number that a program chose, or that 0.3.0 printed, may be another payment's | the equal payment under that number is this one, sent again, or a new one | report it. The numbers that `pay` prints now [say which](numbers-after-a-loss.md) |
+| After a loss, a number that a program chose, or that 0.3.0 printed, may be another payment's | the equal payment under that number is this one, sent again, or a new one | report it. The numbers that `pay` prints now [say which](mistyped-numbers.md) |
 | A file that 0.3.0 sent on a named channel is unknown after five days without that flag | an old request with those rows was this file, or a gateway's standing order | [pay](old-runs-not-looked-for.md), as 0.3.0 did |
 | A file that is cut at a line end is paid | it was cut, or has fewer rows | [pay](formulas-and-cut-files.md). No row is changed, and none is paid twice |
 | A bank's acknowledgement lets all its readers by seqno pass the loss | a reader has gone back, or has not | [the same request](readers-by-seqno.md). A cursor is still refused |

@@ -19,20 +19,12 @@ use anyhow::{Context, bail};
 use kedge_books::limits::MAX_CHANNELS;
 use kedge_client::wire::files;
 use kedge_client::{Client, Error, Payment, Settings};
-use kedge_trust::{Code, Fingerprint, Hash};
+use kedge_trust::{Code, Hash};
 use rand::seq::IndexedRandom;
 use serde_json::json;
 
-use super::number::Form;
+use super::ticket::{LANE_PREFIX, LANES, Ticket};
 
-const LANE_PREFIX: &str = "command-line-";
-/// A ticket has 16 digits.
-const TICKET: Form = Form {
-    heads: 100_000_000..900_000_000,
-    length: 100_000,
-    modulus: 97,
-    salt: 0,
-};
 /// A channel is taken for good, so a bank with this many lanes uses them again.
 const MOST_LANES: usize = 256;
 /// So does one with this many channels, since its gateways may need the rest.
@@ -41,43 +33,6 @@ const MOST_CHANNELS: usize = MAX_CHANNELS * 3 / 4;
 const GENERATIONS: u64 = 16;
 /// Even then each of those has this many, so that commands which run at once seldom meet.
 const LEAST_LANES: usize = 16;
-
-/// A lane and a number on it, as one number for `--sequence`. It is good on any machine.
-#[derive(Clone, Copy)]
-pub struct Ticket {
-    lane: u64,
-    pub sequence: u64,
-    pub number: u64,
-}
-
-impl Ticket {
-    pub fn parse(number: u64) -> Option<Self> {
-        let (lane, sequence) = TICKET.read(number)?;
-        Self::new(lane, sequence)
-    }
-
-    /// That of a request, if its channel is a lane.
-    pub fn of(channel: &str, sequence: u64) -> Option<Self> {
-        Self::new(channel.strip_prefix(LANE_PREFIX)?.parse().ok()?, sequence)
-    }
-
-    fn new(lane: u64, sequence: u64) -> Option<Self> {
-        let number = TICKET.write(lane, sequence)?;
-        Some(Self {
-            lane,
-            sequence,
-            number,
-        })
-    }
-
-    pub fn channel(self) -> String {
-        format!("{LANE_PREFIX}{}", self.lane)
-    }
-
-    fn generation(self) -> u64 {
-        self.lane % GENERATIONS
-    }
-}
 
 /// What the commands of one machine leave for each other.
 pub struct Desk {
@@ -120,9 +75,9 @@ impl Desk {
 
     /// A number that no other command has, or will have.
     pub async fn ticket(&self, client: &Client) -> Result<Ticket, Error> {
-        while let Some(free) = self.take(LANE_PREFIX).and_then(Ticket::parse) {
+        while let Some(free) = self.take().and_then(Ticket::parse) {
             if client.sequence(&free.channel()).await? + 1 == free.sequence
-                && free.generation() == generation(client)
+                && free.lane % GENERATIONS == generation(client)
             {
                 return Ok(free);
             }
@@ -137,11 +92,11 @@ impl Desk {
             let (now, has_room) = (generation(client), channels.len() < MAX_CHANNELS);
             let used = lanes
                 .iter()
-                .filter(|it| it.1.generation() == now || !has_room);
+                .filter(|it| it.1.lane % GENERATIONS == now || !has_room);
             let used = Vec::from_iter(used);
             let is_full = is_full && (used.len() >= LEAST_LANES || !has_room);
             let Some((channel, next)) = used.choose(&mut rand::rng()).filter(|_| is_full) else {
-                let lane = rand::random_range(TICKET.heads) / GENERATIONS * GENERATIONS + now;
+                let lane = rand::random_range(LANES) / GENERATIONS * GENERATIONS + now;
                 let new = Ticket::new(lane, 1).expect("the lanes are whole generations");
                 match lanes.iter().any(|(channel, _)| **channel == new.channel()) {
                     true => continue,
@@ -157,34 +112,26 @@ impl Desk {
     /// Leaves the lane to the next command, once the ticket's request is answered.
     pub fn leave(&self, used: Ticket) {
         if let Some(next) = Ticket::new(used.lane, used.sequence + 1) {
-            self.put(LANE_PREFIX, next.number);
+            self.put(next.number);
         }
     }
 
-    /// The number that an earlier command left on a named channel. None outlasts a recovery, after
-    /// which another desk may come by the same.
-    pub fn take_on(&self, identity: Fingerprint, channel: &str) -> Option<u64> {
-        self.take(&named(identity, channel))
-    }
-
-    pub fn leave_on(&self, identity: Fingerprint, channel: &str, next: u64) {
-        self.put(&named(identity, channel), next);
-    }
-
     /// Only one command can remove a file.
-    fn take(&self, kind: &str) -> Option<u64> {
+    fn take(&self) -> Option<u64> {
         let (folder, mark) = self.folder.as_ref().zip(self.mark.as_ref())?;
         fs::read_dir(folder).ok()?.flatten().find_map(|file| {
             let name = file.file_name();
-            let number = name.to_str()?.strip_prefix(&format!("{mark}-{kind}"))?;
+            let number = name
+                .to_str()?
+                .strip_prefix(&format!("{mark}-{LANE_PREFIX}"))?;
             fs::remove_file(file.path()).ok()?;
             number.parse().ok()
         })
     }
 
-    fn put(&self, kind: &str, number: u64) {
+    fn put(&self, number: u64) {
         if let Some((folder, mark)) = self.folder.as_ref().zip(self.mark.as_ref()) {
-            let _ = File::create(folder.join(format!("{mark}-{kind}{number}")));
+            let _ = File::create(folder.join(format!("{mark}-{LANE_PREFIX}{number}")));
         }
     }
 
@@ -210,10 +157,6 @@ impl Desk {
     }
 }
 
-fn named(identity: Fingerprint, channel: &str) -> String {
-    short_hash(json!([identity, channel])) + "-"
-}
-
 /// That of the lanes on which the service's present identity gives out numbers.
 ///
 /// A recovery loses a lane's last payments, and its numbers go to new ones. A lost payment is run
@@ -231,17 +174,12 @@ pub async fn void(client: &Client, channel: &str, sequence: u64) -> Result<bool,
         to: account,
         amount: 1,
         currency: "XXX".into(),
-        reference: void_reference(channel),
+        reference: format!("not a payment: uses up a number on {channel}"),
     };
     match client.pay(channel, sequence, &[payment]).await {
         Err(error) if error.code() == Code::SequenceConflict => Ok(false),
         answer => answer.map(|_| true),
     }
-}
-
-/// Every release must write it alike, since [`named`](super::named) looks for it.
-pub fn void_reference(channel: &str) -> String {
-    format!("not a payment: uses up a number on {channel}")
 }
 
 fn short_hash(fields: serde_json::Value) -> String {

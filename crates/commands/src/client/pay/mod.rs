@@ -7,14 +7,13 @@
 mod desk;
 mod file;
 mod label;
-mod named;
-mod number;
 mod plan;
 mod record;
 mod respelled;
 mod results;
 mod search;
 mod single;
+mod ticket;
 mod turn;
 
 use std::path::PathBuf;
@@ -53,8 +52,9 @@ pub struct Pay {
     /// Pay a file once more, although it or some of its rows have been paid before
     #[arg(long, requires = "file")]
     again: bool,
-    /// The channel for a single payment [default: one that is free]. Files go on the bank's shared
-    /// channel, and are looked for on this one too
+    /// The channel of a --sequence that you chose, or that kedge 0.3.0 printed [default:
+    /// command-line]. Files are looked for there too. Any other payment goes on a channel that `pay`
+    /// chooses
     #[arg(long)]
     channel: Option<String>,
     /// The number that an earlier run printed, to finish that run or learn what became of it
@@ -96,7 +96,7 @@ impl Pay {
                 file::pay((&client, &desk), channel, asked, &mut results, out).await
             }
             (None, Some(number)) => single.repeat(channel, number, &mut results).await,
-            (None, None) => single.pay(channel, &mut results).await,
+            (None, None) => single.pay(&mut results).await,
         };
         results.report(sent, self.rejected.as_deref(), out)
     }

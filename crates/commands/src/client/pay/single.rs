@@ -2,7 +2,6 @@
 //! says that it is the same.
 
 use std::slice;
-use std::time::Instant;
 
 use anyhow::bail;
 use kedge_books::RecordedPayment;
@@ -10,14 +9,16 @@ use kedge_client::wire::{PaymentResult, SearchRequest};
 use kedge_client::{Client, Error, Payment};
 use kedge_trust::{Code, Time};
 
-use super::desk::{self, Desk, Ticket};
-use super::named::{self, Named};
+use super::desk::Desk;
 use super::results::Results;
 use super::search::{self, Span};
+use super::ticket::Ticket;
 use crate::output::{Output, Refusal};
 
 /// The channel of a number that is no ticket, such as those that 0.3.0 printed.
 const DEFAULT_CHANNEL: &str = "command-line";
+/// No channel is this long, so a number from here on is a ticket, or a mistake.
+const LEAST_PRINTED: u64 = 10_000_000_000_000;
 
 pub struct Single<'a> {
     pub client: &'a Client,
@@ -33,16 +34,6 @@ struct Place {
     number: u64,
 }
 
-impl Place {
-    fn on(channel: &str, number: u64) -> Self {
-        Self {
-            channel: channel.into(),
-            sequence: Named::parse(channel, number).map_or(number, |it| it.sequence),
-            number,
-        }
-    }
-}
-
 impl From<Ticket> for Place {
     fn from(ticket: Ticket) -> Self {
         Self {
@@ -54,41 +45,17 @@ impl From<Ticket> for Place {
 }
 
 impl Single<'_> {
-    pub async fn pay(&self, named: Option<&str>, results: &mut Results<'_>) -> anyhow::Result<()> {
-        let Some(channel) = named else {
-            loop {
-                let ticket = self.desk.ticket(self.client).await?;
-                if self.send(&ticket.into(), true, results).await? {
-                    self.desk.leave(ticket);
-                    return Ok(());
-                }
-            }
-        };
-        let _turn = self.desk.turn(self.client, channel).await?;
-        let (next, started) = (self.client.sequence(channel).await? + 1, Instant::now());
-        let mut identity = self.client.anchor().fingerprint();
-        let mut own = (self.desk.take_on(identity, channel)).filter(|own| *own == next);
+    /// Pays on a lane, whatever `--channel` says, so that the number alone says where.
+    ///
+    /// No number has room for any channel's name. A clerk repeats a payment with another desk's
+    /// `--channel`, where that number is the next, and the payment is made again.
+    pub async fn pay(&self, results: &mut Results<'_>) -> anyhow::Result<()> {
         loop {
-            let next = match own.take() {
-                Some(next) => next,
-                None if started.elapsed() > self.desk.patience => bail!(crowded_out(channel)),
-                // Another desk, or a killed command, may hold the next number for an equal payment.
-                None => {
-                    let next = self.client.sequence(channel).await? + 1;
-                    identity = self.client.anchor().fingerprint();
-                    let is_won = desk::void(self.client, channel, next).await?;
-                    // A number counts only under the identity that used up the one before.
-                    let is_same = self.client.anchor().fingerprint() == identity;
-                    own = (is_won && is_same).then_some(next + 1);
-                    continue;
-                }
-            };
-            let place = Place::on(channel, named::number(identity, channel, next));
-            if self.send(&place, true, results).await? {
-                self.desk.leave_on(identity, channel, next + 1);
+            let ticket = self.desk.ticket(self.client).await?;
+            if self.send(&ticket.into(), true, results).await? {
+                self.desk.leave(ticket);
                 return Ok(());
             }
-            results.request = None;
         }
     }
 
@@ -99,28 +66,26 @@ impl Single<'_> {
         number: u64,
         results: &mut Results<'_>,
     ) -> anyhow::Result<()> {
-        let given = named.and_then(|channel| Named::parse(channel, number));
         let place = match Ticket::parse(number) {
             Some(ticket) => ticket.into(),
-            None if given.is_none() && number >= named::LEAST_PRINTED => {
+            None if number >= LEAST_PRINTED => {
                 let message = format!(
                     "{number} is not a number that was printed for this command, so nothing was sent. \
-                     Check its digits, and give the --channel that it was printed with, if any. Do \
-                     not leave the number out"
+                     Check its digits. Do not leave the number out"
                 );
                 bail!(Refusal::new(Code::BadRequest, message));
             }
-            None => Place::on(named.unwrap_or(DEFAULT_CHANNEL), number),
+            None => Place {
+                channel: named.unwrap_or(DEFAULT_CHANNEL).into(),
+                sequence: number,
+                number,
+            },
         };
         results.request = Some((place.channel.clone(), number));
         if named.is_none() && place.sequence == number {
             self.check_is_not_a_lanes(number).await?;
         }
-        let is_lost = match given {
-            Some(given) => given.is_lost(self.client, &place.channel).await?,
-            None => false,
-        };
-        if is_lost || !self.send(&place, false, results).await? {
+        if !self.send(&place, false, results).await? {
             let message = format!(
                 "the ledger has no such payment as request {number} on the channel {}, and that \
                  number cannot be taken now. If they are the last that were printed for this \
@@ -235,14 +200,6 @@ impl Single<'_> {
             _ => Ok(found),
         }
     }
-}
-
-fn crowded_out(channel: &str) -> Refusal {
-    let message = format!(
-        "others took every number on the channel {channel} until the timeout, so nothing was paid. \
-         Run the same command without --channel"
-    );
-    Refusal::new(Code::SequenceConflict, message)
 }
 
 fn may_be_applied(error: &Error) -> bool {
