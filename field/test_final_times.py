@@ -5,6 +5,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
+import pytest
+from bank_programs import Desk
 from rig import LONG, THREE, expect, require, within
 from test_times import clocks_off_by
 
@@ -95,6 +97,30 @@ def test_no_statement_closes_at_a_time_that_is_still_to_come(site):
     service.pay(1)
     later = balance_at(service, "replica1", moment)
     expect(told == later == 3, "one balance", (told, later))
+
+
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_a_statement_that_begins_a_moment_ahead_opens_with_the_balance_of_that_time(site, by):
+    service, is_over = site.service(), threading.Event()
+    desk = Desk(service, site.dir / "bank")
+
+    def pay():
+        while not is_over.wait(0.02):
+            service.pay(1)
+
+    with ThreadPoolExecutor() as pool, desk.client() as bank:
+        payer, since = pool.submit(pay), stamp(3)
+        try:
+            if by == "python":
+                opening = bank.statement("B", datetime.fromisoformat(since)).opening_balance
+            else:
+                done = desk.run("statement", "B", "--since", since)
+                expect(done.ok, "a statement", done)
+                opening = done.json["opening_balance"]
+        finally:
+            is_over.set()
+    payer.result()
+    expect(opening == (then := balance_at(service, "replica1", since)), then, opening)
 
 
 def test_one_slow_clock_refuses_no_time(site):

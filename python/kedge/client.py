@@ -146,8 +146,9 @@ class Client:
         """The movements from `since` to just before `until`: by default, from the start to now."""
         if since and until and since > until:
             raise ValueError("the statement would end before it begins")
+        # First, since it waits for a time that is just ahead: the closing one is then no earlier.
+        opening = balance = self._opening_balance(account_id, since) if since else 0
         closing = self.account(account_id, at=until)
-        opening = balance = self._opening_balance(closing, since) if since else 0
         movements = []
         for each in self._settled(account=account_id, since=since, until=until):
             if each["seqno"] > closing.as_of:
@@ -172,15 +173,13 @@ class Client:
             # A replica that has yet to be upgraded knows no such kind.
             return list(self.transactions(1, **only))
 
-    def _opening_balance(self, closing: Account, since: datetime) -> int:
+    def _opening_balance(self, account_id: str, since: datetime) -> int:
         try:
-            opening = self.account(closing.id, at=since)
+            return self.account(account_id, at=since).balance
         except Refused as refusal:
             if refusal.code != "not_found":
                 raise
             return 0
-        # If no time has reached `since` yet, the ledger may have gone on since it was closed.
-        return min(opening, closing, key=lambda account: account.as_of).balance
 
     def accounts(self) -> Iterator[Account]:
         """Every account that the caller may read, in order of id."""

@@ -50,17 +50,16 @@ impl Client {
             self.account_then(id, &AccountParameters { as_of: None, at })
                 .await
         };
-        let closing = at(until).await?;
+        // First, since it waits for a time that is just ahead: the closing one is then no earlier.
         let opening_balance = match since {
             None => 0,
             Some(_) => match at(since).await {
-                // No time has reached `since` yet, and the ledger has gone on since it was closed.
-                Ok(opening) if opening.as_of > closing.as_of => closing.balance,
                 Ok(opening) => opening.balance,
                 Err(error) if error.code() == Code::NotFound => 0,
                 Err(error) => return Err(error),
             },
         };
+        let closing = at(until).await?;
         let pages = PageParameters {
             account: Some(id.into()),
             kinds: Some(Kinds::Settled),
