@@ -78,3 +78,17 @@ A recovery, on 7195073:
 | the same, until all are open | 0.79, 0.69, 0.64 | 1.26, 1.49, 1.47 |
 
 The last row is the wait for the archive, as above. These runs have no mirrors, so they do not show the merge that fills a hole.
+
+## With sites, spares, mirrors and an archive
+
+The same method, on 9548db4: `bench payments --seconds 8 --spares 2 --sites a,a,b,b,c,c,d,a,b --mirrors 2 --archive DIR --fault recovery`.
+
+| | 0.3.0 | with the fixes |
+| --- | --- | --- |
+| p50 at 30,000 a second, ms | 6.7, 6.5, 8.0 | 7.6, 9.0, 7.7 |
+| p99, ms | 19.7, 15.1, 19.6 | 18.9, 18.2, 17.8 |
+| recovery under load, s | 1.15, 1.73, 1.35 | 1.12, 1.79, 1.22 |
+| the longest silence, ms | 619, 733, 824 | 626, 837, 651 |
+| an old page: p50, ms | 3.3, 3.9, 3.8 | 4.5, 5.5, 4.8 |
+
+The search of the archive and the mirrors does not show in a lossless recovery while all of them answer.
