@@ -151,6 +151,21 @@ def test_numbers_on_a_named_channel_across_two_losses(site):
         expect_paid(storm.service, paid := paid + 5)
 
 
+def test_lost_payments_that_are_asked_for_newest_first_and_then_again(site):
+    storm, rows = Storm(site, 0), [(*ONE, "--reference", it) for it in "abc"]
+    desk = storm.desks[0]
+    require(desk.pay(*ONE).ok, "a payment that is kept")
+    backup = storm.service.back_up(site.dir / "backup")
+    lost = [(words, advice(desk.pay(*words).text)) for words in rows]
+    storm.lose(backup)
+    for words, flags in reversed(lost):
+        done = desk.pay(*words, *flags)
+        expect(done.ok or desk.pay(*words).ok, "the advice to work", done)
+    for words, flags in lost:
+        desk.pay(*words, *flags)
+    expect(storm.settled() == dict.fromkeys(["", *"abc"], 1), "each once", storm.settled())
+
+
 def test_a_lane_is_not_used_again_after_an_accepted_loss(site):
     """The bank has all its lanes, so each new desk takes one of them."""
     storm, row = Storm(site, 0), {"from": "A", "to": "X", "amount": 1, "currency": "EUR"}

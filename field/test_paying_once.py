@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -246,6 +247,36 @@ def test_rejected_rows_are_paid_as_they_were_saved(site, service, desk):
         expect(paid.ok and paid.json["results"][0]["reference"] == due["reference"], due, paid)
         for path in (saved, site.dir / name):
             expect(code(desk.pay("--file", path)) == "already_sent", "a refusal", path)
+
+
+@pytest.mark.parametrize("is_later", [False, True], ids=["the same day", "a week later"])
+@pytest.mark.parametrize("funds", [0, 1], ids=["all", "one"])
+def test_a_recurring_file_whose_rows_are_rejected(site, service, desk, funds, is_later):
+    """The rows that are saved are a file that was paid the time before."""
+    service.operate("open-accounts", "--bank", "bank", "--currency", "EUR", "P")
+    wages, saved = site.dir / "wages.csv", site.dir / "rejected.csv"
+    wages.write_text(HEADER + "\nP,B,1,EUR,Ann\nP,B,1,EUR,Bob\n")
+
+    def fund(amount):
+        words = "--from", "A", "--to", "P", "--currency", "EUR", "--amount", amount
+        require(not amount or desk.pay(*words).ok, "the funds")
+
+    def pay_day(*flags):
+        before = service.balance()
+        fund(funds)
+        done = desk.pay("--file", wages, "--rejected", saved, *flags)
+        require(code(done) == "payment_rejected", done)
+        fund(2 - funds)
+        expect((done := desk.pay("--file", saved)).ok, "the rejected rows to be paid", done)
+        fund(2)
+        for path in (saved, wages):
+            expect(code(desk.pay("--file", path)) == "already_sent", "a refusal", path)
+        require(desk.pay("--from", "P", "--to", "A", "--currency", "EUR", "--amount", 2).ok, "back")
+        expect_paid(service, before + 2)
+
+    pay_day()
+    with a_week_later(service) if is_later else nullcontext():
+        pay_day("--again")
 
 
 def test_a_rejected_account_fails_the_command(service):

@@ -13,7 +13,7 @@ A model, attacking this, repeated a number with another desk's `--channel`. It w
 anew. Three check digits over the channel's name let one wrong channel in 997 pass: `north`'s number paid again on `desk-420`.
 
 So `pay` no longer gives out numbers on a named channel. Every new single payment goes on a lane, which its number names in full, and `--channel` plays no part in
-a rerun. That also ended the four digits for the service's identity, which took one identity in 9,000 for another.
+a rerun. That also ended the four digits for the service's identity, which took one identity in 9,000 for another: a model, testing the clients, had a settled payment called unpaid that way.
 
 | tried on paper | why not |
 | --- | --- |

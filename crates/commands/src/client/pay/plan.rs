@@ -196,7 +196,10 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     // 0.3.0 had a run of `--again` repeated with `--sequence` alone.
     let is_former_repeat = is_next(FORMER)
         && (runs.last()).is_some_and(|run| is_paid(run) && run.requests[0].channel == FORMER);
-    if !is_former_repeat && let Some(at) = runs.iter().rposition(is_paid) {
+    // This week's wages are rejected, and the saved rows are a file that was paid last week.
+    let is_due_again = || settled(parts, 0, record, |_, _| true).is_none();
+    let paid = runs.iter().rposition(is_paid);
+    if let Some(at) = paid.filter(|_| !is_former_repeat && !is_due_again()) {
         // Last month's results would hide that this month's run of `--again` was cut short.
         let is_open = |run: &mut Run| {
             let holds = record.channels[run.requests[0].channel].holds;

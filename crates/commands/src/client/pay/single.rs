@@ -9,7 +9,7 @@ use kedge_client::wire::{PaymentResult, SearchRequest};
 use kedge_client::{Client, Error, Payment};
 use kedge_trust::{Code, Time};
 
-use super::desk::Desk;
+use super::desk::{self, Desk};
 use super::results::Results;
 use super::search::{self, Span};
 use super::ticket::Ticket;
@@ -32,6 +32,12 @@ struct Place {
     channel: String,
     sequence: u64,
     number: u64,
+}
+
+impl Place {
+    fn is_ticket(&self) -> bool {
+        self.number != self.sequence
+    }
 }
 
 impl From<Ticket> for Place {
@@ -82,7 +88,7 @@ impl Single<'_> {
             },
         };
         results.request = Some((place.channel.clone(), number));
-        if named.is_none() && place.sequence == number {
+        if named.is_none() && !place.is_ticket() {
             self.check_is_not_a_lanes(number).await?;
         }
         if !self.send(&place, false, results).await? {
@@ -141,7 +147,7 @@ impl Single<'_> {
         let payments = slice::from_ref(self.payment);
         let answer = match is_new {
             true => self.client.pay_new(channel, place.sequence, payments).await,
-            false => self.client.pay(channel, place.sequence, payments).await,
+            false => self.send_again(place).await,
         };
         results.answers = match answer {
             Err(Error::Refused { problem, .. })
@@ -164,6 +170,32 @@ impl Single<'_> {
         };
         results.in_doubt = false;
         Ok(!results.answers.is_empty())
+    }
+
+    /// First uses up the numbers before a ticket that a loss has freed, so that a refusal is final.
+    ///
+    /// A loss takes requests 2 and 3. Number 3 is refused, and its payment is made anew. Number 2 is
+    /// sent again. Now 3 is the next, and whoever asks what became of it pays a second time.
+    async fn send_again(&self, place: &Place) -> Result<Vec<PaymentResult>, Error> {
+        let (channel, payments) = (&place.channel, slice::from_ref(self.payment));
+        loop {
+            let answer = self.client.pay(channel, place.sequence, payments).await;
+            let next = match &answer {
+                Err(Error::Refused { problem, .. }) if place.is_ticket() => problem.expected,
+                _ => None,
+            };
+            let Some(next) = next.filter(|next| *next < place.sequence) else {
+                return answer;
+            };
+            self.out.say(format_args!(
+                "Using up {} earlier numbers on that channel, which were lost too. Their payments \
+                 must be made anew.",
+                place.sequence - next
+            ));
+            for sequence in next..place.sequence {
+                desk::void(self.client, channel, sequence).await?;
+            }
+        }
     }
 
     async fn look_up(&self, place: &Place, is_new: bool) -> anyhow::Result<Option<PaymentResult>> {

@@ -42,7 +42,11 @@ fn a_new_bank_joins_pays_and_proves_it_from_the_command_line() {
     assert_eq!(pay().ok()["sequence"], later(1));
     assert_eq!(pay().refused().code, "payment_rejected");
     assert_eq!(repeat(number).ok(), paid);
-    assert_eq!(repeat(later(4)).refused().code, "sequence_conflict");
+    for taken in [number, later(2)] {
+        let other = service.command("pay --as Été --from .. --to 007 --amount 1 --currency EUR");
+        let refusal = other.words(&format!("--sequence {taken}")).refused();
+        assert_eq!(refusal.code, "sequence_conflict");
+    }
     assert_eq!(repeat(1).refused().code, "already_sent");
     assert_eq!(service.command("balance --as Été ..").ok()["balance"], -40);
     assert_eq!(

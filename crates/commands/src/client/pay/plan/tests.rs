@@ -299,6 +299,26 @@ fn again_begins_one_run_for_each_number() {
 }
 
 #[test]
+fn a_file_that_was_paid_is_sent_again_only_while_all_its_rows_have_since_been_rejected() {
+    let step = |ledger: &Ledger, rejected: &[u64]| {
+        let mut record = ledger.record(&[1, 2]);
+        let rows = record.requests.iter_mut().flat_map(|it| &mut it.rows);
+        for (_, result) in rows.filter(|it| rejected.contains(&it.1.seqno.0)) {
+            result.status = PaymentStatus::Rejected;
+        }
+        plan(&parts(&[1, 2]), &record, PLAIN).step
+    };
+    let mut ledger = Ledger::default();
+    ledger.bare(SHARED, &[1, 2]).labelled(&[1, 2], 0, 70);
+    assert_eq!(step(&ledger, &[6, 7]), Step::Send(SHARED));
+    assert_eq!(step(&ledger, &[7]), Step::Sent);
+    assert_eq!(step(&ledger, &[2, 3]), Step::Sent);
+    ledger.bare(SHARED, &[2, 9]);
+    assert_eq!(step(&ledger, &[6, 7]), Step::Sent);
+    assert_eq!(step(&ledger, &[6, 7, 8]), Step::Send(SHARED));
+}
+
+#[test]
 fn after_five_days_only_the_same_file_is_known() {
     let mut ledger = Ledger::default();
     ledger

@@ -1,0 +1,13 @@
+# Rejected rows were said to have settled
+
+Found by a model, testing the clients.
+
+**How it showed.** A weekly file was run with `--again`, and rejected for want of funds. The saved rows were then refused as `already_sent`, with last week's
+results, and the advised `--sequence` exited 0. Nobody was paid.
+
+**Cause.** Any earlier run that had moved money made the file one that was sent, whatever had become of its rows since.
+
+**Fix.** Such a run no longer counts once every row that it paid has been rejected in a later request on the shared channel, and none has settled since. That is the
+rule which already let the rejected one of two equal rows be paid. It costs nothing.
+
+**Tests.** `test_a_recurring_file_whose_rows_are_rejected`, `a_file_that_was_paid_is_sent_again_only_while_all_its_rows_have_since_been_rejected`.
