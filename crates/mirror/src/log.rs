@@ -9,16 +9,18 @@
 //! - A file is deleted only once the archive holds all of it, or to stay within the bound. What
 //!   follows the [base](super::base) goes only for the bound. With no base, a file goes only if the
 //!   archive holds all before it too.
-//! - What the service's history turns out to lack is set aside, and never deleted.
+//! - What the service's history turns out to lack is set aside, and never deleted. Nor is a file that
+//!   has yet to be compared with that history, whatever the archive holds at its seqnos.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::error::Error;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use kedge_books::Directory;
-use kedge_local::lost::{self, Answers};
+use kedge_local::lost;
 use kedge_store::snapshot;
 use kedge_store::{
     COMMIT, Disk, DiskFile, Entry, EntryId, Head, Index, LEDGER, LostBranch, OpenSegment,
@@ -28,6 +30,7 @@ use kedge_store::{
 use kedge_trust::{Checkpoint, Fingerprint, Link, Seqno};
 use parking_lot::Mutex;
 
+use super::reconcile::Comparison;
 use super::relay::{Archived, Logged};
 
 /// About four minutes of a full load.
@@ -39,6 +42,9 @@ const LONGEST_CHECKPOINT: u64 = 1 << 10;
 
 type Outcome<T = ()> = Result<T, Box<dyn Error + Send + Sync>>;
 
+/// Where an unbroken part of a log ends, and its files.
+pub(super) type Stretch = (Checkpoint, Vec<String>);
+
 /// Every method blocks. A disk that fails raises an alarm, and the mirror serves on.
 pub(super) struct Log {
     disk: Arc<dyn Disk>,
@@ -47,6 +53,8 @@ pub(super) struct Log {
     noting: Mutex<bool>,
     /// The note on the disk. Held throughout a sync.
     syncing: Mutex<Option<Synced>>,
+    /// Counts the signs that a file may be of another history.
+    doubts: AtomicU64,
     alarms: Mutex<Alarms>,
     lost: lost::Alarms,
 }
@@ -60,8 +68,10 @@ struct Writing {
     unsynced: Vec<String>,
     /// As of the last append, unless that has been synced.
     archived: Option<Archived>,
-    /// Until then a file may be all that is left of a payment, whatever the archive holds.
-    is_reconciled: bool,
+    /// The doubts that have been settled. Until all are, any file may be all that is left of a payment.
+    settled: Option<u64>,
+    /// The files that stay in doubt, since the replicas could not say whether their history holds them.
+    uncompared: BTreeSet<String>,
     /// The cut of the base on the disk.
     base: Option<Seqno>,
     /// As of the last sync.
@@ -117,6 +127,7 @@ impl Log {
             disk,
             writing,
             noting: Mutex::default(),
+            doubts: AtomicU64::default(),
             alarms: Mutex::default(),
         }
     }
@@ -186,6 +197,15 @@ impl Log {
     pub fn interrupt(&self) {
         let mut writing = self.writing.lock();
         (writing.open, writing.end) = (None, None);
+    }
+
+    /// [`Self::interrupt`], for books that begin again from a snapshot.
+    ///
+    /// A mirror is cut off while every disk is rolled back. It is then too far behind to be fed, so no
+    /// entry ever contradicts its log.
+    pub fn begin_afresh(&self) {
+        self.interrupt();
+        self.doubts.fetch_add(1, SeqCst);
     }
 
     /// `before` is the file that has just ended.
@@ -280,7 +300,7 @@ impl Log {
                 last.map(|open| (open.name.clone(), open.zeros_until)),
                 std::mem::take(&mut writing.unsynced),
                 writing.archived.take(),
-                writing.is_reconciled,
+                writing.settled == Some(self.doubts()),
             )
         };
         let Some(archived) = archived else { return };
@@ -332,16 +352,23 @@ impl Log {
 
     /// Returns the names that are left. A file ends no later than the next begins.
     fn trim(&self, archived: &Archived, may_delete: bool) -> Outcome<Vec<String>> {
-        let (base, since) = {
+        let (base, since, open, uncompared) = {
             let writing = self.writing.lock();
-            (writing.base, writing.open.as_ref().map(|open| open.since))
+            let open = writing.open.as_ref();
+            let (since, name) = open.map(|it| (it.since, it.name.clone())).unzip();
+            (writing.base, since, name, writing.uncompared.clone())
         };
+        let (spared, files): (Vec<_>, Vec<_>) = (self.files()?.into_iter())
+            .partition(|(name, _)| uncompared.contains(&name.to_string()));
+        // A restarted mirror has yet to be fed what it holds from there on.
+        let unfed = open.and_then(|name| SegmentName::parse(&name));
+        let is_fed = |name: SegmentName| unfed.is_none_or(|open| name.first() < open.first());
         let holds = |first: Seqno, next: Seqno| {
             (archived.as_ref()).is_some_and(|it| *it.start() <= first && next <= it.end().next())
         };
         let (mut bytes, mut kept, mut is_long) = (0, Vec::<SegmentName>::new(), false);
         let mut next: Option<Seqno> = None;
-        for (name, length) in self.files()?.into_iter().rev() {
+        for (name, length) in files.into_iter().rev() {
             let follows_base = Some(name.first()) > base;
             let needed_from = if follows_base { Seqno(1) } else { name.first() };
             let most = match follows_base || archived.is_some() {
@@ -352,7 +379,8 @@ impl Log {
             let is_too_much = bytes > most || kept.len() >= MOST_FILES;
             // The archive may be lost with the replicas, and a base serves only under its log.
             let is_spent = |next| !(follows_base && base.is_some()) && holds(needed_from, next);
-            if may_delete && next.is_some_and(|next| is_too_much || is_spent(next)) {
+            if may_delete && is_fed(name) && next.is_some_and(|next| is_too_much || is_spent(next))
+            {
                 self.disk.remove(&name.to_string())?;
             } else {
                 kept.push(name);
@@ -369,6 +397,7 @@ impl Log {
             }
         });
         self.writing.lock().footing = footing;
+        kept.extend(spared.iter().map(|(name, _)| name));
         Ok(kept.iter().map(SegmentName::to_string).collect())
     }
 
@@ -376,7 +405,7 @@ impl Log {
     /// `has_forked` from this log, no file is known to be part of it.
     pub fn doubt(&self, has_forked: bool) {
         self.report(self.note_commit());
-        self.writing.lock().is_reconciled = false;
+        self.doubts.fetch_add(1, SeqCst);
         let all_aside =
             || (self.files()?.iter()).try_for_each(|(name, _)| self.set_aside(&name.to_string()));
         if has_forked {
@@ -386,7 +415,15 @@ impl Log {
     }
 
     pub fn is_reconciled(&self) -> bool {
-        self.writing.lock().is_reconciled
+        self.writing.lock().settled == Some(self.doubts())
+    }
+
+    pub fn has_uncompared(&self) -> bool {
+        !self.writing.lock().uncompared.is_empty()
+    }
+
+    pub fn doubts(&self) -> u64 {
+        self.doubts.load(SeqCst)
     }
 
     /// Has the disk show that it is not, until it has been with the history of `identity`.
@@ -396,42 +433,44 @@ impl Log {
         }
     }
 
-    /// Sets aside what the history that `links` led to lacks, by them and the replicas' `answers`, and
-    /// reviews the alarms about that by its `directory`.
-    pub fn reconcile(
-        &self,
-        links: impl FnOnce() -> Vec<Link>,
-        answers: &Answers,
-        directory: &Directory,
-    ) {
-        if self.is_reconciled() {
-            if self.lost.are_raised() {
-                self.lost.review(&*self.disk, &[], Some(directory));
-            }
-            return;
+    /// Reviews the alarms about what was set aside, by today's `directory`.
+    pub fn review(&self, directory: &Directory) {
+        if self.lost.are_raised() {
+            self.lost.review(&*self.disk, &[], Some(directory));
         }
-        let links = links();
+    }
+
+    /// Sets aside what the history that `links` led to lacks, by them and a `comparison`, and reviews
+    /// the alarms about that by its `directory`.
+    pub fn reconcile(&self, links: &[Link], comparison: &Comparison, directory: &Directory) {
+        let (identity, answers) = (comparison.identity, &comparison.answers);
         let reconcile = || {
-            self.close_gaps(&links)?;
-            let alarms = lost::note_beyond_given(&*self.disk, &links, answers)?;
+            self.close_gaps(links)?;
+            let alarms = lost::note_beyond_given(&*self.disk, links, answers)?;
             alarms.iter().for_each(|alarm| tracing::error!("{alarm}"));
             self.alarms.lock().set_aside.extend(alarms);
             for branch in LostBranch::list(&*self.disk)? {
                 remove_log(&*self.disk, &branch.identity, false)?;
             }
-            self.writing.lock().is_reconciled = true;
+            let mut uncompared = comparison.uncompared.clone();
+            lost::await_answers(&*self.disk, identity, &uncompared)?;
+            if lost::next_to_compare(&*self.disk, links, answers)?.is_some() {
+                let names = self.files()?.into_iter().map(|(name, _)| name);
+                let ended = names.filter(|name| !name.is_open_under(&identity));
+                uncompared.extend(ended.map(|name| name.to_string()));
+            }
+            let writing = &mut *self.writing.lock();
+            (writing.settled, writing.uncompared) = (Some(comparison.doubts), uncompared);
             Ok(())
         };
         self.report(reconcile());
-        self.lost.review(&*self.disk, &links, Some(directory));
+        self.lost.review(&*self.disk, links, Some(directory));
     }
 
-    /// Where each unbroken stretch of the log of `identity` ends, newest first, but the one that is being
-    /// written.
-    pub fn ends_left_behind(&self, identity: &Fingerprint) -> Vec<Checkpoint> {
+    /// The stretches of the log of `identity`, newest first, but the one that is being written.
+    pub fn left_behind(&self, identity: &Fingerprint) -> Vec<Stretch> {
         let open = (self.writing.lock().open.as_ref()).map(|open| open.name.clone());
-        let stretches = self.stretches_without(open.as_ref(), identity);
-        stretches.into_iter().map(|(end, _)| end).collect()
+        self.stretches_without(open.as_ref(), identity)
     }
 
     /// Sets aside the stretch with that `end`, which the service's history lacks.
@@ -443,11 +482,7 @@ impl Log {
         self.report(names.try_for_each(|name| self.set_aside(&name)));
     }
 
-    fn stretches_without(
-        &self,
-        open: Option<&String>,
-        identity: &Fingerprint,
-    ) -> Vec<(Checkpoint, Vec<String>)> {
+    fn stretches_without(&self, open: Option<&String>, identity: &Fingerprint) -> Vec<Stretch> {
         let (mut stretches, mut later) = (Vec::<(_, Vec<_>)>::new(), None);
         for file in self.segments(identity) {
             if later.is_none() || file.next_head() != later {
@@ -567,6 +602,8 @@ impl Log {
     }
 
     fn set_aside(&self, name: &str) -> Outcome {
+        // The files that followed it are of the same history.
+        self.doubts.fetch_add(1, SeqCst);
         tracing::error!("setting {name} aside, since the service's history has forked from it");
         self.alarms.lock().set_aside.insert(format!(
             "the service's history has forked from the one that this mirror executed, so its disks \

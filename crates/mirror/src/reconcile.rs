@@ -3,6 +3,7 @@
 //! A link shows only where its own history ended. Every disk is rolled back, pays more than it lost,
 //! and is recovered: the link then ends beyond this mirror's log, whose payments are gone all the same.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,90 +16,140 @@ use tokio::time::sleep;
 
 use super::Mirror;
 use super::books::Applied;
-use super::log::Log;
+use super::log::{Log, Stretch};
 
 const EVERY: Duration = Duration::from_secs(1);
-/// Replicas that confirm reads, and leave a question open so often, have a hole in their history.
+/// Replicas that confirm reads, and leave a question open so often, may have a hole in their history.
+/// The mirror then keeps the files in question, asks on, and lets the others go as usual.
 const MOST_UNANSWERED: usize = 5;
+
+/// What the replicas have said of a log.
+#[derive(Clone)]
+pub(super) struct Comparison {
+    pub identity: Fingerprint,
+    /// The [doubts](Log::doubts) from before it began. A later one may outdate any answer.
+    pub doubts: u64,
+    pub answers: Answers,
+    /// The files of `identity` whose stretch ends at one of the `unanswered`.
+    pub uncompared: BTreeSet<String>,
+    unanswered: Vec<Checkpoint>,
+    failures: usize,
+}
+
+impl Comparison {
+    fn new(identity: Fingerprint, doubts: u64) -> Self {
+        Self {
+            identity,
+            doubts,
+            answers: Answers::new(),
+            uncompared: BTreeSet::new(),
+            unanswered: Vec::new(),
+            failures: 0,
+        }
+    }
+}
 
 impl Mirror {
     pub(super) async fn keep_reconciling(&self) {
         let (home, identity) = (self.home.clone(), self.swarm.anchor.fingerprint());
         offload(move || home.log.await_reconciling(identity)).await;
-        let (mut answers, mut unanswered) = (Answers::new(), 0);
+        let (network, anchor) = (self.home.setup.network.clone(), self.swarm.anchor.clone());
+        let search = Search::new(network, anchor, &self.key);
+        let mut comparison = Comparison::new(identity, self.home.log.doubts());
+        // What was in doubt under the identity before is asked about again.
+        let mut is_due = self.home.log.has_uncompared();
         loop {
             sleep(EVERY).await;
+            let (home, doubts) = (self.home.clone(), self.home.log.doubts());
             let Some(own) = self.books.applied().filter(Applied::is_own) else {
                 continue;
             };
-            if !self.home.log.is_reconciled() && unanswered < MOST_UNANSWERED {
-                let replicas = own.replicas().unwrap_or_default();
-                if !self
-                    .compare(own.links().into(), &replicas, &mut answers)
-                    .await
-                {
-                    unanswered += usize::from(self.barrier().await.is_ok());
-                    continue;
-                }
+            if doubts != comparison.doubts {
+                comparison = Comparison::new(identity, doubts);
             }
-            let (home, answers) = (self.home.clone(), answers.clone());
-            offload(move || (home.log).reconcile(|| own.links(), &answers, &own.directory)).await;
+            let replicas = own.replicas().unwrap_or_default();
+            is_due = is_due
+                || !home.log.is_reconciled()
+                || is_any_answered(&search, &replicas, &comparison.unanswered).await;
+            if !is_due {
+                offload(move || home.log.review(&own.directory)).await;
+                continue;
+            }
+            let links = Arc::<[Link]>::from(own.links());
+            self.compare(&search, &links, &replicas, &mut comparison)
+                .await;
+            if !comparison.unanswered.is_empty() && comparison.failures < MOST_UNANSWERED {
+                comparison.failures += usize::from(self.barrier().await.is_ok());
+                continue;
+            }
+            let comparison = comparison.clone();
+            offload(move || home.log.reconcile(&links, &comparison, &own.directory)).await;
+            is_due = false;
         }
     }
 
-    /// Adds to `answers` until it is clear where each log ends or parts. Says whether it became so.
+    /// Asks until it is clear where each log ends or parts, or a question about it is left open.
     async fn compare(
         &self,
-        links: Arc<[Link]>,
+        search: &Search,
+        links: &Arc<[Link]>,
         replicas: &[Member],
-        answers: &mut Answers,
-    ) -> bool {
-        let (network, anchor) = (self.home.setup.network.clone(), self.swarm.anchor.clone());
-        let (identity, home) = (anchor.fingerprint(), self.home.clone());
-        let search = Search::new(network, anchor, &self.key);
-        let known = links.clone();
-        for (under, end) in offload(move || before_gaps(&home.log, identity, &known)).await {
+        comparison: &mut Comparison,
+    ) {
+        let (identity, home, known) = (comparison.identity, self.home.clone(), links.clone());
+        comparison.unanswered.clear();
+        comparison.uncompared.clear();
+        for (under, (end, files)) in offload(move || before_gaps(&home.log, identity, &known)).await
+        {
             let home = self.home.clone();
             match search.is_held_by(replicas, end).await {
                 Some(false) => offload(move || home.log.set_aside_stretch(&under, end)).await,
-                None if under == identity => return false,
+                None if under == identity => {
+                    comparison.unanswered.push(end);
+                    comparison.uncompared.extend(files);
+                }
                 // What lies before a gap in an ended log is kept in any case.
                 Some(true) | None => {}
             }
         }
         loop {
-            let (home, links, known) = (self.home.clone(), links.clone(), answers.clone());
+            let (home, links) = (self.home.clone(), links.clone());
+            let known = comparison.answers.clone();
             let next = offload(move || {
                 home.log.close_gaps(&links).ok()?;
                 lost::next_to_compare(&*home.setup.disk, &links, &known).ok()?
             });
             // Whatever failed, reconciling meets it again, and raises the alarm.
-            let Some(own) = next.await else { return true };
+            let Some(own) = next.await else { return };
             match search.is_held_by(replicas, own).await {
-                Some(is_held) => answers.push((own, is_held)),
-                None => return false,
+                Some(is_held) => comparison.answers.push((own, is_held)),
+                None => return comparison.unanswered.push(own),
             }
         }
     }
 }
 
-/// The ends of the stretches that a gap cuts off from their log, and that no recovery admits to have
-/// lost. A rollback leaves its payments there, once the mirror has come back from a snapshot. Blocks.
-fn before_gaps(log: &Log, identity: Fingerprint, links: &[Link]) -> Vec<(Fingerprint, Checkpoint)> {
-    let own = log.ends_left_behind(&identity).into_iter();
-    let (mut ends, mut kept) = (
-        Vec::from_iter(own.map(|end| (identity, end))),
-        Seqno(u64::MAX),
-    );
+async fn is_any_answered(search: &Search, replicas: &[Member], questions: &[Checkpoint]) -> bool {
+    for question in questions {
+        if search.is_held_by(replicas, *question).await.is_some() {
+            return true;
+        }
+    }
+    false
+}
+
+/// The stretches that a gap cuts off from their log, and that no recovery admits to have lost. A
+/// rollback leaves its payments there, once the mirror has come back from a snapshot. Blocks.
+fn before_gaps(log: &Log, identity: Fingerprint, links: &[Link]) -> Vec<(Fingerprint, Stretch)> {
+    let own = log.left_behind(&identity).into_iter();
+    let mut stretches = Vec::from_iter(own.map(|stretch| (identity, stretch)));
+    let mut kept = Seqno(u64::MAX);
     for claims in links.iter().rev().map(Link::claims) {
         kept = kept.min(claims.lost_after().unwrap_or(claims.last));
         let parent = claims.previous.fingerprint();
-        let earlier = log.ends_left_behind(&parent).into_iter().skip(1);
-        ends.extend(
-            earlier
-                .filter(|end| end.seqno <= kept)
-                .map(|end| (parent, end)),
-        );
+        let earlier = log.left_behind(&parent).into_iter().skip(1);
+        let unadmitted = earlier.filter(|(end, _)| end.seqno <= kept);
+        stretches.extend(unadmitted.map(|stretch| (parent, stretch)));
     }
-    ends
+    stretches
 }

@@ -140,7 +140,7 @@ impl Mirror {
                 let (executor, following) = self.start_afresh(first, least).await?;
                 let books = Arc::new(RwLock::new(executor));
                 *self.home.books.lock() = Some(books.clone());
-                self.home.log.interrupt();
+                self.home.log.begin_afresh();
                 (books, following)
             }
         };

@@ -3,6 +3,8 @@
 //! Without this: a machine returns with lost payments, and is given the new certificate. Nobody whom
 //! it knows is left to ask, so it sets nothing aside; `kedge lost` lists nothing; and it is wiped.
 
+use std::collections::BTreeSet;
+
 use kedge_store::{Disk, FileSource, LostBranch, Result, SegmentName, read_note, write_note};
 use kedge_trust::{Fingerprint, Link};
 use serde::{Deserialize, Serialize};
@@ -15,7 +17,7 @@ const NOTE: &str = "uncompared";
 #[derive(Serialize, Deserialize)]
 struct Awaiting {
     under: Fingerprint,
-    /// The names of open segments of other identities.
+    /// The names of open segments: those of other identities, and a mirror's from before a gap.
     files: Vec<String>,
 }
 
@@ -39,6 +41,23 @@ pub fn await_comparison(disk: &dyn Disk, identity: Fingerprint) -> Result<()> {
             },
         ),
     }
+}
+
+/// Adds `files` of `identity`'s own log, which no replica could compare with its ledger. Blocks.
+pub fn await_answers(
+    disk: &dyn Disk,
+    identity: Fingerprint,
+    files: &BTreeSet<String>,
+) -> Result<()> {
+    if files.is_empty() {
+        return Ok(());
+    }
+    let mut all = files.clone();
+    if let Ok(Some(noted)) = read_note::<Awaiting>(disk, NOTE) {
+        all.extend(noted.files);
+    }
+    let (under, files) = (identity, Vec::from_iter(all));
+    write_note(disk, NOTE, &Awaiting { under, files })
 }
 
 /// Leaves in the note only the logs that were taken for held with no root to show it.

@@ -1,0 +1,141 @@
+"""A mirror deletes a file as archived only once roots show it to be of the archive's history."""
+
+import os
+import shutil
+import signal
+import time
+
+import pytest
+from rig import LONG, empty, expect, require, sealed_ends, within
+from test_backup_refresh import copies
+from test_lost import lost
+from test_lost_uncompared import give_the_certificate
+from test_mirror_disasters import await_mirror, await_saved
+
+ONE = "replica1"
+
+
+def with_an_archive(site, **settings):
+    archive = site.dir / "archive"
+    service = site.service(names=[ONE, "mirror1"], archive=archive, **settings)
+    service.pay(300)
+    return service, archive
+
+
+def pay_what_is_rolled_back(site, service, archive, count):
+    """Gives a function that puts the replica and the archive back."""
+    service.stop(ONE)
+    folders = service.data(ONE), archive
+    for folder in folders:
+        shutil.copytree(folder, site.dir / "images" / folder.name)
+    service.start(ONE)
+    service.pay(count, "only-here")
+    await_mirror(service)
+
+    def roll_back():
+        service.stop(ONE)
+        for folder in folders:
+            empty(folder)
+            shutil.copytree(site.dir / "images" / folder.name, folder, dirs_exist_ok=True)
+        service.start(ONE)
+        service.paid -= count
+
+    return roll_back
+
+
+def pay_beyond(service, seqno, holds=lambda: True):
+    def is_beyond():
+        service.pay(1000, os.urandom(100).hex())
+        return (service.status(ONE).get("snapshot_seqno") or 0) > seqno and holds()
+
+    require(within(LONG, is_beyond), "the replica did not get so far")
+
+
+def let_it_trim(service):
+    """Pays until the mirror has deleted a file that it began after this call."""
+    service.pay(2000)
+    await_mirror(service)
+    await_saved(service, 0)
+    newest = max(service.data("mirror1").glob("ledger/*.segment"))
+
+    def is_gone():
+        service.pay(1000)
+        return not newest.exists()
+
+    require(within(LONG, is_gone), "the mirror deletes nothing")
+
+
+def expect_kept(service, count):
+    data = service.data("mirror1")
+    is_named = within(LONG, lambda: lost(data)[0].names("forked") or lost(data)[1] >= count)
+    service.stop("mirror1")
+    held = copies(data, "only-here")
+    expect(held >= count, f"the {count} payments that the mirror alone has", held)
+    expect(is_named, "`kedge lost` to name them", lost(data)[0])
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_what_the_replicas_cannot_compare_for_a_while_is_kept(site, is_recovered):
+    service, archive = with_an_archive(site, disk_budget="1MB")
+    roll_back = pay_what_is_rolled_back(site, service, archive, 510)
+    service.stop("mirror1")
+    roll_back()
+    pay_beyond(service, 5000, lambda: min(sealed_ends(service.data(ONE)), default=0) > 5000)
+    if is_recovered:
+        require((recovery := service.recover_as_advised()).ok, recovery)
+    # Only the archive has the segment in which the mirror's log ends, and it cannot be read.
+    segment = min(archive.glob("ledger/*.segment"))
+    sound = segment.read_bytes()
+    segment.write_bytes(bytes(len(sound)))
+    give_the_certificate(service, "mirror1")
+    let_it_trim(service)
+    data = service.data("mirror1")
+    require(not lost(data)[0].names("forked") and not lost(data)[1], "it could compare")
+    is_doubted = not lost(data)[0].ok
+    segment.write_bytes(sound)
+    require(within(LONG, lambda: service.status(ONE)["unarchived"] == 0), "it is not mended")
+    let_it_trim(service)
+    expect_kept(service, 510)
+    expect(is_doubted, "`kedge lost` to fail until it has compared", "exit 0")
+
+
+def test_a_mirror_that_was_cut_off_through_a_rollback_keeps_what_that_took(site):
+    service, archive = with_an_archive(site)
+    let_it_trim(service)
+    roll_back = pay_what_is_rolled_back(site, service, archive, 510)
+    service.signal(signal.SIGSTOP, "mirror1")
+    roll_back()
+    pay_beyond(service, service.seqno + 3000)
+    # Its backlog then begins beyond the mirror's log.
+    service.stop(ONE)
+    service.start(ONE)
+    service.signal(signal.SIGCONT, "mirror1")
+    let_it_trim(service)
+    expect_kept(service, 510)
+
+
+def test_the_files_after_the_one_that_forked_are_kept_too(site):
+    service, archive = with_an_archive(site)
+    roll_back = pay_what_is_rolled_back(site, service, archive, 0)
+    # An archive that is away keeps the mirror from deleting what it is about to lose.
+    archive.rename(away := site.dir / "away")
+    archive.touch()
+    service.pay(3500, "only-here")
+    await_mirror(service)
+    service.stop("mirror1")
+    held = copies(service.data("mirror1") / "ledger", "only-here")
+    require(held == 3500, f"the mirror holds {held}")
+    archive.unlink()
+    away.rename(archive)
+    roll_back()
+    service.paid -= 3500
+    service.start("mirror1")
+    await_mirror(service)
+    # Nothing shows when it has made its first comparison. The test passes either way, but only then
+    # is the fork all that is left to show it the later files.
+    time.sleep(4)
+    # Segments now end at other seqnos, so no new file takes the name of a lost one.
+    for _ in range(40):
+        service.pay(111)
+    let_it_trim(service)
+    expect_kept(service, 3500)
