@@ -98,3 +98,24 @@ def test_a_drill_sees_through_a_lost_branchs_file(site):
     segment.rename(segment.with_name(segment.name.rsplit("-", 1)[0] + "-0123456789abcdef.segment"))
     drill = service.offline("rehearse", data)
     expect(not drill.ok or drill.names("history_incomplete"), "a warning", drill)
+
+
+def test_the_next_uploader_does_not_build_on_a_peers_hole(site):
+    """The follower whose turn is first comes back, and hears how far the other has uploaded."""
+    service, archive = archived_service(site)
+    leader = service.leader()
+    for returning in [name for name in service.names if name != leader]:
+        service.stop(returning)
+        service.names.remove(returning)
+        pay_into_archive(service, 10)
+        while int(runs(archive)[0].stem[-16:], 16) == 0:
+            pay_into_archive(service, 10)
+        service.names.append(returning)
+        service.start(returning)
+        require(service.opens(LONG), "it did not come back")
+        service.pay(10)
+        for run in runs(archive)[1:]:
+            run.unlink()
+        pay_into_archive(service, 0)
+        is_whole = within(LONG, lambda: restorable(service, archive) >= service.seqno)
+        expect(is_whole, "all payments in the archive", [run.name for run in runs(archive)])

@@ -260,3 +260,28 @@ def test_an_uncommitted_end_that_a_backup_once_held_raises_no_alarm(site):
     service.restore(backup)
     require((recovery := service.recover_as_advised()).ok and service.opens(LONG), recovery)
     expect(not service.alarms(), "no alarm", service.alarms())
+
+
+def test_a_backup_of_an_abandoned_identity_is_not_refreshed_from_its_rival(site):
+    """Both have epoch 1, and the replica lacks the segment to compare."""
+    service, backup, data = site.service(), site.dir / "backup", site.dir / "under a budget"
+    service.pay(5)
+    images = take_images(service, site.dir / "images")
+    founding = shutil.copy(service.identity, site.dir / "founding.pem")
+    require((recovery := service.recover()).ok, recovery)
+    service.pay(2400, "only-here")
+    require(refresh(service, backup).ok, "no backup")
+    before = files(backup)
+
+    service.restore(images / "replica1")
+    require((recovery := service.recover_as_advised("--identity", founding)).ok, recovery)
+    service.pay(5300)
+    require(
+        within(LONG, lambda: (service.status("replica1")["snapshot_seqno"] or 0) > 5000), "none"
+    )
+    service.stop()
+    shutil.copytree(service.data("replica1"), data)
+    for segment in sorted(data.glob("ledger/*"))[:4]:
+        segment.unlink()
+    done = kedge("backup", "--data", data, "--to", backup)
+    expect(done.names("only copy") and files(backup) == before, "a refusal", done)

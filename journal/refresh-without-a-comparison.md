@@ -23,3 +23,11 @@ snapshot left a backup that served no recovery. Snapshots now go first.
 **Cost.** A refresh reads each sealed segment's summary once, and a backup with gaps keeps a snapshot for each.
 
 **Tests.** `field/test_backup_refresh.py`, `field/test_backup_storm.py`.
+
+## A rival of the same epoch
+
+**Found by** a model reading the guard. The operators went back to an earlier certificate, so the backup and the replica both had an epoch 1.
+The replica lacked the segment to compare, no link was of a later epoch, and the refresh went ahead. The replica's identity of the backup's
+epoch must now be the backup's own. It costs nothing. `test_a_backup_of_an_abandoned_identity_is_not_refreshed_from_its_rival` failed first.
+
+A refresh onto a full disk has its own test, `field/test_backup_full_disk.py`. It fails on 0.3.0, which left a backup that no drill took.

@@ -7,13 +7,15 @@
 //! something that the backup knows to be committed. Any other file of the old log that the new ledger
 //! is not shown to hold is set aside before it is replaced.
 
+use std::iter::successors;
+
 use kedge_ledger::place;
 use kedge_rules::discard::signed_commit;
 use kedge_store::{
-    Ancestry, FileSource, HighWaterMark, InFile, Marker, SegmentName, Tail, block_ends, keep_copy,
-    snapshot,
+    Ancestry, FileSource, Head, HighWaterMark, InFile, Marker, SegmentName, Tail, block_ends,
+    keep_copy, snapshot,
 };
-use kedge_trust::{Code, Epoch, Link, Seqno};
+use kedge_trust::{Code, Epoch, Link, PublicKey, Seqno};
 
 use super::{Copier, newest_log};
 use crate::identities::{Identity, identities, names_on};
@@ -87,7 +89,7 @@ impl Held {
         let ancestry = Ancestry::list(from).map_err(|error| Error::storage(from, error))?;
         let holds = match ancestry.holds(tail, committed) {
             Some(holds) => holds,
-            None => !has_lost_since(from, (other.epoch, committed.seqno))?,
+            None => !has_lost_since(from, own, (other, committed.seqno))?,
         };
         if !holds {
             return Err(Error::BackupRefused(format!(
@@ -101,18 +103,29 @@ impl Held {
     }
 }
 
-/// Whether a recovery that `from` knows of may have dropped what an epoch had committed. A replica
-/// under a disk budget lacks the segment to compare.
+/// Whether a recovery that `from` knows of may have dropped what the log `held` had committed. A
+/// replica under a disk budget lacks the segment to compare. `own` is the head of its log.
+///
+/// The operators go back to an earlier certificate, and the next recovery takes the number of the
+/// epoch that they left. So the identity that has the backup's epoch must be the backup's.
 fn has_lost_since(
     from: &dyn FileSource,
-    (epoch, committed): (Epoch, Seqno),
+    own: &Head,
+    (held, committed): (&Head, Seqno),
 ) -> Result<bool, Error> {
+    let known = identities(from)?;
+    let earlier = |(epoch, key): &(Epoch, PublicKey)| {
+        let parent = known.iter().find(|it| it.key == *key)?.parent()?;
+        Some((Epoch(epoch.0.checked_sub(1)?), parent))
+    };
+    let is_rival = successors(Some((own.epoch, own.key)), earlier)
+        .any(|(epoch, key)| epoch == held.epoch && key != held.key);
     let drops = |link: &Link| {
         let claims = link.claims();
-        claims.epoch > epoch && claims.lost_after().unwrap_or(claims.last) < committed
+        claims.epoch > held.epoch && claims.lost_after().unwrap_or(claims.last) < committed
     };
     let has_lost = |it: &Identity| it.link.as_ref().is_some_and(drops) && it.has_opened(from);
-    Ok(identities(from)?.iter().any(has_lost))
+    Ok(is_rival || known.iter().any(has_lost))
 }
 
 fn is_drill(log: &Tail) -> bool {
