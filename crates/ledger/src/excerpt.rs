@@ -13,6 +13,7 @@ use kedge_trust::merkle::{self, CompactRange, Frontier, Nodes};
 use kedge_trust::{Hash, Seqno};
 
 use crate::description::Derived;
+use crate::in_flight::Flight;
 use crate::rebuild::Rebuilt;
 use crate::{Error, ProvenSegment, Reader, SegmentCopy, Tree};
 
@@ -61,12 +62,7 @@ impl Reader {
             return Err(segment.damaged("its index points outside it"));
         }
         self.with_index(segment, |indexed| {
-            let (_, bytes) = indexed.place(seqnos)?;
-            let (source, length) = (
-                indexed.copy.source.label(),
-                bytes.end.saturating_sub(bytes.start),
-            );
-            let _flight = self.memory.in_flight.begin(source, length);
+            let _flight = self.begin_flight(&indexed, &indexed.place(seqnos)?.1);
             indexed.excerpt(seqnos)
         })
     }
@@ -80,8 +76,9 @@ impl Reader {
             nodes.add_range_proof(segment.range(), seqno.index(), hash, &record.proof);
             return Ok((record.leaf.clone(), nodes));
         }
-        let (excerpt, index) = self.with_index(&segment, |indexed| {
-            Ok((indexed.excerpt(&(seqno..=seqno))?, indexed.index))
+        let (_flight, excerpt, index) = self.with_index(&segment, |indexed| {
+            let flight = self.begin_flight(&indexed, &indexed.place(&(seqno..=seqno))?.1);
+            Ok((flight, indexed.excerpt(&(seqno..=seqno))?, indexed.index))
         })?;
         nodes.add_leaves(excerpt.start, &excerpt.hashes);
         index.tiles.iter().for_each(|tile| nodes.add_range(tile));
@@ -126,6 +123,7 @@ impl Reader {
             {
                 bytes.end = next.bytes.end;
             }
+            let _flight = self.begin_flight(&indexed, &bytes);
             let entries = indexed.entries_at(bytes)?;
             let blocks = || {
                 entries
@@ -157,6 +155,12 @@ impl Reader {
             }
             Ok(entries)
         })
+    }
+
+    /// Comes before `bytes` of a copy are read.
+    fn begin_flight(&self, indexed: &Indexed<'_>, bytes: &Range<u64>) -> Flight<'_> {
+        let length = bytes.end.saturating_sub(bytes.start);
+        (self.memory.in_flight).begin(indexed.copy.source.label(), length)
     }
 
     fn with_index<T>(
