@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kedge_ledger::{read_all, segment_names};
+use kedge_ledger::{Reader, Tree, read_all, segment_names};
 use kedge_store::{FileSource, Head, SegmentName, Tail};
 use kedge_trust::{Code, Seqno};
 
@@ -15,15 +15,13 @@ use crate::{Error, Sources, Warning, inspect};
 const GAPS_NAMED: usize = 8;
 
 /// Warns of the transactions before `head` that are in no segment on any source, by their names
-/// alone, which is all that a recovery has time for.
+/// alone, which is all that a recovery has time for. It also names what a gap hides.
 pub fn missing_history(sources: &Sources, head: &Head) -> Option<Warning> {
     let list = |source: &Arc<dyn FileSource>| {
         Vec::from_iter(segment_names(&**source, Seqno(0)).map_while(Result::ok))
     };
-    warning(
-        sources,
-        gaps(read_all(&sources.sources, list).concat(), head),
-    )
+    let gaps = gaps(read_all(&sources.sources, list).concat(), head);
+    warning(sources, head, &gaps)
 }
 
 /// The same for a drill, whose restore skips most segments. It reads each one's head, since a lost
@@ -31,26 +29,45 @@ pub fn missing_history(sources: &Sources, head: &Head) -> Option<Warning> {
 pub(crate) fn unlinked_history(sources: &Sources, tail: &Tail) -> Option<Warning> {
     let (_, gaps) = inspect::gaps::find(None, sources, Some(tail));
     let sealed = gaps.iter().filter(|gap| gap.is_sealed);
-    warning(
-        sources,
-        sealed.filter_map(|gap| Some((gap.first, gap.last?))),
-    )
+    let gaps = Vec::from_iter(sealed.filter_map(|gap| Some((gap.first, gap.last?))));
+    warning(sources, tail.head(), &gaps)
 }
 
-fn warning(sources: &Sources, gaps: impl IntoIterator<Item = (Seqno, Seqno)>) -> Option<Warning> {
-    let gaps = Vec::from_iter(
-        gaps.into_iter()
-            .map(|(first, last)| format!("{first} to {last}")),
-    );
-    let more = if gaps.len() > GAPS_NAMED { ", …" } else { "" };
+fn warning(sources: &Sources, head: &Head, gaps: &[(Seqno, Seqno)]) -> Option<Warning> {
+    if gaps.is_empty() {
+        return None;
+    }
+    let (named, others) = gaps.split_at(gaps.len().min(GAPS_NAMED));
+    let listed = |stretches: &[(Seqno, Seqno)]| {
+        let each = (stretches.iter()).map(|(first, last)| format!("{first} to {last}"));
+        Vec::from_iter(each).join(", ") + if others.is_empty() { "" } else { ", …" }
+    };
     let places = Vec::from_iter(sources.sources.iter().map(|source| source.label()));
-    let message = format!(
-        "seqnos {}{more} are in no segment in {}, so they could not be read after a recovery; put \
+    let mut message = format!(
+        "seqnos {} are in no segment in {}, so they could not be read after a recovery; put \
          their segments back from another replica, a backup or the archive",
-        gaps[..gaps.len().min(GAPS_NAMED)].join(", "),
+        listed(named),
         places.join(" or ")
     );
-    (!gaps.is_empty()).then(|| Warning::new(Code::HistoryIncomplete, message))
+    if let hidden @ [_, ..] = &hidden_by(named, sources, head)[..] {
+        message += &format!(
+            ". Until then some or all of seqnos {} could not be read either, since their segments \
+             are proved through those",
+            listed(hidden)
+        );
+    }
+    Some(Warning::new(Code::HistoryIncomplete, message))
+}
+
+/// The stretches before `gaps` whose last segment cannot be tied to `head`. A proof needs hashes from
+/// within a gap, and later segments repeat those of a short one only.
+fn hidden_by(gaps: &[(Seqno, Seqno)], sources: &Sources, head: &Head) -> Vec<(Seqno, Seqno)> {
+    let (reader, tree) = (Reader::new(sources.sources.clone()), Tree::committed(head));
+    let firsts = [Seqno(1)].into_iter();
+    let firsts = firsts.chain(gaps.iter().map(|(_, last)| last.next()));
+    let stretches = firsts.zip(gaps.iter().map(|(first, _)| Seqno(first.index())));
+    let is_hidden = |(first, last): &_| first <= last && reader.segment(&tree, *last).is_err();
+    stretches.filter(is_hidden).collect()
 }
 
 /// The first and last seqno of the newest gap before `head`, by names alone. `None` also if any source cannot be

@@ -1,0 +1,54 @@
+"""What a gap in the history hides beside its own transactions."""
+
+import re
+
+import pytest
+from rig import LONG, expect, kedge, known_issue, require, sealed_ends, within
+
+EARLY = 2500
+
+
+def backup_with_a_gap(site, missing):
+    """Its first three segments are followed by so many that no source has."""
+    service, backup = site.service(names=["replica1"]), site.dir / "backup"
+    data = service.data("replica1")
+    service.pay(11_500)
+    is_saved = within(LONG, lambda: any(int(it.stem) > 10_000 for it in data.glob("*/*.snapshot")))
+    require(is_saved, "no snapshot")
+    service.stop()
+    for end in sorted(sealed_ends(data))[3 : 3 + missing]:
+        next(data.glob(f"ledger/*-{end:020}-*")).unlink()
+    require((done := kedge("backup", "--data", data, "--to", backup)).ok, done)
+    return service, backup
+
+
+def is_named(outcome, seqno):
+    said = [it["message"] for it in outcome.json["warnings"] if it["code"] == "history_incomplete"]
+    stretches = re.findall(r"(\d+) to (\d+)", " ".join(said))
+    return any(int(first) <= seqno <= int(last) for first, last in stretches)
+
+
+def recovered_from(service, backup):
+    service.restore(backup)
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    require(service.ask("/v1/accounts/B", seconds=LONG)[0] == 200, "it did not open")
+    return recovery
+
+
+@pytest.mark.parametrize(("missing", "is_hidden"), [(2, False), (6, True)])
+def test_a_drill_and_a_recovery_name_what_a_gap_hides(site, missing, is_hidden):
+    service, backup = backup_with_a_gap(site, missing)
+    for outcome in service.offline("rehearse", backup), recovered_from(service, backup):
+        expect(
+            is_named(outcome, EARLY) == is_hidden, f"named: {is_hidden}", outcome.json["warnings"]
+        )
+    if not is_hidden:
+        assert service.ask(f"/v1/transactions/{EARLY}", seconds=LONG)[0] == 200
+
+
+@known_issue("a gap of four segments or more hides sound segments before it")
+def test_what_precedes_a_long_gap_can_be_read(site):
+    service, backup = backup_with_a_gap(site, 6)
+    recovered_from(service, backup)
+    status, reply = service.ask(f"/v1/transactions/{EARLY}", seconds=5)
+    expect(status == 200, "the payment", reply)
