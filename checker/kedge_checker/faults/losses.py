@@ -4,8 +4,6 @@ They come after the ledger has been collected, so that their losses excuse nothi
 """
 
 import contextlib
-import csv
-import functools
 from typing import Unpack
 
 from kedge import Client, NewAccount
@@ -17,6 +15,7 @@ from kedge_checker.faults import forgery, signers
 from kedge_checker.faults.cluster import Node
 from kedge_checker.faults.network import between, unsent_data_lost
 from kedge_checker.faults.stage import Stage
+from kedge_checker.lost_list import SOUND, LostList
 from kedge_checker.program import Stalled
 
 BANKS = 5
@@ -117,7 +116,7 @@ def _lose_payments(stage: Stage, tellers: list[Teller]) -> None:
         _must_list(stage, holder, loss.paid)
     for node in cluster.nodes:
         if node not in victims:
-            stage.note("following", f"kedge lost on {node.name}", _listed(stage, node), [])
+            _must_give(stage, f"kedge lost on {node.name}", _listed(stage, node), [])
 
 
 class RealLoss:
@@ -189,24 +188,26 @@ def _must_halt(stage: Stage, teller: Teller, after: str, since: int) -> None:
 
 def _must_list(stage: Stage, holder: Node, lost: dict[str, int]) -> None:
     """A lost machine returns, finds out by itself what happened, and lists the lost payments."""
-    cluster, listed = stage.cluster, functools.partial(_listed, stage, holder)
+    cluster = stage.cluster
     cluster.start([holder])
-    wait_for(f"{holder.name} to list what was lost", lambda: bool(listed()))
+    wait_for(f"{holder.name} to list what was lost", lambda: bool(_listed(stage, holder).payments))
     due = {bank: (seqno, f"lost {bank}") for bank, seqno in lost.items()}
-    stage.note("following", "kedge lost", listed(), sorted(due.values()))
+    _must_give(stage, "kedge lost", _listed(stage, holder), sorted(due.values()))
     for bank, payment in due.items():
-        stage.note("following", f"kedge lost for {bank}", listed("--bank", bank), [payment])
+        _must_give(
+            stage, f"kedge lost for {bank}", _listed(stage, holder, "--bank", bank), [payment]
+        )
     stage.must_alarm(holder, "as the operators accepted", serves=False)
     cluster.kill([holder])
 
 
-def _listed(stage: Stage, node: Node, *flags: str) -> list[tuple[int, str]]:
-    """The seqno and reference of each payment that `kedge lost` lists."""
-    file = stage.scratch / "lost.csv"
-    file.unlink(missing_ok=True)
-    stage.cluster.program.run("lost", "--data", node.data, "--csv", file, *flags)
-    rows = csv.DictReader(file.read_text("utf-8-sig").splitlines()) if file.exists() else ()
-    return [(int(row["seqno"]), row["reference"]) for row in rows if row["reference"]]
+def _listed(stage: Stage, node: Node, *flags: str) -> LostList:
+    return LostList.of(stage.cluster.program, node.data, stage.scratch / "lost.csv", *flags)
+
+
+def _must_give(stage: Stage, what: str, listed: LostList, due: list[tuple[int, str]]) -> None:
+    stage.note("following", what, listed.payments, due)
+    stage.note("following", f"how {what} ends", listed.ending, SOUND)
 
 
 def pay_everywhere(stage: Stage, tellers: list[Teller], reference: str) -> int:

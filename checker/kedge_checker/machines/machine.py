@@ -1,7 +1,6 @@
 """One replica's, spare's or mirror's machine: it runs its node, and harms it when that is due."""
 
 import contextlib
-import csv
 import fcntl
 import io
 import os
@@ -17,7 +16,9 @@ from pathlib import Path
 from kedge_checker.clients.site import wait_for
 from kedge_checker.faults import disks, forgery
 from kedge_checker.faults.losses import FALSE, TRUE
+from kedge_checker.lost_list import SOUND, LostList
 from kedge_checker.machines.timetable import name_of
+from kedge_checker.program import Program
 from kedge_checker.record import Trial, Writer
 
 
@@ -107,17 +108,16 @@ class Machine:
     def list_lost(self) -> None:
         """It returns after a real loss, and finds out by itself what happened."""
         self.start()
-        file = self.logs / "lost.csv"
+        program, what = Program(self.kedge, self.logs / "lost.log"), f"in place {self.place}"
 
-        def listed() -> list[str]:
-            command = [self.kedge, "lost", "--data", self._data, "--csv", file]
-            subprocess.run(list(map(str, command)), capture_output=True)
-            rows = csv.DictReader(file.read_text("utf-8-sig").splitlines()) if file.exists() else ()
-            return [row["reference"] for row in rows if row["reference"]]
+        def listed() -> LostList:
+            return LostList.of(program, self._data, self.logs / "lost.csv")
 
-        wait_for("the list of what was lost", lambda: bool(listed()))
-        due = ["lost bank01", "lost bank02"]
-        self._note(Trial("following", f"kedge lost in place {self.place}", str(listed()), str(due)))
+        wait_for("the list of what was lost", lambda: bool(listed().payments))
+        found, due = listed(), ["lost bank01", "lost bank02"]
+        references = [reference for _, reference in found.payments]
+        self._note(Trial("following", f"kedge lost {what}", str(references), str(due)))
+        self._note(Trial("following", f"how kedge lost {what} ends", found.ending, SOUND))
 
     def _run_from_now_on(self, program: Path) -> None:
         (self.home / "program").unlink(missing_ok=True)
