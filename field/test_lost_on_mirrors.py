@@ -137,3 +137,17 @@ def test_a_mirror_that_has_synced_nothing_is_known_for_one(site):
     done, listed = lost_after(service.data("mirror1"), after)
     committed = [row["committed"] for row in done.json["transactions"]]
     expect(listed == 5 and all(committed), "five that were committed", committed)
+
+
+def test_a_mirror_whose_newest_file_is_missing_does_not_pass_for_whole(site):
+    service = mirrored(site, snapshot_every=500)
+    service.pay(1)
+    after, data = service.seqno, service.data("mirror1")
+    service.pay(1300)
+    await_mirror(service)
+    service.stop()
+    done, listed = lost_after(data, after)
+    require(done.ok and listed == 1300, done)
+    open_segment(data).unlink()
+    done, listed = lost_after(data, after)
+    expect(not done.ok and done.names("once reached"), "a failure", f"{listed} payments, {done}")

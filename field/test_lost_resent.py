@@ -6,7 +6,7 @@ import pytest
 from operators import loss_after, settle
 from rig import LONG, empty, expect, open_segment, require, within
 from test_backup_refresh import go_back, take_images
-from test_lost import keep_disk, lost
+from test_lost import keep_disk, lost, lost_after
 from test_rot import last_long_frame
 
 PAYMENT = {"from": "A", "to": "B", "amount": 1, "currency": "EUR", "reference": "s" * 300}
@@ -53,3 +53,30 @@ def test_what_a_deposed_leader_never_committed_may_be_kept(site, has_run):
         done, _ = lost(disk, "--after", loss_after(recovery), "--recovery", service.office)
     verdicts = {row["verdict"] for row in done.json["transactions"]}
     expect(not done.ok and verdicts == {"may_be_kept"}, "no verdict", (verdicts, done))
+
+
+def test_nor_does_the_operators_word_that_nothing_was_kept_show_it_lost(site):
+    """The ledger holds the request at earlier seqnos than the deposed leader gave it."""
+    service = site.service(snapshot_every=10_000)
+    service.pay(100)
+    settle(service)
+    after = service.seqno + 100
+    done, listed = lost_after(deposed_leaders_disk(site, service), after)
+    verdicts = {row["verdict"] for row in done.json["transactions"]}
+    expect(not done.ok and verdicts == {"may_be_kept"}, "no verdict", (verdicts, done.ok))
+    assert listed == 400
+
+
+def test_a_log_that_parted_before_the_loss_does_not_pass_for_listed(site):
+    service = site.service(snapshot_every=10_000)
+    service.pay(100)
+    images, before = take_images(service, site.dir / "images"), service.seqno
+    service.pay(1000, "rolled back")
+    disk = keep_disk(site, service)
+    go_back(service, images, "rollback")
+    service.pay(500)
+    service.restore(service.back_up(site.dir / "backup"))
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    done, listed = lost(disk, "--after", loss_after(recovery), "--recovery", service.office)
+    expect(not done.ok, "a failure", f"{listed} payments, and exit 0")
+    assert lost_after(disk, before)[1] == 1000

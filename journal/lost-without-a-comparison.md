@@ -17,8 +17,8 @@ that disk `lost` too; there every row is now `may_be_kept`. And with no recovery
 what lay before its gap, and deleted it as archived. Before it deletes anything after a start, it now asks about the end of each such stretch.
 
 **What remains.** A replica with a log from behind two abandoned recoveries takes the new certificate for a stale one. It compares
-nothing, so the command needs `--after` there. If the new history has a hole where a mirror's log ends, the mirror goes by the links after
-five tries, and the command goes on exiting 1.
+nothing, so the command needs `--after` there. If the new history has a hole where a mirror's log ends, the mirror [keeps that
+log](mirror-deleted-the-uncompared.md), and the command goes on exiting 1.
 
 **Cost.** Two small synced notes on a node that starts with an ended identity's log, and usually one proof from a replica. A mirror reads its log once after each start. For a second
 or so after a mirror rejoins, `kedge lost` exits 1.
@@ -32,3 +32,10 @@ or so after a mirror rejoins, `kedge lost` exits 1.
 | `audit` took an emptied notice, or an emptied `mirrors`, for a stranger's file | It knows those names | `field/test_verdicts.py` |
 | `audit --since` a seqno beyond the ledger's end said nothing of that | It warns | the same |
 | The table and CSV of `kedge lost` did not name a frozen account | The columns `id` and `frozen` | `field/test_lost.py` |
+
+## Two more verdicts, found by a model testing the operator's tools
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| With `--nothing-kept`, a deposed leader's request was `lost`, with exit 0, although it had been sent again and settled | The operator's word is about seqnos, and that log had parted from the ledger before the one given | The word counts only for a log that is committed so far | `field/test_lost_resent.py` |
+| With `--after`, a mirror that lacked its newest file listed 1,000 of 1,302, with exit 0 | Only a replica's note of its reach was read | So is a mirror's `commit` | `field/test_lost_on_mirrors.py` |

@@ -39,12 +39,7 @@ impl Checkpoint {
     pub fn verify(signed: &[u8], anchor: &Anchor) -> Result<Self> {
         let verify = || {
             let found = envelope::decode(signed, MAX_LEN)?;
-            let mut fields = Fields::parse(found.payload.as_deref()?)?;
-            let (ledger, epoch) = (LedgerId(fields.fixed()?), Epoch(fields.number()?));
-            let checkpoint = Self {
-                seqno: Seqno(fields.number()?),
-                root: Hash(fields.fixed()?),
-            };
+            let (checkpoint, ledger, epoch) = Self::parse(&found)?;
             let is_sound = envelope::is_encoding_of(
                 signed,
                 checkpoint.envelope(ledger, epoch),
@@ -53,6 +48,18 @@ impl Checkpoint {
             is_sound.then_some(checkpoint)
         };
         verify().ok_or_else(|| Error::CheckpointInvalid(anchor.fingerprint()))
+    }
+
+    /// Reads a signed checkpoint without checking who signed it.
+    pub fn peek(signed: &[u8]) -> Option<Self> {
+        Some(Self::parse(&envelope::decode(signed, MAX_LEN)?)?.0)
+    }
+
+    fn parse(found: &CoseSign1) -> Option<(Self, LedgerId, Epoch)> {
+        let mut fields = Fields::parse(found.payload.as_deref()?)?;
+        let (ledger, epoch) = (LedgerId(fields.fixed()?), Epoch(fields.number()?));
+        let (seqno, root) = (Seqno(fields.number()?), Hash(fields.fixed()?));
+        Some((Self { seqno, root }, ledger, epoch))
     }
 
     /// Checks by an RFC 9162 consistency proof that this history holds the one that was `seen`.

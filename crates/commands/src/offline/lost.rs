@@ -157,8 +157,8 @@ impl Arguments {
                 text += "This node's log holds nothing after that seqno."
             }
             None if branches.is_empty() => {
-                text += "This node has set nothing aside. If it has not yet run with the newest \
-                         certificate, start it so, or give --after."
+                text += "This node has set nothing aside. If it has not yet run this release with \
+                         the newest certificate, start it so, or give --after."
             }
             None => text += "None of it concerns that bank.",
         }

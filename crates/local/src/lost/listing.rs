@@ -11,7 +11,7 @@ use std::sync::Arc;
 use kedge_books::Block;
 use kedge_restore::{Identity, identities};
 use kedge_store::{
-    Ancestry, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
+    Ancestry, COMMIT, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
     MovedLog, OpenSegment, Result, SET_ASIDE, Sealed, SegmentFile, SegmentName, Tail, block_ends,
     has_forked,
 };
@@ -159,6 +159,8 @@ impl Listing {
         let mark = HighWaterMark::read(&*disk)?;
         let known = known_on(&*disk)?;
         let noted = LostBranch::list(&*disk)?;
+        // Before the logs, which a running mirror writes first.
+        let executed = executed_by_a_mirror(&*disk);
         let (mut reached, mut furthest) = (None, after);
         // A node that has run since may have only the copies of a log that it set aside.
         let copies: Arc<dyn FileSource> = Arc::new(LostLogs(disk.clone()));
@@ -217,9 +219,15 @@ impl Listing {
                     before_gap: Vec::new(),
                 };
                 match kept {
-                    Kept::By(link) if !is_living => log.leave_out_kept(link)?,
+                    Kept::By(link) if !is_living => {
+                        listing.unread.extend(log.parted_before(link)?);
+                        log.leave_out_kept(link)?;
+                    }
                     // A mirror that has forked holds the living history too, under the same identity.
-                    Kept::Exactly(_) if !has_forked(&*disk)? => log.doubtful = after,
+                    // A log that is not committed so far may have parted before: see `doubt_resent`.
+                    Kept::Exactly(_) if !has_forked(&*disk)? && log.branch.committed >= after => {
+                        log.doubtful = after;
+                    }
                     _ => {}
                 }
                 if log.branch.last > log.branch.after {
@@ -234,6 +242,11 @@ impl Listing {
             listing.unread.push(format!(
                 "the log of identity {} once reached seqno {}, and no longer does",
                 mark.identity, mark.seqno
+            ));
+        }
+        if let Some(executed) = executed.filter(|seqno| *seqno > furthest) {
+            listing.unread.push(format!(
+                "this mirror's log once reached seqno {executed}, and no longer does"
             ));
         }
         let is_beyond = |file: &SegmentFile| matches!(file.name, SegmentName::Sealed { last, .. } if last > furthest);
@@ -314,6 +327,11 @@ impl Listing {
             .extend(damage.filter(|it| !self.unread.contains(it)));
         Ok(tail)
     }
+}
+
+/// How far the log reached, by the note that only a mirror keeps.
+fn executed_by_a_mirror(disk: &dyn FileSource) -> Option<Seqno> {
+    Some(Checkpoint::peek(&disk.read(COMMIT, 0..u64::MAX).ok()?)?.seqno)
 }
 
 /// Where another recovery than the one asked about ended `branch`, if one did.
@@ -406,6 +424,25 @@ impl Log {
             self.doubt_resent(Some(link));
         }
         Ok(())
+    }
+
+    /// Says so if this log has committed another root where `link`'s recovery dated its loss.
+    ///
+    /// Every other disk is rolled back and pays on, and later a loss is accepted. What the rollback took
+    /// lies before that loss, so it is not listed.
+    fn parted_before(&self, link: &Link) -> Result<Option<String>> {
+        let (seqno, root) = (link.claims().last, link.claims().root);
+        let ancestry = Ancestry::list(&*self.source)?;
+        let has_parted = surely_kept(link) == seqno
+            && self.branch.committed >= seqno
+            && ancestry.holds(&self.tail, Checkpoint { seqno, root }) == Some(false);
+        Ok(has_parted.then(|| {
+            format!(
+                "the log of identity {} parted from the ledger before seqno {seqno}, as after a \
+                 rollback, so give --after the last seqno from before that, and --nothing-kept",
+                self.branch.identity
+            )
+        }))
     }
 
     /// For a log that may have parted from the ledger before `link` ended its identity.
