@@ -237,7 +237,25 @@ def test_replicas_that_were_frozen_through_the_recovery_acknowledge_nothing(site
     # A replica thinks nothing of a sleep of under three seconds.
     require(within(LONG, lambda: time.monotonic() - frozen > 3), "time stands still")
     service.signal(signal.SIGCONT, *THREE)
+    expect_to_end_without_an_answer(service)
 
+
+def test_replicas_that_are_frozen_again_as_they_look_for_a_notice_acknowledge_nothing(site):
+    """A dark spare draws the look out. Were it over too soon, this would be the test above."""
+    service, archive = archived_service(site, names=[*THREE, "spare9"])
+    service.signal(signal.SIGSTOP, *THREE, "spare9")
+    time.sleep(3.5)
+    service.signal(signal.SIGCONT, *THREE)
+    time.sleep(0.3)
+    service.signal(signal.SIGSTOP, *THREE)
+    frozen = time.monotonic()
+    recover_elsewhere(service, archive)
+    require(within(LONG, lambda: time.monotonic() - frozen > 3), "time stands still")
+    service.signal(signal.SIGCONT, *THREE)
+    expect_to_end_without_an_answer(service)
+
+
+def expect_to_end_without_an_answer(service):
     def has_ended():
         served = [name for name in THREE if takes_payments(service, name)] + answering(service)
         expect(not served, "no answer under the ended identity", served)

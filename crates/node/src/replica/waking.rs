@@ -3,12 +3,13 @@
 //! Every replica is frozen, and taken for lost. The service is recovered elsewhere. They wake with their
 //! leader, and would acknowledge payments until their next look.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use kedge_protocol::Refusal;
 use kedge_tasks::watch;
 use kedge_trust::Fingerprint;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, Running};
 
@@ -32,13 +33,38 @@ fn is_recent(pulse: &Instant) -> bool {
 impl Replica {
     /// Ends once `identity` is fenced.
     pub(super) async fn keep_pulse(&self, identity: Fingerprint) {
+        let mut last = Instant::now();
         while !self.host.durable_state.get().is_fenced(&identity) {
-            let now = Instant::now();
-            self.pulse.0.send_replace(now);
+            self.pulse.0.send_replace(last);
             sleep(PULSE).await;
-            if !is_recent(&now) && self.running().is_some() && self.is_succeeded().await {
-                return;
+            while has_slept(&mut last) && self.running().is_some() {
+                if beating(&mut last, self.is_succeeded()).await {
+                    return;
+                }
             }
+        }
+    }
+}
+
+/// Moves `last` up to now.
+fn has_slept(last: &mut Instant) -> bool {
+    let before = std::mem::replace(last, Instant::now());
+    *last - before >= FROZEN_AFTER
+}
+
+/// Keeps `last` recent during `look`, unless the process sleeps again.
+///
+/// A replica wakes, reads that there is no notice, and is frozen again while it waits for a dark node.
+/// The service is recovered. It wakes, and ends its look with what it had read before.
+async fn beating<T>(last: &mut Instant, look: impl Future<Output = T>) -> T {
+    let mut look = pin!(look);
+    loop {
+        if let Ok(found) = timeout(PULSE, &mut look).await {
+            return found;
+        }
+        let now = Instant::now();
+        if now - *last < FROZEN_AFTER {
+            *last = now;
         }
     }
 }
