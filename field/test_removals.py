@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from disks import mend_disks, slow_disks, use_faulty_disks
-from outages import WATCH, leader_first, lose, replicas
+from outages import leader_first, lose, replicas
 from rig import (
     LONG,
     THREE,
@@ -51,9 +51,6 @@ def test_the_only_replica_leaves_once_its_replacement_has_the_history(site):
     assert service.payments_from(1, LONG)[0] >= 2000
 
 
-@known_issue(
-    "replacing the only replica by a listed spare ends in outcome_unknown, though it is done"
-)
 def test_a_spare_replaces_the_only_replica(site):
     service = site.service(names=THREE[:1])
     service.prepare("replica2")
@@ -310,19 +307,45 @@ def test_a_replica_that_is_removed_while_it_is_paused_erases_its_keys_when_it_wa
     service.start(*others)
     time.sleep(6)
     service.signal(signal.SIGCONT, paused)
-    has_left = within(LONG, lambda: not service.is_running(paused))
-    expect(has_left and not service_keys(service, paused), "no keys", service_keys(service, paused))
+    expect_to_leave(service, paused)
 
 
-@known_issue("a removed replica that restarts before it has erased its keys may keep them")
-def test_a_replica_that_restarts_as_it_is_removed_erases_its_keys(site):
-    service = site.service(names=replicas(4))
+def expect_to_leave(service, name):
+    has_left = within(LONG, lambda: not service.is_running(name))
+    expect(has_left and not service_keys(service, name), "no keys", service_keys(service, name))
+    assert "erased its keys" in (service.node(name) / "node.key").read_text()
+
+
+@pytest.mark.parametrize("past", ["none", "a snapshot", "a recovery", "an earlier removal"])
+def test_a_replica_that_restarts_as_it_is_removed_erases_its_keys(site, past):
+    service = site.service(names=replicas(5))
+    if past == "an earlier removal":
+        service.operate("replica", "remove", service.names.pop())
+        expect_to_leave(service, "replica5")
+    elif past != "none":
+        service.pay(1500)
+    if past == "a recovery":
+        require(service.recover().ok and service.opens(LONG), "no recovery")
     old = leader_first(service)[-1]
     lose(service, old)
     service.operate("replica", "remove", old)
     service.start(old)
-    within(WATCH, lambda: not service_keys(service, old))
-    expect(not service_keys(service, old), "no service key", "one")
+    expect_to_leave(service, old)
+    service.pay(1)
+
+
+def test_a_replica_that_crashes_between_its_answer_and_the_erasure_is_told_again(site):
+    service = site.service(names=replicas(2))
+    old = leader_first(service)[-1]
+    keys = [service.node(old) / "node.key", *service_keys(service, old)]
+    keys = {path: path.read_bytes() for path in keys}
+    service.operate("replica", "remove", old)
+    expect_to_leave(service, old)
+    for path, key in keys.items():  # As such a crash would have left them.
+        path.touch(0o600)
+        path.write_bytes(key)
+    service.start(old)
+    expect_to_leave(service, old)
 
 
 def test_a_replica_that_comes_back_as_a_spare_gives_up_the_service_key(site):

@@ -30,12 +30,15 @@ The check looks at the directory again after its roll, since a forced removal ma
 could be got out by calling its replacement off. A leader of release 0.3.0 makes no check, and that test is expected to fail. A follower of that
 release does not pass on whether a removal is forced, so the leader has its caller try another node.
 
-**Not mended,** for want of time. Replacing the only replica by a listed spare is done, but the command goes on calling the old one, which has exited,
-and ends in `outcome_unknown`. Its test is expected to fail. So is that of a removed replica which restarts before it has erased its keys, and then
-keeps them. By reading, it has applied no roster yet, so it cannot verify the one that drops it.
+A third model found two more:
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| The only replica was replaced by a listed spare, and the command ended in `outcome_unknown`. | Its client knew only the old replica, which had exited. | It calls the newcomer too. |
+| A replica restarted as it was removed, and ran on with its keys. | It had applied no roster, so it could not verify the one that dropped it. Its answer ended the calls. So did the answer of one that crashed before the erasure. | It takes the first roster from its log. No answer ends the calls. |
 
 **Cost.** A removal waits a second for each roll that a dark replica misses, and a refusal takes three. A replacement returns later where few replicas stay. Where history has a hole, removing a dead
-replica takes 30 s and ends in `history_incomplete`. A forwarded request is two bytes longer. A removed machine that never answers is called every five seconds
+replica takes 30 s and ends in `history_incomplete`. A forwarded request is two bytes longer. A removed machine is called every five seconds
 until the next recovery.
 
 **Tests.** `field/test_removals.py`.

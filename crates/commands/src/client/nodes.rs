@@ -104,8 +104,7 @@ impl Replica {
         changer.is_forced = is_forced;
         let connection = &changer.connection;
         anyhow::ensure!(old != new, "a replica cannot replace itself");
-        let client = connection.client()?;
-        let listing = client.directory().await?;
+        let listing = connection.client()?.directory().await?;
         let listed = listing.replicas;
         if let Some(old) = &old
             && find(&listed, old).is_err()
@@ -119,10 +118,11 @@ impl Replica {
                 anyhow::bail!(Refusal::new(Code::NotFound, message));
             }
         }
-        let mut adding = Vec::new();
+        let (mut adding, mut newcomer) = (Vec::new(), None);
         if let Some(name) = &new {
             let prepared = connection.prepared()?;
             let member = connection.prepared_node(name)?;
+            newcomer = Some(member.url.clone());
             if listed.contains(&member) {
                 changer.restate(&[Change::AddReplica(member)]).await?;
             } else {
@@ -147,6 +147,11 @@ impl Replica {
         if !first.is_empty() {
             changer.make(&first).await?;
         }
+        // The replica that leaves may be the only one that the client knows.
+        let mut settings = connection.settings()?;
+        let newcomer = newcomer.filter(|url| !settings.urls.contains(url));
+        settings.urls.extend(newcomer);
+        let client = Client::new(settings)?;
         let mut voters = Vec::new();
         if let Some(name) = &new {
             out.say(format_args!(

@@ -1,11 +1,12 @@
 //! Puts successions and changes of the roster into the ledger, and dismisses the replicas that left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_books::{Change, Member, Reply, Request};
+use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::{self as protocol, Dismiss, Request as _, ServiceCall, SignRoster};
 use kedge_rules::clearance::Clearance;
@@ -22,7 +23,7 @@ use super::leavers::Handover;
 const INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const DISMISS_INTERVAL: Duration = Duration::from_millis(250);
-/// One that never answers is tried this rarely in the end.
+/// One that has left is told this rarely in the end.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Before it answers, it asks the others whether it is still out.
 const DISMISS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -66,21 +67,16 @@ pub async fn run(engine: Arc<Engine>) {
     }
 }
 
-/// Tells each replica that has left, once the others have its history, and until it has answered.
-/// It may have heard nothing since the voters began to change.
+/// Tells each replica that has left, once the others have its history. It may have heard nothing
+/// since the voters began to change. No answer ends the calls: it may crash before it erases its keys.
 pub async fn dismiss(engine: Arc<Engine>) {
-    let (mut told, mut handover) = (BTreeSet::new(), Handover::default());
+    let mut handover = Handover::default();
     let mut pause = DISMISS_INTERVAL;
     let mut was_due = Vec::new();
     let mut tried = Instant::now();
     loop {
         sleep(DISMISS_INTERVAL).await;
-        let untold = || {
-            let mut due = engine.dismissible();
-            due.retain(|member| !told.contains(&member.key));
-            due
-        };
-        let due = untold();
+        let due = engine.dismissible();
         if due != was_due {
             (engine.handed_over.lock()).retain(|key| !engine.is_member(key));
             (was_due, pause) = (due.clone(), Duration::ZERO);
@@ -98,20 +94,14 @@ pub async fn dismiss(engine: Arc<Engine>) {
         let directory = engine.core.directory.load_full();
         let staying = Vec::from_iter(directory.replicas());
         let call = &Dismiss(directory.lineage().rosters().to_vec()).under(engine.core.identity);
-        let due = untold();
+        let due = engine.dismissible();
         let ready = (handover.done_by(&engine, &Vec::from_iter(&due), &staying)).await;
         (engine.handed_over.lock()).extend(ready.iter().map(|member| member.key));
         let tell = async |member: &Member| {
             let connection = engine.core.host.connection(member);
-            let answer = connection.ask(call, DISMISS_TIMEOUT).await;
-            answer.ok().map(|()| member.key)
+            let _told_again = connection.ask(call, DISMISS_TIMEOUT).await;
         };
-        told.extend(
-            join_all(ready.into_iter().map(tell))
-                .await
-                .into_iter()
-                .flatten(),
-        );
+        join_all(ready.into_iter().map(tell)).await;
         (tried, pause) = (
             Instant::now(),
             (pause * 2).clamp(DISMISS_INTERVAL, LONGEST_PAUSE),
@@ -190,8 +180,17 @@ impl Engine {
         let (identity, own) = (self.core.identity, self.core.host.setup.key);
         let directory = self.core.directory.load_full();
         let mut records = directory.lineage().clone();
-        // An identity's first roster is unsigned, so it must be this replica's own.
+        // An identity's first roster is unsigned, so it must be this replica's own. One that has
+        // restarted since it was removed applies nothing, and may have it only in its log.
         if self.roster().is_none() {
+            let applied = self.core.applied.borrow().entry;
+            for (_, change) in changes_in(&self.entries_after(applied)) {
+                if let Change::Roster(roster) = change {
+                    let _unfit = records.add_roster(&roster);
+                }
+            }
+        }
+        if records.rosters_of(&identity).is_empty() {
             return false;
         }
         for roster in rosters

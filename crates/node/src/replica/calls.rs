@@ -264,7 +264,6 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         }
         ServiceCall::Dismiss(Dismiss(rosters)) => {
             if engine.is_dropped_by(&rosters) {
-                // A refusal has it told again.
                 if !replica.is_still_out(engine.core.identity).await {
                     return Err(Refusal::catching_up("it is not sure that it is out"));
                 }
