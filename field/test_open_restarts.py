@@ -1,8 +1,8 @@
 """Known issues: replicas start again with their disks, and the service does not take them back."""
 
 import pytest
-from outages import WATCH, expect_payments, leader_first, lose, replicas, takes_payments
-from rig import LONG, SAMPLE, expect, known_issue, require, sealed_ends, within
+from outages import WATCH, expect_payments, leader_first, lose, replicas
+from rig import SAMPLE, known_issue, require
 
 
 @known_issue("with one of seven down, three that crash together stay out until it returns")
@@ -56,27 +56,3 @@ def test_a_needed_sites_only_node_rejoins_after_a_crash(site):
     service.kill("replica5")
     service.start("replica5")
     expect_payments(service, *replicas(5), seconds=WATCH)
-
-
-@known_issue("a sole replica does not take back a needed site that lacks dropped segments")
-def test_a_sole_replicas_needed_site_catches_up_past_dropped_segments(site):
-    (archive := site.dir / "archive").mkdir()
-    returning = ("spare2", "spare3")
-    names = {"replica1": "a"} | dict.fromkeys(("spare1", *returning), "b")
-    service = site.service(names=names, sites_needed=2, archive=archive, disk_budget="150kB")
-    lose(service, *returning)
-    service.pay(110_000, "x" * 1000)  # More than a leader keeps in memory.
-
-    def has_dropped_the_first():
-        service.pay(250)
-        return min(sealed_ends(service.data("replica1")), default=0) > 3000
-
-    require(within(LONG, has_dropped_the_first), "no segment was dropped")
-    service.kill("spare1")
-    require(within(LONG, lambda: not takes_payments(service, "replica1")), "payments flow")
-    service.start(*returning)
-    flows = within(WATCH, lambda: takes_payments(service, "replica1"))
-    service.stop("replica1")
-    service.start("replica1")
-    service.pay(1, seconds=2 * LONG)
-    expect(flows, "payments without a restart", "none")

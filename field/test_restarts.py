@@ -268,3 +268,23 @@ def test_a_needed_site_catches_up_past_segments_that_a_disk_budget_has_dropped(s
     require(within(LONG, lambda: not takes_payments(service, "replica1")), "payments flow")
     service.start(*returning)
     expect_payments(service, *replicas(5))
+
+
+def test_a_sole_replicas_needed_site_catches_up_past_dropped_segments(site):
+    (archive := site.dir / "archive").mkdir()
+    returning = ("spare2", "spare3")
+    names = {"replica1": "a"} | dict.fromkeys(("spare1", *returning), "b")
+    service = site.service(names=names, sites_needed=2, archive=archive, disk_budget="150kB")
+    lose(service, *returning)
+    service.pay(110_000, "x" * 1000)  # More than a leader keeps in memory.
+
+    def has_dropped_the_first():
+        service.pay(250)
+        return min(sealed_ends(service.data("replica1")), default=0) > 3000
+
+    require(within(LONG, has_dropped_the_first), "no segment was dropped")
+    service.kill("spare1")
+    require(within(LONG, lambda: not takes_payments(service, "replica1")), "payments flow")
+    service.start(*returning)
+    expect_payments(service, "replica1")
+    assert service.balance() > service.paid

@@ -17,8 +17,9 @@ could not read the segments that it had dropped, and Raft asked for the snapshot
 restore, and then hands over, since only a new term makes Raft look at that node afresh. Two other ways were weighed. To report the node's new end to
 Raft breaks the library's assertions, and would count unanswered messages as answered. To reload the leader leaves it cleared with an old state, or else suspect.
 
-A sole replica has nobody to hand over to, and must be restarted. That came too late to mend; its test, in `field/test_open_restarts.py`, is expected to fail.
+A sole replica had nobody to hand over to, and stayed stopped. The library ignores a leader's call for an election, but has one stand again whose
+hand-over runs out of time. So it hands over to itself, which takes one election timeout.
 
 **Cost.** One more round trip for each conflict, which is when a follower is first probed or has lost entries. Under a budget, an election.
 
-**Tests.** The two `test_a_needed_site_catches_up` ones in `field/test_restarts.py`.
+**Tests.** The three `needed_site_catches_up` ones in `field/test_restarts.py`.

@@ -2,7 +2,8 @@
 //!
 //! Raft would send them its snapshot, which it fetches behind the entries that wait for that very site.
 //! So the leader sends them to restore itself. Raft learns how far that has brought them only in a
-//! new term, so it then hands over.
+//! new term, so it then hands over. A sole voter hands over to itself: Raft lets a leader stand again
+//! only once a hand-over has run out of time.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -69,8 +70,11 @@ async fn hand_over(engine: &Engine) {
     };
     let cleared = join_all(quorum.voters().into_iter().map(ask)).await;
     let cleared = BTreeSet::from_iter(cleared.into_iter().flatten());
-    let others = (cleared.iter()).filter(|id| **id != own && quorum.after_change().contains(id));
-    let successor = others.max_by_key(|id| engine.core.log.release.synced(**id));
+    let is_alone = quorum.voters() == BTreeSet::from([own]);
+    let may_succeed =
+        |id: &&ReplicaId| (**id != own || is_alone) && quorum.after_change().contains(id);
+    let successor =
+        (cleared.iter().filter(may_succeed)).max_by_key(|id| engine.core.log.release.synced(**id));
     if let Some(successor) = successor.filter(|_| quorum.may_elect(|id| cleared.contains(id))) {
         tracing::info!("a needed site has restored, so this replica hands over");
         let _ = engine.raft.trigger().transfer_leader(successor.0).await;
