@@ -128,6 +128,35 @@ impl Operators {
     }
 }
 
+impl Operators {
+    /// Replaces the note of seqno `lost` by what a current ledger says at the earlier `seqno`. Says
+    /// whether their keys differed. Blocks.
+    ///
+    /// Every disk is rolled back, and a key is then revoked. The note of the lost history would pass
+    /// for the later word, and keep that key an operator's.
+    pub fn take_back(
+        &self,
+        lost: Seqno,
+        seqno: Seqno,
+        directory: &Directory,
+    ) -> Result<bool, Refusal> {
+        let _one_at_a_time = self.writing.lock();
+        let Some(old) = self.note.load_full().filter(|note| note.seqno == lost) else {
+            return Ok(false);
+        };
+        let note = OperatorsNote {
+            seqno,
+            keys: directory.operators(),
+            threshold: directory.threshold(),
+            ..OperatorsNote::clone(&old)
+        };
+        self.vault.put_operators(&note)?;
+        let differed = note.keys != old.keys;
+        self.note.store(Some(Arc::new(note)));
+        Ok(differed)
+    }
+}
+
 impl Host {
     /// Notes the operators of a committed `directory` durably, if they have changed.
     pub async fn note_operators(

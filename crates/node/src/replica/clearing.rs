@@ -91,6 +91,12 @@ impl Clearing<'_> {
                 |clearance: Clearance| entry.map_or(clearance, |entry| clearance.hold(entry));
             is_open &= clearance == Clearance::Cleared;
             if !is_open && held(clearance) == Clearance::Cleared {
+                // One that was cleared all along may be passing through older entries again.
+                if clearance != Clearance::Cleared
+                    && let Err(refusal) = self.drop_lost_operators().await
+                {
+                    return self.replica.host.fail(refusal);
+                }
                 if let Err(refusal) = self.note_open().await {
                     return self.replica.host.fail(refusal);
                 }
@@ -130,6 +136,26 @@ impl Clearing<'_> {
                 tracing::warn!("cannot mark the commit point: {why}");
             }
         }
+    }
+
+    /// The ledger is current, so a note of the operators from beyond its end is of a lost history.
+    async fn drop_lost_operators(&self) -> Result<(), Refusal> {
+        let host = self.replica.host.clone();
+        let noted = (host.operators.noted()).filter(|(under, _)| *under == self.identity);
+        let (seqno, directory) = (self.engine.view(|view| (view.seqno(), view.directory()))).await;
+        let Some(lost) = noted.map(|(_, it)| it.seqno).filter(|it| *it > seqno) else {
+            return Ok(());
+        };
+        offload(move || {
+            if host.operators.take_back(lost, seqno, &directory)? {
+                host.alarm(format!(
+                    "the ledger was rolled back, and has lost a change of the operators that held at \
+                     seqno {lost}. Check `kedge directory`, and revoke again what had been revoked"
+                ));
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Notes durably that the disk counts and the identity has opened, and destroys older keys.
