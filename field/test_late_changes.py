@@ -6,7 +6,7 @@ import time
 
 import pytest
 from operators import APPROVALS, approve
-from rig import LONG, THREE, expect, kedge, require
+from rig import LONG, THREE, expect, kedge, known_issue, require
 
 from kedge import AccountChange, Client
 
@@ -127,6 +127,46 @@ def test_other_changes_hold_back_neither_a_freeze_nor_a_revocation(site):
             service.operate("change-accounts", "B", "--credit-limit", limit)
             service.ask("/v1/directory", addition, "deputy", LONG)
         expect(status == 200, f"{change} to be made", reply)
+
+
+def late_attempt(service, *changes):
+    """Gives the function that delivers an attempt which has its precondition now."""
+    request = {"changes": changes}
+    # Release 0.3.0 knows none, and applies this one.
+    precondition = attempt(service, request, "new")[1].get("error", {}).get("precondition", "new")
+    return lambda: attempt(service, request, precondition)
+
+
+@pytest.mark.parametrize("role", [("--auditor",), ("--bank", "bank")])
+def test_a_late_revocation_does_not_shut_out_a_key_that_was_listed_again(site, role):
+    service = site.service()
+    service.operate("key", "add", "--auditor", key := service.new_key("gateway"))
+    deliver = late_attempt(service, {"revoke_key": {"key": key}})
+    service.operate("key", "revoke", key)
+    service.operate("key", "add", *role, key)
+    expect((answer := deliver())[0] == 409, "it to be turned back", answer)
+    assert service.ask("/v1/accounts/A", caller="gateway", seconds=LONG)[0] == 200
+    service.operate("key", "revoke", key)
+    assert service.ask("/v1/accounts/A", caller="gateway", seconds=LONG)[0] == 403
+
+
+def test_a_late_attempt_does_not_lower_the_sites_needed_again(site):
+    service = site.service(names=dict(zip(THREE, "abc", strict=True)), sites_needed=2)
+    deliver = late_attempt(service, {"sites_needed": 1})
+    for needed in 1, 3:
+        service.operate("policy", "--sites-needed", needed)
+    expect((answer := deliver())[0] == 409, "it to be turned back", answer)
+    assert service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["sites_needed"] == 3
+
+
+@known_issue("a late attempt that has no precondition passes for a new request")
+def test_a_late_attempt_with_no_precondition_does_not_undo_a_freeze(site):
+    service = site.service()
+    service.operate("change-accounts", "A", "--freeze")
+    require(service.ask("/v1/account-changes", UNFREEZE, "operator", LONG)[0] == 200, "refused")
+    service.operate("change-accounts", "A", "--freeze")
+    service.ask("/v1/account-changes", UNFREEZE, "operator", LONG)  # The first attempt, late.
+    expect(is_frozen(service), "A to stay frozen", "A thawed")
 
 
 @pytest.mark.parametrize("approvals", [{}, APPROVALS], ids=["alone", "approved"])

@@ -20,8 +20,10 @@ nothing is always answered, so a repeat succeeds.
 - *The seqno of the account's last change alone.* A freeze of what is frozen, or the revocation of a key that is not yet listed, is
   acknowledged and leaves no transaction. Recording those would need a new format. The term covers them instead.
 - *One counter for all changes.* This was the first fix. A model that attacked it showed that a job which set another account's limit
-  every 50 ms kept an operator 90 ms away from ever freezing an account or revoking a key. Revocations are now never held back, since
+  every 50 ms kept an operator 90 ms away from ever freezing an account or revoking a key. No mere answer holds a revocation back now, since
   a stolen operator's key could otherwise keep itself listed.
+- *Never holding a revocation back.* A late one then shut out a key that had been listed again, which a model found among the manual's limits. Now just
+  an entry that gives the key another holder than it had does so. A thief cannot make one while his key stays an operator's.
 - *Channels for operators.* Also a new format, and two operators' machines that share a key would need different channels.
 - *A new call between replicas.* A replica of 0.3.0 hangs up on a call that it does not know, which would fail the payments on that
   connection during an upgrade. The precondition is a last field of the existing call, which such a replica passes over.
@@ -29,7 +31,8 @@ nothing is always answered, so a repeat succeeds.
 **Cost.** Each such write takes one more round trip, and its body is sent twice. Writers that change one subject at once turn each other back, and
 one whose attempt was lost beside another's change may end in `outcome_unknown`. No stored
 format changed. A caller that sends no `Kedge-Precondition`, as the clients of 0.3.0 do, is served as before and is not
-protected: nothing in its late attempt differs from a new request. Nor is anyone while a replica of 0.3.0 leads or forwards.
+protected: nothing in its late attempt differs from a new request. Its bytes are those of a request that the operator may mean, so no rule can
+refuse one and take the other; that test is expected to fail. Nor is anyone protected while a replica of 0.3.0 leads or forwards.
 
 **Tests.** `field/test_late_changes.py`, `crates/client/tests/calls/preconditions.rs`, and the simulation's
 `no_late_attempt_undoes_an_acknowledged_change`.

@@ -14,10 +14,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
 use std::str::FromStr;
 
-use kedge_trust::{Epoch, Seqno, Term};
+use kedge_trust::{Epoch, Fingerprint, Seqno, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Request};
+use crate::{Change, Directory, Request};
 
 /// Past this many, a leader forgets them and lets every precondition lapse.
 const MOST_SUBJECTS: usize = 1 << 18;
@@ -85,11 +85,12 @@ impl Answered {
 
     /// The last that `request` could undo. `None` unless it is an operator's change.
     ///
-    /// No answer holds a revocation back, or the thief of an operator's key could keep it listed by
-    /// asking for that again and again. A late one can only shut out a key that was listed anew.
+    /// Only an entry that lists its key anew holds a revocation back. If any answer did, the thief of
+    /// an operator's key could keep it listed by asking for that again and again.
     pub fn last_for(&self, request: &Request) -> Option<u64> {
-        let subjects = subjects(request, |change| {
-            !matches!(change, Change::RevokeKey { .. })
+        let subjects = subjects(request, |change| match change {
+            Change::RevokeKey { key } => listing_of(key),
+            other => subject_of(other),
         })?;
         let known = subjects.iter().filter_map(|it| self.subjects.get(it));
         Some(known.fold(self.since, |last, index| last.max(*index)))
@@ -97,7 +98,7 @@ impl Answered {
 
     /// Says whether `request`, which the entry at `index` answers, is an operator's change.
     pub fn note(&mut self, request: &Request, index: u64) -> bool {
-        let Some(subjects) = subjects(request, |_| true) else {
+        let Some(subjects) = subjects(request, subject_of) else {
             return false;
         };
         (self.subjects).extend(subjects.into_iter().map(|subject| (subject, index)));
@@ -106,10 +107,35 @@ impl Answered {
         }
         true
     }
+
+    /// Notes the keys that `request` has given another holder than they had `before` the entry at `index`.
+    pub fn note_listings(
+        &mut self,
+        request: &Request,
+        (before, after): (&Directory, &Directory),
+        index: u64,
+    ) {
+        let Request::ChangesBy(_, changes) = request else {
+            return;
+        };
+        for change in changes {
+            if let Change::AddBank { key, .. }
+            | Change::AddOperator { key }
+            | Change::AddAuditor { key } = change
+                && (after.principal(key)).is_some_and(|now| Some(now) != before.principal(key))
+            {
+                self.subjects.insert(listing_of(key), index);
+            }
+        }
+    }
 }
 
-fn subjects(request: &Request, counts: fn(&&Change) -> bool) -> Option<Vec<u64>> {
-    let of_change = |change: &Change| match change {
+fn listing_of(key: &Fingerprint) -> u64 {
+    hash(("listing", key))
+}
+
+fn subject_of(change: &Change) -> u64 {
+    match change {
         Change::AddBank { key, .. }
         | Change::AddOperator { key }
         | Change::AddAuditor { key }
@@ -122,14 +148,15 @@ fn subjects(request: &Request, counts: fn(&&Change) -> bool) -> Option<Vec<u64>>
         | Change::RemoveMirror { name }
         | Change::Site { name, .. } => hash(("node", name)),
         setting => hash(discriminant(setting)),
-    };
+    }
+}
+
+fn subjects(request: &Request, of_change: fn(&Change) -> u64) -> Option<Vec<u64>> {
     match request {
         Request::AccountChangesBy(_, changes) => {
             Some(changes.0.iter().map(|change| hash(&change.id)).collect())
         }
-        Request::ChangesBy(_, changes) => {
-            Some(changes.iter().filter(counts).map(of_change).collect())
-        }
+        Request::ChangesBy(_, changes) => Some(changes.iter().map(of_change).collect()),
         _ => None,
     }
 }

@@ -355,7 +355,7 @@ async fn lead(
             term: previous.term,
             index: next_index(Some(previous)),
         };
-        let answered = answered.clone();
+        let (answered, before) = (answered.clone(), tip.directory.clone());
         let execute = move |machine: &mut Machine| {
             // A new leader's entries may have arrived meanwhile.
             let Some(signer) = core.signer().filter(|_| machine.tip() == Some(previous)) else {
@@ -368,6 +368,10 @@ async fn lead(
             let is_change = (batch.requests.last()).is_some_and(|it| answered.note(it, id.index.0));
             let stamp = core.stamp(machine.executor.state().time());
             let entry = machine.lead(id, &batch.requests, batch.responders, signer, stamp);
+            if let Some(request) = batch.requests.last() {
+                let after = machine.executor.state().directory();
+                answered.note_listings(request, (&before, after), id.index.0);
+            }
             if !(needs_entry || is_change) && entry.block().is_some_and(|it| it.count == 0) {
                 return Some(Made::Replies(machine.take_back()));
             }

@@ -29,7 +29,6 @@ enum Subject {
     Frozen,
     SnapshotEvery,
     Mirror,
-    /// A late revocation may shut out a key that was listed anew, so each is listed in one spell only.
     Key(u32),
 }
 
@@ -229,7 +228,7 @@ impl Clerk {
     fn begin(&mut self, random: &mut StdRng) {
         self.precondition = Some(Precondition::NEW);
         self.write = match self.write {
-            (Subject::Key(number), 0) => (Subject::Key(number + 1), 1),
+            (Subject::Key(number), 0) => (Subject::Key(number + random.random_range(0..2)), 1),
             (Subject::Key(number), _) => (Subject::Key(number), 0),
             (Subject::SnapshotEvery, _) => (Subject::SnapshotEvery, random.random_range(60..63)),
             (Subject::Limit, _) => (Subject::Limit, random.random_range(0..3)),
