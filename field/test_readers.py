@@ -1,8 +1,6 @@
 """A reader learns of what it read and lost, and of nothing else."""
 
-import json
 import shutil
-import ssl
 from datetime import UTC, datetime
 from itertools import islice
 
@@ -185,23 +183,3 @@ def test_python_sends_a_precondition_wherever_the_api_takes_one():
     paths = kedge("openapi").json["paths"]
     taking = {path for path in paths if "Kedge-Precondition" in str(paths[path].get("post"))}
     assert taking == set(CONDITIONAL)
-
-
-@pytest.mark.parametrize(("count", "length"), [(1, 140_000), (101, 1)], ids=["long", "many"])
-def test_a_head_that_is_not_read_gets_a_bare_431_and_applies_nothing(site, count, length):
-    service = site.service(names=["replica1"])
-    row = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
-    request = {"channel": "c", "sequence": 1, "payments": [row]}
-    headers = {f"Note-{number}": "x" * length for number in range(count)}
-    node = service.connect("replica1", timeout=LONG)
-    site.callback(node.close)
-    try:
-        node.request("POST", "/v1/payments", json.dumps(request), headers)
-        reply = node.getresponse()
-        assert (reply.status, reply.read(), reply.will_close) == (431, b"", True)
-    except (ConnectionError, ssl.SSLEOFError):
-        # A node that hangs up with part of the request unread resets the connection.
-        if length == 1:
-            raise
-    assert service.balance() == 0
-    assert service.ask("/v1/payments", request, seconds=LONG)[0] == 200

@@ -38,8 +38,8 @@ use super::writes::{Forced, GivenPrecondition};
 use super::{Api, body, https_threads, routes};
 
 pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
-/// A longer head is read this far, so that it can be refused in the API's own words. Beyond that
-/// the HTTP library answers, with a bare 431.
+/// A longer head is read this far, so that its connection can go on. Beyond that the library for
+/// HTTP/2 answers by itself, with a bare 431.
 pub(super) const READ_HEAD_BYTES: usize = 64 << 10;
 /// What a request costs to hold, apart from its path, its body and its reply.
 const REQUEST_BYTES: usize = 8 << 10;
@@ -252,8 +252,17 @@ async fn over_share() -> Response<Bytes> {
     whole(ApiError::from(Refusal::overloaded()).into_response()).await
 }
 
-async fn long_head() -> Response<Bytes> {
-    let message = format!("the request's URL and headers are over {MAX_HEAD_BYTES} bytes");
+pub(super) async fn malformed_head() -> Response<Bytes> {
+    whole(
+        ApiError::malformed("the request's first line or headers are not HTTP/1.1").into_response(),
+    )
+    .await
+}
+
+pub(super) async fn long_head() -> Response<Bytes> {
+    let message = format!(
+        "the request's URL and headers are over {MAX_HEAD_BYTES} bytes, or it has over 100 headers"
+    );
     let error = ApiError::new(Code::TooLarge, message);
     whole((StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, error).into_response()).await
 }

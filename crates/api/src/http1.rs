@@ -14,6 +14,7 @@ use kedge_peer::tls::Socket;
 use tokio_rustls::server::TlsStream;
 
 use super::connection::{Connection, MAX_HEAD_BYTES, READ_HEAD_BYTES};
+use super::unread_head::Rewording;
 
 /// How long a connection may go without completing a request's head.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -23,6 +24,15 @@ pub(super) async fn serve(
     mut stream: TlsStream<Socket>,
 ) -> io::Result<()> {
     stream.get_mut().1.set_buffer_limit(Some(MAX_HEAD_BYTES));
+    let mut stream = Rewording::new(stream);
+    let served = exchange(connection, &mut stream).await;
+    stream.finish().await.and(served)
+}
+
+async fn exchange(
+    connection: Arc<Connection>,
+    stream: &mut Rewording<TlsStream<Socket>>,
+) -> io::Result<()> {
     let service = service_fn(|request: Request<Incoming>| {
         let (connection, admitted) = (connection.clone(), connection.admit(request.map(Body::new)));
         async move {

@@ -31,6 +31,7 @@ pub mod service;
 mod shares;
 mod strangers;
 mod turns;
+mod unread_head;
 mod writes;
 
 use std::sync::Arc;
