@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from bank_programs import Desk
-from rig import LONG, THREE, expect, require, within
+from rig import LONG, THREE, expect, known_issue, release, require, within
 from test_times import clocks_off_by
 
 
@@ -135,3 +135,19 @@ def test_one_slow_clock_refuses_no_time(site):
     service.pay(7)
     balances = [balance_at(service, name, stamp(-3600)) for name in THREE]
     expect(balances == [5] * 3, "the balance of the quiet spell", balances)
+
+
+@known_issue("a node of release 0.3.0 answers for a time before which payments can yet be dated")
+def test_a_time_is_final_at_a_replica_that_is_not_upgraded_yet(site):
+    with release("0.3.0"):
+        service = site.service()
+    for name in THREE[1:]:
+        service.stop(name)
+        service.start(name)
+        require(service.opens(LONG), f"{name} did not come back")
+    service.pay(3)
+    moment = stamp(3600)
+    status, told = service.call("replica1", f"/v1/accounts/B?at={moment}")
+    service.pay(1)
+    later = service.call("replica1", f"/v1/accounts/B?at={moment}")[1]
+    expect(status != 200 or told["balance"] == later.get("balance"), told, later)

@@ -113,8 +113,24 @@ def test_a_page_of_text_that_json_escapes_is_bounded_too(site, name):
     expect(max(lengths) * 6 * 1024 < 5 << 20, "pages of about 4 MiB", lengths)
 
 
-def test_a_lost_segment_hides_nothing_before_it(site):
-    service = site.service(names=ONE)
+def on_a_small_disk(site, **settings):
+    (archive := site.dir / "archive").mkdir()
+    return site.service(names=ONE, archive=archive, disk_budget="150kB", **settings)
+
+
+def pay_until_dropped(service, seqno):
+    def is_dropped():
+        service.pay(1000, "x" * 100)
+        return min(sealed_ends(service.data("replica1")), default=0) > seqno
+
+    require(within(LONG, is_dropped), "the old segments were not dropped")
+
+
+@pytest.mark.parametrize("lost_from", ["the disk", "the archive"])
+def test_a_lost_segment_hides_nothing_before_it(site, lost_from):
+    has_budget = lost_from == "the archive"
+    service = on_a_small_disk(site) if has_budget else site.service(names=ONE)
+    holder = site.dir / "archive" if has_budget else service.data("replica1")
     service.pay(500)
     mark = service.seqno
     open_accounts(service, "bank", "C", "D")
@@ -124,10 +140,12 @@ def test_a_lost_segment_hides_nothing_before_it(site):
     lost = post(service, [payment("A", "B")] * 1000)
     for _ in range(3):
         post(service, [payment("C", "D")] * 1000)
-    require(within(LONG, lambda: max(sealed_ends(service.data("replica1"))) > lost + 2000), "open")
+    require(within(LONG, lambda: max(sealed_ends(holder), default=0) > lost + 2000), "open")
     pay_until_saved(service, lost)
+    if has_budget:
+        pay_until_dropped(service, lost)
     service.stop()
-    next(service.data("replica1").glob(f"ledger/*-{lost:020}-*")).unlink()
+    next(holder.glob(f"ledger/*-{lost:020}-*")).unlink()
     service.start()
     status, page = service.ask(f"/v1/transactions?limit=10000&until={until}", seconds=30)
     expect(status == 200 and len(page["transactions"]) == 500, "500 payments", status)
@@ -146,14 +164,8 @@ def test_an_account_exists_with_its_first_limit_and_with_todays(site):
     expect(got == ["exists", "exists", "rejected"], "two that exist", got)
 
 
-def test_an_account_that_is_often_named_and_never_moves_has_a_past(site):
-    """Each of 6,400 mentions is a read of its own, which is more than any search may make."""
-    service = site.service(names=ONE, snapshot_every=200_000)
-    open_accounts(service, "bank", "T", "F")
-    mark = post(service, [payment("A", "T"), payment("A", "F")])
-    freeze = {"changes": [{"id": "F", "frozen": True}]}
-    require(service.ask("/v1/account-changes", freeze, "operator", LONG)[0] == 200, "not frozen")
-    part = [payment("A", "T"), payment("T", "B"), payment("A", "F")] + [payment("A", "B")] * 509
+def pay_in_bulk(site, service, part):
+    """Pays `part` 6,400 times."""
     payments, node = json.dumps(part * 16), service.connect("replica1", timeout=LONG)
     site.callback(node.close)
     sequence = 1
@@ -163,10 +175,34 @@ def test_an_account_that_is_often_named_and_never_moves_has_a_past(site):
         reply = node.getresponse()
         require(reply.read() and reply.status in (200, 503, 504), reply.status)
         sequence += reply.status == 200
+
+
+def test_an_account_that_is_often_named_and_never_moves_has_a_past(site):
+    """Each of 6,400 mentions is a read of its own, which is more than any search may make."""
+    service = site.service(names=ONE, snapshot_every=200_000)
+    open_accounts(service, "bank", "T", "F")
+    mark = post(service, [payment("A", "T"), payment("A", "F")])
+    freeze = {"changes": [{"id": "F", "frozen": True}]}
+    require(service.ask("/v1/account-changes", freeze, "operator", LONG)[0] == 200, "not frozen")
+    part = [payment("A", "T"), payment("T", "B"), payment("A", "F")] + [payment("A", "B")] * 509
+    pay_in_bulk(site, service, part)
     require(is_indexed(service), "no index")
     for name in "TF":
         account = service.ask(f"/v1/accounts/{name}?as_of={mark}", seconds=LONG)[1]
         expect(account.get("balance") == 1, "a balance of 1", account)
+
+
+def test_a_frozen_account_has_a_past_under_a_disk_budget(site):
+    """Where the index has been dropped too, each mention costs a read of far more than itself."""
+    service = on_a_small_disk(site, snapshot_every=50_000)
+    open_accounts(service, "bank", "F")
+    mark = post(service, [payment("A", "F")])
+    freeze = {"changes": [{"id": "F", "frozen": True}]}
+    require(service.ask("/v1/account-changes", freeze, "operator", LONG)[0] == 200, "not frozen")
+    pay_in_bulk(site, service, [payment("A", "F")] + [payment("A", "B")] * 511)
+    pay_until_dropped(service, 3_000_000)
+    account = service.ask(f"/v1/accounts/F?as_of={mark}", seconds=LONG)[1]
+    expect(account.get("balance") == 1, "a balance of 1", account)
 
 
 def test_a_cursor_at_the_end_of_a_lost_segment_reads_on(site):

@@ -47,6 +47,20 @@ def test_repeats_and_conflicts_leave_the_log_as_it_is(site):
     expect(grown < 50_000, "no block for each", f"{grown} more bytes")
 
 
+def test_repeats_do_not_swell_what_a_mirror_is_sent_with_the_next_payment(site):
+    service = site.service(names=["replica1", "mirror1"])
+    request = {"channel": "gateway", "sequence": 1, "payments": [PAYMENT]}
+    require(service.ask("/v1/payments", request, seconds=LONG)[0] == 200, "a payment failed")
+    require(within(LONG, lambda: shown(service) == 1), "the mirror lags")
+    before = service.status("replica1")["bytes_served"]
+    send_often(service, "replica1", request, 1000)
+    service.pay(1)
+    require(within(LONG, lambda: shown(service) == 2), "the mirror lags")
+    # A block for each takes 200 kB.
+    sent = service.status("replica1")["bytes_served"] - before
+    expect(0 < sent < 50_000, "one payment's worth", f"{sent} bytes")
+
+
 def test_accounts_that_are_opened_again_leave_the_log_as_it_is(site):
     service = site.service()
     again = {"accounts": [{"id": "A", "bank": "bank", "currency": "EUR", "credit_limit": 10**9}]}

@@ -10,7 +10,8 @@
 file again when those change. One replica reads each new file again after its first listing, since it may have changed before that. A bad
 copy is replaced, or counts as unarchived.
 
-**The bound.** Whatever deletes, cuts or overwrites a segment is found at the next listing: every 10 s for each 1,000 segments, so about 9
+**The bound.** The archive has one copy of a segment. If that is destroyed just before the last disk, no design can bring it back, however often it looks.
+So the 15 s can only be promised of what the archive keeps. Whatever deletes, cuts or overwrites a segment is found at the next listing: every 10 s for each 1,000 segments, so about 9
 minutes at 3 TB. Rot beneath the file system changes no listing, and only a read shows it. Reading 3 TB in 15 s would take 200 GB a second,
 for ever, so no design meets 15 s there. The scrub's day stays the bound for that, and for a change made while no replica ran. Until then
 the replicas' disks hold other copies, and under a budget a copy is dropped only just after the archive gave back the same bytes.

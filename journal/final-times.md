@@ -38,3 +38,12 @@ for now. By reading, the same followed when it had heard two of three clocks and
 **Fix.** Such a leader first confirms itself, and the answers carry readings. If it still has no majority's, or the time lies between
 clocks that disagree, the read is a 503. **Cost:** one more round trip in the first case, and in the second, pages `until` such a time
 wait too. **Test:** `field/test_times_in_elections.py`.
+
+## A node of 0.3.0 still answers too early
+
+**Found by** a model, reading the upgrade steps, and then shown on a service with one such replica and two upgraded ones.
+
+**No upgraded node can mend it.** Release 0.3.0 asks the leader for a commit point without saying what the read is, and answers for any time, even a future one.
+A leader could only refuse every read of such a node, and then a rolling upgrade would stop reads. If that node leads, it asks nobody. A client could refuse every answer of
+that release, and would then give no statement from a service that is not upgraded. So the upgrade steps say to make statements
+afterwards. **Test:** `test_a_time_is_final_at_a_replica_that_is_not_upgraded_yet`, which is expected to fail.

@@ -17,7 +17,7 @@ If every node has restarted and every voter answers, nobody is left to wait for.
 
 **What cannot be closed.** If the pledges go back with the disks, the five that answer hold exactly what they would after a power cut
 with two dark, when they must reopen. The model finds the loss with `PledgeOutlivesTheDisk` off. That takes two images of whole
-machines.
+machines. If one of the five has kept running, they hold what they would after four crashes beside two dead replicas, when they must reopen too.
 
 **The sync.** At first the pledge was not synced. A model, going through the known issues, showed the same loss on real processes when the
 two machines also lost power. It is now synced, and only after the log. Side by side, a power cut could leave a majority with pledges of an entry

@@ -18,7 +18,8 @@ and be rolled back before any hears that it was committed.
 
 **What no fix can reach.** An image of the whole machine brings back the old `marks` too. The machine is then, bit for bit, one
 that lost power at the moment of the image and must reopen. It can only learn better from a node that it can reach. The model
-shows this by rolling the mark back with the disk. The promises now say so.
+shows this by rolling the mark back with the disk. Release 0.3.0 promised both that it reopens and that
+the image is survived, and no rule can keep both. That test, in `field/test_open_images.py`, is expected to fail.
 
 **Cost.** One more synced file for each step of a change of voters, and at a replica's first start under an identity. If a change
 reached one disk only, that disk is rolled back, and all restart before anything else is committed, that replica does not help the

@@ -38,6 +38,10 @@ is by reading, and is a case of lost replicas that reopen. Calling the roll agai
 that half second without end, so we did not.
 
 The wait of a larger site could be ended by taking any token, if a recovery refused to count on a site's fence while an unfenced leader holds one
-(`Word::OfAnyToken` keeps firm fences). That would have a recovery refuse in a disaster to spare a wait that starting one node ends. We did not try it.
+(`Word::OfAnyToken` keeps firm fences). That would have a recovery refuse in a disaster to spare a wait that starting one node ends. We did not try it, so that wait has no proof after a clean stop: it is promised away nowhere, and is a known issue.
+
+Where a lone node is taken back with no witness, its image undoes a fence. If every site is needed, that is after any restart: the leader sees what it would after a crash of
+that node, and the other choice is that any such crash closes the service. Otherwise it is an image from a clean stop, whose token the leader has not seen again: that is bit for bit the node
+that returns from that stop. `field/test_open_images.py` has the first, as expected to fail.
 
 `field/test_open_restarts.py` has each wait, as expected to fail.

@@ -27,6 +27,9 @@ of empty blocks, and several times that in all, where it was 256 MiB.
 signature, in about 2 minutes on a busy machine; it took 8 GB, because idle threads take over a range that is slow, and so up to twelve held that segment at once.
 An audit's threads now wait for each other. A segment of 21 MB then takes 106 MB in all, where it took 190 to 450, by how busy the machine was.
 
+A second run had one replica of 0.3.0 swell a segment to 281 MB, which that release's audit called damaged. A test build of 075f6a9 audited it in 79 s on a busy machine,
+opened, gave all 1,501 payments, and recovered with `--full-replay` in 9 s.
+
 **Mirrors.** With `snapshot_every = 1` a mirror fell behind and refused reads. Its file for each payment was blamed, wrongly. A feed kept
 only what follows the oldest snapshot in stock, which was three payments back; a mirror that was 4 ms late was told that they were gone, and
 began again from a snapshot, with a gap in its log. Every backlog now keeps at least 8 MiB, which is the cost. A recovery empties the backlogs, and
