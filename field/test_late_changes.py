@@ -137,17 +137,32 @@ def late_attempt(service, *changes):
     return lambda: attempt(service, request, precondition)
 
 
-@pytest.mark.parametrize("role", [("--auditor",), ("--bank", "bank")])
-def test_a_late_revocation_does_not_shut_out_a_key_that_was_listed_again(site, role):
+@pytest.mark.parametrize(
+    ("is_revoked", "role"),
+    [(True, ["--auditor"]), (True, ["--bank", "bank"]), (False, ["--auditor"])],
+)
+def test_a_late_revocation_does_not_shut_out_a_key_that_was_listed_again(site, is_revoked, role):
     service = site.service()
     service.operate("key", "add", "--auditor", key := service.new_key("gateway"))
     deliver = late_attempt(service, {"revoke_key": {"key": key}})
-    service.operate("key", "revoke", key)
+    if is_revoked:
+        service.operate("key", "revoke", key)
     service.operate("key", "add", *role, key)
     expect((answer := deliver())[0] == 409, "it to be turned back", answer)
     assert service.ask("/v1/accounts/A", caller="gateway", seconds=LONG)[0] == 200
     service.operate("key", "revoke", key)
     assert service.ask("/v1/accounts/A", caller="gateway", seconds=LONG)[0] == 403
+
+
+@known_issue("a late revocation undoes another operator's listing of a key that was still listed")
+def test_a_late_revocation_yields_to_another_operator_who_restates_the_key(site):
+    service = site.service()
+    service.operate("key", "add", "--operator", service.new_key("deputy"))
+    service.operate("key", "add", "--auditor", key := service.new_key("gateway"))
+    deliver = late_attempt(service, {"revoke_key": {"key": key}})
+    again = {"changes": [{"add_auditor": {"key": key}}]}
+    require(service.ask("/v1/directory", again, "deputy", LONG)[0] == 200, "refused")
+    expect((answer := deliver())[0] == 409, "it to be turned back", answer)
 
 
 def test_a_late_attempt_does_not_lower_the_sites_needed_again(site):

@@ -23,7 +23,8 @@ nothing is always answered, so a repeat succeeds.
   every 50 ms kept an operator 90 ms away from ever freezing an account or revoking a key. No mere answer holds a revocation back now, since
   a stolen operator's key could otherwise keep itself listed.
 - *Never holding a revocation back.* A late one then shut out a key that had been listed again, which a model found among the manual's limits. Now just
-  an entry that gives the key another holder than it had does so. A thief cannot make one while his key stays an operator's.
+  an entry that gives the key another holder than it had does so. A thief cannot make one while his key stays an operator's. The simulation then found a late one undoing a listing
+  that had changed nothing, so that counts too, against its own sender's revocation of any other key. Against another's it cannot: it is just what a thief would repeat. That test is expected to fail.
 - *Channels for operators.* Also a new format, and two operators' machines that share a key would need different channels.
 - *A new call between replicas.* A replica of 0.3.0 hangs up on a call that it does not know, which would fail the payments on that
   connection during an upgrade. The precondition is a last field of the existing call, which such a replica passes over.

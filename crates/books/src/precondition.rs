@@ -85,12 +85,12 @@ impl Answered {
 
     /// The last that `request` could undo. `None` unless it is an operator's change.
     ///
-    /// Only an entry that lists its key anew holds a revocation back. If any answer did, the thief of
-    /// an operator's key could keep it listed by asking for that again and again.
+    /// A revocation is held back only by a [listing](Self::note_listings) of its key. If any answer did
+    /// that, the thief of an operator's key could keep it listed by asking for that again and again.
     pub fn last_for(&self, request: &Request) -> Option<u64> {
-        let subjects = subjects(request, |change| match change {
-            Change::RevokeKey { key } => listing_of(key),
-            other => subject_of(other),
+        let subjects = subjects(request, |sender, change| match change {
+            Change::RevokeKey { key } => vec![listing(key, None), listing(key, Some(sender))],
+            other => vec![subject_of(other)],
         })?;
         let known = subjects.iter().filter_map(|it| self.subjects.get(it));
         Some(known.fold(self.since, |last, index| last.max(*index)))
@@ -98,7 +98,7 @@ impl Answered {
 
     /// Says whether `request`, which the entry at `index` answers, is an operator's change.
     pub fn note(&mut self, request: &Request, index: u64) -> bool {
-        let Some(subjects) = subjects(request, subject_of) else {
+        let Some(subjects) = subjects(request, |_, change| vec![subject_of(change)]) else {
             return false;
         };
         (self.subjects).extend(subjects.into_iter().map(|subject| (subject, index)));
@@ -108,30 +108,35 @@ impl Answered {
         true
     }
 
-    /// Notes the keys that `request` has given another holder than they had `before` the entry at `index`.
+    /// Notes the keys that `request` lists in the entry at `index`. One that had that holder `before`
+    /// counts only against the same sender's revocations, and never if it is the sender's own.
     pub fn note_listings(
         &mut self,
         request: &Request,
         (before, after): (&Directory, &Directory),
         index: u64,
     ) {
-        let Request::ChangesBy(_, changes) = request else {
+        let Request::ChangesBy(sender, changes) = request else {
             return;
         };
         for change in changes {
             if let Change::AddBank { key, .. }
             | Change::AddOperator { key }
             | Change::AddAuditor { key } = change
-                && (after.principal(key)).is_some_and(|now| Some(now) != before.principal(key))
+                && let holder @ Some(_) = after.principal(key)
             {
-                self.subjects.insert(listing_of(key), index);
+                if holder != before.principal(key) {
+                    self.subjects.insert(listing(key, None), index);
+                } else if key != sender {
+                    self.subjects.insert(listing(key, Some(sender)), index);
+                }
             }
         }
     }
 }
 
-fn listing_of(key: &Fingerprint) -> u64 {
-    hash(("listing", key))
+fn listing(key: &Fingerprint, repeated_by: Option<&Fingerprint>) -> u64 {
+    hash(("listing", key, repeated_by))
 }
 
 fn subject_of(change: &Change) -> u64 {
@@ -151,12 +156,20 @@ fn subject_of(change: &Change) -> u64 {
     }
 }
 
-fn subjects(request: &Request, of_change: fn(&Change) -> u64) -> Option<Vec<u64>> {
+fn subjects(
+    request: &Request,
+    of_change: fn(&Fingerprint, &Change) -> Vec<u64>,
+) -> Option<Vec<u64>> {
     match request {
         Request::AccountChangesBy(_, changes) => {
             Some(changes.0.iter().map(|change| hash(&change.id)).collect())
         }
-        Request::ChangesBy(_, changes) => Some(changes.iter().map(of_change).collect()),
+        Request::ChangesBy(sender, changes) => Some(
+            changes
+                .iter()
+                .flat_map(|it| of_change(sender, it))
+                .collect(),
+        ),
         _ => None,
     }
 }
