@@ -6,7 +6,7 @@ import pytest
 from operators import (
     APPROVALS,
     await_archive,
-    change,
+    code,
     copy_office,
     kept,
     killed_recovery,
@@ -15,8 +15,8 @@ from operators import (
     put_office_back,
     settle,
 )
-from outages import lose_disks, replicas
-from rig import LONG, THREE, empty, expect, kedge, known_issue, require, within
+from outages import lose_disks
+from rig import LONG, THREE, expect, kedge, require, within
 from test_ended_identities import NEW, TWO_OPERATORS, expect_shut
 
 
@@ -110,90 +110,13 @@ def test_a_return_to_an_abandoned_branch_dates_its_loss_where_the_two_part(site,
     service.pay(1)
 
 
-def test_a_note_from_an_abandoned_identity_brings_back_no_operator(site):
-    *others, sleeper = names = replicas(5)
-    service = site.service(names=names)
-
-    def lose_all(names, backup, holder):
-        service.kill()
-        for name in names:
-            empty(service.data(name))
-        shutil.copytree(backup, service.data(holder), dirs_exist_ok=True)
-        service.start(*names)
-
-    service.pay(100)
-    older, newer = service.back_up(site.dir / "older"), site.dir / "newer"
-    first = shutil.copy(service.identity, site.dir / "first.pem")
-    service.pay(2000)
-    require((left := service.recover()).ok, left)
-    key = service.new_key("added")
-    service.operate("key", "add", "--operator", service.office / "added.pem")
-    service.pay(1)
-    settle(service)
-    lose_all(others, older, others[0])
-    flags = "--identity", first, "--supersede", left.json["fingerprint"]
-    require((way_back := service.recover_as_advised(*flags)).ok, way_back)
-
-    def is_listed():
-        return key in service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
-
-    expect(is_listed(), "the operators that the replicas remember", "one fewer")
-    service.operate("key", "revoke", service.office / "added.pem")
-    service.pay(1)
-    settle(service, *others)
-    require(not is_listed(), "it is not revoked")
-    require(kedge("backup", "--data", service.data(others[0]), "--to", newer).ok, "no backup")
-    shutil.copy(service.identity, service.node(sleeper) / "service.pem")
-    lose_all(names, newer, sleeper)
-    require((recovery := service.recover_as_advised()).ok, recovery)
-    expect(not is_listed(), "the operators of the history that was kept", "one more")
-
-
-@pytest.mark.parametrize("settings", [{}, APPROVALS], ids=["one operator", "approvals"])
-@pytest.mark.parametrize("steps", ["rotate recover", "recover rotate"])
-def test_the_way_back_keeps_out_an_operators_key_that_the_replicas_know_revoked(
-    site, settings, steps
-):
-    service = site.service(**(settings or {"operators": 3}))
-    office = service.office
-    # The second operator runs the commands, and the first one leaves.
-    for kind in ("pem", "key"):
-        shutil.copy(office / f"operator.{kind}", office / f"leaver.{kind}")
-        shutil.copy(office / f"operators/operator2.{kind}", office / f"operator.{kind}")
-
-    def status():
-        return service.ask("/v1/directory", caller="leaver", seconds=5)[0]
-
+def way_back_killed_at_publishing(site, runs=1, **settings):
+    """A service whose replicas were taken for lost, and have returned; and their certificate."""
+    service = site.service(**settings)
     service.pay(100)
     backup = service.back_up(site.dir / "backup")
     first = shutil.copy(service.identity, site.dir / "first.pem")
-    for step in steps.split():
-        if step == "rotate":
-            service.new_key("next")
-            words = "key", "rotate", office / "leaver.pem", office / "next.pem"
-            change(service, *words) if settings else service.operate(*words)
-        else:
-            require((left := recover(service, settings)).ok, left)
-        service.pay(1)
-        settle(service)
-    require(status() != 200, "it was not revoked")
-    service.restore(backup)
-    flags = "--identity", first, "--supersede", left.json["fingerprint"]
-    require((way_back := recover(service, settings, *flags)).ok, way_back)
-    service.pay(1)
-    expect(status() != 200, "the revoked key to stay out", 200)
-
-
-NEVER_OPENED = known_issue("a way back that was published and never opened counts as a successor")
-
-
-@pytest.mark.parametrize("held", ["its own", pytest.param("the way back's", marks=NEVER_OPENED)])
-def test_a_way_back_that_never_opened_does_not_make_the_live_identity_stale(site, held):
-    service = site.service()
-    service.pay(100)
-    backup = service.back_up(site.dir / "backup")
-    first = shutil.copy(service.identity, site.dir / "first.pem")
-    require(service.recover().ok, "no recovery")
+    require((left := recover(service, settings)).ok, left)
     service.pay(500)
     settle(service)
     live = shutil.copy(service.identity, site.dir / "live.pem")
@@ -202,14 +125,66 @@ def test_a_way_back_that_never_opened_does_not_make_the_live_identity_stale(site
     shutil.copytree(backup, service.data(NEW[0]), dirs_exist_ok=True)
     service.start(*NEW)
     flags = "--identity", first, "--onto", ",".join(NEW)
-    after = service.recover("--dry-run", *flags).json["error"]["last"]
-    killed_recovery(service, "publish", *flags, "--accept-loss-after", after)
+    loss = "--accept-loss-after", service.recover("--dry-run", *flags).json["error"]["last"]
+    if settings:
+        loss = "--approved", planned(service, *flags, *loss)[1]
+    killed_recovery(service, "publish", *flags, *loss)
+    for _ in range(runs - 1):
+        killed_recovery(service, "publish", *flags[2:])
+    return service, live
+
+
+def pay_under(service, certificate):
+    service.start(*THREE)
+    service.names, newest, service.identity = list(THREE), service.identity, certificate
+    service.pay(5)
+    service.identity = newest
+
+
+@pytest.mark.parametrize(
+    ("held", "runs", "settings"),
+    [("its own", 1, {}), ("newest", 1, {}), ("newest", 2, {}), ("newest", 1, APPROVALS)],
+    ids=["its own", "the way back's", "killed twice", "approvals"],
+)
+def test_a_way_back_that_never_opened_does_not_make_the_live_identity_stale(
+    site, held, runs, settings
+):
+    service, live = way_back_killed_at_publishing(site, runs, **settings)
     if held == "its own":
         shutil.copy(live, service.identity)
-    service.start(*THREE)
-    service.names, newest, service.identity = list(THREE), service.identity, live
-    service.pay(5)
-    recovery = service.recover("--identity", live, "--onto", ",".join(THREE))
+    pay_under(service, live)
+    flags = "--identity", live, "--onto", ",".join(THREE)
+    if settings:
+        dry_run, plan = planned(service, *flags)
+        expect(dry_run.ok, "a plan", dry_run)
+        flags += "--approved", plan
+    recovery = service.recover(*flags)
     expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
-    service.identity = newest
     assert kept(service) == service.paid
+
+
+def test_a_way_back_whose_replicas_are_silent_is_not_advised_in_place_of_the_live_identity(site):
+    service, live = way_back_killed_at_publishing(site)
+    service.kill(*NEW)
+    pay_under(service, live)
+    flags = "--identity", live, "--onto", ",".join(THREE)
+    refusal = service.recover(*flags)
+    require(code(refusal) == "stale_identity", refusal)
+    expect(refusal.names("Start its replicas"), "advice that loses nothing", refusal)
+    assert not refusal.names("newest certificate")
+    service.start(*NEW)
+    recovery = service.recover(*flags)
+    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    assert kept(service) == service.paid
+
+
+def test_a_way_back_that_opened_unseen_by_its_command_still_counts(site):
+    service, live = way_back_killed_at_publishing(site)
+    for name in NEW:
+        shutil.copy(service.identity, service.node(name) / "service.pem")
+    service.kill(*NEW)
+    service.start(*NEW)
+    service.pay(1)
+    pay_under(service, live)
+    refusal = service.recover("--identity", live, "--onto", ",".join(THREE))
+    expect(code(refusal) == "stale_identity", "a refusal", refusal)

@@ -193,6 +193,24 @@ def test_lost_replicas_stay_shut_although_the_lost_part_changed_the_directory(si
     expect(not stale, "no answer under the ended identity", stale)
 
 
+@known_issue("lost replicas heed no notice of a key that root has named since")
+def test_lost_replicas_stay_shut_although_root_replaced_the_operators(site):
+    service, archive = archived_service(site)
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    service.kill(*THREE)
+    service.new_key("next")
+    for kind in ("pem", "key"):
+        shutil.copy(service.office / f"next.{kind}", service.office / f"operator.{kind}")
+    service.prepare(*NEW)
+    service.start(*NEW, flags=["--hold"])
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    require(within(LONG, lambda: any(archive.glob("kedge-archive-ended-*"))), "no notice")
+    service.kill(*NEW)
+    service.start(*THREE)
+    service.identity = first
+    expect(not service.try_to_pay(seconds=WATCH), "no payment under the ended identity", "one")
+
+
 def test_lost_replicas_that_reopened_without_the_archive_stop_once_it_is_back(site):
     service, archive = archived_service(site, **APPROVALS)
     version = directory(service)["version"]

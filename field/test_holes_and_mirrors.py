@@ -5,8 +5,8 @@ import shutil
 
 import pytest
 from operators import await_archive, kept, settle
-from outages import WATCH, lose_disks, replicas
-from rig import LONG, THREE, expect, known_issue, require, sealed_ends, within
+from outages import lose_disks, replicas
+from rig import LONG, THREE, expect, kedge, require, sealed_ends, within
 from test_mirror_disasters import await_mirror
 
 
@@ -134,8 +134,12 @@ def test_a_mirror_alone_has_the_balances_although_the_archive_had_taken_its_log(
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
 
 
-@known_issue("a segment that has rotted where the restore skips it is not taken from a mirror")
-def test_a_rotted_segment_that_the_restore_skips_is_taken_from_the_mirror(site):
+@pytest.mark.parametrize(
+    ("places", "damage"),
+    [([-3], "a byte"), ([-3], "cut short"), ([-1, -4, -5], "a byte")],
+    ids=["a byte", "cut short", "three files"],
+)
+def test_a_rotted_segment_that_the_restore_skips_is_taken_from_the_mirror(site, places, damage):
     service, bring_back = with_archive_away(site, [*THREE, "mirror1"])
     service.pay(3000)
     await_mirror(service)
@@ -145,12 +149,15 @@ def test_a_rotted_segment_that_the_restore_skips_is_taken_from_the_mirror(site):
     ends = sorted(sealed_ends(data))
     for end in set(ends) - sealed_ends(archive):
         shutil.copy(*data.glob(f"ledger/*-{end:020}-*.segment"), archive / "ledger")
-    (file,) = archive.glob(f"ledger/*-{ends[-3]:020}-*.segment")
-    content = bytearray(file.read_bytes())
-    content[len(content) // 3] ^= 255
-    file.write_bytes(content)
+    for place in places:
+        (file,) = archive.glob(f"ledger/*-{ends[place]:020}-*.segment")
+        content = bytearray(file.read_bytes())
+        content[len(content) // 3] ^= 255
+        file.write_bytes(content if damage == "a byte" else content[: len(content) // 3])
     lose_disks(service, *THREE)
-    recovery = service.recover_as_advised()
-    require(recovery.ok and kept(service) == service.paid, recovery)
-    readable = service.payments_from(1, WATCH)
-    expect(readable == (service.paid, 200), "all of the history", readable)
+    expect_whole_history(service)
+
+    def is_mended():
+        return kedge("audit", "--archive", archive, "--identity", service.identity).ok
+
+    expect(within(LONG, is_mended), "a sound archive", "damage")

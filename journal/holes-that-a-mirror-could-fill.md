@@ -11,8 +11,7 @@ The tests are in `field/test_holes_and_mirrors.py`.
 | The same, with one segment of the archive cut short | gaps went by names, and a rehearsal that failed otherwise was passed over | a segment of which the rehearsal finds no sound copy is a gap. A mirror bridges it, or the loss from there is offered |
 | The archive was lost with the replicas, and a running mirror counted for nothing, though it had a snapshot from under a minute ago | it had deleted the log after that snapshot, since the archive had it | what follows its newest snapshot is kept |
 
-**What is left.** Rot inside a segment that the restore crosses by its delta is not seen, so no mirror is asked for that segment. The balances are
-right, and its transactions cannot be read until a good copy is put back.
+Rot that the restore does not meet has [its own entry](rot-that-a-restore-skips.md).
 
 **Cost.** A recovery from files whose history has a hole, even an old one, makes one more merge, of all mirrors. Each machine that fetched the
 history ahead makes one more connection and call to its holder. Neither was timed. A mirror keeps up to a minute more of its log, and at most 512 MiB.

@@ -11,15 +11,14 @@ certificate. The tests are in `field/test_abandoned_identities.py`.
 | The way back kept only what the first identity had sent as runs, once nothing at all, though the archive had its sealed segments. A test of the fixes above failed now and then | only the last segment of each branch was tried, and that was a successor's | from a later identity's segment the search steps back to where its parent ended |
 | An operator's key of the abandoned identity was listed again, even after its revocation, and nothing said so | the minter took its own note for the later one by seqno, unless it was an ancestor's | another identity's note counts only on the way back: if the minter's own certificate is of a later epoch than the one recovered |
 | The way back let in an operator's key that every replica knew to be revoked. A third model found it, attacking the fix above | that fix first took only a note of the very identity, and so none from a successor | the same |
+| A way back was killed once it had published, and the replicas that it took for lost returned and paid. Their recovery was refused as stale, with advice that drops those payments. The third row's fix brought this | the folder cannot tell a published identity that opened by itself from one that never did | its own disks are asked, before and behind the fence. If enough count and none has had a leader, it is no successor, and a notice ends it. If too few answer, the refusal says to start them |
+| The way back listed a revoked operator again if a clean machine minted, or if the replicas had been given the earlier certificate; and the plan showed other operators than the run. Known from reading, and then shown by a model | a note did not say which branch it was of, so only the minter's own counted, by the epoch of its certificate | a note lists the identities that had ended. It counts for those, at the minter, from a peer and in the dry run, and for no other branch |
+
+The last row's tests are in `field/test_operators_on_the_way_back.py`.
 
 **What is left.** An identity that the operator's folder does not show, and no disk has recorded, is ended only by `--supersede`. A branch is seen
-in the archive only by the runs on the pages that a search lists anyway. A note does not say which branch it is of,
-so a minter that still holds the certificate of an abandoned later epoch believes its note, and one that was given the earlier certificate does not.
-
-**Not fixed: a way back that never opened.** It is killed once it has published, and the replicas that were taken for lost return and pay. The folder's
-certificate is now of another branch, so a recovery of the live identity is refused as stale, or records a loss. The third row's fix brought this. It stays, since
-the bug before it dropped payments unsaid. The folder cannot tell the two cases apart: a published identity may open by itself and pay, with no command left to note it.
-Only its replicas could say that it never did, and no step asks them. With the live certificate put back in the folder, the recovery is lossless; the test shows both.
+in the archive only by the runs on the pages that a search lists anyway. A note from release 0.3.0 lists no identities, and is still judged by the minter's certificate.
+Notes of two abandoned branches are ranked by seqno, since nothing orders them; the loser's revocations are part of the accepted loss.
 
 **Cost.** A plan that passes over a successor now supersedes it unasked, and says so. A search without enough disks reads one run of each other identity that it lists,
-but for the parent's and the first.
+but for the parent's and the first. The note of the operators has grown a last field. A recovery beside an unfinished branch looks at every machine twice more.

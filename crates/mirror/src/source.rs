@@ -30,12 +30,15 @@ impl Mirror {
     pub(super) fn log_reader(&self, key: &Fingerprint) -> Option<FileReader> {
         let is_listed = matches!(
             self.holder(key),
-            Ok(Some(
-                Principal::Operator | Principal::Replica(_) | Principal::Spare(_)
-            ))
+            Ok(Some(Principal::Replica(_) | Principal::Spare(_)))
         );
         let is_named = (self.home.named.lock().iter()).any(|machine| machine.key == *key);
-        rights::file_reader(None, is_listed || is_named)
+        rights::file_reader(None, is_listed || is_named || self.may_recover(key))
+    }
+
+    fn may_recover(&self, key: &Fingerprint) -> bool {
+        matches!(self.holder(key), Ok(Some(Principal::Operator)))
+            || self.home.setup.named_by_root == Some(*key)
     }
 
     pub(super) async fn serve_recovery(
@@ -77,7 +80,7 @@ impl Mirror {
         let reader = self.log_reader(&key).ok_or_else(refused)?;
         match call {
             Call::Files(FileCall::Source(asked)) => {
-                let is_operator = matches!(self.holder(&key), Ok(Some(Principal::Operator)));
+                let is_operator = self.may_recover(&key);
                 AskSource::reply(is_operator.then(|| self.report(asked)).ok_or_else(refused))
             }
             Call::Files(call) => {

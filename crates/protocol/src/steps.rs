@@ -177,8 +177,8 @@ pub struct Rehearse {
     pub found: Option<Checkpoint>,
     /// The machines that could supply files to the restore.
     pub sources: Trailing<Vec<Member>>,
-    /// The certificate before the anchor, and the mirrors whose logs of that identity may fill a gap.
-    pub earlier: Trailing<(String, Vec<Member>)>,
+    /// The mirrors whose logs may replace a segment, and the certificate before the anchor.
+    pub mirrors: Trailing<(Vec<Member>, Option<String>)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -186,7 +186,7 @@ pub struct Rehearsed {
     pub settings: Settings,
     /// With a gap, the settings say nothing.
     pub outlook: Trailing<Result<Outlook, Gap>>,
-    /// What no source has of a history that was found in files, although it restores.
+    /// What no source has of a backup or a history that was found in files, although it restores.
     pub hole: Trailing<Warning>,
 }
 
@@ -448,8 +448,10 @@ pub struct DiskDetails {
     pub committed: Option<Checkpoint>,
     /// If the state is loaded.
     pub outlook: Option<Outlook>,
-    /// Its note of the operators. That of another identity has the seqno 0.
+    /// Its note of the operators. It has the seqno 0, unless it is of this identity or a later one.
     pub operators: Option<OperatorsAt>,
+    /// Whether that note is of this very identity.
+    pub is_noted_here: bool,
     /// Those of whom it needs more than one to have approved its fence.
     pub approvers: Option<(BTreeSet<Fingerprint>, Threshold)>,
     /// The ways that it has noted from this identity to later ones, opened or not.

@@ -54,6 +54,9 @@ pub struct Plan {
     /// The successors of the identity that were published to the operator, each with its link if
     /// that was kept.
     pub published: BTreeMap<Fingerprint, Option<Link>>,
+    /// The branch of the operator's own certificate, oldest first, if it is another one and no command
+    /// has seen it open.
+    pub unfinished: Vec<Anchor>,
     /// The certificate that the identity succeeded, if the operator has it.
     pub parent: Option<Anchor>,
     /// The parent of every identity that was published to the operator.
@@ -127,6 +130,7 @@ impl Plan {
             own_key: None,
             notices: Vec::new(),
             published: BTreeMap::new(),
+            unfinished: Vec::new(),
             parent: None,
             parents: BTreeMap::new(),
             unreported: None,

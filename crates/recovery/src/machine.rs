@@ -199,7 +199,11 @@ pub struct Machine {
     /// What the identities that were published on the way here did.
     unreported: Option<Unreported>,
     recovered: Option<Recovered>,
+    /// Each machine that the operator's file has in one site, and the ledger in another.
+    misplaced: BTreeMap<String, (String, String)>,
     witnesses: Witnesses,
+    /// The plan's unfinished identities, once their own disks have shown that none has opened.
+    unopened: BTreeSet<Fingerprint>,
     has_countersigned: bool,
     has_announced: bool,
     phase: Phase,
@@ -261,7 +265,9 @@ impl Machine {
             unreported: plan.unreported.clone(),
             gap: None,
             recovered: None,
+            misplaced: BTreeMap::new(),
             witnesses: Witnesses::default(),
+            unopened: BTreeSet::new(),
             plan,
             is_dry_run,
             setbacks: 0,
@@ -318,6 +324,7 @@ impl Machine {
             held: self.held.clone(),
             setbacks: self.setbacks,
             gap: self.gap,
+            misplaced: std::mem::take(&mut self.misplaced),
             unreported: self.unreported.take(),
             distrusts_logs: self.distrusts_logs,
             outbox: std::mem::take(&mut self.outbox),

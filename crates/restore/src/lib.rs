@@ -55,7 +55,7 @@ pub use error::Error;
 pub use finished::{Finished, Installed};
 pub use furthest::{
     Disputed, Expected, Fork, Furthest, MirrorSnapshot, ReadAhead, Search, Unread, drill, furthest,
-    furthest_with, seal_earlier, signed_end,
+    furthest_with, rotted_segments, seal_logged, signed_end,
 };
 pub use history::holds;
 pub use identities::{Identity, identities};

@@ -73,18 +73,18 @@ fn hidden_by(gaps: &[(Seqno, Seqno)], sources: &Sources, head: &Head) -> Vec<(Se
 /// The first and last seqno of the newest gap before `head`, by names alone. `None` also if any source cannot be
 /// listed, since that one may fill it.
 pub fn last_gap(sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
-    known_gaps(sources, head, None).pop()
+    known_gaps(sources, head, &[]).pop()
 }
 
 /// The same, where a segment that a restore's `failure` calls damaged is as good as missing.
 pub fn last_gap_after(failure: &Error, sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
-    known_gaps(sources, head, failure.damaged_at()).pop()
+    known_gaps(sources, head, failure.damaged_at().as_slice()).pop()
 }
 
 /// The first seqno of each such gap before which a state can be restored: from genesis, or from a
 /// snapshot that follows the gap before it.
 pub(crate) fn gaps_to_fill(sources: &Sources, head: &Head) -> Vec<Seqno> {
-    let gaps = known_gaps(sources, head, None);
+    let gaps = known_gaps(sources, head, &[]);
     let cuts = LazyCell::new(|| Candidate::list(sources));
     let has_state = |pair: &&[(Seqno, Seqno)]| {
         let mut cuts = cuts.iter().filter_map(Candidate::named_for);
@@ -96,20 +96,16 @@ pub(crate) fn gaps_to_fill(sources: &Sources, head: &Head) -> Vec<Seqno> {
         .collect()
 }
 
-/// Oldest first. No segment counts that holds the seqno `damaged`.
-pub(crate) fn known_gaps(
-    sources: &Sources,
-    head: &Head,
-    damaged: Option<Seqno>,
-) -> Vec<(Seqno, Seqno)> {
+/// Oldest first. No segment counts that holds one of the seqnos `damaged`.
+pub(crate) fn known_gaps(sources: &Sources, head: &Head, damaged: &[Seqno]) -> Vec<(Seqno, Seqno)> {
     let list = |source: &Arc<dyn FileSource>| segment_names(&**source, Seqno(0)).collect();
     let names: Result<Vec<Vec<_>>, _> = read_all(&sources.sources, list).into_iter().collect();
     let Ok(mut names) = names.map(|names| names.concat()) else {
         return Vec::new();
     };
-    names.retain(|name| match (name, damaged) {
-        (SegmentName::Sealed { first, last, .. }, Some(seqno)) => {
-            !(*first..=*last).contains(&seqno)
+    names.retain(|name| match name {
+        SegmentName::Sealed { first, last, .. } => {
+            !damaged.iter().any(|it| (first..=last).contains(&it))
         }
         _ => true,
     });

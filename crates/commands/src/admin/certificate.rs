@@ -144,15 +144,51 @@ impl Published {
         for (child, _) in parents.iter().filter(|(_, parent)| **parent == identity) {
             successors.insert(*child, link_of(child)?);
         }
-        let line = |last| Vec::from_iter(ancestry(last, parents));
-        let (own, held) = (line(identity), self.held.map(line).unwrap_or_default());
-        let mut steps = (held.windows(2)).flat_map(|it| own.windows(2).map(move |own| (it, own)));
-        if let Some((theirs, own)) = steps.find(|(it, own)| it[1] == own[1] && it[0] != own[0]) {
-            let links = link_of(&theirs[0])?.into_iter().chain(link_of(&own[0])?);
+        if let Some((theirs, own)) = self.other_branch(identity, parents) {
+            let links = link_of(&theirs[0])?.into_iter().chain(link_of(&own)?);
             let parting = |link: &Link| link.claims().lost_after().unwrap_or(link.claims().last);
             successors.insert(theirs[0], links.min_by_key(parting));
         }
         Ok(successors)
+    }
+
+    /// If the file's own identity is on another branch than `identity`: that branch from where they
+    /// part, and the first on the branch of `identity`.
+    fn other_branch(
+        &self,
+        identity: Fingerprint,
+        parents: &BTreeMap<Fingerprint, Fingerprint>,
+    ) -> Option<(Vec<Fingerprint>, Fingerprint)> {
+        let line = |last| Vec::from_iter(ancestry(last, parents));
+        let (mut own, mut theirs) = (line(identity), line(self.held?));
+        (own.last() == theirs.last()).then_some(())?;
+        while !own.is_empty() && own.last() == theirs.last() {
+            own.pop();
+            theirs.pop();
+        }
+        theirs.reverse();
+        own.pop()
+            .filter(|_| !theirs.is_empty())
+            .map(|own| (theirs, own))
+    }
+
+    /// The certificates of that other branch, oldest first, if no command has seen any of them open.
+    pub fn unfinished_branch(
+        &self,
+        identity: Fingerprint,
+        parents: &BTreeMap<Fingerprint, Fingerprint>,
+    ) -> anyhow::Result<Vec<Anchor>> {
+        let Some((branch, _)) = self.other_branch(identity, parents) else {
+            return Ok(Vec::new());
+        };
+        for one in &branch {
+            if read_note(self.path(), one)?.is_none_or(|note| note.unreported.is_none()) {
+                return Ok(Vec::new());
+            }
+        }
+        let earlier = branch[1..].iter().map(|child| self.before(child));
+        let files = earlier.chain([self.path().into()]);
+        files.map(|path| folder::anchor_in(&path)).collect()
     }
 
     /// Notes that the operator has been told all that this command's recovery did.

@@ -45,7 +45,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Take no part in the service, only in a recovery. If none has begun when standard input
-    /// closes, exit
+    /// closes, exit. A mirror runs as usual, and also lets the key in its operator.pem recover
     #[arg(long)]
     hold: bool,
     /// Offer this data directory's history to `kedge recover --import`. It is only read
@@ -121,12 +121,13 @@ enum Node {
 impl Node {
     fn start(arguments: &Arguments, config: &NodeConfig, key: &NodeKey) -> anyhow::Result<Self> {
         if config.role == NodeRole::Mirror {
-            if arguments.hold {
+            if arguments.from.is_some() {
                 bail!(Refusal::new(
                     Code::BadSettings,
-                    "a mirror takes no part in a recovery; drop --hold"
+                    "a mirror offers no history to import; drop --from"
                 ));
             }
+            let named = (arguments.hold).then(|| folder::key_in_certificate(&config.operator));
             let (name, peers) = (config.name.clone(), config.peers.clone());
             let network = Arc::new(TlsNetwork::new(key));
             let disk = Arc::new(LocalDisk::owned(&config.data));
@@ -138,6 +139,7 @@ impl Node {
                 disk,
                 key_folder: Arc::new(LocalDisk::new(key_folder(config)?)),
                 peers,
+                named_by_root: named.transpose()?,
             };
             return Ok(Self::Mirror(MirrorNode::start(setup, anchor)?));
         }

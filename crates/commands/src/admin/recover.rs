@@ -161,6 +161,7 @@ impl Recovery {
             operator: Some(key.fingerprint()),
             own_key: Some(OwnKey::from_pem(&folder::read(&operator.key)?)?.into()),
             published: published.successors_of(identity, &parents)?,
+            unfinished: published.unfinished_branch(identity, &parents)?,
             parent: folder::anchor_in(&published.before(&identity)).ok(),
             parents,
             unreported: note.unreported,

@@ -120,6 +120,7 @@ impl Fleet {
                 network: Arc::new(Through(port.clone())),
                 disk: disk.clone(),
                 key_folder: disk.clone(),
+                named_by_root: None,
                 peers,
             },
             Arc::new(Given(self.ledger.anchor())),

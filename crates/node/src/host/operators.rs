@@ -2,13 +2,15 @@
 //!
 //! Whoever spoke last decides. That is usually the ledger: an open replica notes its operators
 //! beside its own key, so a revocation outlasts a restart and an emptied or rolled-back disk. It is
-//! the machine's administrator if there is no such note, or the configured key has changed since.
+//! the machine's administrator if there is no such note, or the configured key has changed since, to
+//! one that no ledger has listed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use kedge_books::{Directory, Principal, Threshold};
+use kedge_local::Owner;
 use kedge_protocol::Refusal;
 use kedge_rules::admission::OperatorsAt;
 use kedge_tasks::offload;
@@ -29,11 +31,36 @@ pub struct OperatorsNote {
     /// Stored after the rest, and only if it is not the default, so a note of 0.1.0 keeps its bytes.
     #[serde(skip)]
     pub(super) threshold: Threshold,
+    /// Stored last, and only if it holds anything.
+    #[serde(skip)]
+    pub(super) past: Past,
+}
+
+/// What had come to an end when a note was made.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Past {
+    identities: BTreeSet<Fingerprint>,
+    /// The keys that earlier notes listed, and this one does not.
+    keys: BTreeSet<Fingerprint>,
 }
 
 impl OperatorsNote {
-    pub(super) fn with_threshold(self, threshold: Threshold) -> Self {
-        Self { threshold, ..self }
+    pub(super) fn with(self, threshold: Threshold, past: Past) -> Self {
+        Self {
+            threshold,
+            past,
+            ..self
+        }
+    }
+
+    fn ever_listed(&self) -> BTreeSet<Fingerprint> {
+        &self.keys | &self.past.keys
+    }
+
+    /// A rotated key is copied to the running machines, and later revoked. Their next start must not
+    /// take that file for the word of root.
+    fn is_overruled_by(&self, configured: &Fingerprint) -> bool {
+        self.configured != *configured && !self.ever_listed().contains(configured)
     }
 }
 
@@ -49,8 +76,8 @@ pub struct Operators {
 impl Operators {
     pub fn read(vault: Arc<dyn Vault>, configured: Fingerprint) -> Result<Self, Refusal> {
         let note = vault.operators()?;
-        let was_overruled = (note.as_ref()).is_some_and(|note| note.configured != configured);
-        let note = note.filter(|note| note.configured == configured);
+        let was_overruled = (note.as_ref()).is_some_and(|note| note.is_overruled_by(&configured));
+        let note = note.filter(|_| !was_overruled);
         Ok(Self {
             configured,
             was_overruled,
@@ -81,6 +108,14 @@ impl Operators {
         ))
     }
 
+    /// Whether the note was made once `identity` had ended. `None` if it knows of no earlier identity,
+    /// as none of release 0.3.0 does.
+    pub fn follows(&self, identity: &Fingerprint) -> Option<bool> {
+        let note = self.note.load_full()?;
+        let earlier = &note.past.identities;
+        (!earlier.is_empty()).then(|| earlier.contains(identity))
+    }
+
     /// Whether the machine's administrator has named a key since a ledger last spoke.
     pub fn is_overruled(&self) -> bool {
         self.was_overruled && self.note.load().is_none()
@@ -102,12 +137,12 @@ impl Operators {
             .is_some_and(|note| note.identity == *identity && note.seqno > seqno)
     }
 
-    /// Blocks.
+    /// `retired` are the identities that the machine has seen replaced. Blocks.
     pub fn note(
         &self,
         identity: Fingerprint,
         seqno: Seqno,
-        directory: &Directory,
+        (directory, retired): (&Directory, &BTreeSet<Fingerprint>),
     ) -> Result<(), Refusal> {
         let _one_at_a_time = self.writing.lock();
         let keys: BTreeSet<_> = directory.keys_of(&Principal::Operator).collect();
@@ -115,7 +150,14 @@ impl Operators {
         if keys.is_empty() || self.is_after(&identity, seqno) {
             return Ok(());
         }
+        let rostered = (directory.lineage().rosters().iter()).map(|it| it.statement.identity);
+        let earlier = rostered.chain(retired.iter().copied());
+        let listed = self.note.load().as_ref().map(|it| it.ever_listed());
         let note = OperatorsNote {
+            past: Past {
+                identities: earlier.filter(|it| *it != identity).collect(),
+                keys: &listed.unwrap_or_default() - &keys,
+            },
             configured: self.configured,
             identity,
             seqno,
@@ -169,7 +211,7 @@ impl Host {
             return;
         }
         let host = self.clone();
-        let noted = offload(move || host.operators.note(identity, seqno, &directory));
+        let noted = offload(move || host.note_directory(identity, seqno, &directory));
         noted.await.unwrap_or_else(|cause| self.fail(cause));
     }
 }
@@ -198,7 +240,8 @@ mod tests {
     fn note(operators: &Operators, seqno: u64, key: Fingerprint) {
         let mut directory = Directory::default();
         directory.apply(&Change::AddOperator { key }).unwrap();
-        operators.note(IDENTITY, Seqno(seqno), &directory).unwrap();
+        let known = (&directory, &BTreeSet::new());
+        operators.note(IDENTITY, Seqno(seqno), known).unwrap();
     }
 
     fn admitted(operators: &Operators) -> [bool; 3] {
@@ -218,6 +261,18 @@ mod tests {
         assert_eq!(admitted(&start(KEYS[2])), [false, false, true]);
         let written = std::fs::read(folder.path().join("operators")).unwrap();
         assert_eq!(written, GOLDEN);
+    }
+
+    #[test]
+    fn a_key_that_the_ledger_has_listed_overrules_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = |key| start(folder.path(), key).unwrap();
+        let operators = start(KEYS[0]);
+        note(&operators, 300, KEYS[1]);
+        note(&operators, 301, KEYS[2]);
+        for key in KEYS {
+            assert_eq!(admitted(&start(key)), [false, false, true]);
+        }
     }
 
     #[test]

@@ -26,7 +26,10 @@ impl Owner for Host {
     ) -> Result<(), Refusal> {
         match self.operators.agrees_with(directory) {
             true => Ok(()),
-            false => self.operators.note(identity, seqno, directory),
+            false => {
+                let retired = &self.durable_state.get().retired;
+                self.operators.note(identity, seqno, (directory, retired))
+            }
         }
     }
 

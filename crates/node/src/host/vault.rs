@@ -123,8 +123,10 @@ impl Vault for KeyFolder {
 
     fn operators(&self) -> Result<Option<OperatorsNote>, Refusal> {
         let folder = LocalDisk::new(&self.0);
-        let join = |(note, threshold)| OperatorsNote::with_threshold(note, threshold);
-        let with_threshold = read_note(&folder, OPERATORS).map(|found| found.map(join));
+        let whole = |(note, threshold, past)| OperatorsNote::with(note, threshold, past);
+        let join = |(note, threshold)| whole((note, threshold, Default::default()));
+        let with_threshold = (read_note(&folder, OPERATORS).map(|found| found.map(whole)))
+            .or_else(|_| read_note(&folder, OPERATORS).map(|found| found.map(join)));
         with_threshold.or_else(|_| read_note(&folder, OPERATORS)).map_err(|error| {
             let message = format!(
                 "{error}. Check that operator.pem is the operator's current certificate, then remove {}",
@@ -137,6 +139,9 @@ impl Vault for KeyFolder {
     fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal> {
         let folder = LocalDisk::new(&self.0);
         Ok(match note.threshold == Default::default() {
+            _ if note.past != Default::default() => {
+                write_note(&folder, OPERATORS, &(note, note.threshold, &note.past))
+            }
             true => write_note(&folder, OPERATORS, note),
             false => write_note(&folder, OPERATORS, &(note, note.threshold)),
         }?)

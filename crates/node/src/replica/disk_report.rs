@@ -86,6 +86,7 @@ impl Replica {
         let leads_on = |lineage: &Lineage| !lineage.links.is_empty();
         let mut details = DiskDetails {
             operators: operators.noted().map(|_| self.noted_under(&identity)),
+            is_noted_here: (operators.noted()).is_some_and(|(under, _)| under == identity),
             onward: (lineages
                 .filter_map(|it| it.since(identity))
                 .filter(leads_on))

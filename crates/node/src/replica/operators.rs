@@ -146,15 +146,14 @@ impl Replica {
         views
     }
 
-    /// The key that root on this machine has put in the operators' place: by changing the file since
-    /// the machine last served, or, if it never has, by starting it on hold.
+    /// The key that root on this machine has put in the operators' place: by starting it on hold,
+    /// with a file that has changed since it last served, if it ever has.
     ///
     /// Clean machines are prepared from an old copy of the operator's folder, and get its revoked
     /// key. If that file were root's word, the key would become the only operator.
     pub(super) fn named_by_root(&self) -> Option<Fingerprint> {
         let (operators, setup) = (&self.host.operators, &self.host.setup);
-        let is_held_anew = operators.noted().is_none() && (setup.hold || setup.is_drill());
-        (operators.is_overruled() || is_held_anew).then_some(setup.operator)
+        (operators.noted().is_none() && (setup.hold || setup.is_drill())).then_some(setup.operator)
     }
 
     /// This replica's view for a peer. A key that only its own administrator named is not passed on.
@@ -162,12 +161,13 @@ impl Replica {
         self: &Arc<Self>,
         identity: &Fingerprint,
     ) -> Option<OperatorsView> {
-        let anchor = self.anchor.load_full();
-        self.host
-            .operators
-            .noted()
-            .filter(|_| anchor.fingerprint() == *identity)?;
-        Some(self.own_view(anchor).await)
+        let (anchor, operators) = (self.anchor.load_full(), &self.host.operators);
+        let (_, note) = operators.noted()?;
+        if anchor.fingerprint() == *identity {
+            return Some(self.own_view(anchor).await);
+        }
+        // On the way back, this replica has seen what the recovered ledger loses.
+        (operators.follows(identity)?).then(|| OperatorsView::new(note, [], (None, Seqno(0))))
     }
 
     /// The operators of the identity that `caller` opens on `finished`, by its ledger, by the `views`
@@ -183,15 +183,17 @@ impl Replica {
         let noted = self.host.operators.noted();
         let is_named_by_root = self.named_by_root() == Some(caller);
         // The seqnos of an ancestor or an abandoned identity may have been used again, so its note is
-        // never the later. But on the way back, this replica has seen what the recovered ledger loses.
+        // never the later. Where a note does not say which it follows, the replica's certificate must do.
         let is_ancestor = |identity: &Fingerprint| {
             (chain.links().iter()).any(|link| link.claims().previous.fingerprint() == *identity)
         };
         let (head, minted_for) = (finished.head(), self.anchor.load().minted_for());
         let goes_back =
             minted_for.is_some_and(|(ledger, epoch)| ledger == head.ledger && epoch > head.epoch);
+        let follows = self.host.operators.follows(&anchor.fingerprint());
+        let is_later = |under: &Fingerprint| follows.unwrap_or(goes_back) && !is_ancestor(under);
         let own = noted
-            .filter(|(under, _)| *under == anchor.fingerprint() || goes_back && !is_ancestor(under))
+            .filter(|(under, _)| *under == anchor.fingerprint() || is_later(under))
             .map(|(_, note)| note);
         let peers = [self.views_of_peers(&chain.anchor().fingerprint()), views].concat();
         let notes = own.iter().chain(peers.iter().map(|peer| &peer.committed));
@@ -247,11 +249,13 @@ impl Replica {
         own.get_or_insert((identity, view)).1.clone()
     }
 
-    /// What the note says of `identity`. One that an earlier identity left holds from its start.
+    /// What the note says of `identity`. One that an earlier identity or another branch left holds from
+    /// its start.
     pub(super) fn noted_under(&self, identity: &Fingerprint) -> OperatorsAt {
         let (setup, seqno) = (&self.host.setup, Seqno(0));
+        let follows = self.host.operators.follows(identity) == Some(true);
         match self.host.operators.noted() {
-            Some((under, note)) if under == *identity => note,
+            Some((under, note)) if under == *identity || follows => note,
             Some((_, note)) => OperatorsAt { seqno, ..note },
             None => OperatorsAt {
                 seqno,

@@ -17,8 +17,8 @@ use kedge_protocol::steps::{
 use kedge_protocol::{Connection, Refusal, Request, Trailing};
 use kedge_restore::{
     Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, check_unbroken,
-    furthest_with, holds, last_gap, last_gap_after, missing_history, restore, seal_earlier,
-    verify_blocks,
+    furthest_with, holds, last_gap, last_gap_after, missing_history, restore, rotted_segments,
+    seal_logged, verify_blocks,
 };
 use kedge_store::{
     Conflict, Cut, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, SegmentName, Tail,
@@ -391,32 +391,37 @@ impl Replica {
         let mut sources = self.near();
         sources.sources.extend(peers.iter().cloned());
         let rehearse = || self.rehearse_from((&sources, &peers), &anchor, step.clone());
-        let rehearsed = rehearse()?;
-        let is_whole = rehearsed.hole.0.is_none() && !matches!(rehearsed.outlook.0, Some(Err(_)));
         let found = step.found.and_then(|end| self.searches.get(end));
-        let Some((log, (parent, mirrors))) =
-            found.zip(step.earlier.0.as_ref()).filter(|_| !is_whole)
-        else {
-            return Ok(rehearsed);
+        let mirrors = step.mirrors.0.as_ref().filter(|(all, _)| !all.is_empty());
+        let Some((log, (mirrors, parent))) = found.zip(mirrors) else {
+            return rehearse();
         };
-        let (parent, disk) = (Anchor::from_pem(parent.as_bytes())?, &*self.host.setup.disk);
-        let open = |mirror| files::of_mirror(&self.host, mirror, &self.stopping, true);
+        let open = |is_patient| {
+            let open = move |it| files::of_mirror(&self.host, it, &self.stopping, is_patient);
+            mirrors.iter().map(open)
+        };
+        let (rehearsed, rotted) = std::thread::scope(|scope| {
+            let (ledger, mirrors) = ((&anchor, &*log), Vec::from_iter(open(false)));
+            let sources = &sources;
+            let checking = scope.spawn(move || rotted_segments(sources, ledger, &mirrors));
+            (rehearse(), checking.join().expect("a check does not panic"))
+        });
+        let failed = |why: &_| tracing::warn!("could not take segments from a mirror's log: {why}");
+        let rotted = rotted.inspect_err(failed).unwrap_or_default();
+        let has_gap = |it: &Rehearsed| it.hole.0.is_some() || matches!(it.outlook.0, Some(Err(_)));
+        if rotted.is_empty() && !(parent.is_some() && rehearsed.as_ref().is_ok_and(has_gap)) {
+            return rehearsed;
+        }
+        let parent = parent.as_ref().map(|it| Anchor::from_pem(it.as_bytes()));
         let keep = |cut: &Cut| {
             let _no_sweep_meanwhile = self.searches.handed_in.lock();
-            cut.write_copy(disk)
+            cut.write_copy(&*self.host.setup.disk)
         };
-        let sealed = seal_earlier(
-            &sources,
-            (&anchor, &log),
-            &parent,
-            mirrors.iter().map(open),
-            keep,
-        );
-        match sealed
-            .inspect_err(|why| tracing::warn!("could not seal a mirror's earlier log: {why}"))
-        {
+        let parent = parent.transpose()?;
+        let wanted = (parent.as_ref(), &rotted[..]);
+        match seal_logged(&sources, (&anchor, &log), wanted, open(true), keep).inspect_err(failed) {
             Ok(true) => rehearse(),
-            _ => Ok(rehearsed),
+            _ => rehearsed,
         }
     }
 
@@ -454,10 +459,10 @@ impl Replica {
         };
         let is_damaged = |error: &kedge_restore::Error| error.code() == Code::LedgerDamaged;
         let (mut rehearsed, hole) = std::thread::scope(|scope| {
-            let look = || {
-                step.found
-                    .and_then(|_| missing_history(sources, log.head()))
-            };
+            let has_served = self.host.durable_state.get().opened == Some(anchor.fingerprint());
+            let is_kept_whole = step.found.is_none() && has_served;
+            let head = log.head();
+            let look = move || (!is_kept_whole).then(|| missing_history(sources, head))?;
             let looking = scope.spawn(look);
             (
                 rehearse(&log),

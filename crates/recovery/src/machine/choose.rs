@@ -170,6 +170,7 @@ impl Machine {
     pub(super) fn choose(&mut self, is_fenced: bool) -> Step<Choice> {
         self.check_current(is_fenced)?;
         let (plan, fate) = (self.plan.clone(), self.fate(is_fenced)?);
+        self.ask_unfinished(is_fenced)?;
         let reports = &self.reports(is_fenced).answers;
         let logs = log_summaries(reports);
         if plan.import.is_some() {
@@ -229,6 +230,7 @@ impl Machine {
         } else if plan.attestation.accept_loss_after > Some(chosen.log.seqno) {
             return Err(self.ends_sooner(chosen.log.seqno).into());
         }
+        chosen.abandons.extend(&self.unopened);
         if let Fate::Unopened(successor) = fate {
             self.check_adoptable(&successor, &chosen)?;
             if !is_whole {
@@ -332,7 +334,7 @@ impl Machine {
         let is_plain = lost.is_none()
             && self.partings_of_successors(fate).is_empty()
             && found.forks.is_empty()
-            && !self.is_key_in_doubt()
+            && self.unwilling_mirrors().is_none()
             && choice::lossless(&logs, true).is_none()
             && choice::lost_through(&logs, &found.log).is_none();
         let proposed = (self.is_dry_run && plan.proposes_loss && is_plain).then_some(last);
@@ -354,16 +356,21 @@ impl Machine {
     fn check_unlisted(&mut self, members: &[Member], is_fenced: bool) -> Step<()> {
         let plan = self.plan.clone();
         let is_unlisted = |member: &&Member| plan.machine(&id_of(member)).is_none();
-        let mut unlisted = Vec::from_iter(members.iter().filter(is_unlisted).cloned());
-        let seen = self.enquire(&unlisted, &plan.anchor, is_fenced)?;
-        unlisted.retain(|member| match seen.refusals.get(&id_of(member)) {
-            Some(refusal) => !Obstacle::Silent.is(refusal),
-            None => seen.answers.contains_key(&id_of(member)),
-        });
-        match unlisted.is_empty() {
+        let unlisted = Vec::from_iter(members.iter().filter(is_unlisted).cloned());
+        let running = self.running_among(&unlisted, is_fenced)?;
+        match running.is_empty() {
             true => Ok(()),
-            false => Err(Self::running_unlisted(&unlisted).into()),
+            false => Err(Self::running_unlisted(&running).into()),
         }
+    }
+
+    pub(super) fn running_among(&mut self, nodes: &[Member], is_fenced: bool) -> Step<Vec<Member>> {
+        let seen = self.enquire(nodes, &self.plan.anchor.clone(), is_fenced)?;
+        let runs = |node: &&Member| match seen.refusals.get(&id_of(node)) {
+            Some(refusal) => !Obstacle::Silent.is(refusal),
+            None => seen.answers.contains_key(&id_of(node)),
+        };
+        Ok(nodes.iter().filter(runs).cloned().collect())
     }
 
     /// Looks at nodes that need not be listed, since a look changes nothing.

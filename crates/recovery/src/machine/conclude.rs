@@ -200,6 +200,7 @@ impl Machine {
             plan.parent = Some(plan.anchor.clone());
             (plan.anchor, plan.floor) = (concluding.anchor.clone(), None);
             (plan.published, plan.opening, plan.has_opening) = Default::default();
+            plan.unfinished.clear();
             self.gap = None;
             return Ok(self.begin_again());
         }

@@ -1,5 +1,8 @@
 //! The directory of the history that will be recovered, which the plan and the seats go by.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use kedge_books::Member;
 use kedge_protocol::steps::{Outlook, Rehearse, Settings, signed_policy};
 use kedge_protocol::{DiskReport, Refusal, Trailing};
@@ -41,11 +44,15 @@ impl Machine {
         let is_needed = self.is_dry_run
             || choice.is_in_files
             || self.plan.approval.is_some()
+            || self.files_sites()
             || reports.values().any(|it| it.named_by_root.is_some())
             || (has_absent && self.plan.replicas.is_none());
         // A full replay that meets a gap behind the fence would close a service that was healthy.
         let must_replay = self.plan.choices.full_replay && self.plan.import.is_none();
+        // A backup is loaded like any log, and may lack early history.
+        let is_backup = choice.signed.is_some() && self.may_have_gaps() && !self.plan.drill;
         let is_due = must_replay
+            || is_backup
             || !self.plan.choices.receipts.is_empty()
             || (loaded.is_none() && is_needed);
         self.recovered = loaded.or(self.recovered.take());
@@ -60,10 +67,9 @@ impl Machine {
             let sources = answered.filter_map(|id| self.plan.machine(id).cloned());
             let mirrors = self.plan.mirrors.iter();
             let mirrors = mirrors.filter(|it| self.sources.tips.contains_key(&id_of(it)));
-            let parent = self.plan.parent.as_ref();
-            let earlier = parent.map(|it| (it.pem().into(), mirrors.cloned().collect()));
+            let parent = self.plan.parent.as_ref().map(|it| it.pem().into());
             let step = Rehearse {
-                earlier: Trailing(earlier),
+                mirrors: Trailing(Some((mirrors.cloned().collect(), parent))),
                 anchor: self.plan.anchor.pem().into(),
                 choices: self.plan.choices.clone(),
                 log: choice.end,
@@ -104,6 +110,28 @@ impl Machine {
                 self.gap = Some(gap);
                 Err(Stop::Again(why))
             }
+        }
+    }
+
+    /// Whether the sites are still the operator's file's, and not a plan's or a new service's.
+    fn files_sites(&self) -> bool {
+        !self.plan.sites.is_empty() && self.plan.approval.is_none() && self.plan.import.is_none()
+    }
+
+    /// Takes each site that the directory names in place of the file's.
+    ///
+    /// A replica moves, and the operator's folder is put back from before. The new identity would
+    /// count the replica for a site in which it is not, and acknowledge payments in too few.
+    pub(super) fn correct_sites(&mut self) {
+        let recorded = BTreeMap::from_iter(self.settings().sites);
+        let differs = |one: &Member| {
+            let (filed, site) = (self.plan.sites.get(&one.name)?, recorded.get(&id_of(one))?);
+            (site != filed && *site != one.name).then(|| (one.name.clone(), site.clone()))
+        };
+        let machines = self.plan.machines().filter(|_| self.files_sites());
+        for (name, site) in Vec::from_iter(machines.filter_map(differs)) {
+            let filed = (Arc::make_mut(&mut self.plan).sites).insert(name.clone(), site.clone());
+            (self.misplaced).extend(filed.map(|filed| (name, (filed, site))));
         }
     }
 

@@ -7,7 +7,7 @@ use kedge_rules::admission::{dismissed_spares, may_be_seated};
 use kedge_rules::approvals::{self, Subject};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
-use kedge_trust::{Code, Seqno};
+use kedge_trust::{Code, Fingerprint};
 
 use super::choose::{Choice, enough_disks};
 use super::{Action, Ending, Machine, Phase, Step, Stop, Topic, require};
@@ -83,20 +83,16 @@ impl Machine {
 
     fn judge(&mut self) -> Step {
         let choice = self.choose(false)?;
+        self.correct_sites();
         self.seating = self.seating_for(&choice);
         let members = match choice.adopts.as_ref().filter(|_| self.is_dry_run) {
             Some(adopted) => self.seating.seat(&self.plan, &adopted.replicas),
             None => self.seating.seat(&self.plan, &choice.replicas),
         };
         let spares = self.listed_spares();
-        let is_gone = |one: &&Member| match self.plan.machine(&id_of(one)) {
-            Some(_) => self.seating.dead.contains(&id_of(one)),
-            None => self.plan.removed.iter().any(|it| it.key == one.key),
-        };
-        let mut gone = choice.replicas.iter().filter(is_gone);
-        let is_disaster = gone.any(|old| members.iter().all(|one| one.key != old.key));
-        let lost = spares.iter().filter(|one| is_disaster && is_gone(one));
-        self.seating.lost_spares = lost.map(|one| one.key).collect();
+        self.await_decisive((&choice.replicas, &spares), &members)?;
+        self.check_none_removed(&choice, &members)?;
+        self.seating.lost_spares = self.lost_spares(&choice, &spares, &members)?;
         for member in &members {
             (self.seating).allow_for_minter(self.rounds.looks.answers.get(&id_of(member)));
         }
@@ -140,6 +136,54 @@ impl Machine {
         Ok(Phase::Check)
     }
 
+    /// Those of `spares` that are gone, if a replica that is gone loses its seat. One that was added since
+    /// the operator's file was copied is looked at now.
+    fn lost_spares(
+        &mut self,
+        choice: &Choice,
+        spares: &[Member],
+        members: &[Member],
+    ) -> Step<Vec<Fingerprint>> {
+        let (plan, dead) = (self.plan.clone(), self.seating.dead.clone());
+        let is_unfiled = |one: &&Member| plan.machine(&id_of(one)).is_none();
+        let is_gone = |one: &&Member| match is_unfiled(one) {
+            false => dead.contains(&id_of(one)),
+            true => plan.removed.iter().any(|it| it.key == one.key),
+        };
+        let mut gone = choice.replicas.iter().filter(is_gone);
+        if !gone.any(|old| members.iter().all(|one| one.key != old.key)) {
+            return Ok(Vec::new());
+        }
+        let is_real = !plan.drill && plan.import.is_none();
+        let unknown = (spares.iter()).filter(|one| is_real && is_unfiled(one) && !is_gone(one));
+        let unknown = Vec::from_iter(unknown.cloned());
+        let running = self.running_among(&unknown, false)?;
+        let silent = unknown.iter().filter(|one| !running.contains(one));
+        let lost = spares.iter().filter(is_gone).chain(silent);
+        Ok(lost.map(|one| one.key).collect())
+    }
+
+    /// Waits to learn whether machines that have shown no sign of life are dark, if the new identity
+    /// depends on that: its sites, or which of the old `spares` it lists.
+    ///
+    /// Two sites are switched off, and answer no packet. The other five disks report at once. The run
+    /// would end the identity for a successor that needs those sites, where its dry run had waited.
+    fn await_decisive(
+        &self,
+        (replicas, spares): (&[Member], &[Member]),
+        members: &[Member],
+    ) -> Step<()> {
+        let looks = &self.rounds.looks;
+        let has_reported = |one: &&Member| looks.answers.contains_key(&id_of(one));
+        let sites = self.count_sites(members.iter().filter(has_reported));
+        let loses_seat = |old: &Member| members.iter().all(|one| one.key != old.key);
+        let may_lose_spares =
+            replicas.iter().any(loses_seat) && !spares.iter().all(|one| has_reported(&one));
+        let is_unheard = |id| self.health_of(id) == Health::Unheard;
+        let is_decisive = may_lose_spares || sites < self.sites_needed_after(members);
+        require(!is_decisive || !looks.pending.iter().any(is_unheard))
+    }
+
     pub(super) fn check(&mut self) -> Step {
         self.saved.take().ok_or(Stop::Wait)??;
         self.emit(Action::Passed(Milestone::Look));
@@ -160,10 +204,9 @@ impl Machine {
         let (looks, listed) = (&self.rounds.looks, self.settings().sites);
         // A replica of this very identity that the history has never heard of joined after its end.
         let has_joined_since = |member: &Member, report: &DiskReport| {
-            let noted = report.details().and_then(|it| it.operators.as_ref());
             let rostered = self.outlook().map(|it| &it.rostered);
             self.plan.contacts.contains(member)
-                && noted.is_some_and(|note| note.seqno > Seqno(0))
+                && report.details().is_some_and(|it| it.is_noted_here)
                 && rostered.is_some_and(|keys| !keys.is_empty() && !keys.contains(&member.key))
         };
         let ready = self.plan.machines().filter_map(|member| {

@@ -122,20 +122,23 @@ impl Machine {
         } else {
             ""
         };
+        let advice = match self.replacing_operator() {
+            Some(_) => {
+                "It may hold later payments. Put the new certificate in its operator.pem too, start it \
+                 with --hold, and try again. Failing that"
+            }
+            None => {
+                "It may know that the key is revoked, and hold later payments. Put another operator's \
+                 `certificate` and `key` in operator.toml, and try again. If it answers none"
+            }
+        };
         (!all.is_empty()).then(|| {
             format!(
-                "{}{more}: this mirror RUNS, but does not answer this key. It may know that the key is \
-                 revoked, and hold later payments. Put another operator's `certificate` and `key` in \
-                 operator.toml, and try again. If it answers none, go on without it by \
-                 naming the seqno with --accept-loss-after",
+                "{}{more}: this mirror RUNS, but does not answer this key. {advice}, go on without it \
+                 by naming the seqno with --accept-loss-after",
                 names(all.into_iter().take(MOST_NAMED))
             )
         })
-    }
-
-    /// No mirror knows a key that root has only just named.
-    pub(super) fn is_key_in_doubt(&self) -> bool {
-        self.unwilling_mirrors().is_some() && self.replacing_operator().is_none()
     }
 
     /// Whether `bank` has made a claim to some node since an earlier look at this disaster.

@@ -248,6 +248,37 @@ impl Machine {
         Err(Refusal::new(code, message))
     }
 
+    /// With one operator needed, no change of the directory makes a plan lapse. One from before a stolen
+    /// replica's removal would hand it the new key.
+    pub(super) fn check_none_removed(
+        &self,
+        choice: &Choice,
+        members: &[Member],
+    ) -> Result<(), Refusal> {
+        let (plan, settings) = (&self.plan, self.settings());
+        if plan.approval.is_none() && !plan.proposes || settings.threshold.needed > 1 {
+            return Ok(());
+        }
+        let is_removed = |one: &&Member| {
+            let is_listed = choice.replicas.iter().any(|it| it.key == one.key)
+                || settings.sites.iter().any(|(id, _)| *id == id_of(one));
+            let mut reports = self.rounds.looks.answers.values();
+            let is_filed = plan.removed.iter().any(|it| it.key == one.key);
+            (is_filed && plan.machine(&id_of(one)).is_none())
+                || (!is_listed && reports.any(|it| it.departed.contains(&one.key)))
+        };
+        let removed = Vec::from_iter(members.iter().filter(is_removed));
+        if removed.is_empty() || plan.import.is_some() {
+            return Ok(());
+        }
+        let message = format!(
+            "the plan would give the new key to {}, which the service has removed. Make a new plan \
+             without it",
+            names(removed)
+        );
+        Err(Refusal::new(Code::NotApproved, message))
+    }
+
     /// Refuses to leave fewer replicas than `choice` lists, unless the operator has asked for that.
     pub(super) fn check_may_shrink(
         &self,
@@ -458,7 +489,7 @@ impl Machine {
             .any(|why| Obstacle::Damaged.is(&why));
         let code = match disks {
             0 if is_damaged && lost.is_none() => Code::LedgerDamaged,
-            _ if self.is_key_in_doubt() => Code::NotAdmitted,
+            _ if self.unwilling_mirrors().is_some() => Code::NotAdmitted,
             _ => Code::TooFewLedgers,
         };
         Refused {

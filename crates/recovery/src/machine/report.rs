@@ -75,7 +75,7 @@ impl Machine {
     ///
     /// The sites were named after the file was written. The plan counts each replica as a site, and
     /// names no new number. The minter lowers it all the same, and nobody knows to raise it again.
-    fn count_sites<'a>(&self, nodes: impl IntoIterator<Item = &'a Member>) -> u32 {
+    pub(super) fn count_sites<'a>(&self, nodes: impl IntoIterator<Item = &'a Member>) -> u32 {
         let recorded = BTreeMap::from_iter(self.settings().sites);
         let sites = nodes.into_iter().map(|member| {
             let named = self.plan.sites.get(&member.name);
@@ -245,10 +245,7 @@ impl Machine {
         if self.is_dry_run && !plan.drill {
             warn(
                 Code::TooFewReplicas,
-                plan.spares
-                    .iter()
-                    .filter(|one| dismissed.contains(one))
-                    .collect(),
+                dismissed.clone(),
                 "this spare gets no seat, so it is taken for lost and removed",
             );
         }
@@ -313,6 +310,13 @@ impl Machine {
                 format!("an interrupted recovery has accepted a loss after seqno {after}");
             all.push(Warning::new(Code::LossAccepted, message));
         }
+        all.extend(self.misplaced.iter().map(|(name, (filed, site))| {
+            let message = format!(
+                "{name} stays in site {site}, as the ledger has it, and not {filed}, as in operator.toml. \
+                 If it has moved, run `kedge policy --site {name}={filed}` once the service is open"
+            );
+            Warning::new(Code::BadSettings, message)
+        }));
         let unwilling = self.unwilling_mirrors().filter(|_| choice.is_lossy());
         all.extend(unwilling.map(|why| Warning::new(Code::NotAdmitted, why)));
         let earlier = self.unreported.iter().flat_map(|it| &it.warnings);

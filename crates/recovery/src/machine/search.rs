@@ -220,7 +220,7 @@ impl Machine {
 
     /// Whether a hole has shown, or there are only backups, the archive, or what a killed run has left. No
     /// upkeep has seen to it that those are whole.
-    fn may_have_gaps(&self) -> bool {
+    pub(super) fn may_have_gaps(&self) -> bool {
         self.sources.has_read_all_mirrors || !self.rounds.looks.answers.values().any(has_served)
     }
 

@@ -11,7 +11,7 @@ use kedge_rules::{choice, fence};
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Link, Pins, Receipt, Seqno};
 
-use super::choose::{Choice, log_summaries};
+use super::choose::{Choice, Reports, log_summaries};
 use super::{Machine, Step};
 use crate::outcome::names;
 use crate::round::Obstacle;
@@ -45,6 +45,13 @@ fn parting(link: &Link) -> Seqno {
     link.claims().lost_after().unwrap_or(link.claims().last)
 }
 
+/// Whether the identity that `reports` are about has had a leader, or a descendant has.
+fn show_opened(reports: &Reports) -> bool {
+    let is_replaced = |one: &DiskReport| one.trouble.iter().any(|why| Obstacle::Replaced.is(why));
+    (log_summaries(reports).values().filter_map(|log| log.last)).any(|last| last.term.0 > 0)
+        || reports.values().any(is_replaced)
+}
+
 fn recorded_earlier(
     identity: Fingerprint,
     (last, chosen): (Seqno, &Choice),
@@ -71,10 +78,7 @@ impl Machine {
         let anchor = Anchor::from_pem(successor.certificate.as_bytes()).map_err(Refusal::from)?;
         let seen = self.enquire(&successor.replicas, &anchor, is_fenced)?;
         let logs = log_summaries(&seen.answers);
-        let is_replaced =
-            |one: &DiskReport| one.trouble.iter().any(|why| Obstacle::Replaced.is(why));
-        let has_opened = (logs.values().filter_map(|log| log.last)).any(|last| last.term.0 > 0)
-            || seen.answers.values().any(is_replaced);
+        let has_opened = show_opened(&seen.answers);
         let voters = Quorum::new([successor.replicas.iter().map(id_of).collect()]);
         let may_serve = voters.may_commit(|id| logs.contains_key(id));
         if has_opened && (may_serve || !plan.supersedes.contains(&anchor.fingerprint())) {
@@ -94,6 +98,35 @@ impl Machine {
             true if plan.attestation.accept_loss_after.is_none() => Err(self.bare(&anchor).into()),
             _ => Ok(Fate::Lost(successor)),
         }
+    }
+
+    /// Finds out whether the branch of the operator's certificate has ever opened.
+    ///
+    /// A way back is killed once it has published, and the replicas that it took for lost return. Their
+    /// identity is the only one that has paid, and must not be called stale for a certificate.
+    pub(super) fn ask_unfinished(&mut self, is_fenced: bool) -> Step<()> {
+        let plan = self.plan.clone();
+        if plan.drill || plan.import.is_some() || (is_fenced && self.unopened.is_empty()) {
+            return Ok(());
+        }
+        let (machines, mut is_shown) = (Vec::from_iter(plan.machines().cloned()), true);
+        for anchor in &plan.unfinished {
+            let seen = self.enquire(&machines, anchor, is_fenced)?.answers;
+            let counted = choice::lossless(&log_summaries(&seen), plan.attestation.disks_intact);
+            // A machine that fails behind the fence takes back nothing that it has shown.
+            is_shown &= !show_opened(&seen) && (is_fenced || counted.is_some());
+        }
+        let unopened = plan.unfinished.iter().filter(|_| is_shown);
+        self.unopened = unopened.map(Anchor::fingerprint).collect();
+        Ok(())
+    }
+
+    /// Whether `identity` begins an unfinished branch that no machine shows to have opened.
+    fn may_be_unopened(&self, identity: &Fingerprint) -> bool {
+        let unfinished = Vec::from_iter(self.plan.unfinished.iter().map(Anchor::fingerprint));
+        let mut seen =
+            (self.rounds.enquiries.iter()).filter(|(key, _)| unfinished.contains(&key.0));
+        unfinished.contains(identity) && !seen.any(|(_, round)| show_opened(&round.answers))
     }
 
     /// Refuses to finish an earlier attempt's `successor` if it lacks what has been found since, or what
@@ -235,11 +268,11 @@ impl Machine {
         (lineage.links.iter()).any(|it| self.plan.supersedes.contains(&it.signer().fingerprint()))
     }
 
-    /// The successors in the operator's folder, but for the recorded one.
+    /// The successors in the operator's folder, but for the recorded one and any that never opened.
     fn published<'a>(&'a self, fate: &Fate) -> Vec<(&'a Fingerprint, Option<&'a Link>)> {
         let recorded = fate.link().map(|link| link.signer().fingerprint());
         let is_real = !self.plan.drill && self.plan.import.is_none();
-        let all = self.plan.published.iter();
+        let all = (self.plan.published.iter()).filter(|(it, _)| !self.unopened.contains(it));
         let others = all.filter(|(identity, _)| is_real && Some(**identity) != recorded);
         others.map(|(it, link)| (it, link.as_ref())).collect()
     }
@@ -278,6 +311,15 @@ impl Machine {
         // With the disks gone, the earlier certificate is the way back, and records a loss anyway.
         let mut published = self.published(fate).into_iter().map(|(it, _)| *it);
         let published = published.find(|it| is_whole && !self.plan.supersedes.contains(it));
+        if let Some(other) = published.filter(|it| later.is_none() && self.may_be_unopened(it)) {
+            let message = format!(
+                "a recovery left this identity's branch for {other} and did not finish, and too few \
+                 of that one's disks answer to show that it never opened. Start its replicas and run \
+                 this command again; then nothing is lost. If they are gone, add --supersede \
+                 {other}, which keeps this history and records a loss where the two part"
+            );
+            return Err(Refusal::new(Code::StaleIdentity, message));
+        }
         let later = later.or(published.map(|it| (it, "the operator's folder shows".into())));
         later.map_or(Ok(()), |(later, witness)| {
             let message = format!(

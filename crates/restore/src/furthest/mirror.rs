@@ -18,7 +18,7 @@ use crate::identities::open_names;
 const COMMIT: &str = "commit";
 const LONGEST_COMMIT: u64 = 1 << 10;
 /// No more of a mirror's files are read, whatever it lists.
-const MOST_FILES: usize = 4096;
+pub(super) const MOST_FILES: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Mirrored {

@@ -62,6 +62,7 @@ impl Mirror {
             network: self.net.port(self.member.key),
             disk,
             key_folder,
+            named_by_root: None,
             peers,
         };
         let (process, file) = (Process::new(seed), self.certificate.clone());

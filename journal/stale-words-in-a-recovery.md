@@ -1,0 +1,20 @@
+# A recovery went by a file, a plan or an impression that was out of date
+
+**Found by** a model, testing recoveries; the last row by one that tested the operator's tools. The tests are in `field/test_stale_words.py`.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Two sites were switched off, so they sent no reset. The run ended the identity for a successor that needed them, and never opened; with a plan, it used the approvals up | with five disks in, the run went on before the others were dark, and counted them as alive. Its dry run had waited | it waits for them if the sites that have answered are too few |
+| Spares that the dry run called lost stayed listed, and one that returned was fed new payments | the same | it waits if a replica loses its seat and a listed spare has not answered |
+| A lost spare that the copy of `office/` lacked stayed listed, unnamed | only machines in the file were looked at | where a replica is lost, the ledger's other spares are looked at too, and removed if silent |
+| A copy of `office/` from before `policy --site` put a replica back in its old site. Payments were then acknowledged in two real sites, and lost with those | the file outranked the ledger | the ledger's site is kept, with a warning |
+| One operator's plan, from before a replica's removal, gave that replica the new key | with one operator needed, no change moves the version | a plan that seats a replica known to be removed is refused |
+| A rotated key was copied to the running machines' `operator.pem`, and later revoked. After a restart it recovered without approvals, as the only operator | any change of that file since the last start was root's word, and voided the note | the note keeps the keys that it has seen revoked, and only a key that it never listed voids it. Replacing the operators always needs `--hold` |
+| Root replaced the operators after every replica was lost. A running mirror turned the new key away, and the plan dropped its payments | root had no way to tell a mirror | a mirror started with `--hold` lets the key in its `operator.pem` recover. Until then `--accept-loss` refuses, and says so |
+| A backup that lacked its oldest segments was put on a listed replica, and nothing named the hole | holes were looked for only in a history that was put together from files | they are looked for wherever no disk has served |
+
+**Cost.** The first two rows' runs wait up to 250 ms longer before their fence, or 500 ms with no plan. A run with sites and no loaded state, or from a backup alone, restores
+once more before its fence. A site that moved in the lost part of an accepted loss has to be set again; the warning names the command. None of this was timed.
+
+**Not fixed.** Lost replicas heed no notice that a key named by root has signed. They have never seen that key, so it is to them as a stranger's, and to heed it would let
+whoever can write to the archive stop the service. `test_lost_replicas_stay_shut_although_root_replaced_the_operators` is expected to fail.
