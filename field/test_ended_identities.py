@@ -201,14 +201,17 @@ def test_lost_replicas_stay_shut_although_root_replaced_the_operators(site):
     service.new_key("next")
     for kind in ("pem", "key"):
         shutil.copy(service.office / f"next.{kind}", service.office / f"operator.{kind}")
-    service.prepare(*NEW)
+    service.kill(*NEW)
+    for name in NEW:
+        shutil.copy(service.office / "next.pem", service.node(name) / "operator.pem")
     service.start(*NEW, flags=["--hold"])
     require((recovery := service.recover_as_advised()).ok, recovery)
-    require(within(LONG, lambda: any(archive.glob("kedge-archive-ended-*"))), "no notice")
+    require(within(LONG, lambda: notices(archive)), "no notice")
     service.kill(*NEW)
     service.start(*THREE)
     service.identity = first
-    expect(not service.try_to_pay(seconds=WATCH), "no payment under the ended identity", "one")
+    stale = within(WATCH, lambda: answering(service))
+    expect(not stale, "no answer under the ended identity", stale)
 
 
 def test_lost_replicas_that_reopened_without_the_archive_stop_once_it_is_back(site):

@@ -16,11 +16,12 @@ from operators import (
     planned,
     put_office_back,
     rotate_operator,
+    seats,
     settle,
     warnings,
 )
 from outages import replicas
-from rig import LONG, SAMPLE, THREE, expect, kedge, require, sealed_ends, within
+from rig import LONG, SAMPLE, THREE, expect, kedge, known_issue, require, sealed_ends, within
 
 SPARES = ("spare1", "spare2", "spare3")
 
@@ -194,3 +195,33 @@ def test_a_hole_in_a_backup_is_named_although_it_is_put_on_a_listed_replica(site
     expect("history_incomplete" in warnings(dry_run), "a warning", dry_run.json)
     recovery = service.recover_as_advised()
     expect("history_incomplete" in warnings(recovery), "a warning", recovery.json)
+
+
+def test_a_lost_replica_that_the_office_lacks_gives_its_seat_to_a_spare(site):
+    service = site.service(names=SAMPLE)
+    older = copy_office(service, "older")
+    service.sites["replica8"] = "west"
+    add_clean_machines(service, ["replica8"])
+    service.operate("replica", "replace", "replica7", "replica8")
+    service.pay(5)
+    settle(service, *replicas(6), *SPARES)
+    service.kill("replica6", "replica7", "replica8")
+    put_office_back(service, older)
+    require((recovery := service.recover()).ok, recovery)
+    expect("replica8" not in seats(recovery), "a spare in its seat", seats(recovery))
+    service.pay(1)
+
+
+@known_issue("an approved run removes spares that have fallen silent since its dry run")
+def test_an_approved_run_removes_no_spare_that_its_dry_run_kept(site):
+    service = site.service(names=SAMPLE, **APPROVALS)
+    service.pay(5)
+    settle(service)
+    service.kill("replica7")
+    dry_run, plan = planned(service)
+    require(dry_run.ok, dry_run)
+    unseated = set(SPARES) - seats(dry_run)
+    service.stop(*unseated)
+    require((recovery := service.recover("--approved", plan)).ok, recovery)
+    listed = {spare["name"] for spare in directory(service).get("spares", [])}
+    expect(listed == unseated, unseated, listed)

@@ -7,7 +7,7 @@ use kedge_rules::admission::{dismissed_spares, may_be_seated};
 use kedge_rules::approvals::{self, Subject};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
-use kedge_trust::{Code, Fingerprint};
+use kedge_trust::Code;
 
 use super::choose::{Choice, enough_disks};
 use super::{Action, Ending, Machine, Phase, Step, Stop, Topic, require};
@@ -84,7 +84,9 @@ impl Machine {
     fn judge(&mut self) -> Step {
         let choice = self.choose(false)?;
         self.correct_sites();
+        let unfiled_dead = self.unfiled_dead(&choice)?;
         self.seating = self.seating_for(&choice);
+        self.seating.dead.extend(unfiled_dead);
         let members = match choice.adopts.as_ref().filter(|_| self.is_dry_run) {
             Some(adopted) => self.seating.seat(&self.plan, &adopted.replicas),
             None => self.seating.seat(&self.plan, &choice.replicas),
@@ -92,7 +94,15 @@ impl Machine {
         let spares = self.listed_spares();
         self.await_decisive((&choice.replicas, &spares), &members)?;
         self.check_none_removed(&choice, &members)?;
-        self.seating.lost_spares = self.lost_spares(&choice, &spares, &members)?;
+        let is_gone = |one: &&Member| {
+            let is_removed = self.plan.removed.iter().any(|it| it.key == one.key);
+            self.seating.dead.contains(&id_of(one))
+                || (is_removed && self.plan.machine(&id_of(one)).is_none())
+        };
+        let mut gone = choice.replicas.iter().filter(is_gone);
+        let is_disaster = gone.any(|old| members.iter().all(|one| one.key != old.key));
+        let lost = spares.iter().filter(|one| is_disaster && is_gone(one));
+        self.seating.lost_spares = lost.map(|one| one.key).collect();
         for member in &members {
             (self.seating).allow_for_minter(self.rounds.looks.answers.get(&id_of(member)));
         }
@@ -136,31 +146,20 @@ impl Machine {
         Ok(Phase::Check)
     }
 
-    /// Those of `spares` that are gone, if a replica that is gone loses its seat. One that was added since
-    /// the operator's file was copied is looked at now.
-    fn lost_spares(
-        &mut self,
-        choice: &Choice,
-        spares: &[Member],
-        members: &[Member],
-    ) -> Step<Vec<Fingerprint>> {
-        let (plan, dead) = (self.plan.clone(), self.seating.dead.clone());
-        let is_unfiled = |one: &&Member| plan.machine(&id_of(one)).is_none();
-        let is_gone = |one: &&Member| match is_unfiled(one) {
-            false => dead.contains(&id_of(one)),
-            true => plan.removed.iter().any(|it| it.key == one.key),
-        };
-        let mut gone = choice.replicas.iter().filter(is_gone);
-        if !gone.any(|old| members.iter().all(|one| one.key != old.key)) {
-            return Ok(Vec::new());
+    /// The silent ones of the nodes that have joined since the operator's file was copied. Unasked, a lost
+    /// one would keep its seat or its listing, and get the new key or the new payments.
+    fn unfiled_dead(&mut self, choice: &Choice) -> Step<Ids> {
+        let plan = self.plan.clone();
+        let mut unfiled = [choice.replicas.clone(), self.listed_spares()].concat();
+        unfiled.retain(|one| {
+            plan.machine(&id_of(one)).is_none() && plan.removed.iter().all(|it| it.key != one.key)
+        });
+        if unfiled.is_empty() || plan.drill || plan.import.is_some() {
+            return Ok(Ids::new());
         }
-        let is_real = !plan.drill && plan.import.is_none();
-        let unknown = (spares.iter()).filter(|one| is_real && is_unfiled(one) && !is_gone(one));
-        let unknown = Vec::from_iter(unknown.cloned());
-        let running = self.running_among(&unknown, false)?;
-        let silent = unknown.iter().filter(|one| !running.contains(one));
-        let lost = spares.iter().filter(is_gone).chain(silent);
-        Ok(lost.map(|one| one.key).collect())
+        let running = self.running_among(&unfiled, false)?;
+        let silent = unfiled.iter().filter(|one| !running.contains(one));
+        Ok(silent.map(id_of).collect())
     }
 
     /// Waits to learn whether machines that have shown no sign of life are dark, if the new identity
