@@ -25,11 +25,14 @@ from rig import LONG, SAMPLE, THREE, expect, kedge, open_segment, require, withi
 TWO_OPERATORS = {"operators": 3, "operators_needed": 2}
 
 
-def test_a_deposed_leaders_tail_on_a_follower_dates_no_plan_or_page_too_late(site):
-    service = site.service(names=FIVE, **TWO_OPERATORS)
+@pytest.mark.parametrize("holder", ["a follower", "a spare"])
+def test_a_deposed_leaders_tail_on_another_node_dates_no_plan_or_page_too_late(site, holder):
+    service = site.service(names=[*FIVE, *["spare1"] * (holder == "a spare")], **TWO_OPERATORS)
     service.pay(100)
     settle(service)
     (leader, follower, *others), shared = leader_first(service), service.seqno
+    if holder == "a spare":
+        follower, others = "spare1", [follower, *others]
     tail = [{"from": "A", "to": "B", "amount": 7, "currency": "EUR", "reference": "tail"}] * 300
     pay_while_pausing(service, leader, others, tail)
     log = open_segment(service.data(follower))
@@ -127,6 +130,27 @@ def test_after_a_restart_the_spares_to_remove_are_those_of_the_log(site):
     dry_run = service.recover("--dry-run", "--disks-intact")
     require(dry_run.ok, dry_run)
     expect(dry_run.names("spare2: this spare gets no seat"), "its removal", dry_run.text)
+
+
+def test_after_a_restart_the_sites_that_a_payment_needed_are_those_of_the_log(site):
+    places = ("north", "north", "east", "east", "west", "south", "south")
+    survivors = ("replica5", "spare1", "spare2")
+    service = site.service(names=dict(zip((*FIVE[:4], *survivors), places, strict=True)))
+    service.pay(1500)
+    require(
+        within(LONG, lambda: all(service.status(it)["snapshot_seqno"] for it in survivors)),
+        "no snapshot",
+    )
+    service.operate("policy", "--sites-needed", 2)
+    service.pay(1)
+    settle(service)
+    service.kill(*survivors)
+    service.pay(100)
+    service.kill()
+    service.start(*survivors)
+    refusal = service.recover("--dry-run")
+    require(code(refusal) == "too_few_ledgers", refusal)
+    expect(refusal.names("Later payments may have been acknowledged."), "no comfort", refusal.text)
 
 
 def test_no_following_is_promised_if_the_lost_part_turned_approvals_off(site):
