@@ -3,7 +3,7 @@
 import shutil
 
 from disks import slow_disks, use_faulty_disks
-from operators import code, kept, settle, warnings
+from operators import CLEAN, code, kept, settle, warnings
 from rig import LONG, THREE, expect, require, sealed_ends, within
 
 
@@ -88,3 +88,19 @@ def test_an_opening_that_no_machine_can_store_is_no_reason_to_go_back(site):
         (service.data(name) / "ledger" / last.name).rmdir()
     recovery = service.recover_as_advised()
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+
+
+def test_a_drill_takes_the_opening_from_the_office_as_a_recovery_would(site):
+    service = site.service()
+    service.pay(1500)
+    backup = service.back_up(site.dir / "backup")
+    service.pay(100)
+    require((recovery := service.recover()).ok, recovery)
+    service.prepare(*CLEAN)
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start(*CLEAN)
+    drill = service.recover("--drill")
+    expect(drill.ok and drill.json["seqno"] >= service.seqno, "a drill of all of it", drill)
+    assert service.recover("--end-drill").ok
+    assert not any(sealed_ends(service.data(name)) for name in CLEAN[1:])
+    service.pay(1)

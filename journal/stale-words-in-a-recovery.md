@@ -1,6 +1,6 @@
 # A recovery went by a file, a plan or an impression that was out of date
 
-**Found by** a model, testing recoveries; the last row by one that tested the operator's tools. The tests are in `field/test_stale_words.py`.
+**Found by** a model, testing recoveries; the last two rows by ones that tested the operator's tools. The tests are in `field/test_stale_words.py`.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -12,6 +12,7 @@
 | A rotated key was copied to the running machines' `operator.pem`, and later revoked. After a restart it recovered without approvals, as the only operator | any change of that file since the last start was root's word, and voided the note | the note keeps the keys that it has seen revoked, and only a key that it never listed voids it. Replacing the operators always needs `--hold` |
 | Root replaced the operators after every replica was lost. A running mirror turned the new key away, and the plan dropped its payments | root had no way to tell a mirror | a mirror started with `--hold` lets the key in its `operator.pem` recover. Until then `--accept-loss` refuses, and says so |
 | A backup that lacked its oldest segments was put on a listed replica, and nothing named the hole | holes were looked for only in a history that was put together from files | they are looked for wherever no disk has served |
+| A drill from a backup older than the last recovery was refused, though the real run worked. The test is in `field/test_kept_openings.py` | `service.opening/` was handed in only for a real run | a drill is handed it too, into its own folder |
 
 **Cost.** The first two rows' runs wait up to 250 ms longer before their fence, or 500 ms with no plan. A run with sites and no loaded state, or from a backup alone, restores
 once more before its fence. A site that moved in the lost part of an accepted loss has to be set again; the warning names the command. None of this was timed.

@@ -62,7 +62,8 @@ pub async fn end_drill(
     join_all(plan.machines().map(end)).await
 }
 
-/// Hands `files` to the first machine of `plan` that takes them all, and gives its name.
+/// Hands `files` to the first machine of `plan` that takes them all, and gives the connection to it. An
+/// unused drill keeps them only while that stands.
 ///
 /// It gives none if a machine has no use for them, or none knows the step. If all that could have taken
 /// them fail, it refuses: to go on would name a loss of payments that the files hold.
@@ -70,7 +71,7 @@ pub async fn hand_in(
     plan: &Plan,
     network: Arc<dyn Network>,
     files: &[KeepFile],
-) -> Result<Option<String>, Refusal> {
+) -> Result<Option<Connection>, Refusal> {
     let identity = plan.anchor.fingerprint();
     let probe = async |member: &Member| {
         let connection = Connection::new(network.clone(), member.clone());
@@ -97,7 +98,7 @@ pub async fn hand_in(
             }
             continue 'machines;
         }
-        return Ok(Some(name));
+        return Ok(Some(connection));
     }
     if is_unwanted || failures.is_empty() {
         return Ok(None);

@@ -34,6 +34,8 @@ pub struct Published {
     line: Mutex<Vec<Anchor>>,
     /// A drill's earlier certificates are the way back to nothing, so none is kept.
     is_drill: bool,
+    /// The service's, also for a drill.
+    opening: PathBuf,
 }
 
 /// The folder beside `certificate` that holds its opening, if no archive does.
@@ -78,6 +80,7 @@ impl Published {
         let file = AnchorPath(path);
         Self {
             held: file.read().ok().map(|held| held.fingerprint()),
+            opening: opening_beside(&file.0),
             file,
             line: Mutex::new(vec![recovered]),
             is_drill: false,
@@ -89,6 +92,7 @@ impl Published {
         let recovered = self.line.lock()[0].clone();
         Self {
             is_drill: true,
+            opening: self.opening.clone(),
             ..Self::new(self.path().with_file_name("drill.pem"), recovered)
         }
     }
@@ -99,6 +103,10 @@ impl Published {
 
     pub fn path(&self) -> &Path {
         &self.file.0
+    }
+
+    pub fn opening(&self) -> &Path {
+        &self.opening
     }
 
     /// Whether any recovery has published a certificate since this one began.
@@ -210,7 +218,7 @@ impl Published {
     }
 
     fn files_of_opening(&self, identity: &Fingerprint) -> std::io::Result<Vec<(String, u64)>> {
-        let mut files = LocalDisk::new(opening_beside(self.path())).list(LEDGER)?;
+        let mut files = LocalDisk::new(&self.opening).list(LEDGER)?;
         let is_log =
             |name: &str| SegmentName::parse(name).is_some_and(|it| it.is_open_under(identity));
         let is_sealed =
@@ -224,7 +232,7 @@ impl Published {
     /// The files that were kept beside the certificate for `identity`, in parts that fit a call, its log
     /// last. There are none if they are another identity's.
     pub fn opening_of(&self, identity: &Fingerprint) -> std::io::Result<Vec<KeepFile>> {
-        let folder = LocalDisk::new(opening_beside(self.path()));
+        let folder = LocalDisk::new(&self.opening);
         let mut parts = Vec::new();
         for (name, length) in self.files_of_opening(identity)? {
             for offset in (0..length).step_by(CHUNK as usize) {
@@ -245,10 +253,7 @@ impl Published {
         network: Arc<dyn Network>,
         replicas: &[Member],
     ) -> Result<(), Warning> {
-        let (anchor, path) = (
-            self.line.lock().last().cloned(),
-            opening_beside(self.path()),
-        );
+        let (anchor, path) = (self.line.lock().last().cloned(), self.opening.clone());
         let (anchor, stop) = (anchor.expect("it is never empty"), Default::default());
         let copy = |replica: &Member| {
             let files = files_over(Connection::new(network.clone(), replica.clone()), &stop);

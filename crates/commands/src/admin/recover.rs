@@ -16,7 +16,7 @@ use kedge_restore::Warning;
 use kedge_trust::{Checkpoint, Code, Fingerprint, OwnKey, Seqno};
 use rustix::process::{Signal, getpid, kill_process};
 
-use super::certificate::{Published, keep_note, opening_beside, read_note};
+use super::certificate::{Published, keep_note, read_note};
 use super::folder::{self, Folder};
 use super::{approve, init, node_lists};
 use crate::output::{Output, Refusal};
@@ -316,7 +316,7 @@ impl Recovery {
         attempt: impl Fn(Plan) -> F,
     ) -> Result<(T, Option<Warning>), Refused> {
         let identity = plan.anchor.fingerprint();
-        let has_opening = !plan.drill && self.published.has_opening_of(&identity);
+        let has_opening = self.published.has_opening_of(&identity);
         let refused = match attempt(Plan {
             has_opening,
             ..plan.clone()
@@ -336,10 +336,11 @@ impl Recovery {
             .opening_of(&identity)
             .map_err(Refusal::from)?;
         let taker = recovery::hand_in(plan, self.network(), &files).await?;
-        let copied = taker.map(|taker| {
+        let copied = taker.as_ref().map(|taker| {
+            let taker = &taker.peer().name;
             let message = format!(
                 "no source had this identity's opening and all that it rests on, so {} was copied to {taker}",
-                opening_beside(self.published.path()).display()
+                self.published.opening().display()
             );
             Warning::new(Code::NotArchived, message)
         });
