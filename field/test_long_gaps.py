@@ -53,7 +53,6 @@ def test_what_precedes_a_long_gap_can_be_read(site):
     expect(status == 200, "the payment", reply)
 
 
-@known_issue("a recovery from one backup's own log does not name its gaps")
 def test_a_recovery_from_a_backup_names_its_gap(site):
     recovery = recovered_from(*backup_with_a_gap(site, 2))
     expect(is_named(recovery, 4500), "the gap to be named", recovery.json["warnings"])

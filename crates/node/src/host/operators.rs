@@ -187,6 +187,10 @@ impl Operators {
             return Ok(false);
         };
         let note = OperatorsNote {
+            past: Past {
+                identities: old.past.identities.clone(),
+                keys: &old.ever_listed() - &directory.operators(),
+            },
             seqno,
             keys: directory.operators(),
             threshold: directory.threshold(),
