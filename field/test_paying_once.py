@@ -1,6 +1,7 @@
 """`kedge pay` when a run is cut short, or a payment comes a second time."""
 
 import json
+import re
 import shutil
 import subprocess
 from contextlib import nullcontext
@@ -277,6 +278,24 @@ def test_a_recurring_file_whose_rows_are_rejected(site, service, desk, funds, is
     pay_day()
     with a_week_later(service) if is_later else nullcontext():
         pay_day("--again")
+
+
+def test_a_corrected_file_with_equal_rows_of_which_one_was_rejected(site, service, desk):
+    service.operate("open-accounts", "--bank", "bank", "--currency", "EUR", "P")
+    path, lines = site.dir / "fees.csv", [HEADER, *["P,B,1,EUR,fee"] * 2, "A,X,1,EUR,rent"]
+
+    def pay(funds):
+        words = "--from", "A", "--to", "P", "--currency", "EUR", "--amount", funds
+        require(desk.pay(*words).ok, "the funds")
+        path.write_text("\n".join([*lines, ""]))
+        return desk.pay("--file", path)
+
+    require(code(pay(1)) == "payment_rejected", "one fee of the two")
+    lines[-1] = "A,B,1,EUR,rent"
+    named = re.findall(r"line (\d+) as seqno", pay(5).text)
+    lines = [line for number, line in enumerate(lines, 1) if str(number) not in named]
+    expect((done := pay(1)).ok, "the advice to work", done)
+    expect_paid(service, 3)
 
 
 def test_a_rejected_account_fails_the_command(service):

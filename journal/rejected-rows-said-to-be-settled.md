@@ -11,3 +11,8 @@ results, and the advised `--sequence` exited 0. Nobody was paid.
 rule which already let the rejected one of two equal rows be paid. It costs nothing.
 
 **Tests.** `test_a_recurring_file_whose_rows_are_rejected`, `a_file_that_was_paid_is_sent_again_only_while_all_its_rows_have_since_been_rejected`.
+
+## Equal rows
+
+The same model had one of two equal rows settle, and paid the corrected file. The refusal named both lines as settled, and said to take them out, so one was never paid.
+It now leaves as many unnamed as are due (`test_a_corrected_file_with_equal_rows_of_which_one_was_rejected`).

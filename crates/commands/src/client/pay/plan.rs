@@ -313,7 +313,9 @@ fn settled(
     let rows = parts.iter().flatten().enumerate();
     let rest = rows.skip(parts[..sent].iter().map(Vec::len).sum());
     let found = Vec::from_iter(rest.filter_map(|(place, value)| {
-        let past = past.get(value).filter(|past| copies[value] > past.due)?;
+        let (past, left) = (past.get(value)?, copies.get_mut(value)?);
+        // Those that are named get taken out of the file, so as many as are due must stay.
+        *left = left.checked_sub(1).filter(|left| *left >= past.due)?;
         Some((place, past.settled?))
     }));
     (!found.is_empty()).then_some(Step::Settled(found))
