@@ -1,6 +1,7 @@
 """An archive that stops answering holds up nothing that a bank needs before it can pay."""
 
 import os
+import shutil
 import threading
 from contextlib import closing
 from http.client import HTTPException
@@ -78,19 +79,53 @@ def test_a_silent_archive_stops_only_the_files_that_it_may_hold(site, is_answeri
     expect_paid(service, 20_006)
 
 
-UNINDEXED = known_issue("a restarted replica needs the archive for what it has not indexed")
-
-
-@pytest.mark.parametrize("delay", [4.5, pytest.param(None, marks=UNINDEXED)])
-def test_a_new_file_is_paid_after_a_restart_beside_a_slow_archive(site, is_answering, delay):
+def test_a_new_file_is_paid_after_a_restart_beside_a_slow_archive(site, is_answering):
     drop_old_segments(service := on_a_small_disk(site))
     service.stop()
     service.start()
     require(within(LONG, lambda: service.status("replica1").get("index_complete")), "no index")
-    is_answering.delay = delay
+    is_answering.delay = 4.5
     is_answering.clear()
     file = payment_file(site.dir / "new", invoices(3))
     # The slow archive alone takes a minute of this.
-    done = Desk(site, service).pay("--file", file, "--timeout", 2 * LONG if delay else LONG)
+    done = Desk(site, service).pay("--file", file, "--timeout", 2 * LONG)
     require(done.ok or code(done) == "history_unread", done)
     expect(done.ok, "a new file to be paid", done)
+
+
+UNINDEXED = known_issue("a replica needs the archive for what it has never indexed")
+
+
+@pytest.mark.parametrize(
+    ("payments", "is_kept"),
+    # The index makes a file of each 131,072.
+    [(20_000, True), (170_000, True), pytest.param(20_000, False, marks=UNINDEXED)],
+)
+def test_a_replica_that_restarts_beside_a_silent_archive(site, is_answering, payments, is_kept):
+    settings = {"archive": "s3://b/p", "disk_budget": "1MB", "snapshot_every": payments // 20}
+    service = site.service(names=["replica1"], **settings)
+    desk, data = Desk(site, service), service.data("replica1")
+    old, new = (("--file", payment_file(site.dir / it, invoices(3, it))) for it in ("old", "new"))
+    require(desk.pay(*old).ok, "the old file")
+    service.pay(payments, os.urandom(100).hex())
+    is_dropped = within(LONG, lambda: min(sealed_ends(data), default=0) > payments * 0.8)
+    require(is_dropped, "the old segments were not dropped")
+
+    def is_saved():
+        """A memo begins with the last seqno that was sealed, as a varint."""
+        memo, top = data / "index/memo/newest", max(sealed_ends(data))
+        start = bytes([top % 128 + 128, top // 128 % 128 + 128, top // 128**2])
+        is_last = top + settings["snapshot_every"] > service.seqno
+        return is_last and memo.exists() and memo.read_bytes().startswith(start)
+
+    within(LONG, is_saved)
+    service.kill()
+    if not is_kept:
+        shutil.rmtree(data / "index")
+    is_answering.clear()
+    service.start()
+    done = desk.pay(*new, "--timeout", 2 * LONG)
+    require(done.ok or code(done) == "history_unread", done)
+    require(code(again := desk.pay(*old, "--timeout", 2 * LONG)) == "history_unread", again)
+    expect(done.ok, "a new file to be paid", done)
+    expect_paid(service, payments + 6)

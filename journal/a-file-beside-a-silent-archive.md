@@ -19,7 +19,22 @@ is `unread`, as for a lost segment, so a file whose rows may lie there is refuse
 **Cost.** A thread for each of a search's reads from the archive, and a refusal where one takes over 10 s. The wait was 4 s at first. A model that attacked
 this had every new file refused beside an archive that answered in 4.5 s, which the earlier program had waited for. Such a file is now paid, in about a minute.
 
-**What is left.** The index takes in 8,192 transactions at a time, and after a restart makes its newest 131,072 again. If a budget has left some that it lacks only
-in a silent archive, every file is refused. Keeping those on the disk whatever the budget would mend that, and was not tried.
+## After a restart
 
-**Tests.** `field/test_silent_archive.py`.
+A restarted replica still refused every file. It had lost the growing run, of up to 131,072 transactions, which it took in 8,192 at a time. It could not believe the
+older runs' files either, since each needs the ledger's root where it ends, and that lay in a dropped segment.
+
+Under a budget the worker now follows to the last sealed tile, and saves the run and the roots in a memo. The memo is bound to the root where the sealed segments end, which
+the disk always has.
+
+| tried on paper | why not |
+| --- | --- |
+| Keep the growing run's segments whatever the budget | it mends only the newest run, and breaks the budget |
+| Drop nothing until the memo covers it | a full disk takes no memo, and would then never be freed |
+
+**Cost.** Under a budget, one synced file of up to 5 MB after each seal, at most once a second.
+
+**What is left.** A replica that never indexed a segment, as on a new disk, cannot rule it out while only a silent archive has it. Nor can one that stopped in the second after a
+seal, if its budget had already dropped the segment before. Refusing is then the only true answer, unless it believed a peer's index.
+
+**Tests.** `field/test_silent_archive.py`, `under_a_budget_a_restarted_index_needs_no_segment_that_was_dropped`, `a_memo_hides_nothing_whether_it_is_of_this_history_or_of_a_lost_branch`.

@@ -13,6 +13,7 @@
 
 mod build;
 mod file;
+mod memo;
 mod search;
 mod sought;
 

@@ -14,7 +14,7 @@ use kedge_store::{Disk, ThrottledDisk};
 use kedge_trust::Seqno;
 
 use super::file::{BUCKETS, NodeFile};
-use super::{LEVELS, Node, Posting, Recent, Shared, seqnos_of, tile_of};
+use super::{LEVELS, Node, Posting, Recent, Shared, memo, seqnos_of, tile_of};
 use crate::{Error, History, Pace, Worker};
 
 /// The tiles that are read at a time.
@@ -23,6 +23,8 @@ const STRETCH: u64 = 32;
 const FIRST_DELAY: Duration = Duration::from_secs(10);
 /// How long to leave a part of the ledger that could not be read, or a disk that took no file.
 const RETRY_GAP: Duration = Duration::from_secs(30);
+/// The least time between two memos, which can have a few megabytes.
+const MEMO_GAP: Duration = Duration::from_secs(1);
 /// What the budget must have for each run's file that is kept: eight times the largest.
 const BUDGET_PER_RUN: u64 = 24 << 20;
 
@@ -40,6 +42,15 @@ pub(super) struct Builder {
     passed: Option<Range<u64>>,
     follow_after: Duration,
     pass_after: Duration,
+    /// Only under a budget.
+    memo: Option<MemoState>,
+}
+
+#[derive(Default)]
+struct MemoState {
+    /// `None` until the one on the disk has been looked at.
+    saved: Option<memo::Extent>,
+    save_after: Duration,
 }
 
 /// Sees to it that one bucket of a node verifies, by making the node if it does not.
@@ -60,6 +71,7 @@ enum Failure {
 
 impl Worker for Builder {
     fn step(&mut self, history: &History, now: Duration) -> Pace {
+        self.load_memo(history);
         let is_wanted = self.shared.is_wanted.load(Ordering::Relaxed);
         let is_early = now < FIRST_DELAY && !is_wanted;
         // What is in hand would otherwise have to be read.
@@ -72,6 +84,7 @@ impl Worker for Builder {
                 Err(failure) => self.follow_after = failure.retry_time(now),
             }
         }
+        self.save_memo(history, now);
         if is_early {
             return Pace::Idle;
         }
@@ -108,6 +121,34 @@ impl Builder {
             passed: None,
             follow_after: Duration::ZERO,
             pass_after: Duration::ZERO,
+            memo: disk_budget.map(|_| MemoState::default()),
+        }
+    }
+
+    /// At the first step only.
+    fn load_memo(&mut self, history: &History) {
+        if let Some(state) = self.memo.as_mut().filter(|it| it.saved.is_none()) {
+            let top = memo::load(&self.shared, history, &self.disk);
+            let top = top.unwrap_or(history.sealed_top().seqno());
+            state.saved = Some(memo::extent(&self.shared, top));
+        }
+    }
+
+    fn save_memo(&mut self, history: &History, now: Duration) {
+        let (shared, Some(state)) = (&*self.shared, &mut self.memo) else {
+            return;
+        };
+        let top = history.sealed_top().seqno();
+        let present = Some(memo::extent(shared, top));
+        if present == state.saved || top.0 < TILE || now < state.save_after {
+            return;
+        }
+        match memo::save(shared, history, &self.disk) {
+            Ok(()) => (state.saved, state.save_after) = (present, now + MEMO_GAP),
+            Err(cause) => {
+                tracing::warn!("the index's memo cannot be written: {cause}");
+                state.save_after = now + RETRY_GAP;
+            }
         }
     }
 
@@ -142,7 +183,11 @@ impl Builder {
         let run_end = shape.tiles(run).end;
         while covered.end < run_end {
             history.vetted().let_go(Seqno(covered.end * TILE));
-            let next = covered.end..run_end.min(covered.end + STRETCH);
+            let mut next = covered.end..run_end.min(covered.end + STRETCH);
+            // A budget may drop what is sealed before its stretch is whole.
+            if self.memo.is_some() && covered.end < history.sealed_top().seqno().0 / TILE {
+                next.end = next.end.min(whole);
+            }
             if next.end > whole {
                 return Ok(false);
             }

@@ -48,6 +48,12 @@ impl Indexed {
     fn work(&self, budget: Option<u64>) {
         let mut worker = self.index.worker(self.disk.clone(), budget);
         while worker.step(&self.history, Duration::from_secs(60)) != Pace::Idle {}
+        // A memo is saved at most once a second.
+        worker.step(&self.history, Duration::from_secs(62));
+    }
+
+    fn memo(&self) -> Bytes {
+        self.disk.read_end("index/memo/newest", 1 << 20).unwrap().0
     }
 
     fn files(&self) -> Vec<(String, Bytes)> {
@@ -236,6 +242,52 @@ fn the_index_of_a_lost_branch_of_the_same_identity_hides_nothing() {
         write_atomic(&*indexed.disk, &name, &bytes).unwrap();
     }
     indexed.agrees_with_a_plain_scan(0);
+}
+
+#[test]
+fn under_a_budget_a_restarted_index_needs_no_segment_that_was_dropped() {
+    let before = Indexed::new(&LEDGER, 1);
+    before.build(Some(u64::MAX));
+    let memo = before.memo();
+    let is_ruled_out = |memo: &[u8], secret| {
+        let disk = LEDGER.disk(|number| number + 2 >= LEDGER.files.len());
+        for (name, bytes) in before.files() {
+            write_atomic(&*disk, &name, &bytes).unwrap();
+        }
+        write_atomic(&*disk, "index/memo/newest", memo).unwrap();
+        let (history, index) = (
+            LEDGER.history(&disk, None),
+            AccountIndex::new([secret; 32], SHAPE),
+        );
+        let mut worker = index.worker(disk, Some(u64::MAX));
+        worker.step(&history, Duration::ZERO);
+        let (all, subject) = (Seqno(1)..=history.seqno(), Subject::Account("nobody"));
+        let page = history.search(all, (10, false), Some((&index, subject)), |_| true);
+        page.is_ok_and(|page| page.leaves.is_empty() && page.next.is_none())
+    };
+    assert!(is_ruled_out(&memo, 1) && !is_ruled_out(&memo, 2));
+    for at in [0, memo.len() / 2, memo.len() - 1] {
+        let mut damaged = memo.to_vec();
+        damaged[at] ^= 1;
+        assert!(!is_ruled_out(&damaged, 1) && !is_ruled_out(&memo[..at], 1));
+    }
+}
+
+#[test]
+fn a_memo_hides_nothing_whether_it_is_of_this_history_or_of_a_lost_branch() {
+    for ledger in [&LEDGER, &BRANCH, &FORGERY] {
+        let (before, indexed) = (Indexed::new(ledger, 1), Indexed::new(&LEDGER, 1));
+        before.build(Some(u64::MAX));
+        write_atomic(&*indexed.disk, "index/memo/newest", &before.memo()).unwrap();
+        for (name, bytes) in before.files() {
+            write_atomic(&*indexed.disk, &name, &bytes).unwrap();
+        }
+        let mut worker = indexed.index.worker(indexed.disk.clone(), Some(u64::MAX));
+        worker.step(&indexed.history, Duration::ZERO);
+        indexed.agrees_with_a_plain_scan(0);
+        while worker.step(&indexed.history, Duration::from_secs(60)) != Pace::Idle {}
+        indexed.agrees_with_a_plain_scan(1);
+    }
 }
 
 #[test]
