@@ -5,6 +5,7 @@ import subprocess
 import sys
 import zlib
 
+import pytest
 from rig import expect, known_issue, program
 from test_archive_holes import archived_service, pay_into_archive, runs
 
@@ -16,15 +17,20 @@ print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss << 10)
 """
 
 
-def blank_entry(term, index):
-    body = struct.pack(">QQB", term, index, 0)
+# A blank; and one voter, who is the only member, with a name and a URL of a byte each.
+PAYLOADS = {"blank": b"\0", "members": b"\1" + b"\1\1\7" + b"\1\7\1n\1u" + bytes(32)}
+
+
+def entry(term, index, payload):
+    body = struct.pack(">QQ", term, index) + payload
     header = b"\xffKE\x01" + struct.pack(">II", len(body), zlib.crc32(body))
     return header + struct.pack(">I", zlib.crc32(header)) + body
 
 
 @known_issue("a crafted file in the archive costs a reader many times its size in memory")
-def test_a_crafted_run_costs_a_reader_little_more_than_its_size(site):
-    """Blank entries carry no signature, so whoever can write to the archive can add any number."""
+@pytest.mark.parametrize("kind", PAYLOADS)
+def test_a_crafted_run_costs_a_reader_little_more_than_its_size(site, kind):
+    """These entries carry no signature, so whoever can write to the archive can add any number."""
     service, archive = archived_service(site, names=["replica1"])
     pay_into_archive(service, 10)
     service.stop()
@@ -37,8 +43,8 @@ def test_a_crafted_run_costs_a_reader_little_more_than_its_size(site):
     *segment, end, start = run.stem.split("-")
     first, content = int(end, 16) ^ (2**64 - 1), run.read_bytes()
     (term,) = struct.unpack_from(">Q", content, 16 + int.from_bytes(content[4:8], "big") + 16)
-    indexes = range(first, first + 500_000)
-    content += b"".join(blank_entry(term, index) for index in indexes)
+    indexes = range(first, first + 200_000)
+    content += b"".join(entry(term, index, PAYLOADS[kind]) for index in indexes)
     name = "-".join([*segment, f"{indexes.stop ^ (2**64 - 1):016x}", start])
     (crafted := run.with_stem(name)).write_bytes(content)
     times = (peak() - before) / len(content)

@@ -4,13 +4,12 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from pathlib import Path
 
-from rig import LONG, expect, known_issue, require
+from rig import LONG, expect, require
 from test_history_reads import ONE, is_indexed, open_accounts, payment, post
 
 BANKS = [f"bank{number}" for number in range(14)]
 
 
-@known_issue("many large pages at once grow a replica by more than 256 MiB")
 def test_the_largest_pages_of_many_banks_fit_in_the_stated_memory(site):
     """Each bank asks for two pages at a time, which is what it may have under way."""
     service = site.service(names=ONE, snapshot_every=50_000)
@@ -43,3 +42,18 @@ def test_the_largest_pages_of_many_banks_fit_in_the_stated_memory(site):
             peak = max(peak, mebibytes())
     require(200 in [reader.result() for reader in readers], "no page came")
     expect(peak - before <= 256, "growth of 256 MiB at most", peak - before)
+
+
+def test_a_node_gives_freed_memory_back_at_once_unless_it_is_told_otherwise(site):
+    """On a busy machine the pages above come too slowly to show that."""
+    service = site.service(names=ONE)
+
+    def delays():
+        settings = Path(f"/proc/{service.processes['replica1'].pid}/environ").read_bytes()
+        return [it for it in settings.split(b"\0") if it.startswith(b"MIMALLOC_PURGE_DELAY=")]
+
+    assert delays() == [b"MIMALLOC_PURGE_DELAY=0"]
+    service.stop()
+    service.environments["replica1"] = {"MIMALLOC_PURGE_DELAY": "1000"}
+    service.start()
+    assert service.opens(LONG) and delays() == [b"MIMALLOC_PURGE_DELAY=1000"]

@@ -28,5 +28,16 @@ disk would have switched off its check for rollbacks.
 | and `MIMALLOC_PURGE_DELAY=50` | 234 | 314 | 365 |
 | and `MIMALLOC_PURGE_DELAY=0` | 138 | 159 | 202 |
 
-**Still open.** So what pages hold is within the 256 MiB, but the allocator keeps what they have freed for a second. Having it give that
-back needs unsafe code, which the project denies, and a delay of 0 would be paid for by every payment. `field/test_page_memory.py` shows it.
+So what pages hold was within the 256 MiB, but the allocator kept what they had freed for a second. A node now runs with a delay of 0. The
+allocator has no safe call for that, so the node starts itself again in place with the variable set (`kedge/src/allocator.rs`). On a busy machine,
+references of control characters then took 131 MiB, against 279.
+
+**Cost.** Every payment pays for it. Three replicas on a busy machine took 10 and 15% more processor time for single payments, and 18% more for
+requests of 2,000, in two runs.
+
+**Tried first.** Reads of 1 MiB or more in mappings of their own would have cost payments nothing, but saved only 10 to 35%, and nothing for an archive in S3.
+
+A receipt, a single transaction and a mirror's feed also read whole blocks, and passed by the bound. A model found that by reading. They now count:
+28 readers of receipts in blocks of 8 MB took 64 MiB, against 97, in one run.
+
+**Tests.** `field/test_page_memory.py`.

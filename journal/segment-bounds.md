@@ -46,6 +46,15 @@ signs blanks, and earlier releases kept no bound on them, so a cap could refuse 
 an allocation on every payment's path. Readers that never hold a segment whole would do, but the scrub, uploads, backups, audits and
 resealing all do. Beyond the usual length, blanks now count as 200 bytes, like empty blocks.
 
+Smaller entries were then tried, with the block and the membership each behind a pointer. Nothing signs a membership either, and a
+crafted file of those costs still more, since each has maps of its own. So it would have cost every block an allocation and left the limit where it was,
+and was not kept. Memberships that stay encoded until they are used are the next thing to try.
+
+| times its size, for 200,000 entries | blanks | memberships |
+| --- | --- | --- |
+| as it is | 14.7 | 19.5 |
+| behind pointers | 3.3 | 18.3 |
+
 **Tests.** `field/test_segment_bounds.py`, `store/tests/store/swollen.rs`, `node/src/engine/sequencer/closing.rs`,
 `e2e/offline/running.rs`.
 

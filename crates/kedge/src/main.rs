@@ -3,6 +3,8 @@
 //! This file only parses and dispatches. Each group of commands is a module with a
 //! `Command` enum and a `run` method; [`output`] holds the conventions that they share.
 
+mod allocator;
+
 use std::io::Write;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -12,9 +14,6 @@ use kedge_bench::{bench, demo, synth};
 use kedge_commands::output::{self, Output};
 use kedge_commands::{admin, archive, block_on, client, cluster, inspect, offline};
 use serde_json::json;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated payments ledger that restarts safely from any old snapshot.
 #[derive(Parser)]
@@ -67,6 +66,14 @@ enum Command {
 fn main() {
     let status = match Arguments::try_parse() {
         Ok(arguments) => {
+            if matches!(arguments.command, Command::Admin(admin::Command::Node(_)))
+                && let Err(error) = allocator::free_at_once()
+            {
+                let _ = writeln!(
+                    std::io::stderr(),
+                    "freed memory is kept for a second: {error}"
+                );
+            }
             let out = Output::new(arguments.json);
             output::log_to_stderr(arguments.command.logs());
             out.finish(arguments.command.run(out))
