@@ -10,6 +10,7 @@ from contextlib import closing, contextmanager
 
 import pytest
 from bank_programs import Desk
+from desk import ONE
 from rig import LONG, SAMPLE, THREE, kedge, require, within
 
 from kedge import KedgeError, Payment, Refused
@@ -116,6 +117,22 @@ def test_a_mirrors_refusal_of_a_write_is_not_passed_on(site):
             with desk.client(urls=[url]) as bank:
                 assert bank.channel("gateway", 0).pay([Payment("A", "B", 1, "EUR")])[0].settled
     assert service.balance() == 1
+
+
+def test_a_revoked_mirrors_refusal_of_a_write_is_not_passed_on(site):
+    service = site.service(names=(*THREE, "mirror1"))
+    desk, files = Desk(service, site.dir / "desk", THREE), stolen(service, "mirror1", site.dir)
+    status = within(LONG, lambda: service.status("mirror1"))
+    service.operate("mirror", "revoke", "mirror1")
+    service.kill()
+    refusal = 409, {"error": FORGED | {"code": "sequence_conflict"}}
+    with lying(*files, lambda method, _: (200, status) if method == "GET" else refusal) as url:
+        desk.urls = [url]
+        with desk.client(patience=2) as bank, pytest.raises(KedgeError) as raised:
+            bank.channel("gateway", sequence=0).pay([Payment("A", "B", 1, "EUR")])
+        assert not isinstance(raised.value, Refused)
+        done = desk.run("pay", *ONE, "--sequence", 1, "--channel", "desk", timeout=2)
+        assert done.json["error"]["code"] == "outcome_unknown"
 
 
 def test_a_change_of_sites_that_gets_no_answer_is_not_said_to_have_applied_nothing(site):

@@ -1,11 +1,14 @@
 """Only a person accepts the loss of what a client was told."""
 
+import re
 import shutil
 import signal
 from contextlib import contextmanager
 
 import pytest
-from bank_programs import APPROVALS, Desk, go_back_to, image_of, recover_approved, roll_back
+from bank_programs import APPROVALS, PAY, Desk, go_back_to, image_of, recover_approved, roll_back
+from operators import FIVE, add_clean_machines, settle
+from outages import pay_while_pausing
 from rig import LONG, THREE, empty, require, within
 
 from kedge import Halted, Payment
@@ -161,3 +164,34 @@ def test_a_halt_at_attested_disks_says_that_a_payment_is_gone(site, caller, word
     assert desk.run("accounts").names(words)
     with desk.client() as bank, pytest.raises(Halted, match=words):
         bank.account("B")
+
+
+def test_a_halt_dates_the_loss_before_a_deposed_leaders_tail(site):
+    """The recovery keeps that tail, so it ends far beyond the payment that the bank lost."""
+    service = site.service(names=FIVE)
+    service.pay(100)
+    settle(service)
+    shared, leader = service.seqno, service.leader()
+    others = [name for name in FIVE if name != leader]
+    payments = [{"from": "A", "to": "B", "amount": 7, "currency": "EUR"}] * 300
+    pay_while_pausing(service, leader, others, payments)
+    service.kill()
+    service.start(*others)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    lost = desks["command"].run(*PAY).json["results"][0]["seqno"]
+    require(desks["python"].pay("python") == "settled", "no payment")
+    service.kill(*others)
+    service.start(leader)
+    add_clean_machines(service)
+    recovery = service.recover_as_advised()
+    require(recovery.ok and recovery.json["seqno"] >= shared + 300, f"no tail: {recovery}")
+
+    for desk in desks.values():
+        desk.urls = [f"https://127.0.0.1:{port}" for port in service.ports.values()]
+    with desks["python"].client() as bank, pytest.raises(Halted) as halted:
+        bank.account("B")
+    messages = str(halted.value), desks["command"].run("balance", "B").text
+    named = [int(re.search(r"after seqno (\d+)", it)[1]) for it in messages]
+    assert all(shared <= after < lost for after in named), (named, lost)
+    claims = desks["command"].run("follow", "--once").json["claims"]
+    assert named == [halted.value.loss["after"], claims["after"]]

@@ -155,6 +155,15 @@ def test_equal_payments_at_once_under_two_keys_of_one_bank(site, service, desk):
     expect_paid(service, 40)
 
 
+def test_an_equal_payment_while_the_key_file_is_replaced(service, desk):
+    trap = desk.trapped(*ONE)
+    shutil.copy(desk.dir / "bank.key", desk.dir / "new.key").rename(desk.dir / "bank.key")
+    require(desk.pay(*ONE).ok, "the second payment")
+    trap.open()
+    expect((done := trap.run.outcome()).ok, "the first to settle", done)
+    expect_paid(service, 2)
+
+
 @pytest.mark.parametrize("flags", [(), ("--channel", "machine")])
 def test_a_rerun_after_an_equal_payment(service, desk, flags):
     printed = desk.cut_short(*ONE, *flags, paid=1)

@@ -21,6 +21,16 @@ def test_ditto_marks_in_a_payment_file(site):
     )
 
 
+@pytest.mark.parametrize(
+    "row", ['A,B,1,EUR,"ACME" invoice\n', 'A,B,"1"0,EUR,rent\n', 'A,B,1,EUR,"']
+)
+def test_a_stray_quote_in_the_last_row(site, row):
+    service, file = site.service(names=["replica1"]), site.dir / "run.csv"
+    file.write_text(f"{HEADER}\nA,B,5,EUR,first\n{row}")
+    refusal = service.as_bank("pay", "--file", file)
+    expect(service.balance() == 0 and refusal.names("quote"), "a refusal", refusal)
+
+
 def test_bad_row_in_a_file_with_windows_line_ends(site):
     """The refusal must name the line that is wrong, not its neighbour."""
     service, file = site.service(), site.dir / "run.csv"

@@ -37,6 +37,18 @@ def test_an_auditor_who_reads_on_by_seqno_is_told_of_a_loss(site):
         assert list(auditor.transactions(last["seqno"] + 1, kinds="payments")) == []
 
 
+def test_the_command_warns_an_auditor_who_waits_beyond_a_loss(site):
+    service = site.service()
+    backup = image_of(service, site.dir / "backup")
+    kept = service.ask("/v1/accounts/B")[1]["as_of"]
+    service.pay(50)
+    start = service.seqno + 1
+    go_back_to(service, backup)
+    auditor = Desk(service, site.dir / "desk", caller="operator")
+    done = auditor.run("transactions", "--from", start, "--wait", 1)
+    expect(done.names(f"lost what came after seqno {kept}"), "a warning", done)
+
+
 def test_a_long_poll_at_a_mirror_names_a_loss(site):
     service = site.service(names=(*THREE, "mirror1"))
     go_back_to(service, image_of(service, site.dir / "backup"))

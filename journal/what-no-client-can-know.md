@@ -10,8 +10,14 @@ A model reread each limit and warning in those pages, and looked for a fix. In e
 | A revoked mirror is believed for up to a minute on a connection that was open | its key was revoked since its last proof, or was not | a proof for each read would send every read to the replicas |
 | After a loss, a number that a program chose, or that 0.3.0 printed, may be another payment's | the equal payment under that number is this one, sent again, or a new one | report it. The numbers that `pay` prints now [say which](mistyped-numbers.md) |
 | A file that 0.3.0 sent on a named channel is unknown after five days without that flag | an old request with those rows was this file, or a gateway's standing order | [pay](old-runs-not-looked-for.md), as 0.3.0 did |
+| A file that was sorted or corrected pays again after five days | it is last week's, or this week's standing orders in another order | pay. Refusing for ever would have every recurring row need `--again`, which checks nothing |
+| A chosen number pays again on another `--channel` | the name is mistyped, or this is that channel's next payment | pay. It is how a program makes one |
+| One number in 97 with several wrong digits is taken | it is mistyped, or it is that lane's, which a loss took | send. Sixteen digits name the lane and the sequence, and leave two for a check |
 | A file that is cut at a line end is paid | it was cut, or has fewer rows | [pay](formulas-and-cut-files.md). No row is changed, and none is paid twice |
 | A bank's acknowledgement lets all its readers by seqno pass the loss | a reader has gone back, or has not | [the same request](readers-by-seqno.md). A cursor is still refused |
+
+Those that default settings allow are among the README's known issues, and `field/test_client_limits.py` shows each. A file that is cut at a line end is not: its
+results list just the rows that it had.
 
 ## An index that is never said to be complete
 
