@@ -6,7 +6,8 @@ import tomllib
 
 import pytest
 from disks import hang_disks, slow_disks, use_faulty_disks
-from outages import expect_payments, leader_first, lose, replicas, takes_payments
+from outages import WATCH, expect_payments, leader_first, lose, replicas, takes_payments
+from rig import LONG, SAMPLE, known_issue, require
 
 
 def test_a_leader_that_reaches_a_minority_gives_way(isolated_site):
@@ -45,6 +46,31 @@ def test_a_leader_whose_port_is_blocked_gives_way(isolated_site):
     leader, *others = leader_first(service)
     isolated_site.network.block(service.ports_of(leader))
     expect_payments(service, *others)
+
+
+def test_a_leader_that_only_its_own_site_can_call_gives_way(isolated_site):
+    service, network = isolated_site.service(names=SAMPLE), isolated_site.network
+    leader = service.leader()
+    inside = [name for name in SAMPLE if SAMPLE[name] == SAMPLE[leader]]
+    outside = [name for name in SAMPLE if name not in inside]
+    network.block(service.ports_of(*inside), callers=service.ports_of(*outside))
+    expect_payments(service, *(name for name in outside if name in replicas(7)))
+
+
+@known_issue("a roll call's winner that reaches too few sites never gives way")
+def test_a_roll_calls_winner_that_reaches_too_few_sites_gives_way(isolated_site):
+    service, network = isolated_site.service(names=SAMPLE), isolated_site.network
+    service.kill()
+    service.start()
+    require(service.opens(LONG), "closed")
+    winner = service.leader()  # Equal logs are ranked by id, so it usually wins again.
+    near = {SAMPLE[winner], "east" if SAMPLE[winner] == "north" else "north"}
+    far = [name for name in SAMPLE if SAMPLE[name] not in near]
+    time.sleep(2)
+    service.kill()
+    network.cut(service.ports_of(winner), service.ports_of(*far))
+    service.start()
+    expect_payments(service, *replicas(7), seconds=WATCH)
 
 
 def test_a_leader_whose_disk_hangs_gives_way(site):

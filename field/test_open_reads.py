@@ -1,5 +1,6 @@
 """Reads that are still answered wrongly, or not at all."""
 
+from outages import leader_first
 from rig import LONG, expect, known_issue, require, within
 
 
@@ -17,4 +18,18 @@ def test_a_closed_replica_refuses_a_key_that_was_revoked_while_it_was_down(site)
 
     within(10, lambda: service.status("replica1").get("epoch") is not None)
     status, reply = service.call("replica1", "/v1/status", caller="former")
+    expect(status != 200, "a refusal", reply)
+
+
+@known_issue("a replica that is cut off gives its status to a key that was revoked meanwhile")
+def test_a_replica_that_is_cut_off_refuses_a_key_that_was_revoked_meanwhile(isolated_site):
+    service = isolated_site.service()
+    service.operate("key", "add", "--auditor", key := service.new_key("former"))
+    service.pay(1)
+    require(service.opens(LONG), "the replicas are not level")
+    *others, away = leader_first(service)
+    isolated_site.network.cut(service.ports_of(away), service.ports_of(*others))
+    url = f"https://127.0.0.1:{service.ports[others[0]]}"
+    service.operate("key", "revoke", key, "--url", url, "--timeout", LONG)
+    status, reply = service.call(away, "/v1/status", caller="former")
     expect(status != 200, "a refusal", reply)

@@ -152,6 +152,20 @@ def test_a_recovery_opens_although_a_sites_last_replica_misses_its_roll_call(sit
         recovery.result()
 
 
+def test_a_replica_restarts_cleanly_while_three_are_down_and_another_is_slow_to_answer(site):
+    service = site.service(names=replicas(7))
+    lose(service, *leader_first(service)[4:])
+    running = list(filter(service.is_running, leader_first(service)))
+    slow, name = running[1:3]
+    service.signal(signal.SIGSTOP, slow)
+    service.signal(signal.SIGTERM, name)
+    time.sleep(0.6)
+    service.signal(signal.SIGCONT, slow)
+    service.processes[name].wait()
+    service.start(name)
+    expect_payments(service, *running)
+
+
 def test_a_replica_restarts_cleanly_twice_in_a_row(site):
     use_faulty_disks(site)
     service = site.service(names=replicas(7))

@@ -8,6 +8,7 @@
 | The same, where the leader reached a bare majority of which one had restarted, or had a disk that hung. | That one answered the leader's ping, so the leader found that it reached enough. | A node answers only if it is cleared and its disk works, and a leader no longer counts a follower that syncs nothing. |
 | The leader's disk hung. | The followers committed without it until its memory was full. | It hands over once it has synced nothing for five seconds. |
 | Nobody could call the leader. | Nothing acted on that. | Idle nodes ask it for a commit point every second. It hands over once none has for five. |
+| Only the leader's own site could call it, as behind a firewall. A later model found this. | Any one node's call showed that it could be called. | It also hands over if the voters that answer it and do not call are a majority, and then to one of those. |
 | With syncs of 250 ms nobody was elected. | Each election was overtaken by the next. | A voter turns new candidates away for a few times as long as its last vote took to store, and for longer the later they come in order. |
 | After a total restart all waited for a candidate that could not call out. | Nothing passed it over. | After four seconds the others decide as if it had not answered. |
 | A site's disks hung, and `sites_needed` could not be lowered. | Heartbeats passed for work. | A node that syncs nothing of what it owes for five seconds does not count for its site. |
@@ -20,6 +21,10 @@ every stall of a busy machine into an election.
 
 **Waits that stay.** Three that crash beside one that is down, for the reason in [roll-call.md](roll-call.md). The last running node of a
 needed site, even after a clean stop: its site may have been fenced whole, and its machine put back from an image.
+
+**Not mended.** A replica that lacks its links to two sites wins the roll call after a total restart. It releases nothing, so nobody is cleared, and only a cleared
+replica can take over. The others would have to call the roll again and pass it over, but not when the sites are really gone: it must then stay, to take the change of
+`sites_needed`. That changes the roll call, and there was no time to model it. Stopping that replica ends the wait. Its test is expected to fail.
 
 **Cost.** A hand-over takes about ten seconds from the fault.
 

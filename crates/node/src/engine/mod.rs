@@ -190,8 +190,8 @@ pub struct Engine {
     guard: guard::Guard,
     may_stand: AtomicBool,
     promised_at: Mutex<Option<Instant>>,
-    /// When another node last asked this one for a commit point.
-    last_asked: Mutex<Option<Instant>>,
+    /// When each node last asked this one for a commit point.
+    last_asked: Mutex<BTreeMap<ReplicaId, Instant>>,
     /// The round trip to a majority, while that keeps this replica from leading.
     too_far: Mutex<Option<Duration>>,
     proposals: mpsc::Sender<sequencer::Proposal>,

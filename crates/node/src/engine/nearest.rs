@@ -27,7 +27,7 @@ const SURVEYS: usize = 3;
 /// A voter reports the fastest of this many tries, since load only ever adds to one.
 const TRIES: usize = 3;
 const LEAST_GAIN: Duration = Duration::from_millis(2);
-/// A leader that has been neither given work nor asked for a commit point for this long cannot be called.
+/// A voter that has not asked an idle leader for a commit point for this long cannot call it.
 const UNCALLED: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const HUNG_DISK: Duration = Duration::from_secs(5);
@@ -40,8 +40,8 @@ pub async fn run(engine: Arc<Engine>) {
         if std::mem::replace(&mut seen, applied) != applied || !engine.has_majority() {
             last_use = Instant::now();
         }
-        last_use = last_use.max(engine.last_asked.lock().unwrap_or(last_use));
-        let better = better_voter(&engine, last_use.elapsed() > UNCALLED).await;
+        let is_idle = last_use.elapsed() > UNCALLED;
+        let better = better_voter(&engine, is_idle.then(|| shut_out(&engine)).flatten()).await;
         streak = better.map_or(0, |_| streak + 1);
         if let Some((successor, why)) = better.filter(|_| streak >= SURVEYS) {
             tracing::info!("{why}, so this replica hands over");
@@ -51,12 +51,30 @@ pub async fn run(engine: Arc<Engine>) {
     }
 }
 
+/// The voters that cannot call this leader, if they are all the others, or are a majority.
+///
+/// A firewall lets no call into the leader's site. Its neighbours there call it, and nobody can pay.
+fn shut_out(engine: &Engine) -> Option<BTreeSet<ReplicaId>> {
+    let (quorum, release) = (engine.log_summary().quorum, &engine.core.log.release);
+    let mut others = quorum.voters();
+    others.remove(&engine.core.host.id);
+    let mut last_asked = engine.last_asked.lock();
+    last_asked.retain(|_, when| when.elapsed() <= UNCALLED);
+    let mut silent = others.clone();
+    silent.retain(|id| !last_asked.contains_key(id));
+    (silent == others || quorum.may_elect(|id| silent.contains(id) && release.is_heard(id)))
+        .then_some(silent)
+}
+
 /// A current voter that could serve where the leader cannot, or whose site commits much faster.
 ///
 /// A leader keeps one follower that the others need for a majority. Its heartbeats hold that one's
 /// vote back, and it can commit nothing itself. A leader that only waits for a replica to come back
 /// reaches as many as any other, and stays: the tokens of planned stops would end with its term.
-async fn better_voter(engine: &Engine, is_uncalled: bool) -> Option<(ReplicaId, &'static str)> {
+async fn better_voter(
+    engine: &Engine,
+    shut_out: Option<BTreeSet<ReplicaId>>,
+) -> Option<(ReplicaId, &'static str)> {
     let (core, directory) = (&engine.core, engine.core.directory.load_full());
     if !engine.is_leading() {
         return None;
@@ -65,8 +83,9 @@ async fn better_voter(engine: &Engine, is_uncalled: bool) -> Option<(ReplicaId, 
     let serves = engine.has_majority()
         && engine.shortfall().is_none()
         && !core.log.release.lacks_disks(&quorum);
-    let trouble = (core.log.release.is_stuck().then_some("its disk hangs"))
-        .or(is_uncalled.then_some("no other node seems able to call it"));
+    let trouble = (core.log.release.is_stuck().then_some("its disk hangs")).or(shut_out
+        .is_some()
+        .then_some("too few voters seem able to call it"));
     let own_site = directory.named_site(&core.host.setup.name);
     let has_choice = own_site.is_some() && directory.sites().len() > 1;
     if serves && trouble.is_none() && !has_choice || core.clearance() != Clearance::Cleared {
@@ -89,7 +108,10 @@ async fn better_voter(engine: &Engine, is_uncalled: bool) -> Option<(ReplicaId, 
     let is_current = |id: ReplicaId| id != core.host.id && core.log.release.synced(id) >= applied;
     let is_cut_off = !serves && !times().any(|(_, id, _)| *id == core.host.id);
     if let Some(why) = trouble.or(is_cut_off.then_some("it reaches too few replicas or sites")) {
-        let (_, successor, _) = times().filter(|(_, id, _)| is_current(*id)).min()?;
+        let is_outside = |id| shut_out.as_ref().is_none_or(|them| them.contains(id));
+        let (_, successor, _) = times()
+            .filter(|(_, id, _)| is_current(*id) && is_outside(id))
+            .min()?;
         return Some((*successor, why));
     }
     let best = |here| times().filter(|one| one.2 == here).min();
@@ -100,6 +122,12 @@ async fn better_voter(engine: &Engine, is_uncalled: bool) -> Option<(ReplicaId, 
 }
 
 impl Engine {
+    /// Notes that `caller` has asked for a commit point, as each does every second or so while the
+    /// ledger is idle.
+    pub fn note_asked(&self, caller: ReplicaId) {
+        self.last_asked.lock().insert(caller, Instant::now());
+    }
+
     /// For how long the disk has kept a write waiting, if that makes it of no help to a commit.
     pub fn hung_for(&self) -> Option<Duration> {
         Some(self.core.ledger.writer.waited()).filter(|waited| *waited >= HUNG_DISK)

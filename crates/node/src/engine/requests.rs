@@ -200,15 +200,9 @@ impl Engine {
         }
     }
 
-    /// A commit point for another node. Each asks every second or so while the ledger is idle.
-    pub async fn confirm(&self) -> Result<EntryId, Refusal> {
-        *self.last_asked.lock() = Some(Instant::now());
-        self.confirm_here().await
-    }
-
     /// A commit point from this replica as the leader, which a majority and enough sites have
     /// confirmed since the call. No lease is used, so no clock is trusted.
-    async fn confirm_here(&self) -> Result<EntryId, Refusal> {
+    pub async fn confirm(&self) -> Result<EntryId, Refusal> {
         // By default the library waits only as long as its lease, which may be less than a round trip.
         let fresh = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(READ_TIMEOUT);
         let by_sites = async {
@@ -238,7 +232,7 @@ impl Engine {
 
     pub(super) async fn commit_point(self: Arc<Self>) -> Result<EntryId, Refusal> {
         if self.is_leading() {
-            return self.confirm_here().await;
+            return self.confirm().await;
         }
         let asked = self.ask_leader(Confirm(Trailing(None)), Host::connection, READ_TIMEOUT);
         Ok(asked.await.map_err(|_| Refusal::no_leader())?.0)

@@ -117,7 +117,7 @@ impl Engine {
                 guard: Default::default(),
                 may_stand: false.into(),
                 promised_at: None.into(),
-                last_asked: None.into(),
+                last_asked: Default::default(),
                 too_far: None.into(),
                 proposals,
                 bulk_proposed: Default::default(),

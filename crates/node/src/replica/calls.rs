@@ -281,7 +281,10 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ),
         ServiceCall::Ping(_) => Ping::reply(engine.ping()),
         ServiceCall::CommitTime(_) => CommitTime::reply(engine.commit_time().await),
-        ServiceCall::Confirm(Confirm(time)) => Confirm::reply(engine.confirm_to(time.0).await),
+        ServiceCall::Confirm(Confirm(time)) => {
+            engine.note_asked(caller);
+            Confirm::reply(engine.confirm_to(time.0).await)
+        }
         ServiceCall::Evidence(OwnEvidence(seqno)) => OwnEvidence::reply(Ok(engine
             .seal_progress
             .borrow()

@@ -4,6 +4,7 @@
 //! is then no worse than a crash.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -24,8 +25,11 @@ use crate::host::Host;
 
 /// The replicas that are at work answer a heartbeat within this time.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
+/// Those that payments cannot do without get this much longer: they may be far away, or busy.
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Those that are at work commit within this time.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A successor that has not stood by then is gone.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Enough for an election on slow disks.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -78,7 +82,10 @@ pub async fn hand_over(replica: &Replica, engine: &Engine) {
     let furthest =
         voters.max_by_key(|(_, (_, roll))| roll.presence.log_summary.as_ref().map(|log| log.last));
     if let Some((successor, _)) = furthest.filter(|_| can_elect(&rolls)) {
-        let _ = timeout(HAND_OVER_TIMEOUT, engine.hand_over(*successor)).await;
+        let (led, mut handing) = (engine.term(), pin!(engine.hand_over(*successor)));
+        if timeout(HAND_OVER_TIMEOUT, &mut handing).await.is_err() && engine.term() > led {
+            let _ = timeout(ELECTION_TIMEOUT - HAND_OVER_TIMEOUT, handing).await;
+        }
     }
 }
 
@@ -128,17 +135,27 @@ pub async fn leave(engine: &Engine) -> Option<()> {
 async fn is_needed(engine: &Engine, stopping: ReplicaId) -> bool {
     let (quorum, sites) = (engine.log_summary().quorum, engine.sites().await);
     let ask_the_others = async || {
-        let answered = Mutex::new(BTreeSet::new());
+        let answered = Mutex::new(BTreeSet::<ReplicaId>::new());
         let everyone = Vec::from_iter(engine.membership().members.into_keys());
+        let others = |id: &ReplicaId| answered.lock().contains(id);
+        let note = |has: &dyn Fn(&ReplicaId) -> bool| {
+            let news = everyone.iter().filter(|id| **id != stopping && has(id));
+            answered.lock().extend(news);
+        };
         let others_do = engine.until_answered(|_, has| {
-            let others = |id: &ReplicaId| *id != stopping && has(id);
-            answered
-                .lock()
-                .extend(everyone.iter().copied().filter(others));
+            note(has);
             quorum.may_commit(others)
                 && (!sites.is_lone(stopping) || sites.may_vouch(stopping, others))
         });
         let _not_with_three_down = timeout(ANSWER_TIMEOUT, others_do).await;
+        let with_it = |id: &ReplicaId| *id == stopping || others(id);
+        if !quorum.may_commit(others) || sites.is_lone(stopping) {
+            let late = engine.until_answered(|_, has| {
+                note(has);
+                quorum.may_commit(with_it) && sites.suffice(with_it)
+            });
+            let _not_with_four_down = timeout(LATE_ANSWER_TIMEOUT, late).await;
+        }
         let answered = answered.into_inner();
         move |id: &ReplicaId| answered.contains(id)
     };

@@ -1,7 +1,7 @@
 //! Faults that stay in place, and leave a majority that could serve.
 
 use super::busy;
-use super::sites::four_sites;
+use super::sites::{SITES, four_sites};
 use crate::runner::for_seeds;
 use crate::world::{SECOND, World};
 
@@ -50,6 +50,30 @@ fn a_leader_that_reaches_too_few_sites_hands_over_to_one_that_reaches_enough() {
         };
         world.cut(own, lost);
         world.run_for(SECOND);
+        world.until_acknowledged(10);
+        world.finish();
+    });
+}
+
+#[test]
+fn a_leader_whose_whole_site_takes_no_calls_hands_over_to_another_site() {
+    for_seeds(0..4, |seed| {
+        let mut world = four_sites(seed);
+        world.banks.wind_down();
+        world.run_for(10 * SECOND);
+        let leader = world.by_rank()[0];
+        let is_inside = |place: &usize| {
+            (SITES.iter()).any(|(_, site)| site.contains(place) && site.contains(&leader))
+        };
+        let (inside, outside): (Vec<_>, Vec<_>) = (0..9).partition(is_inside);
+        for to in world.keys(&inside) {
+            let callers = world.keys(&outside);
+            world
+                .net
+                .bar_calls(callers.into_iter().map(|from| (from, to)));
+        }
+        world.banks.targets = outside;
+        world.banks.resume();
         world.until_acknowledged(10);
         world.finish();
     });

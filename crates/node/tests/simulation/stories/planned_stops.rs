@@ -40,6 +40,32 @@ fn each_of_the_four_can_be_restarted_in_turn_the_leader_too() {
 }
 
 #[test]
+fn the_four_can_be_restarted_although_they_are_far_apart_or_their_disks_are_slow() {
+    for_seeds(0..8, |seed| {
+        let (mut world, left) = three_down(seed);
+        let keys = world.keys(&left);
+        for (turn, &place) in left.iter().enumerate() {
+            match seed % 2 {
+                0 => (world.net).set_apart(&keys[turn..=turn], &keys[..turn], SECOND / 8),
+                _ => world.machines[place].disk_delay = SECOND / 4,
+            }
+        }
+        for _ in 0..2 {
+            world.until_acknowledged(10);
+            let leader = world.by_rank()[0];
+            let place = match seed % 4 {
+                0 => *left.iter().find(|place| **place != leader).unwrap(),
+                _ => leader,
+            };
+            world.stop_cleanly(place);
+            world.start([place]);
+            world.until_open(left.clone());
+        }
+        world.until_acknowledged(10);
+    });
+}
+
+#[test]
 fn a_replica_can_be_stopped_again_at_any_moment_of_its_return() {
     for_seeds(0..24, |seed| {
         let (mut world, left) = three_down(seed);
