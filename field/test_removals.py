@@ -60,6 +60,17 @@ def test_a_spare_replaces_the_only_replica(site):
     expect((done := kedge(*words, "--dir", service.office)).ok, "success", done)
 
 
+@pytest.mark.parametrize("role", ["spare", "replica"])
+def test_a_mistyped_key_takes_no_voters_seat(site, role):
+    service = site.service()
+    key = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["replicas"][0]["key"]
+    key = key[:-1] + ("1" if key[-1] == "0" else "0")
+    node = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": key}
+    answer = service.ask("/v1/directory", {"changes": [{f"add_{role}": node}]}, "operator", LONG)
+    expect(answer[0] == 400 and "replica1" in answer[1]["error"]["message"], "a refusal", answer)
+    lose(service, "replica2")
+
+
 def test_the_last_replica_cannot_be_removed(site):
     service = site.service()
     changes = [{"remove_replica": {"name": name}} for name in THREE]

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kedge_books::Member;
+use kedge_books::{Change, Directory, Member};
 use kedge_protocol::{CallRoll, Request as _};
 use kedge_rules::quorum::Quorum;
+use kedge_rules::removal;
 use kedge_store::{Membership, ReplicaId};
 use kedge_trust::{Roster, RosterEntry};
 use openraft::ChangeMembers;
@@ -103,6 +104,29 @@ async fn next_change(
     }
     let has_roster = record_roster(engine, voters, staying.into_iter()).await;
     (next != *voters && has_roster).then(|| ChangeMembers::ReplaceAllVoters(raw(&next)))
+}
+
+/// Why the membership could not follow `changes`.
+///
+/// Raft knows a node by the start of its key. A spare is listed with a replica's key, mistyped in its
+/// last digit, and takes that voter's seat.
+pub(super) fn objection(directory: &Directory, changes: &[Change]) -> Option<String> {
+    if removal::leaves_no_replica(directory, changes) {
+        return Some("that would leave the service with no replica; add another first".into());
+    }
+    let mut known = by_id(directory.log_holders());
+    changes.iter().find_map(|change| {
+        let (Change::AddReplica(node) | Change::AddSpare(node)) = change else {
+            return None;
+        };
+        let other = known.insert(ReplicaId::of(&node.key), node)?;
+        (other.key != node.key).then(|| {
+            format!(
+                "the key of {} begins like that of {}, and is not the same; check it for a typing error",
+                node.name, other.name
+            )
+        })
+    })
 }
 
 pub(super) fn by_id<'a>(

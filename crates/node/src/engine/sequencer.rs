@@ -17,7 +17,6 @@ use futures::stream::FuturesUnordered;
 use kedge_books::{Answered, Change, Directory, Precondition, Reply, Request, Signer};
 use kedge_local::machine::{self, Machine, Responder, next_index};
 use kedge_protocol::{Acknowledgement, Refusal};
-use kedge_rules::removal;
 use kedge_store::{Entry, EntryId};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
 use openraft::errors::{ClientWriteError, ForwardReason};
@@ -155,14 +154,15 @@ impl Batch {
         }
     }
 
-    /// Refuses to remove the last replica. The executor cannot, since earlier releases would disagree.
-    fn check_replicas_left(&mut self, machine: &Machine, tip: EntryId) {
+    /// Refuses nodes that Raft could not work with. The executor cannot, since earlier releases would
+    /// disagree.
+    fn check_nodes(&mut self, machine: &Machine, tip: EntryId) {
         if let Some(Request::ChangesBy(_, changes)) = self.requests.last()
-            && removal::leaves_no_replica(machine.executor.state().directory(), changes)
+            && let Some(why) =
+                super::members::objection(machine.executor.state().directory(), changes)
             && let Some((_, responder)) = self.requests.pop().zip(self.responders.pop())
         {
-            let why = "that would leave the service with no replica; add another first";
-            let (reply, checkpoint) = (Reply::Changes(Err(why.into())), None);
+            let (reply, checkpoint) = (Reply::Changes(Err(why)), None);
             let _ = responder.send(Ok((Acknowledgement { reply, checkpoint }, tip)));
         }
     }
@@ -364,7 +364,7 @@ async fn lead(
             };
             let mut answered = answered.lock();
             batch.check_precondition(machine, signer, previous, &answered);
-            batch.check_replicas_left(machine, previous);
+            batch.check_nodes(machine, previous);
             let is_change = (batch.requests.last()).is_some_and(|it| answered.note(it, id.index.0));
             let stamp = core.stamp(machine.executor.state().time());
             let entry = machine.lead(id, &batch.requests, batch.responders, signer, stamp);
