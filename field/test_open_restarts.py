@@ -1,6 +1,7 @@
 """Known issues: replicas start again with their disks, and the service does not take them back."""
 
 import pytest
+from disks import mend_disks, slow_disks, use_faulty_disks
 from outages import WATCH, expect_payments, leader_first, lose, replicas
 from rig import SAMPLE, known_issue, require
 
@@ -56,3 +57,16 @@ def test_a_needed_sites_only_node_rejoins_after_a_crash(site):
     service.kill("replica5")
     service.start("replica5")
     expect_payments(service, *replicas(5), seconds=WATCH)
+
+
+@known_issue("on slow disks, a leader may stop before the election that needs its vote is won")
+def test_the_leader_restarts_cleanly_on_slow_disks_while_three_are_down(site):
+    use_faulty_disks(site)
+    service = site.service(names=replicas(7))
+    lose(service, *leader_first(service)[4:])
+    running = list(filter(service.is_running, leader_first(service)))
+    slow_disks(service, 250, *running)
+    service.stop(running[0])
+    mend_disks(service, *running)
+    service.start(running[0])
+    expect_payments(service, *running, seconds=WATCH)

@@ -4,7 +4,6 @@
 //! is then no worse than a crash.
 
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -15,8 +14,9 @@ use kedge_rules::clearance::Clearance;
 use kedge_rules::planned_stop::{self, Token};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_tasks::offload;
+use kedge_trust::Term;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Replica;
 use super::roll::{self, RollWatch, Rolls, SYNC_TIMEOUT};
@@ -82,10 +82,26 @@ pub async fn hand_over(replica: &Replica, engine: &Engine) {
     let furthest =
         voters.max_by_key(|(_, (_, roll))| roll.presence.log_summary.as_ref().map(|log| log.last));
     if let Some((successor, _)) = furthest.filter(|_| can_elect(&rolls)) {
-        let (led, mut handing) = (engine.term(), pin!(engine.hand_over(*successor)));
-        if timeout(HAND_OVER_TIMEOUT, &mut handing).await.is_err() && engine.term() > led {
-            let _ = timeout(ELECTION_TIMEOUT - HAND_OVER_TIMEOUT, handing).await;
+        let given_up = give_up_on_successor(replica, engine, engine.term());
+        tokio::select! {
+            biased;
+            () = engine.hand_over(*successor) => {}
+            () = given_up => {}
         }
+    }
+}
+
+/// Returns soon if nobody stands after the term `led`. An election may need this replica's vote.
+async fn give_up_on_successor(replica: &Replica, engine: &Engine, led: Term) {
+    let mut watch = RollWatch::new(replica, engine.core.identity);
+    let stands = async {
+        while !(watch.rolls.values()).any(|(_, roll)| roll.presence.term > led) {
+            watch.next().await;
+        }
+    };
+    let began = Instant::now();
+    if timeout(HAND_OVER_TIMEOUT, stands).await.is_ok() {
+        sleep_until(began + ELECTION_TIMEOUT).await;
     }
 }
 
