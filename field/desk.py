@@ -6,7 +6,8 @@ import re
 import shutil
 import socket
 import subprocess
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
 from itertools import count
 
 from link import spawn
@@ -49,6 +50,28 @@ def ledger(service, start=1):
         require(status == 200, page)
         found, start = found + page["transactions"], page["next"]
     return found
+
+
+def use_up_channels(service):
+    """Leaves the bank no room for another."""
+    row = {"from": "A", "to": "X", "amount": 1, "currency": "EUR"}
+    used = len(service.ask("/v1/channels", seconds=LONG)[1]["channels"])
+
+    def take(numbers):
+        with closing(service.connect(leader, timeout=LONG)) as node:
+            for number in numbers:
+                request = {"channel": f"gateway{number}", "sequence": 1, "payments": [row]}
+                node.request("POST", "/v1/payments", json.dumps(request))
+                (reply := node.getresponse()).read()
+                is_taken = reply.status == 200
+                require(
+                    is_taken or service.ask("/v1/payments", request, seconds=LONG)[0] == 200, number
+                )
+
+    leader = service.leader()
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(take, (range(used + at, 4096, 16) for at in range(16))))
+    service.seqno = service.ask("/v1/accounts/B", seconds=LONG)[1]["as_of"]
 
 
 def expect_paid(service, amount):

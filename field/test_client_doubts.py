@@ -122,11 +122,21 @@ def test_a_mirrors_refusal_of_a_write_is_not_passed_on(site):
 def test_a_revoked_mirrors_refusal_of_a_write_is_not_passed_on(site):
     service = site.service(names=(*THREE, "mirror1"))
     desk, files = Desk(service, site.dir / "desk", THREE), stolen(service, "mirror1", site.dir)
-    status = within(LONG, lambda: service.status("mirror1"))
-    service.operate("mirror", "revoke", "mirror1")
-    service.kill()
-    refusal = 409, {"error": FORGED | {"code": "sequence_conflict"}}
-    with lying(*files, lambda method, _: (200, status) if method == "GET" else refusal) as url:
+    require(within(LONG, lambda: service.is_current("mirror1")), "the mirror does not follow")
+    answers = {}
+
+    def answer(method, path):
+        if method != "GET":
+            return 409, {"error": FORGED | {"code": "sequence_conflict"}}
+        if (given := service.call("mirror1", path))[0] == 200:
+            answers[path.partition("?")[0]] = given
+        return answers.get(path.partition("?")[0], given)
+
+    with lying(*files, answer) as url:
+        with desk.client(urls=[url]) as bank:
+            bank.account("B")
+        service.operate("mirror", "revoke", "mirror1")
+        service.kill()
         desk.urls = [url]
         with desk.client(patience=2) as bank, pytest.raises(KedgeError) as raised:
             bank.channel("gateway", sequence=0).pay([Payment("A", "B", 1, "EUR")])

@@ -5,7 +5,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from bank_programs import APPROVALS, Desk, go_back_to, image_of
-from desk import ONE, a_week_later, expect_paid, payment_file
+from desk import ONE, a_week_later, expect_paid, ledger, payment_file, use_up_channels
 from desk import Desk as Clerk
 from rig import LONG, THREE, expect, known_issue, release, require, within
 from test_client_doubts import lying, stolen
@@ -84,6 +84,20 @@ def test_a_chosen_number_that_is_repeated_on_another_channel(service, desk):
     require(desk.pay(*ONE, "--sequence", 1, "--channel", "north").ok, "the payment")
     desk.pay(*ONE, "--sequence", 1, "--channel", "nroth")
     expect_paid(service, 1)
+
+
+@known_issue("a number that the caller chose has no check")
+def test_a_payment_that_is_repeated_with_the_sequence_that_the_ledger_lists(service, desk):
+    words = (*ONE, "--channel", "desk")
+    require(desk.pay(*words).ok, "the payment")
+    desk.pay(*words, "--sequence", ledger(service)[-1]["sequence"])
+    expect_paid(service, 1)
+
+
+@known_issue("a bank with all its channels and no lane must number its payments")
+def test_a_single_payment_of_a_bank_with_all_its_channels(service, desk):
+    use_up_channels(service)
+    expect((done := desk.pay(*ONE, "--channel", "gateway1")).ok, "a payment", done)
 
 
 @known_issue("a number that the caller chose may be another payment's after a loss")

@@ -15,8 +15,9 @@ from desk import (
     invoices,
     ledger,
     payment_file,
+    use_up_channels,
 )
-from rig import LONG, expect, release, require
+from rig import LONG, expect, release, require, within
 from test_paying_storm import Storm
 from test_times import clocks_off_by
 
@@ -178,6 +179,21 @@ def test_a_lane_is_not_used_again_after_an_accepted_loss(site):
     storm.lose(storm.service.back_up(site.dir / "backup"))
     used = {it.pay(*ONE).json["channel"] for it in (desk, other)}
     expect(used.isdisjoint(lanes), "lanes that no lost payment had", used)
+
+
+def test_a_bank_with_all_its_channels_uses_an_old_lane_only_if_nothing_was_lost(site):
+    storm = Storm(site, 0)
+    service, (desk, other) = storm.service, storm.desks
+    require(desk.pay(*ONE).ok, "a lane")
+    use_up_channels(service)
+    require(within(LONG, lambda: service.recover().ok), "a recovery that loses nothing")
+    expect((done := desk.pay(*ONE)).ok, "a payment on the old lane", done)
+    backup = service.back_up(site.dir / "backup")
+    lost = advice(desk.pay(*ONE).text)
+    storm.lose(backup)
+    new = other.pay(*ONE)
+    expect(new.ok or new.names("its next number as --sequence"), "a way on", new)
+    expect_paid(service, 2 + new.ok + desk.pay(*ONE, *lost).ok)
 
 
 def test_runs_of_again_that_a_loss_took_are_each_sent_again(site):

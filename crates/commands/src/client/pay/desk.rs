@@ -19,11 +19,12 @@ use anyhow::{Context, bail};
 use kedge_books::limits::MAX_CHANNELS;
 use kedge_client::wire::files;
 use kedge_client::{Client, Error, Payment, Settings};
-use kedge_trust::{Code, Hash};
+use kedge_trust::{Code, Completeness, Hash};
 use rand::seq::IndexedRandom;
 use serde_json::json;
 
 use super::ticket::{LANE_PREFIX, LANES, Ticket};
+use crate::output::Refusal;
 
 /// A channel is taken for good, so a bank with this many lanes uses them again.
 const MOST_LANES: usize = 256;
@@ -74,7 +75,7 @@ impl Desk {
     }
 
     /// A number that no other command has, or will have.
-    pub async fn ticket(&self, client: &Client) -> Result<Ticket, Error> {
+    pub async fn ticket(&self, client: &Client) -> anyhow::Result<Ticket> {
         while let Some(free) = self.take().and_then(Ticket::parse) {
             if client.sequence(&free.channel()).await? + 1 == free.sequence
                 && free.lane % GENERATIONS == generation(client)
@@ -90,10 +91,16 @@ impl Desk {
             let lanes = Vec::from_iter(lanes);
             let is_full = lanes.len() >= MOST_LANES || channels.len() >= MOST_CHANNELS;
             let (now, has_room) = (generation(client), channels.len() < MAX_CHANNELS);
+            let may_borrow = !has_room && has_lost_nothing(client).await?;
             let used = lanes
                 .iter()
-                .filter(|it| it.1.lane % GENERATIONS == now || !has_room);
+                .filter(|it| it.1.lane % GENERATIONS == now || may_borrow);
             let used = Vec::from_iter(used);
+            if used.is_empty() && !has_room {
+                let message = "the bank has all its channels, and none that `pay` can number safely, so \
+                    nothing was paid. Give one as --channel, with its next number as --sequence";
+                bail!(Refusal::new(Code::TooManyChannels, message));
+            }
             let is_full = is_full && (used.len() >= LEAST_LANES || !has_room);
             let Some((channel, next)) = used.choose(&mut rand::rng()).filter(|_| is_full) else {
                 let lane = rand::random_range(LANES) / GENERATIONS * GENERATIONS + now;
@@ -163,6 +170,16 @@ impl Desk {
 /// again with its ticket, and hears "settled" of a new one that is equal.
 fn generation(client: &Client) -> u64 {
     (client.anchor().minted_for()).map_or(0, |(_, epoch)| epoch.0 % GENERATIONS)
+}
+
+/// If so, no earlier identity has given out a number that is free again.
+async fn has_lost_nothing(client: &Client) -> Result<bool, Error> {
+    Ok(client.recoveries().await?.iter().all(|it| {
+        matches!(
+            it.completeness,
+            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. }
+        )
+    }))
 }
 
 /// Uses up a number with a request that equals no other and is always rejected, so that none which

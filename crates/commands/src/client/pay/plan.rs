@@ -227,7 +227,8 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     let refusal = settled(parts, 0, record, is_recent).filter(|_| !is_former_repeat);
     let follows_label = record.labels.contains_key(&record.channels[SHARED].last);
     anew(refusal.unwrap_or(match is_next(FORMER) {
-        false if parts.len() > 1 || follows_label => Step::SendLabelled,
+        // A bare number might be that of an earlier run too, on the channel that 0.3.0 took.
+        false if parts.len() > 1 || follows_label || paid.is_some() => Step::SendLabelled,
         false => Step::Send(SHARED),
         true if !is_next(SHARED) && record.channels[FORMER].last > 0 => Step::Send(FORMER),
         // Either release may have printed this number, each for its own channel.

@@ -310,12 +310,12 @@ fn a_file_that_was_paid_is_sent_again_only_while_all_its_rows_have_since_been_re
     };
     let mut ledger = Ledger::default();
     ledger.bare(SHARED, &[1, 2]).labelled(&[1, 2], 0, 70);
-    assert_eq!(step(&ledger, &[6, 7]), Step::Send(SHARED));
+    assert_eq!(step(&ledger, &[6, 7]), Step::SendLabelled);
     assert_eq!(step(&ledger, &[7]), Step::Sent);
     assert_eq!(step(&ledger, &[2, 3]), Step::Sent);
     ledger.bare(SHARED, &[2, 9]);
     assert_eq!(step(&ledger, &[6, 7]), Step::Sent);
-    assert_eq!(step(&ledger, &[6, 7, 8]), Step::Send(SHARED));
+    assert_eq!(step(&ledger, &[6, 7, 8]), Step::SendLabelled);
 }
 
 #[test]
