@@ -218,25 +218,21 @@ def test_marks_of_a_history_that_every_disk_left_hold_up_no_later_roll_call(site
     expect(service.try_to_pay(seconds=LONG), "payments", service.status("replica1").get("message"))
 
 
-@pytest.mark.parametrize("lost", ["no change", "a revocation"])
-def test_a_key_that_is_revoked_after_every_disk_went_back_stays_out(site, lost):
-    service = site.service()
-    old, new, passing = map(service.new_key, ("old", "new", "passing"))
+def change(service, **keys):
+    changes = [{kind: {"key": key}} for kind, key in keys.items()]
+    status, reply = service.ask("/v1/directory", {"changes": changes}, "operator", LONG)
+    require(status == 200, reply)
 
-    def change(*changes):
-        status, reply = service.ask("/v1/directory", {"changes": changes}, "operator", LONG)
-        require(status == 200, reply)
 
-    change({"add_operator": {"key": old}}, {"add_operator": {"key": passing}})
+def lose_changes(service, *changes):
+    """Makes them, and rolls every disk back to before."""
     service.pay(1)
     require(service.opens(LONG), "some replica lags")
     put_back = [image(service, name, service.data(name)) for name in THREE]
     service.pay(2000)
-    change({"revoke_key": {"key": passing}})
-    service.pay(1500)  # A change is noted before it is sealed.
-    if lost == "no change":
-        change({"add_operator": {"key": passing}})
-        service.pay(1500)
+    for one in changes:
+        change(service, **one)
+        service.pay(1500)  # A change is noted before it is sealed.
     require(service.opens(LONG), "some replica lags")
     service.stop()
     for one in put_back:
@@ -245,15 +241,41 @@ def test_a_key_that_is_revoked_after_every_disk_went_back_stays_out(site, lost):
     service.seqno = 0
     require(service.opens(LONG), "closed")
 
-    change({"add_operator": {"key": new}}, {"revoke_key": {"key": old}})
-    service.pay(1)
-    require(service.opens(LONG), "some replica lags")
-    served = [
-        name for name in THREE if service.call(name, "/v1/accounts/B", caller="old")[0] == 200
-    ]
-    expect(not served, "the key to stay out", served)
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("lost", ["no change", "a revocation"])
+def test_a_key_that_is_revoked_after_every_disk_went_back_stays_out(site, lost, restarts):
+    service = site.service()
+    old, new, passing = map(service.new_key, ("old", "new", "passing"))
+    for key in old, passing:
+        change(service, add_operator=key)
+    again = [{"add_operator": passing}] if lost == "no change" else []
+    lose_changes(service, {"revoke_key": passing}, *again)
+
+    if restarts:
+        service.kill()
+        service.start()
+        require(service.opens(LONG), "closed")
+    change(service, add_operator=new, revoke_key=old)
+
+    def served():
+        return [service.call(name, "/v1/accounts/B", caller="old")[0] for name in THREE]
+
+    expect(within(WATCH, lambda: served() == [403] * 3), "the key to stay out", served())
     is_said = any("a change of the operators" in alarm for alarm in service.alarms())
     assert is_said == (lost == "a revocation")
+    require((done := service.recover()).ok and service.opens(LONG), done)
+    listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
+    expect(new in listed and old not in listed, "the rotation to hold", listed)
+
+
+def test_a_rotation_that_every_disk_has_lost_still_holds_in_a_recovery(site):
+    service = site.service()
+    old, new = map(service.new_key, ("old", "new"))
+    change(service, add_operator=old)
+    lose_changes(service, {"add_operator": new, "revoke_key": old})
+    status, reply = service.call("replica1", "/v1/status", caller="new")
+    expect(status == 200, "the alarm for the current key", reply)
     require((done := service.recover()).ok and service.opens(LONG), done)
     listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
     expect(new in listed and old not in listed, "the rotation to hold", listed)

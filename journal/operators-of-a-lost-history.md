@@ -8,11 +8,14 @@ still read everything, and the next lossless recovery listed it again and droppe
 **Cause.** The [note of the operators](operator-keys.md) lies beside the key, and never moves back within an identity. The lost history had changed the
 operators at a later seqno, so its note outranked all that the ledger said until it had grown that far.
 
-**Fix.** A node that is being cleared has all that is committed. A note from beyond that is of a lost history, so it is replaced before the node says `open`.
-If its keys differ, an alarm says so, since the rollback may have undone a revocation.
+**Fix.** `node/src/replica/lost_operators.rs`. A node that is being cleared has all that is committed, so a note from beyond that is of a lost history. If it agrees with the
+ledger, it takes the ledger's seqno. Otherwise an alarm says so, and the node notes with which operators the ledger went on. Once those change, the ledger's word replaces the note.
 
-**What is left,** by reading. A spare that stays down from the rollback until a recovery still has the old note, and nothing in a note shows which history it is of.
+**A first fix** replaced the note at once. Another model showed that a rotation which the rollback had lost then no longer held: the revoked key could recover, and the current one could not.
 
-**Cost.** None but that one write.
+**What is left,** by reading. Where the two differ, the note is replaced up to a tenth of a second after the change. A node that is away from the rollback until after the
+change keeps the old note until the ledger has outgrown it, since nothing in a note shows which history it is of.
 
-**Test.** `test_a_key_that_is_revoked_after_every_disk_went_back_stays_out`, in `field/test_old_services.py`.
+**Cost.** One small file, and two writes.
+
+**Tests.** `test_a_key_that_is_revoked_after_every_disk_went_back_stays_out` and `test_a_rotation_that_every_disk_has_lost_still_holds_in_a_recovery`, in `field/test_old_services.py`.

@@ -171,8 +171,7 @@ impl Operators {
 }
 
 impl Operators {
-    /// Replaces the note of seqno `lost` by what a current ledger says at the earlier `seqno`. Says
-    /// whether their keys differed. Blocks.
+    /// Replaces the note of seqno `lost` by what a current ledger says at the earlier `seqno`. Blocks.
     ///
     /// Every disk is rolled back, and a key is then revoked. The note of the lost history would pass
     /// for the later word, and keep that key an operator's.
@@ -181,10 +180,10 @@ impl Operators {
         lost: Seqno,
         seqno: Seqno,
         directory: &Directory,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<(), Refusal> {
         let _one_at_a_time = self.writing.lock();
         let Some(old) = self.note.load_full().filter(|note| note.seqno == lost) else {
-            return Ok(false);
+            return Ok(());
         };
         let note = OperatorsNote {
             past: Past {
@@ -197,9 +196,8 @@ impl Operators {
             ..OperatorsNote::clone(&old)
         };
         self.vault.put_operators(&note)?;
-        let differed = note.keys != old.keys;
         self.note.store(Some(Arc::new(note)));
-        Ok(differed)
+        Ok(())
     }
 }
 

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::campaign::Deferred;
 use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls, SYNC_TIMEOUT};
-use super::{Phase, Replica, Running, campaign, loss, planned_stop};
+use super::{Phase, Replica, Running, campaign, loss, lost_operators, planned_stop};
 use crate::engine::{Ending, Engine};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -59,6 +59,7 @@ pub async fn run(replica: &Replica, running: &Running, first: bool) {
         () = clearing.seek(first) => {}
         () = clearing.clear() => {}
         () = clearing.mark_progress() => {}
+        () = lost_operators::run(&running.engine) => {}
         () = loss::settle_doubts(replica, running) => {}
     }
 }
@@ -93,7 +94,7 @@ impl Clearing<'_> {
             if !is_open && held(clearance) == Clearance::Cleared {
                 // One that was cleared all along may be passing through older entries again.
                 if clearance != Clearance::Cleared
-                    && let Err(refusal) = self.drop_lost_operators().await
+                    && let Err(refusal) = lost_operators::review(self.engine).await
                 {
                     return self.replica.host.fail(refusal);
                 }
@@ -136,26 +137,6 @@ impl Clearing<'_> {
                 tracing::warn!("cannot mark the commit point: {why}");
             }
         }
-    }
-
-    /// The ledger is current, so a note of the operators from beyond its end is of a lost history.
-    async fn drop_lost_operators(&self) -> Result<(), Refusal> {
-        let host = self.replica.host.clone();
-        let noted = (host.operators.noted()).filter(|(under, _)| *under == self.identity);
-        let (seqno, directory) = (self.engine.view(|view| (view.seqno(), view.directory()))).await;
-        let Some(lost) = noted.map(|(_, it)| it.seqno).filter(|it| *it > seqno) else {
-            return Ok(());
-        };
-        offload(move || {
-            if host.operators.take_back(lost, seqno, &directory)? {
-                host.alarm(format!(
-                    "the ledger was rolled back, and has lost a change of the operators that held at \
-                     seqno {lost}. Check `kedge directory`, and revoke again what had been revoked"
-                ));
-            }
-            Ok(())
-        })
-        .await
     }
 
     /// Notes durably that the disk counts and the identity has opened, and destroys older keys.

@@ -22,6 +22,7 @@ mod keyless;
 mod lineage;
 mod load;
 mod loss;
+mod lost_operators;
 mod maintenance;
 mod mend;
 mod minting;

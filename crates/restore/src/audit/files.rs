@@ -32,6 +32,7 @@ const NOTES: &[&str] = &[
     "mirrors",
     "notice-version",
     "notices",
+    "operators-after-rollback",
     "parent",
     "seen",
     "standing",

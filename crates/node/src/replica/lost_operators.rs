@@ -1,0 +1,82 @@
+//! The note of the operators, when it is of a history that a rollback of every disk has lost.
+//!
+//! It still keeps out of recoveries a key whose revocation was lost, and lets in the one that took its
+//! place. But once the new history changes the operators, that is the later word, whatever its seqno.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kedge_books::Directory;
+use kedge_protocol::Refusal;
+use kedge_rules::clearance::Clearance;
+use kedge_store::{read_note, write_note};
+use kedge_tasks::offload;
+use kedge_trust::Fingerprint;
+use tokio::time::sleep;
+
+use crate::engine::Engine;
+
+/// In the data directory: the lost note's identity and seqno, and the operators with which the ledger
+/// went on.
+const WENT_ON_WITH: &str = "operators-after-rollback";
+const INTERVAL: Duration = Duration::from_millis(50);
+
+fn operators(directory: &Directory) -> (BTreeSet<Fingerprint>, u64) {
+    (directory.operators(), directory.threshold().needed.into())
+}
+
+/// The ledger must be current, so that a note from beyond its end is of a lost history.
+pub async fn review(engine: &Engine) -> Result<(), Refusal> {
+    let (host, identity) = (engine.core.host.clone(), engine.core.identity);
+    let noted = host.operators.noted();
+    let (seqno, directory) = engine.view(|view| (view.seqno(), view.directory())).await;
+    let Some((_, lost)) = noted.filter(|(under, it)| *under == identity && it.seqno > seqno) else {
+        return Ok(());
+    };
+    offload(move || {
+        let (disk, of, now) = (
+            &*host.setup.disk,
+            (identity, lost.seqno),
+            operators(&directory),
+        );
+        let first = read_note::<((_, _), (_, _))>(disk, WENT_ON_WITH)
+            .ok()
+            .flatten();
+        let first = first.filter(|(about, _)| *about == of).map(|(_, it)| it);
+        let agrees = now == (lost.keys, lost.threshold.needed.into());
+        if agrees || first.as_ref().is_some_and(|first| *first != now) {
+            return host.operators.take_back(lost.seqno, seqno, &directory);
+        }
+        host.alarm(format!(
+            "the ledger was rolled back, and has lost a change of the operators that held at seqno \
+             {}. Check `kedge directory`, and make that change again",
+            lost.seqno
+        ));
+        match first {
+            Some(_) => Ok(()),
+            None => Ok(write_note(disk, WENT_ON_WITH, &(of, now))?),
+        }
+    })
+    .await
+}
+
+/// Reviews the note whenever the operators change. Returns only if it cannot be written.
+pub async fn run(engine: &Engine) {
+    let (core, mut reviewed) = (&engine.core, None);
+    loop {
+        sleep(INTERVAL).await;
+        let applied = core.applied.borrow().seqno;
+        if core.clearance() != Clearance::Cleared
+            || !core.host.operators.is_after(&core.identity, applied)
+        {
+            continue;
+        }
+        let now = Some(operators(&core.directory.load()));
+        if now != reviewed && engine.catch_up().await.is_ok() {
+            if let Err(cause) = review(engine).await {
+                return core.host.fail(cause);
+            }
+            reviewed = now;
+        }
+    }
+}
