@@ -359,6 +359,26 @@ def test_a_replica_that_crashes_between_its_answer_and_the_erasure_is_told_again
     expect_to_leave(service, old)
 
 
+def test_a_paused_replica_that_is_removed_added_again_and_woken_keeps_its_keys(site):
+    service = site.service(names=replicas(5))
+    prepared = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
+    for _ in range(3):
+        leader, *_, name = leader_first(service)
+        service.signal(signal.SIGSTOP, name)
+        service.operate("replica", "remove", name, "--force", "--timeout", LONG)
+        time.sleep(1)  # The word to erase its keys is on its way.
+        again = {"changes": [{"add_replica": next(it for it in prepared if it["name"] == name)}]}
+        if service.call(leader, "/v1/directory", again, "operator")[0] != 200:
+            pytest.skip("the machine is too busy for the lead to stay put")
+        service.signal(signal.SIGCONT, name)
+
+        def is_decided(name=name, leader=leader):
+            return not service.is_running(name) or name in service.status(leader).get("voters", [])
+
+        require(within(LONG, is_decided), "it neither left nor came back")
+        expect(service_keys(service, name), "it to keep its keys", "none")
+
+
 def test_a_replica_that_comes_back_as_a_spare_gives_up_the_service_key(site):
     service = site.service()
     service.kill("replica3")

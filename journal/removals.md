@@ -30,11 +30,12 @@ The check looks at the directory again after its roll, since a forced removal ma
 could be got out by calling its replacement off. A leader of release 0.3.0 makes no check, and that test is expected to fail. A follower of that
 release does not pass on whether a removal is forced, so the leader has its caller try another node.
 
-A third model found two more:
+Other models found three more:
 
 | how it showed | cause | fix |
 | --- | --- | --- |
 | The only replica was replaced by a listed spare, and the command ended in `outcome_unknown`. | Its client knew only the old replica, which had exited. | It calls the newcomer too. |
+| A paused replica was removed, added again and woken, and erased its keys. | It read the old dismissal and called the roll before the leader's list of peers had followed the directory. | A leader answers the roll of any node that its directory lists. |
 | A replica restarted as it was removed, and ran on with its keys. | It had applied no roster, so it could not verify the one that dropped it. Its answer ended the calls. So did the answer of one that crashed before the erasure. | It takes the first roster from its log. No answer ends the calls. |
 
 **Cost.** A removal waits a second for each roll that a dark replica misses, and a refusal takes three. A replacement returns later where few replicas stay. Where history has a hole, removing a dead

@@ -16,6 +16,21 @@ impl Replica {
         self.host.peers.lock().listing().peer(key, is_in_own_log)
     }
 
+    /// Whether this replica leads, and its directory lists `key`. The peers follow that a moment later.
+    ///
+    /// A paused replica is removed, added again and woken. It reads the word to erase its keys, calls
+    /// the roll, and would be turned away by all.
+    pub(super) fn has_just_listed(&self, identity: &Fingerprint, key: &Fingerprint) -> bool {
+        let leading = self.engine(identity).filter(|engine| engine.has_majority());
+        leading.is_some_and(|it| {
+            it.core
+                .directory
+                .load()
+                .log_holders()
+                .any(|node| node.key == *key)
+        })
+    }
+
     /// A grant may tell of a spare's promotion before this replica's own log does.
     pub(super) fn is_only_a_spare(&self, engine: &Engine, key: &Fingerprint) -> bool {
         engine.is_spare(key) && !self.host.peers.lock().listing().replicas().contains(key)

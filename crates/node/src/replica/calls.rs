@@ -47,7 +47,9 @@ impl Replica {
                 None => None,
             },
             Call::Replica(identity, ReplicaCall::Roll(_)) => {
-                let may_ask = self.peer(caller).is_some() || self.may_recover(&caller);
+                let may_ask = self.peer(caller).is_some()
+                    || self.may_recover(&caller)
+                    || self.has_just_listed(&identity, &caller);
                 may_ask.then(|| done(CallRoll::reply(self.presence(&identity))))
             }
             Call::Replica(identity, ReplicaCall::Key(_)) => self
