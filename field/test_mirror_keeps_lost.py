@@ -139,3 +139,21 @@ def test_the_files_after_the_one_that_forked_are_kept_too(site):
         service.pay(111)
     let_it_trim(service)
     expect_kept(service, 3500)
+
+
+def test_a_block_of_the_other_history_is_not_added_to_the_lost_one(site):
+    """The mirror runs throughout, and the replica pays just as much again, in as many entries."""
+    service, archive = with_an_archive(site)
+    roll_back = pay_what_is_rolled_back(site, service, archive, 500)
+    service.signal(signal.SIGSTOP, "mirror1")
+    roll_back()
+    service.pay(500)
+    service.pay(250, "other")
+    require(within(LONG, lambda: service.status(ONE)["unarchived"] == 0), "not archived")
+    service.signal(signal.SIGCONT, "mirror1")
+    require(within(LONG, lambda: service.status("mirror1").get("alarms")), "it saw no fork")
+    let_it_trim(service)
+    expect_kept(service, 500)
+    files = [file.read_bytes() for file in service.data("mirror1").glob("set-aside/*.segment.*")]
+    is_mixed = any(b"only-here" in file and b"other" in file for file in files)
+    expect(not is_mixed, "each file to hold one history", "both in one")

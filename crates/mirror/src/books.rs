@@ -14,7 +14,8 @@ use kedge_books::{Block, Directory, Executor, Member, State, View};
 use kedge_rules::rights::OwnDirectory;
 use kedge_tasks::{offload, watch};
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Anchor, Checkpoint, Epoch, Format, Lineage, Link, Seqno};
+use kedge_trust::merkle::{CompactRange, Frontier};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Epoch, Format, Lineage, Link, Seqno};
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::Mirror;
@@ -183,6 +184,9 @@ impl Mirror {
                 let why = format!("no block of the service's ends at seqno {tip}");
                 return Err(Setback::diverged(why));
             }
+            if let Some(first) = new.first() {
+                check_follows(executor.read().committed().frontier().clone(), first)?;
+            }
             let preface = run.preface().map_err(Setback::diverged)?;
             self.mirror_status.lock().checkpoint = preface.as_ref().map(|it| it.checkpoint.clone());
             match preface {
@@ -297,6 +301,20 @@ impl Mirror {
             .send_modify(|relayed| relayed.trim(oldest));
         Ok(())
     }
+}
+
+/// Comes before `block` is logged, which is before it is executed.
+///
+/// Every disk is rolled back, and pays as much again. Its next block fits the end of this mirror's
+/// log in all but its root. Written there, it would pass the lost payments for the service's history.
+fn check_follows(mut tree: Frontier, block: &Block) -> Result<(), Setback> {
+    let (tip, header) = (tree.seqno(), BlockHeader::peek(&block.signature));
+    let range = CompactRange::of_leaves(block.first.index(), &block.leaf_hashes());
+    if tree.append(&range).is_ok() && header.is_ok_and(|header| header.root == tree.root()) {
+        return Ok(());
+    }
+    let why = format!("the service's next block does not follow from its root at seqno {tip}");
+    Err(Setback::diverged(why))
 }
 
 /// Executes `block`. If there is a `stock` to put them in, adds the states at its cuts.

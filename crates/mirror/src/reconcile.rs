@@ -12,7 +12,7 @@ use kedge_follow::Search;
 use kedge_local::lost::{self, Answers};
 use kedge_tasks::offload;
 use kedge_trust::{Checkpoint, Fingerprint, Link, Seqno};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Mirror;
 use super::books::Applied;
@@ -22,6 +22,9 @@ const EVERY: Duration = Duration::from_secs(1);
 /// Replicas that confirm reads, and leave a question open so often, may have a hole in their history.
 /// The mirror then keeps the files in question, asks on, and lets the others go as usual.
 const MOST_UNANSWERED: usize = 5;
+/// Each such question may cost a replica a search of the archive, for which banks' proofs wait. So
+/// the pause between them grows, up to this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// What the replicas have said of a log.
 #[derive(Clone)]
@@ -34,6 +37,8 @@ pub(super) struct Comparison {
     pub uncompared: BTreeSet<String>,
     unanswered: Vec<Checkpoint>,
     failures: usize,
+    /// When those were last asked again, and how long to wait from then.
+    asked: (Instant, Duration),
 }
 
 impl Comparison {
@@ -45,7 +50,23 @@ impl Comparison {
             uncompared: BTreeSet::new(),
             unanswered: Vec::new(),
             failures: 0,
+            asked: (Instant::now(), EVERY),
         }
+    }
+
+    /// Asks the open questions again, if it is time to.
+    async fn is_any_answered(&mut self, search: &Search, replicas: &[Member]) -> bool {
+        let (at, pause) = self.asked;
+        if self.unanswered.is_empty() || at.elapsed() < pause {
+            return false;
+        }
+        for question in &self.unanswered {
+            if search.is_held_by(replicas, *question).await.is_some() {
+                return true;
+            }
+        }
+        self.asked = (Instant::now(), LONGEST_PAUSE.min(4 * pause));
+        false
     }
 }
 
@@ -70,7 +91,7 @@ impl Mirror {
             let replicas = own.replicas().unwrap_or_default();
             is_due = is_due
                 || !home.log.is_reconciled()
-                || is_any_answered(&search, &replicas, &comparison.unanswered).await;
+                || comparison.is_any_answered(&search, &replicas).await;
             if !is_due {
                 offload(move || home.log.review(&own.directory)).await;
                 continue;
@@ -127,15 +148,6 @@ impl Mirror {
             }
         }
     }
-}
-
-async fn is_any_answered(search: &Search, replicas: &[Member], questions: &[Checkpoint]) -> bool {
-    for question in questions {
-        if search.is_held_by(replicas, *question).await.is_some() {
-            return true;
-        }
-    }
-    false
 }
 
 /// The stretches that a gap cuts off from their log, and that no recovery admits to have lost. A
