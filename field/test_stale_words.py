@@ -13,6 +13,7 @@ from operators import (
     copy_office,
     directory,
     kept,
+    killed_recovery,
     planned,
     put_office_back,
     rotate_operator,
@@ -225,3 +226,22 @@ def test_an_approved_run_removes_no_spare_that_its_dry_run_kept(site):
     require((recovery := service.recover("--approved", plan)).ok, recovery)
     listed = {spare["name"] for spare in directory(service).get("spares", [])}
     expect(listed == unseated, unseated, listed)
+
+
+def test_a_rerun_names_the_hole_that_the_loss_of_the_backups_machine_has_left(site):
+    service = site.service(snapshot_every=500)
+    service.pay(3000)
+    require(within(LONG, lambda: service.status("replica1")["snapshot_seqno"] > 2000), "no cut")
+    backup = service.back_up(site.dir / "backup")
+    service.kill()
+    holder, *seated = ("spare6", *CLEAN)
+    service.prepare(holder, *seated)
+    shutil.copytree(backup, service.data(holder), dirs_exist_ok=True)
+    service.start(holder, *seated)
+    after = service.recover("--dry-run").json["error"]["last"]
+    flags = "--onto", ",".join(seated), "--accept-loss-after", after
+    killed_recovery(service, "publish", *flags)
+    service.kill(holder)
+    require((rerun := service.recover(*flags)).ok, rerun)
+    require(kept(service) == service.paid, "the balances are wrong")
+    expect("history_incomplete" in warnings(rerun), "a warning", rerun.json["warnings"])

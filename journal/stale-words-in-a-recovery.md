@@ -11,7 +11,7 @@
 | One operator's plan, from before a replica's removal, gave that replica the new key | with one operator needed, no change moves the version | a plan that seats a replica known to be removed is refused |
 | A rotated key was copied to the running machines' `operator.pem`, and later revoked. After a restart it recovered without approvals, as the only operator | any change of that file since the last start was root's word, and voided the note | the note keeps the keys that it has seen revoked, and only a key that it never listed voids it. Replacing the operators always needs `--hold` |
 | Root replaced the operators after every replica was lost. A running mirror turned the new key away, and the plan dropped its payments | root had no way to tell a mirror | a mirror started with `--hold` lets the key in its `operator.pem` recover. Until then `--accept-loss` refuses, and says so |
-| A backup that lacked its oldest segments was put on a listed replica, and nothing named the hole | holes were looked for only in a history that was put together from files | they are looked for wherever no disk has served |
+| A backup that lacked its oldest segments was put on a listed replica, and nothing named the hole. Nor did a rerun, once the machine with the backup was lost | holes were looked for only in a history that was put together from files | they are looked for wherever no disk has served |
 | A drill from a backup older than the last recovery was refused, though the real run worked. The test is in `field/test_kept_openings.py` | `service.opening/` was handed in only for a real run | a drill is handed it too, into its own folder |
 
 **Cost.** The first two rows' runs wait up to 250 ms longer before their fence, or 500 ms with no plan. A run with sites and no loaded state, or from a backup alone, restores

@@ -49,8 +49,11 @@ impl Machine {
             || (has_absent && self.plan.replicas.is_none());
         // A full replay that meets a gap behind the fence would close a service that was healthy.
         let must_replay = self.plan.choices.full_replay && self.plan.import.is_none();
-        // A backup is loaded like any log, and may lack early history.
-        let is_backup = choice.signed.is_some() && self.may_have_gaps() && !self.plan.drill;
+        // A backup is loaded like any log, and may lack early history. So may what a killed run has
+        // made of one, once the machine with the backup is gone.
+        let is_rerun = self.plan.unreported.iter().any(|it| it.loss.is_some());
+        let is_backup =
+            (choice.signed.is_some() || is_rerun) && self.may_have_gaps() && !self.plan.drill;
         let is_due = must_replay
             || is_backup
             || !self.plan.choices.receipts.is_empty()
