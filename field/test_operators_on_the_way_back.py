@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from operators import APPROVALS, change, settle
+from operators import APPROVALS, change, copy_office, settle
 from outages import replicas
 from rig import LONG, THREE, empty, expect, kedge, require
 from test_abandoned_identities import recover
@@ -118,3 +118,58 @@ def test_the_way_back_keeps_out_an_operators_key_that_the_replicas_know_revoked(
     require((way_back := recover(service, settings, *flags)).ok, way_back)
     service.pay(1)
     expect(status() != 200, "the revoked key to stay out", 200)
+
+
+def test_a_note_of_the_branch_that_is_left_undoes_no_revocation_in_the_history_that_is_kept(site):
+    spares = ("spare1", "spare2", "spare3")
+    service = site.service(names=[*THREE, *spares])
+    leaver = service.new_key("leaver")
+    service.operate("key", "add", "--operator", service.office / "leaver.pem")
+    service.pay(100)
+    settle(service)
+    service.stop(*spares)
+    service.operate("key", "revoke", service.office / "leaver.pem")
+    service.pay(10)
+    settle(service, *THREE)
+    office = copy_office(service, "older")
+    service.kill(*THREE)
+    service.start(*spares)
+    require((left := service.recover_as_advised()).ok, left)
+    service.pay(500)
+    service.new_key("other")
+    service.operate("key", "add", "--operator", service.office / "other.pem")
+    service.pay(1)
+    settle(service, *spares)
+    service.kill(*spares)
+    for name in spares:
+        empty(service.data(name))
+    shutil.copy(office / "operator.toml", service.office)
+    service.start(*THREE, flags=["--hold"])
+    service.start(*spares)
+    flags = "--identity", office / "service.pem", "--supersede", left.json["fingerprint"]
+    require((way_back := service.recover_as_advised(*flags)).ok, way_back)
+    expect(leaver not in operators(service), "the revoked key to stay out", "it listed")
+
+
+def test_a_note_of_one_abandoned_branch_undoes_no_revocation_on_another(site):
+    *others, _ = names = replicas(5)
+    service = site.service(names=names)
+    service.pay(100)
+    backup = service.back_up(site.dir / "backup")
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    service.pay(2000)
+    require((left := service.recover()).ok, left)
+    key = service.new_key("added")
+    service.operate("key", "add", "--operator", service.office / "added.pem")
+    service.pay(1)
+    settle(service)
+    lose_all(service, others, backup, others[0])
+    flags = "--identity", first, "--supersede", left.json["fingerprint"]
+    require((way_back := service.recover_as_advised(*flags)).ok, way_back)
+    service.operate("key", "revoke", service.office / "added.pem")
+    service.pay(1)
+    settle(service, *others)
+    lose_all(service, names, backup, others[0])
+    again = service.recover_as_advised(*flags, "--supersede", way_back.json["fingerprint"])
+    require(again.ok, again)
+    expect(key not in operators(service), "the revoked key to stay out", "it listed")

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from disks import preload
 from operators import (
     APPROVALS,
     CLEAN,
@@ -21,8 +22,9 @@ from operators import (
     settle,
     warnings,
 )
-from outages import replicas
+from outages import begin_recovery, replicas
 from rig import LONG, SAMPLE, THREE, expect, kedge, known_issue, require, sealed_ends, within
+from test_holes_and_mirrors import await_cut
 
 SPARES = ("spare1", "spare2", "spare3")
 
@@ -90,7 +92,28 @@ def test_an_old_office_puts_no_replica_back_in_a_site_that_it_has_left(site, res
     require((recovery := service.recover()).ok, recovery)
     listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]
     expect(listed["sites"]["replica4"] == "north", "its new site", listed["sites"])
-    assert recovery.names("replica4 stays in site north")
+    assert recovery.names("It is taken to be in north")
+
+
+BOTH_MAY_BE_OLD = known_issue("after a loss, an old office's site outranks the ledger's")
+
+
+@pytest.mark.parametrize("older", ["the backup", pytest.param("the office", marks=BOTH_MAY_BE_OLD)])
+def test_a_loss_puts_no_replica_back_in_a_site_that_it_has_left(site, older):
+    service = site.service(
+        names=dict(zip(THREE, ("north", "east", "west"), strict=True)), sites_needed=2
+    )
+    office, backup = copy_office(service, "older"), service.back_up(site.dir / "before")
+    service.operate("policy", "--site", "replica2=north")
+    service.pay(1)
+    if older == "the office":
+        backup = service.back_up(site.dir / "after")
+        put_office_back(service, office)
+    service.restore(backup)
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    require(recovery.names("replica2 is in site"), recovery.text)
+    listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]
+    expect(listed["sites"]["replica2"] == "north", "its new site", listed["sites"])
 
 
 @pytest.mark.parametrize("office", ["current", "older"])
@@ -125,12 +148,13 @@ def test_a_copied_operator_file_does_not_bring_its_key_back_once_that_is_revoked
     service.pay(10)
     settle(service)
     service.kill()
-    service.start(flags=flags)
+    service.start(*THREE[:2], flags=flags)
+    attested = "--disks-intact", "--onto", ",".join(THREE[:2])
     use_key(service, site.dir / "stolen")
-    refusal = service.recover_as_advised()
+    refusal = service.recover(*attested)
     expect(code(refusal) == "not_admitted", "a refusal", refusal)
     use_key(service, service.office / "next")
-    dry_run, plan = planned(service)
+    dry_run, plan = planned(service, *attested)
     expect(dry_run.ok, "a plan", dry_run)
     require((recovery := service.recover("--approved", plan)).ok, recovery)
     assert stolen not in directory(service)["operator"]
@@ -149,16 +173,13 @@ def test_a_mirror_gives_its_payments_to_the_operator_that_root_names(site):
     away.rename(archive)
     service.new_key("next")
     use_key(service, service.office / "next")
-    service.stop("mirror1")
-    shutil.copy(service.office / "operator.pem", service.node("mirror1") / "operator.pem")
-    service.start("mirror1")
     service.prepare(*CLEAN)
     service.start(*CLEAN, flags=["--hold"])
     refusal = service.recover("--dry-run", "--accept-loss", "--plan", site.dir / "plan.json")
     expect(code(refusal) == "not_admitted", "no plan without the mirror", refusal)
-    assert refusal.names("--hold")
+    assert refusal.names("--new-operator")
     service.stop("mirror1")
-    service.start("mirror1", flags=["--hold"])
+    service.start("mirror1", flags=["--new-operator", service.office / "next.pem"])
     recovery = service.recover_as_advised()
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
 
@@ -188,7 +209,7 @@ def test_a_hole_in_a_backup_is_named_although_it_is_put_on_a_listed_replica(site
     service.pay(3000)
     data = service.data("replica1")
     require(within(LONG, lambda: len(sealed_ends(data)) >= 5), "too few segments")
-    require(within(LONG, lambda: service.status("replica1")["snapshot_seqno"] > 2000), "no cut")
+    await_cut(service, "replica1")
     backup = service.back_up(site.dir / "backup")
     min(backup.glob("ledger/*.segment")).unlink()
     service.restore(backup)
@@ -231,7 +252,7 @@ def test_an_approved_run_removes_no_spare_that_its_dry_run_kept(site):
 def test_a_rerun_names_the_hole_that_the_loss_of_the_backups_machine_has_left(site):
     service = site.service(snapshot_every=500)
     service.pay(3000)
-    require(within(LONG, lambda: service.status("replica1")["snapshot_seqno"] > 2000), "no cut")
+    await_cut(service, "replica1")
     backup = service.back_up(site.dir / "backup")
     service.kill()
     holder, *seated = ("spare6", *CLEAN)
@@ -245,3 +266,36 @@ def test_a_rerun_names_the_hole_that_the_loss_of_the_backups_machine_has_left(si
     require((rerun := service.recover(*flags)).ok, rerun)
     require(kept(service) == service.paid, "the balances are wrong")
     expect("history_incomplete" in warnings(rerun), "a warning", rerun.json["warnings"])
+
+
+HANGING_SPARE = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdarg.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    while (strstr(path, "/spare2/data") && access(getenv("HANG"), F_OK) == 0) usleep(20000);
+    return syscall(SYS_openat, AT_FDCWD, path, flags, va_arg(rest, int));
+}
+"""
+
+
+def test_a_spare_that_the_office_lacks_holds_no_recovery_up_if_its_disk_hangs(site, monkeypatch):
+    monkeypatch.setenv("HANG", str(site.dir / "hang"))
+    preload(site, "hang", HANGING_SPARE)
+    service = site.service(names=replicas(5))
+    older = copy_office(service, "older")
+    add_clean_machines(service, ["spare2"])
+    service.operate("spare", "add", "spare2")
+    service.pay(5)
+    settle(service)
+    put_office_back(service, older)
+    (site.dir / "hang").touch()
+    command = begin_recovery(site, service)
+    expect(within(LONG, lambda: command.poll() == 0), "a recovery", command.poll())

@@ -84,8 +84,8 @@ pub struct Setup {
     pub key_folder: Arc<dyn Disk>,
     /// Whom to ask for an introduction: replicas, and perhaps some mirrors.
     pub peers: Vec<Member>,
-    /// The key that root has put in the operators' place, which may recover from the log.
-    pub named_by_root: Option<Fingerprint>,
+    /// The key that root has put in the operators' place, and the one identity that it may recover.
+    pub named_by_root: Option<(Fingerprint, Fingerprint)>,
 }
 
 /// A running mirror, under one identity.

@@ -38,7 +38,7 @@ impl Mirror {
 
     fn may_recover(&self, key: &Fingerprint) -> bool {
         matches!(self.holder(key), Ok(Some(Principal::Operator)))
-            || self.home.setup.named_by_root == Some(*key)
+            || self.home.setup.named_by_root == Some((*key, self.swarm.anchor.fingerprint()))
     }
 
     pub(super) async fn serve_recovery(

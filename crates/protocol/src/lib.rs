@@ -79,7 +79,7 @@ requests! {
         Roll(CallRoll) -> Roll,
         Key(FetchKey) -> String,
         Entries(FetchEntries) -> Option<Vec<kedge_store::Entry>>,
-        Operators(AskOperators) -> Option<OperatorsView>,
+        Operators(AskOperators) -> (Option<OperatorsView>, Trailing<Vec<Fingerprint>>),
         Loss(ReportLoss) -> (),
         Holdings(AskHoldings) -> kedge_history::Holdings,
         Checked(AskChecked) -> kedge_history::Seqnos,

@@ -452,6 +452,9 @@ pub struct DiskDetails {
     pub operators: Option<OperatorsAt>,
     /// Whether that note is of this very identity.
     pub is_noted_here: bool,
+    /// The operators' keys that it has seen revoked, unless that note is of an earlier identity or
+    /// another branch.
+    pub revoked: Vec<Fingerprint>,
     /// Those of whom it needs more than one to have approved its fence.
     pub approvers: Option<(BTreeSet<Fingerprint>, Threshold)>,
     /// The ways that it has noted from this identity to later ones, opened or not.

@@ -30,6 +30,9 @@ pub struct OperatorsView {
     pub threshold: Threshold,
     /// Where its log ends.
     pub end: (Option<EntryId>, Seqno),
+    /// The operators' keys that it has seen revoked. They travel after the view.
+    #[serde(skip)]
+    pub revoked: BTreeSet<Fingerprint>,
 }
 
 impl OperatorsView {
@@ -56,6 +59,7 @@ impl OperatorsView {
             keys,
             threshold,
             end,
+            revoked: BTreeSet::new(),
         }
     }
 
@@ -93,6 +97,22 @@ pub fn newest_operators<'a>(
         (newest.threshold.version, newest.threshold.needed) = (policy.version, policy.needed);
     }
     newest
+}
+
+/// `newest` without the keys that any witness has seen `revoked`, if it is a note and enough remain.
+///
+/// The operators go back behind a recovery. A note of the branch that they leave has the highest seqno,
+/// and lists a key that was revoked on another. Seqnos do not order branches.
+pub fn without_revoked<'a>(
+    newest: OperatorsAt,
+    recovered: &OperatorsAt,
+    revoked: impl IntoIterator<Item = &'a Fingerprint>,
+) -> OperatorsAt {
+    let keys = &newest.keys - &revoked.into_iter().copied().collect();
+    match newest.seqno > recovered.seqno && keys.len() >= newest.threshold.needed as usize {
+        true => OperatorsAt { keys, ..newest },
+        false => newest,
+    }
 }
 
 /// Whether the notes of new replicas that the recovered ledger does not list count too. That ledger has

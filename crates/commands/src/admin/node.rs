@@ -45,9 +45,12 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Take no part in the service, only in a recovery. If none has begun when standard input
-    /// closes, exit. A mirror runs as usual, and also lets the key in its operator.pem recover
+    /// closes, exit
     #[arg(long)]
     hold: bool,
+    /// For a mirror, when lost operators are replaced: let this certificate's key recover from its log
+    #[arg(long, value_name = "PEM")]
+    new_operator: Option<PathBuf>,
     /// Offer this data directory's history to `kedge recover --import`. It is only read
     #[arg(long, value_name = "DATA_DIR", requires = "hold")]
     from: Option<PathBuf>,
@@ -121,13 +124,16 @@ enum Node {
 impl Node {
     fn start(arguments: &Arguments, config: &NodeConfig, key: &NodeKey) -> anyhow::Result<Self> {
         if config.role == NodeRole::Mirror {
-            if arguments.from.is_some() {
+            if arguments.hold {
                 bail!(Refusal::new(
                     Code::BadSettings,
-                    "a mirror offers no history to import; drop --from"
+                    "a mirror takes no part in a recovery; drop --hold"
                 ));
             }
-            let named = (arguments.hold).then(|| folder::key_in_certificate(&config.operator));
+            let named = arguments.new_operator.as_deref().map(|certificate| {
+                let identity = folder::anchor_in(&config.identity)?.fingerprint();
+                anyhow::Ok((folder::key_in_certificate(certificate)?, identity))
+            });
             let (name, peers) = (config.name.clone(), config.peers.clone());
             let network = Arc::new(TlsNetwork::new(key));
             let disk = Arc::new(LocalDisk::owned(&config.data));
@@ -142,6 +148,12 @@ impl Node {
                 named_by_root: named.transpose()?,
             };
             return Ok(Self::Mirror(MirrorNode::start(setup, anchor)?));
+        }
+        if arguments.new_operator.is_some() {
+            bail!(Refusal::new(
+                Code::BadSettings,
+                "--new-operator is for mirrors; put the certificate in operator.pem, and use --hold"
+            ));
         }
         let import = arguments
             .from

@@ -116,6 +116,15 @@ impl Operators {
         (!earlier.is_empty()).then(|| earlier.contains(identity))
     }
 
+    /// The keys that it has seen revoked, if the note was made under `identity` or after it.
+    pub fn revoked_since(&self, identity: &Fingerprint) -> Vec<Fingerprint> {
+        let is_since = |it: &Arc<OperatorsNote>| {
+            it.identity == *identity || it.past.identities.contains(identity)
+        };
+        let note = self.note.load_full().filter(is_since);
+        note.map_or(Vec::new(), |it| it.past.keys.iter().copied().collect())
+    }
+
     /// Whether the machine's administrator has named a key since a ledger last spoke.
     pub fn is_overruled(&self) -> bool {
         self.was_overruled && self.note.load().is_none()

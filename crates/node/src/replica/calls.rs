@@ -11,7 +11,8 @@ use kedge_protocol::{
     Append, AskChecked, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Certify, CommitTime,
     Compare, Confirm, Dismiss, FetchEntries, FetchKey, FileCall, Inclusion, LeaveToken, LogStart,
     OwnEvidence, Permit, Ping, PreVote, Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request,
-    Roll, ServiceCall, SignOpened, SignPolicy, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
+    Roll, ServiceCall, SignOpened, SignPolicy, SignRoster, Submit, TakeOver, Trailing, VoteAsked,
+    Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
@@ -61,8 +62,12 @@ impl Replica {
             Call::Replica(identity, ReplicaCall::Operators(_)) => {
                 self.file_reader(caller).map(|_| {
                     let replica = self.clone();
-                    async move { AskOperators::reply(Ok(replica.tell_operators(&identity).await)) }
-                        .boxed()
+                    async move {
+                        let view = replica.tell_operators(&identity).await;
+                        let revoked = replica.host.operators.revoked_since(&identity);
+                        AskOperators::reply(Ok((view, Trailing(Some(revoked)))))
+                    }
+                    .boxed()
                 })
             }
             Call::Replica(identity, ReplicaCall::Holdings(_)) => self.peer(caller).map(|peer| {

@@ -87,6 +87,7 @@ impl Replica {
         let mut details = DiskDetails {
             operators: operators.noted().map(|_| self.noted_under(&identity)),
             is_noted_here: (operators.noted()).is_some_and(|(under, _)| under == identity),
+            revoked: operators.revoked_since(&identity),
             onward: (lineages
                 .filter_map(|it| it.since(identity))
                 .filter(leads_on))

@@ -9,7 +9,7 @@ use kedge_books::{Directory, Member, Principal, Threshold};
 pub use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::signed_policy;
-use kedge_protocol::{AskOperators, Request};
+use kedge_protocol::{AskOperators, Request, Trailing};
 use kedge_restore::{Finished, verify_blocks};
 use kedge_rules::admission::{self, OperatorsAt, OperatorsView};
 use kedge_rules::clearance::Clearance;
@@ -121,7 +121,12 @@ impl Replica {
         let call = &AskOperators.under(identity);
         let ask = async |peer: Member| {
             let connection = self.host.connection(&peer);
-            (connection.id(), connection.ask(call, CONSULT_TIMEOUT).await)
+            let whole = |(view, Trailing(revoked)): (Option<_>, Trailing<Vec<_>>)| {
+                let revoked = revoked.into_iter().flatten().collect();
+                view.map(|view| OperatorsView { revoked, ..view })
+            };
+            let answer = connection.ask(call, CONSULT_TIMEOUT).await;
+            (connection.id(), answer.map(whole))
         };
         let asked = Vec::from_iter(peers.into_iter().map(ask));
         let views = gather(asked, enough, Duration::ZERO).await.answers;
@@ -199,6 +204,9 @@ impl Replica {
         let notes = own.iter().chain(peers.iter().map(|peer| &peer.committed));
         let signed = mirrored.and_then(|lineage| signed_policy(lineage, anchor));
         let newest = admission::newest_operators(&recovered, notes, signed.as_ref());
+        let own = self.host.operators.revoked_since(&anchor.fingerprint());
+        let revoked = own.iter().chain(peers.iter().flat_map(|it| &it.revoked));
+        let newest = admission::without_revoked(newest, &recovered, revoked);
         let logged = peers.iter().cloned().chain(self.known_operators());
         let witnessed = (logged.map(|view| view.threshold.version))
             .max()
@@ -218,7 +226,8 @@ impl Replica {
         operators.ok_or_else(|| {
             let message = format!(
                 "the recovered ledger does not list key {caller} as an operator's at its end, seqno \
-                 {}; run the same command with the operator's other key",
+                 {}; run the same command with the operator's other key. If root has named this one, \
+                 start the machines with --hold",
                 recovered.seqno
             );
             Refusal::new(Code::NotAdmitted, message)

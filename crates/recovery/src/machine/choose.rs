@@ -356,21 +356,16 @@ impl Machine {
     fn check_unlisted(&mut self, members: &[Member], is_fenced: bool) -> Step<()> {
         let plan = self.plan.clone();
         let is_unlisted = |member: &&Member| plan.machine(&id_of(member)).is_none();
-        let unlisted = Vec::from_iter(members.iter().filter(is_unlisted).cloned());
-        let running = self.running_among(&unlisted, is_fenced)?;
-        match running.is_empty() {
-            true => Ok(()),
-            false => Err(Self::running_unlisted(&running).into()),
-        }
-    }
-
-    pub(super) fn running_among(&mut self, nodes: &[Member], is_fenced: bool) -> Step<Vec<Member>> {
-        let seen = self.enquire(nodes, &self.plan.anchor.clone(), is_fenced)?;
-        let runs = |node: &&Member| match seen.refusals.get(&id_of(node)) {
+        let mut unlisted = Vec::from_iter(members.iter().filter(is_unlisted).cloned());
+        let seen = self.enquire(&unlisted, &plan.anchor, is_fenced)?;
+        unlisted.retain(|member| match seen.refusals.get(&id_of(member)) {
             Some(refusal) => !Obstacle::Silent.is(refusal),
-            None => seen.answers.contains_key(&id_of(node)),
-        };
-        Ok(nodes.iter().filter(runs).cloned().collect())
+            None => seen.answers.contains_key(&id_of(member)),
+        });
+        match unlisted.is_empty() {
+            true => Ok(()),
+            false => Err(Self::running_unlisted(&unlisted).into()),
+        }
     }
 
     /// Looks at nodes that need not be listed, since a look changes nothing.
@@ -380,6 +375,20 @@ impl Machine {
         anchor: &Anchor,
         is_fenced: bool,
     ) -> Step<Round<DiskReport>> {
+        let round = self.begin_enquiry(members, anchor, is_fenced);
+        if enough_disks(&round.answers).is_none() {
+            self.hear_out(&round)?;
+        }
+        Ok(round)
+    }
+
+    /// The same, as far as they have answered.
+    pub(super) fn begin_enquiry(
+        &mut self,
+        members: &[Member],
+        anchor: &Anchor,
+        is_fenced: bool,
+    ) -> Round<DiskReport> {
         let (identity, key) = (anchor.fingerprint(), (anchor.fingerprint(), is_fenced));
         self.rounds.enquiries.entry(key).or_default();
         for member in members {
@@ -392,10 +401,6 @@ impl Machine {
                 self.call(topic, &self.plan.corrected(member), call);
             }
         }
-        let round = &self.rounds.enquiries[&key];
-        if enough_disks(&round.answers).is_none() {
-            self.hear_out(round)?;
-        }
-        Ok(round.clone())
+        self.rounds.enquiries[&key].clone()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_protocol::steps::{Outlook, Rehearse, Settings, signed_policy};
+use kedge_protocol::steps::{DiskDetails, Outlook, Rehearse, Settings, signed_policy};
 use kedge_protocol::{DiskReport, Refusal, Trailing};
 use kedge_restore::Warning;
 use kedge_rules::admission::{self, OperatorsAt};
@@ -21,6 +21,17 @@ pub struct Recovered {
     end: Seqno,
     settings: Settings,
     outlook: Option<Outlook>,
+}
+
+/// As a minter would have them, if it heard these machines.
+fn newest_operators(
+    listed: &OperatorsAt,
+    machines: &[&DiskDetails],
+    signed: Option<&Policy>,
+) -> OperatorsAt {
+    let notes = machines.iter().filter_map(|it| it.operators.as_ref());
+    let newest = admission::newest_operators(listed, notes, signed);
+    admission::without_revoked(newest, listed, machines.iter().flat_map(|it| &it.revoked))
 }
 
 impl Machine {
@@ -121,20 +132,24 @@ impl Machine {
         !self.plan.sites.is_empty() && self.plan.approval.is_none() && self.plan.import.is_none()
     }
 
-    /// Takes each site that the directory names in place of the file's.
+    /// Takes each site that the directory names in place of the file's, unless the move may be in
+    /// what `choice` has lost.
     ///
     /// A replica moves, and the operator's folder is put back from before. The new identity would
     /// count the replica for a site in which it is not, and acknowledge payments in too few.
-    pub(super) fn correct_sites(&mut self) {
+    pub(super) fn correct_sites(&mut self, choice: &Choice) {
         let recorded = BTreeMap::from_iter(self.settings().sites);
         let differs = |one: &Member| {
             let (filed, site) = (self.plan.sites.get(&one.name)?, recorded.get(&id_of(one))?);
-            (site != filed && *site != one.name).then(|| (one.name.clone(), site.clone()))
+            (site != filed && *site != one.name)
+                .then(|| (one.name.clone(), (filed.clone(), site.clone())))
         };
         let machines = self.plan.machines().filter(|_| self.files_sites());
-        for (name, site) in Vec::from_iter(machines.filter_map(differs)) {
-            let filed = (Arc::make_mut(&mut self.plan).sites).insert(name.clone(), site.clone());
-            (self.misplaced).extend(filed.map(|filed| (name, (filed, site))));
+        for (name, (filed, site)) in Vec::from_iter(machines.filter_map(differs)) {
+            if !choice.is_lossy() {
+                (Arc::make_mut(&mut self.plan).sites).insert(name.clone(), site.clone());
+            }
+            self.misplaced.insert(name, (filed, site));
         }
     }
 
@@ -188,8 +203,8 @@ impl Machine {
             keys: settings.operators.clone(),
             threshold: settings.threshold,
         };
-        let notes = reports().filter_map(|report| report.details()?.operators.as_ref());
-        let newest = admission::newest_operators(&listed, notes, signed.as_ref());
+        let details = Vec::from_iter(reports().filter_map(DiskReport::details));
+        let newest = newest_operators(&listed, &details, signed.as_ref());
         if let Some(later) = signed.filter(|it| it.version > settings.threshold.version) {
             settings.follows_approved &= later.banks_follow == BanksFollow::Approved;
         }
@@ -241,18 +256,19 @@ impl Machine {
                 || (believes_seats && members.iter().any(|it| id_of(it) == *id))
         };
         let looks = self.rounds.looks.answers.iter();
-        let notes = looks.filter_map(|(id, it)| Some((id, it.details()?.operators.as_ref()?)));
+        let notes = looks.filter_map(|(id, it)| Some((id, it.details()?)));
         let (believed, others): (Vec<_>, Vec<_>) = notes.partition(|(id, _)| is_believed(id));
         let listed = OperatorsAt {
             seqno: *end,
             keys: own.operators.clone(),
             threshold: own.threshold,
         };
-        let believed = believed.into_iter().map(|(_, note)| note);
-        let minted = admission::newest_operators(&listed, believed, self.signed_policy().as_ref());
-        let witness = others
-            .iter()
-            .find(|(_, note)| note.keys == planned.operators);
+        let believed = Vec::from_iter(believed.into_iter().map(|(_, details)| details));
+        let minted = newest_operators(&listed, &believed, self.signed_policy().as_ref());
+        let witness = others.iter().find(|(_, it)| {
+            (it.operators.as_ref()).is_some_and(|note| note.keys == planned.operators)
+                || it.revoked.iter().any(|key| minted.keys.contains(key))
+        });
         let Some((id, _)) = witness
             .filter(|_| minted.keys != planned.operators && self.replacing_operator().is_none())
         else {

@@ -83,7 +83,7 @@ impl Machine {
 
     fn judge(&mut self) -> Step {
         let choice = self.choose(false)?;
-        self.correct_sites();
+        self.correct_sites(&choice);
         let unfiled_dead = self.unfiled_dead(&choice)?;
         self.seating = self.seating_for(&choice);
         self.seating.dead.extend(unfiled_dead);
@@ -157,9 +157,17 @@ impl Machine {
         if unfiled.is_empty() || plan.drill || plan.import.is_some() {
             return Ok(Ids::new());
         }
-        let running = self.running_among(&unfiled, false)?;
-        let silent = unfiled.iter().filter(|one| !running.contains(one));
-        Ok(silent.map(id_of).collect())
+        // A sign of life is all that is needed. Its report may never come, if its disk hangs.
+        let seen = self.begin_enquiry(&unfiled, &plan.anchor, false);
+        let is_pending_as =
+            |id: &_, health| seen.pending.contains(id) && self.health_of(id) == health;
+        let ids = || unfiled.iter().map(id_of);
+        require(!ids().any(|id| is_pending_as(&id, Health::Unheard)))?;
+        let is_dead = |id: &ReplicaId| {
+            is_pending_as(id, Health::Dark)
+                || (seen.refusals.get(id)).is_some_and(|why| Obstacle::Silent.is(why))
+        };
+        Ok(ids().filter(is_dead).collect())
     }
 
     /// Waits to learn whether machines that have shown no sign of life are dark, if the new identity

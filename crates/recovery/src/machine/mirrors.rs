@@ -124,8 +124,8 @@ impl Machine {
         };
         let advice = match self.replacing_operator() {
             Some(_) => {
-                "It may hold later payments. Put the new certificate in its operator.pem too, start it \
-                 with --hold, and try again. Failing that"
+                "It may hold later payments. Start it with --new-operator and your certificate, \
+                 and try again. Failing that"
             }
             None => {
                 "It may know that the key is revoked, and hold later payments. Put another operator's \

@@ -311,9 +311,14 @@ impl Machine {
             all.push(Warning::new(Code::LossAccepted, message));
         }
         all.extend(self.misplaced.iter().map(|(name, (filed, site))| {
+            let (taken, other) = match plan.sites.get(name) == Some(site) {
+                true => (site, filed),
+                false => (filed, site),
+            };
             let message = format!(
-                "{name} stays in site {site}, as the ledger has it, and not {filed}, as in operator.toml. \
-                 If it has moved, run `kedge policy --site {name}={filed}` once the service is open"
+                "{name} is in site {site} by the recovered ledger, and in {filed} by operator.toml. It \
+                 is taken to be in {taken}. If that is wrong, run `kedge policy --site {name}={other}` \
+                 as soon as the service is open"
             );
             Warning::new(Code::BadSettings, message)
         }));
