@@ -7,7 +7,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote
 
 import pytest
-from rig import LONG, empty, expect, require, within
+from operators import await_archive
+from outages import WATCH, begin_recovery
+from rig import LONG, empty, expect, known_issue, require, within
 
 RUNS = 200
 
@@ -149,3 +151,35 @@ def test_a_bucket_that_cannot_be_listed_is_not_empty(site, bucket, quirk):
     within(LONG, lambda: service.status("replica1"))
     recovery = service.recover_as_advised()
     expect(not recovery.ok and recovery.names("archive_unread"), "archive_unread", recovery)
+
+
+WAITS = known_issue("a recovery from a backup waits for a silent bucket, even without the archive")
+
+
+@pytest.mark.parametrize("setting", [pytest.param("is kept", marks=WAITS), "is taken out"])
+def test_a_silent_bucket_holds_up_no_recovery_without_the_archive(site, bucket, setting):
+    answers = threading.Event()
+    answers.set()
+    site.callback(answers.set)
+
+    class Silent(Bucket):
+        def reply(self, *words, **headers):
+            answers.wait()
+            super().reply(*words, **headers)
+
+    bucket.RequestHandlerClass = Silent
+    service = site.service(archive="s3://b/p")
+    service.pay(2500)
+    await_archive(service)
+    backup = service.back_up(site.dir / "backup")
+    service.stop()
+    answers.clear()
+    for name in service.names if setting == "is taken out" else ():
+        file = service.node(name) / "node.toml"
+        file.write_text(file.read_text().replace('archive = "s3://b/p"', ""))
+    service.restore(backup)
+    flags = "--without-archive", "--accept-loss-after", str(service.seqno)
+    command = begin_recovery(site, service, *flags)
+    patience = LONG if setting == "is taken out" else WATCH
+    within(patience, lambda: command.poll() is not None)
+    expect(command.poll() == 0, "a recovery", command.poll())

@@ -1,7 +1,7 @@
 # Limits of a recovery that no fix removes
 
 A model reread each limit and warning in the runbook and the pages on approvals, drills, refusals, recovery and succession. These describe a leak or a fork.
-The first two have tests that are expected to fail, in `field/test_keys_out_of_reach.py`.
+The first two have tests that are expected to fail, in `field/test_keys_out_of_reach.py` and `field/test_client_limits.py`.
 
 | limit | why it stays |
 | --- | --- |
