@@ -277,7 +277,12 @@ def test_a_recurring_file_whose_rows_are_rejected(site, service, desk, funds, is
         done = desk.pay("--file", wages, "--rejected", saved, *flags)
         require(code(done) == "payment_rejected", done)
         fund(2 - funds)
-        expect((done := desk.pay("--file", saved)).ok, "the rejected rows to be paid", done)
+        if flags:
+            done = desk.pay("--file", saved)
+            is_true = done.names("all were rejected") and "results" not in done.json
+            expect(code(done) == "already_sent" and is_true, "a refusal with no old results", done)
+            expect_paid(service, before + funds)
+        expect((done := desk.pay("--file", saved, *flags)).ok, "the rows to be paid", done)
         fund(2)
         for path in (saved, wages):
             expect(code(desk.pay("--file", path)) == "already_sent", "a refusal", path)
@@ -287,22 +292,6 @@ def test_a_recurring_file_whose_rows_are_rejected(site, service, desk, funds, is
     pay_day()
     with a_week_later(service) if is_later else nullcontext():
         pay_day("--again")
-
-
-def test_rejected_rows_of_a_file_that_0_3_0_paid_are_finished_by_their_number(site, service, desk):
-    """0.3.0's third run has the number that is next on the shared channel."""
-    service.operate("open-accounts", "--bank", "bank", "--currency", "EUR", "P")
-    wages, funds = ("--file", site.dir / "wages.csv"), ("--from", "A", "--to", "P", *ONE[4:])
-    wages[1].write_text(HEADER + "\nP,B,1,EUR,Ann\n")
-    with release("0.3.0"):
-        for flags in ((), ("--again",), ("--again",)):
-            require(desk.pay(*funds).ok and desk.pay(*wages, *flags).ok, "an earlier week")
-    require(code(desk.pay(*wages, "--again")) == "payment_rejected", "no funds")
-    require(desk.pay(*funds).ok, "the funds")
-    printed = desk.cut_short(*wages)
-    for _ in range(2):
-        expect((done := desk.pay(*wages, *printed)).ok, "the advice to work", done)
-        expect_paid(service, 4)
 
 
 def test_a_corrected_file_with_equal_rows_of_which_one_was_rejected(site, service, desk):

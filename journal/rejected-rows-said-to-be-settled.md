@@ -7,20 +7,16 @@ results, and the advised `--sequence` exited 0. Nobody was paid.
 
 **Cause.** Any earlier run that had moved money made the file one that was sent, whatever had become of its rows since.
 
-**Fix.** Such a run no longer counts once every row that it paid has been rejected in a later request on the shared channel, and none has settled since. That is the
-rule which already let the rejected one of two equal rows be paid. It costs nothing.
+**Fix.** Once every row that such a run paid has been rejected in a later request on the shared channel, and none has settled since, the refusal says that. It lists no
+results, leaves `--rejected` alone, and advises `--again`.
 
-**Tests.** `test_a_recurring_file_whose_rows_are_rejected`, `a_file_that_was_paid_is_sent_again_only_while_all_its_rows_have_since_been_rejected`.
+**Tried and undone.** Sending the rows without `--again`. A model that attacked this had a plain repeat of a paid file pay a second time, and its short number report a run of 0.3.0.
+
+**Cost.** Those rows need `--again`.
+
+**Tests.** `test_a_recurring_file_whose_rows_are_rejected`, `a_file_that_was_paid_is_not_called_settled_once_all_its_rows_have_since_been_rejected`.
 
 ## Equal rows
 
 The same model had one of two equal rows settle, and paid the corrected file. The refusal named both lines as settled, and said to take them out, so one was never paid.
 It now leaves as many unnamed as are due (`test_a_corrected_file_with_equal_rows_of_which_one_was_rejected`).
-
-## A number that two runs had
-
-A model attacked the fix. The rows went with no label, so their number was short, and was also that of a run which 0.3.0 had made of the same file. A rerun reported that
-one. Such rows now follow a label (`test_rejected_rows_of_a_file_that_0_3_0_paid_are_finished_by_their_number`).
-
-It also noted that a plain repeat of a paid file now pays, once a run of `--again` has had all its rows rejected. That stays: `--again` said that they are due, the saved rows
-are the same bytes, and a refusal would lead to `--again`, which checks nothing if it is typed twice.

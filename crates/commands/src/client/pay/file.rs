@@ -220,6 +220,10 @@ fn refusal(step: Step, asked: Asked, results: &Results<'_>, new_run: u64) -> Ref
              --sequence {first} shows what became of them. Only if they are due once more, give \
              --again and no number"
         ),
+        Step::RejectedSince => "these payments were paid as a file before, so nothing was paid now. \
+            When they were last sent, all were rejected. If those are still due, give --again and no \
+            number"
+            .into(),
         Step::Unfinished => format!(
             "the first {} of these payments were sent by a run that has not finished, so nothing was \
              paid now. {}--sequence {first} {}sends the rest. Only if all are due once more, give \

@@ -110,6 +110,8 @@ pub enum Step {
     VoidFormer,
     /// The whole file was sent.
     Sent,
+    /// It was paid once, but each of its rows was rejected when it was last sent.
+    RejectedSince,
     /// The run was cut short, and may not be the one that this command means.
     Unfinished,
     /// These rows, by their places in the file, equal those settled payments.
@@ -196,10 +198,7 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     // 0.3.0 had a run of `--again` repeated with `--sequence` alone.
     let is_former_repeat = is_next(FORMER)
         && (runs.last()).is_some_and(|run| is_paid(run) && run.requests[0].channel == FORMER);
-    // This week's wages are rejected, and the saved rows are a file that was paid last week.
-    let is_due_again = || settled(parts, 0, record, |_, _| true).is_none();
-    let paid = runs.iter().rposition(is_paid);
-    if let Some(at) = paid.filter(|_| !is_former_repeat && !is_due_again()) {
+    if !is_former_repeat && let Some(at) = runs.iter().rposition(is_paid) {
         // Last month's results would hide that this month's run of `--again` was cut short.
         let is_open = |run: &mut Run| {
             let holds = record.channels[run.requests[0].channel].holds;
@@ -207,6 +206,10 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
         };
         let (run, step) = match runs.pop_if(is_open) {
             Some(run) => (run, Step::Unfinished),
+            // This week's wages are rejected, and last week's results would call them settled.
+            None if settled(parts, 0, record, |_, _| true).is_none() => {
+                (Run::default(), Step::RejectedSince)
+            }
             None => (runs.swap_remove(at), Step::Sent),
         };
         return Plan { run, step };
@@ -227,8 +230,7 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     let refusal = settled(parts, 0, record, is_recent).filter(|_| !is_former_repeat);
     let follows_label = record.labels.contains_key(&record.channels[SHARED].last);
     anew(refusal.unwrap_or(match is_next(FORMER) {
-        // A bare number might be that of an earlier run too, on the channel that 0.3.0 took.
-        false if parts.len() > 1 || follows_label || paid.is_some() => Step::SendLabelled,
+        false if parts.len() > 1 || follows_label => Step::SendLabelled,
         false => Step::Send(SHARED),
         true if !is_next(SHARED) && record.channels[FORMER].last > 0 => Step::Send(FORMER),
         // Either release may have printed this number, each for its own channel.

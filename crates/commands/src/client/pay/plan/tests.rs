@@ -299,7 +299,7 @@ fn again_begins_one_run_for_each_number() {
 }
 
 #[test]
-fn a_file_that_was_paid_is_sent_again_only_while_all_its_rows_have_since_been_rejected() {
+fn a_file_that_was_paid_is_not_called_settled_once_all_its_rows_have_since_been_rejected() {
     let step = |ledger: &Ledger, rejected: &[u64]| {
         let mut record = ledger.record(&[1, 2]);
         let rows = record.requests.iter_mut().flat_map(|it| &mut it.rows);
@@ -310,12 +310,12 @@ fn a_file_that_was_paid_is_sent_again_only_while_all_its_rows_have_since_been_re
     };
     let mut ledger = Ledger::default();
     ledger.bare(SHARED, &[1, 2]).labelled(&[1, 2], 0, 70);
-    assert_eq!(step(&ledger, &[6, 7]), Step::SendLabelled);
+    assert_eq!(step(&ledger, &[6, 7]), Step::RejectedSince);
     assert_eq!(step(&ledger, &[7]), Step::Sent);
     assert_eq!(step(&ledger, &[2, 3]), Step::Sent);
     ledger.bare(SHARED, &[2, 9]);
     assert_eq!(step(&ledger, &[6, 7]), Step::Sent);
-    assert_eq!(step(&ledger, &[6, 7, 8]), Step::SendLabelled);
+    assert_eq!(step(&ledger, &[6, 7, 8]), Step::RejectedSince);
 }
 
 #[test]
