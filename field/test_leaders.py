@@ -7,7 +7,7 @@ import tomllib
 import pytest
 from disks import hang_disks, slow_disks, use_faulty_disks
 from outages import WATCH, expect_payments, leader_first, lose, replicas, takes_payments
-from rig import LONG, SAMPLE, known_issue, require
+from rig import LONG, SAMPLE, expect, known_issue, require, within
 
 
 def test_a_leader_that_reaches_a_minority_gives_way(isolated_site):
@@ -55,6 +55,21 @@ def test_a_leader_that_only_its_own_site_can_call_gives_way(isolated_site):
     outside = [name for name in SAMPLE if name not in inside]
     network.block(service.ports_of(*inside), callers=service.ports_of(*outside))
     expect_payments(service, *(name for name in outside if name in replicas(7)))
+
+
+@known_issue("a leader that only its own site can call stays while a bank there pays")
+def test_a_busy_leader_that_only_its_own_site_can_call_gives_way(isolated_site):
+    service, network = isolated_site.service(names=SAMPLE), isolated_site.network
+    leader = service.leader()
+    inside = [name for name in SAMPLE if SAMPLE[name] == SAMPLE[leader]]
+    outside = [name for name in SAMPLE if name not in inside]
+    network.block(service.ports_of(*inside), callers=service.ports_of(*outside))
+
+    def pays_outside():
+        takes_payments(service, leader)
+        return takes_payments(service, outside[0], timeout=1)
+
+    expect(within(WATCH, pays_outside), "payments outside", "none")
 
 
 @known_issue("a roll call's winner that reaches too few sites never gives way")

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from rig import LONG, THREE, expect, require, within
+from rig import LONG, THREE, expect, known_issue, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
 # A roll call that may be held at all is over in about a second.
@@ -225,10 +225,10 @@ def change(service, **keys):
 
 
 def lose_changes(service, *changes):
-    """Makes them, and rolls every disk back to before."""
+    """Makes them, and rolls every disk back to before. Only the replicas start again."""
     service.pay(1)
     require(service.opens(LONG), "some replica lags")
-    put_back = [image(service, name, service.data(name)) for name in THREE]
+    put_back = [image(service, name, service.data(name)) for name in service.names]
     service.pay(2000)
     for one in changes:
         change(service, **one)
@@ -237,6 +237,7 @@ def lose_changes(service, *changes):
     service.stop()
     for one in put_back:
         one()
+    service.names = list(THREE)
     service.start()
     service.seqno = 0
     require(service.opens(LONG), "closed")
@@ -279,3 +280,18 @@ def test_a_rotation_that_every_disk_has_lost_still_holds_in_a_recovery(site):
     require((done := service.recover()).ok and service.opens(LONG), done)
     listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
     expect(new in listed and old not in listed, "the rotation to hold", listed)
+
+
+@known_issue("a node that is away after a rollback keeps the lost history's operators")
+def test_a_spare_that_returns_late_after_a_rollback_keeps_a_revoked_key_out(site):
+    service = site.service(names=(*THREE, "spare1"))
+    old, passing = map(service.new_key, ("old", "passing"))
+    for key in old, passing:
+        change(service, add_operator=key)
+    lose_changes(service, {"revoke_key": passing})
+    change(service, revoke_key=old)
+    service.pay(1)
+    service.start("spare1")
+    require(within(LONG, lambda: service.is_current("spare1")), "the spare lags")
+    status = service.call("spare1", "/v1/status", caller="old")[0]
+    expect(status != 200, "a refusal", status)

@@ -71,6 +71,23 @@ def test_a_mistyped_key_takes_no_voters_seat(site, role):
     lose(service, "replica2")
 
 
+@known_issue("a mistyped key takes the seat of a replica that is removed and still votes")
+def test_a_mistyped_key_takes_no_seat_while_a_replacement_is_awaited(site):
+    service = site.service()
+    key = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["replicas"][2]["key"]
+    url = f"https://127.0.0.1:{free_port()}"
+
+    def change(*changes):
+        return service.ask("/v1/directory", {"changes": changes}, "operator", LONG)
+
+    newcomer = {"name": "new", "url": url, "key": "ab" * 32}
+    replaced = change({"add_replica": newcomer}, {"remove_replica": {"name": "replica3"}})
+    require(replaced[0] == 200, replaced)
+    key = key[:-1] + ("1" if key[-1] == "0" else "0")
+    answer = change({"add_spare": {"name": "typo", "url": url, "key": key}})
+    expect(answer[0] == 400, "a refusal", answer)
+
+
 def test_the_last_replica_cannot_be_removed(site):
     service = site.service()
     changes = [{"remove_replica": {"name": name}} for name in THREE]

@@ -8,6 +8,8 @@
 
 **Fix.** The leader refuses a replica or a spare whose key begins like another's. The executor is unchanged, so that replicas of every release agree.
 
-**Cost.** To correct the end of a listed node's key, remove the node first.
+**Cost.** To correct the end of a listed node's key, remove the node first, in a request of its own.
+
+**Not mended,** for want of time: the check is against the directory, which lacks a replica that is removed and still votes. That test is expected to fail.
 
 **Test.** `test_a_mistyped_key_takes_no_voters_seat`, in `field/test_removals.py`.

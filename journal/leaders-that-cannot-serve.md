@@ -22,7 +22,9 @@ every stall of a busy machine into an election.
 **Waits that stay.** Three that crash beside one that is down, for the reason in [roll-call.md](roll-call.md). The last running node of a
 needed site, even after a clean stop: its site may have been fenced whole, and its machine put back from an image.
 
-**Not mended.** A replica that lacks its links to two sites wins the roll call after a total restart. It releases nothing, so nobody is cleared, and only a cleared
+**Not mended.** Followers call only an idle leader, so one whose own site keeps it busy behind a firewall stays. A model found that too late; its test is expected to fail.
+
+A replica that lacks its links to two sites wins the roll call after a total restart. It releases nothing, so nobody is cleared, and only a cleared
 replica can take over. The others would have to call the roll again and pass it over, but not when the sites are really gone: it must then stay, to take the change of
 `sites_needed`. That changes the roll call, and there was no time to model it. Stopping that replica ends the wait. Its test is expected to fail.
 

@@ -13,8 +13,8 @@ ledger, it takes the ledger's seqno. Otherwise an alarm says so, and the node no
 
 **A first fix** replaced the note at once. Another model showed that a rotation which the rollback had lost then no longer held: the revoked key could recover, and the current one could not.
 
-**What is left,** by reading. Where the two differ, the note is replaced up to a tenth of a second after the change. A node that is away from the rollback until after the
-change keeps the old note until the ledger has outgrown it, since nothing in a note shows which history it is of.
+**What is left.** Where the two differ, the note is replaced up to a tenth of a second after the change. A node that is away from the rollback until after the
+change keeps the old note until the ledger has outgrown it, since nothing in a note shows which history it is of. That test is expected to fail.
 
 **Cost.** One small file, and two writes.
 
