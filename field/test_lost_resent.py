@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from operators import loss_after, settle
-from rig import LONG, empty, expect, open_segment, require, within
+from rig import LONG, empty, expect, known_issue, open_segment, require, within
 from test_backup_refresh import go_back, take_images
 from test_lost import keep_disk, lost, lost_after
 from test_rot import last_long_frame
@@ -67,14 +67,18 @@ def test_nor_does_the_operators_word_that_nothing_was_kept_show_it_lost(site):
     assert listed == 400
 
 
-def test_a_log_that_parted_before_the_loss_does_not_pass_for_listed(site):
+SHORTER = known_issue("with --after, a log that ends before that seqno is not compared")
+
+
+@pytest.mark.parametrize("paid_since", [500, pytest.param(1500, marks=SHORTER)])
+def test_a_log_that_parted_before_the_loss_does_not_pass_for_listed(site, paid_since):
     service = site.service(snapshot_every=10_000)
     service.pay(100)
     images, before = take_images(service, site.dir / "images"), service.seqno
     service.pay(1000, "rolled back")
     disk = keep_disk(site, service)
     go_back(service, images, "rollback")
-    service.pay(500)
+    service.pay(paid_since)
     service.restore(service.back_up(site.dir / "backup"))
     require((recovery := service.recover_as_advised()).ok, recovery)
     done, listed = lost(disk, "--after", loss_after(recovery), "--recovery", service.office)

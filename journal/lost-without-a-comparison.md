@@ -33,9 +33,13 @@ or so after a mirror rejoins, `kedge lost` exits 1.
 | `audit --since` a seqno beyond the ledger's end said nothing of that | It warns | the same |
 | The table and CSV of `kedge lost` did not name a frozen account | The columns `id` and `frozen` | `field/test_lost.py` |
 
-## Two more verdicts, found by a model testing the operator's tools
+## More verdicts, found by a model testing the operator's tools
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | With `--nothing-kept`, a deposed leader's request was `lost`, with exit 0, although it had been sent again and settled | The operator's word is about seqnos, and that log had parted from the ledger before the one given | The word counts only for a log that is committed so far | `field/test_lost_resent.py` |
 | With `--after`, a mirror that lacked its newest file listed 1,000 of 1,302, with exit 0 | Only a replica's note of its reach was read | So is a mirror's `commit` | `field/test_lost_on_mirrors.py` |
+| With `--after`, a log that a rollback had parted from the ledger earlier listed 500 of 1,000, with exit 0 | The link's other root was not remarked on | It is named | `field/test_lost_resent.py` |
+
+**Still open.** Such a log that ends before the loss still passes. The command has only the link's root, at a seqno that the log never reached, so
+it cannot tell that log from one that merely lagged. A node that runs with the new certificate asks the replicas.
