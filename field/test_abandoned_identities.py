@@ -16,8 +16,8 @@ from operators import (
     settle,
 )
 from outages import lose_disks
-from rig import LONG, THREE, expect, kedge, require, within
-from test_ended_identities import NEW, TWO_OPERATORS, expect_shut
+from rig import LONG, THREE, expect, kedge, known_issue, require, within
+from test_ended_identities import NEW, TWO_OPERATORS, WATCH, answering, expect_shut
 
 
 def recover(service, settings, *flags):
@@ -188,3 +188,21 @@ def test_a_way_back_that_opened_unseen_by_its_command_still_counts(site):
     pay_under(service, live)
     refusal = service.recover("--identity", live, "--onto", ",".join(THREE))
     expect(code(refusal) == "stale_identity", "a refusal", refusal)
+
+
+@known_issue("with no archive, nothing ends a way back that has not opened yet")
+def test_a_way_back_that_was_passed_over_does_not_open_afterwards(site):
+    service, live = way_back_killed_at_publishing(site)
+    unopened = shutil.copy(service.identity, site.dir / "unopened.pem")
+    service.kill(*NEW)
+    for name in NEW:
+        shutil.copy(unopened, service.node(name) / "service.pem")
+    service.start(*NEW, flags=["--hold"])
+    pay_under(service, live)
+    recovery = service.recover("--identity", live, "--onto", ",".join(THREE))
+    require(recovery.ok, recovery)
+    service.kill(*NEW)
+    service.start(*NEW)
+    service.identity = unopened
+    stale = within(WATCH, lambda: answering(service, NEW))
+    expect(not stale, "no answer under the identity that was passed over", stale)

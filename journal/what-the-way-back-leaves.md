@@ -17,7 +17,8 @@ certificate. The tests are in `field/test_abandoned_identities.py`.
 
 The last two rows' tests are in `field/test_operators_on_the_way_back.py`.
 
-**What is left.** An identity that the operator's folder does not show, and no disk has recorded, is ended only by `--supersede`. A branch is seen
+**What is left.** An unopened way back is ended only by the notice, so with no archive its machines open it if they have its certificate and restart. Fencing them under that
+identity too would close this; it was not tried, and a test is expected to fail. An identity that the operator's folder does not show, and no disk has recorded, is ended only by `--supersede`. A branch is seen
 in the archive only by the runs on the pages that a search lists anyway. A note from release 0.3.0 lists no identities, and is still judged by the minter's certificate.
 A later identity's note from no later a seqno than the recovered end is passed over; its revocations are part of the accepted loss.
 
