@@ -15,9 +15,9 @@ from operators import (
     put_office_back,
     settle,
 )
-from outages import lose_disks
+from outages import WATCH, lose_disks
 from rig import LONG, THREE, expect, kedge, known_issue, require, within
-from test_ended_identities import NEW, TWO_OPERATORS, WATCH, answering, expect_shut
+from test_ended_identities import NEW, TWO_OPERATORS, answering, expect_shut
 
 
 def recover(service, settings, *flags):
@@ -110,7 +110,7 @@ def test_a_return_to_an_abandoned_branch_dates_its_loss_where_the_two_part(site,
     service.pay(1)
 
 
-def way_back_killed_at_publishing(site, runs=1, **settings):
+def way_back_killed_at_publishing(site, runs=1, onto=NEW, **settings):
     """A service whose replicas were taken for lost, and have returned; and their certificate."""
     service = site.service(**settings)
     service.pay(100)
@@ -121,10 +121,10 @@ def way_back_killed_at_publishing(site, runs=1, **settings):
     settle(service)
     live = shutil.copy(service.identity, site.dir / "live.pem")
     service.kill()
-    service.prepare(*NEW)
-    shutil.copytree(backup, service.data(NEW[0]), dirs_exist_ok=True)
-    service.start(*NEW)
-    flags = "--identity", first, "--onto", ",".join(NEW)
+    service.prepare(*onto)
+    shutil.copytree(backup, service.data(onto[0]), dirs_exist_ok=True)
+    service.start(*onto)
+    flags = "--identity", first, "--onto", ",".join(onto)
     loss = "--accept-loss-after", service.recover("--dry-run", *flags).json["error"]["last"]
     if settings:
         loss = "--approved", planned(service, *flags, *loss)[1]
@@ -192,17 +192,19 @@ def test_a_way_back_that_opened_unseen_by_its_command_still_counts(site):
 
 @known_issue("with no archive, nothing ends a way back that has not opened yet")
 def test_a_way_back_that_was_passed_over_does_not_open_afterwards(site):
-    service, live = way_back_killed_at_publishing(site)
+    # A spare would be handed the new certificate.
+    onto = ("replica4", "replica5", "replica6")
+    service, live = way_back_killed_at_publishing(site, onto=onto)
     unopened = shutil.copy(service.identity, site.dir / "unopened.pem")
-    service.kill(*NEW)
-    for name in NEW:
+    service.kill(*onto)
+    for name in onto:
         shutil.copy(unopened, service.node(name) / "service.pem")
-    service.start(*NEW, flags=["--hold"])
+    service.start(*onto, flags=["--hold"])
     pay_under(service, live)
     recovery = service.recover("--identity", live, "--onto", ",".join(THREE))
     require(recovery.ok, recovery)
-    service.kill(*NEW)
-    service.start(*NEW)
+    service.kill(*onto)
+    service.start(*onto)
     service.identity = unopened
-    stale = within(WATCH, lambda: answering(service, NEW))
+    stale = within(WATCH, lambda: answering(service, onto))
     expect(not stale, "no answer under the identity that was passed over", stale)
