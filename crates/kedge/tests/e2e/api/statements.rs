@@ -191,7 +191,11 @@ fn statements_agree_with_a_plain_scan_across_recoveries_formats_and_a_damaged_in
         .into_iter()
         .find(|node| node.url == service.url)
         .unwrap();
-    let index = || files_under(&replica.data.join("index"));
+    let index = || {
+        let mut files = files_under(&replica.data.join("index"));
+        files.retain(|file| file.extension().is_some_and(|it| it == "accounts"));
+        files
+    };
     let is_whole = |file: &std::path::PathBuf| file.metadata().unwrap().len() > 8192;
     eventually("the index is made", || {
         (index().iter().filter(|file| is_whole(file)).count() == 2).then_some(())
