@@ -7,7 +7,7 @@
 | The only node of a needed site was restarted cleanly while another site was down, and stayed out. | It had no witness that it was not fenced. | It leaves a token, as a replica does that the majority depends on. A spare may too. A fence voids the token. |
 | With three of seven down, a second clean restart before `open` closed the service. | The first token was spent, and only a cleared replica left one. | One that the same leader has vouched for leaves another. One that was stopped while it showed its token shows it again first. |
 | The leader was the third of seven to fail, and a fourth was restarted cleanly just then. | It stopped before the election, so nobody took its token and nobody could be elected. | A stop waits, for up to 5 s, while an election can be won. |
-| With three of seven down, a clean restart closed the service if another replica took over 300 ms to answer, or if the leader stopped and syncs took 250 ms. A later model found both. | The leader took the slow one for dead, and so the token for useless. The stopping leader waited 2 s for an election that needed its vote. | Those that payments cannot do without get a second more. A hand-over gets the 5 s of any election once the successor has stood; at first it always did, and the simulation found a stop that hung. That mends the slow disks only in part: in 4 of 10 restarts the vote was split, or the successor stood late, and the leader left before the next election. A longer wait would make stops hang, so that stays a known issue. At a round trip of 300 ms the token is left, but one restart in three had not caught up after 45 s. |
+| With three of seven down, a clean restart closed the service if another replica took over 300 ms to answer, or if the leader stopped and syncs took 250 ms. A later model found both. | The leader took the slow one for dead, and so the token for useless. The stopping leader waited 2 s for an election that needed its vote. | Those that payments cannot do without get a second more. The slow disks are not mended. A wait of 5 s for the election still failed in 4 of 10 restarts, as when the vote was split, and the simulation found stops that hung when a majority stopped together. So we undid it. At a round trip of 300 ms the token is left, but one restart in three had not caught up after 45 s. |
 | A voter was down while all the others were replaced, and never rejoined. | It called machines that were gone, and turned the new ones away. | A replica shows the rosters to a member that does not answer it, which so learns whom to call. They reach back four recoveries, which it may have missed too. Waiting to be turned away failed now and then, and always if the old machines were dark. We did not push the grant: a removed replica can sign one. |
 | Replicas that all restarted with too few sites could not lower `sites_needed`. | Nothing was applied, so none was cleared, and only a cleared one took a request. | A leader with a majority and too few sites takes the change that would end that. The sequencer checks the key against its committed log, as always. |
 

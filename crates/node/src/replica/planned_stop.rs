@@ -14,9 +14,8 @@ use kedge_rules::clearance::Clearance;
 use kedge_rules::planned_stop::{self, Token};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_tasks::offload;
-use kedge_trust::Term;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 
 use super::Replica;
 use super::roll::{self, RollWatch, Rolls, SYNC_TIMEOUT};
@@ -29,7 +28,6 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
 const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Those that are at work commit within this time.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A successor that has not stood by then is gone.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Enough for an election on slow disks.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -82,26 +80,7 @@ pub async fn hand_over(replica: &Replica, engine: &Engine) {
     let furthest =
         voters.max_by_key(|(_, (_, roll))| roll.presence.log_summary.as_ref().map(|log| log.last));
     if let Some((successor, _)) = furthest.filter(|_| can_elect(&rolls)) {
-        let given_up = give_up_on_successor(replica, engine, engine.term());
-        tokio::select! {
-            biased;
-            () = engine.hand_over(*successor) => {}
-            () = given_up => {}
-        }
-    }
-}
-
-/// Returns soon if nobody stands after the term `led`. An election may need this replica's vote.
-async fn give_up_on_successor(replica: &Replica, engine: &Engine, led: Term) {
-    let mut watch = RollWatch::new(replica, engine.core.identity);
-    let stands = async {
-        while !(watch.rolls.values()).any(|(_, roll)| roll.presence.term > led) {
-            watch.next().await;
-        }
-    };
-    let began = Instant::now();
-    if timeout(HAND_OVER_TIMEOUT, stands).await.is_ok() {
-        sleep_until(began + ELECTION_TIMEOUT).await;
+        let _ = timeout(HAND_OVER_TIMEOUT, engine.hand_over(*successor)).await;
     }
 }
 

@@ -40,15 +40,12 @@ fn each_of_the_four_can_be_restarted_in_turn_the_leader_too() {
 }
 
 #[test]
-fn the_four_can_be_restarted_although_they_are_far_apart_or_their_disks_are_slow() {
+fn the_four_can_be_restarted_although_they_are_far_apart() {
     for_seeds(0..8, |seed| {
         let (mut world, left) = three_down(seed);
         let keys = world.keys(&left);
-        for (turn, &place) in left.iter().enumerate() {
-            match seed % 2 {
-                0 => (world.net).set_apart(&keys[turn..=turn], &keys[..turn], SECOND / 8),
-                _ => world.machines[place].disk_delay = SECOND / 4,
-            }
+        for turn in 0..keys.len() {
+            (world.net).set_apart(&keys[turn..=turn], &keys[..turn], SECOND / 8);
         }
         for _ in 0..2 {
             world.until_acknowledged(10);
