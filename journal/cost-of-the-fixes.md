@@ -92,3 +92,18 @@ The same method, on 9548db4: `bench payments --seconds 8 --spares 2 --sites a,a,
 | an old page: p50, ms | 3.3, 3.9, 3.8 | 4.5, 5.5, 4.8 |
 
 The search of the archive and the mirrors does not show in a lossless recovery while all of them answer.
+
+## With freed memory given back at once
+
+The same method, on 519633d, without sites or mirrors. The last column is that build with `MIMALLOC_PURGE_DELAY=1000`. The host was busy during the third runs.
+
+| | 0.3.0 | with the fixes | with the old delay |
+| --- | --- | --- | --- |
+| p50 at 30,000 a second, ms | 6.4, 5.9, 7.6 | 7.0, 6.8, 9.4 | 6.1, 7.0, 11.2 |
+| p99, ms | 22.5, 14.0, 17.4 | 15.7, 16.1, 21.1 | 12.9, 14.7, 23.8 |
+| peak, million a second | 1.15, 1.28, 0.90 | **0.80, 0.77, 0.67** | 1.13, 0.93, 0.90 |
+| the largest replica at that peak, MiB | 576, 555, 523 | 356, 373, 362 | 710, 789, 771 |
+| cold reopen of 1 GB, worst of three: seconds to the first payment | 0.50, 0.50, 0.93 | 0.60, 0.66, 0.92 | 0.92, 1.01, 0.81 |
+| the same, until all are open | 0.70, 0.72, 0.96 | **1.78, 2.08, 2.12** | 1.94, 2.00, 2.08 |
+
+The peak is 26 to 40% below that of 0.3.0, mostly through this change, and a replica takes about a third less memory. The last row does not depend on it.
