@@ -172,13 +172,16 @@ def test_a_silent_bucket_holds_up_no_recovery_without_the_archive(site, bucket, 
     service.pay(2500)
     await_archive(service)
     backup = service.back_up(site.dir / "backup")
+    # An election may have followed the last payment.
+    last = service.offline("rehearse", backup).json["seqno"]
+    require(last >= service.seqno, "the backup lacks payments")
     service.stop()
     answers.clear()
     for name in service.names if setting == "is taken out" else ():
         file = service.node(name) / "node.toml"
         file.write_text(file.read_text().replace('archive = "s3://b/p"', ""))
     service.restore(backup)
-    flags = "--without-archive", "--accept-loss-after", str(service.seqno)
+    flags = "--without-archive", "--accept-loss-after", str(last)
     command = begin_recovery(site, service, *flags)
     patience = LONG if setting == "is taken out" else WATCH
     within(patience, lambda: command.poll() is not None)
