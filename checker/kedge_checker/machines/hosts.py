@@ -18,7 +18,7 @@ from kedge_checker.faults.volumes import Volume
 from kedge_checker.machines.machine import Machine
 
 CLONE_NEWNET = 0x40000000
-OFFICE_ADDRESS = "10.77.0.1"
+OFFICE_ADDRESS = "198.51.100.1"
 S3_PORT = 8333
 BOOT = 4
 """Seconds. The office must have time to see that a machine is dark."""
@@ -31,7 +31,7 @@ table inet cut {
 
 
 def address_of(place: int) -> str:
-    return f"10.77.0.{place + 10}"
+    return f"198.51.100.{place + 10}"
 
 
 def lay_the_network() -> None:
