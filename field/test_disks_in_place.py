@@ -102,6 +102,8 @@ def test_segments_that_are_deleted_under_a_running_replica_come_back(site):
     for segment in sorted(data.glob("ledger/*.segment"))[5:7]:
         segment.unlink()
     expect(within(LONG, lambda: sealed_ends(data) >= wanted), "a repair", "none")
+    is_told = within(LONG, lambda: "has been repaired" in str(service.status(name).get("alarms")))
+    expect(is_told, "an alarm for the repair", service.status(name))
 
 
 # A file `trigger` beside the data directory has the next segment deleted as soon as it is sealed.

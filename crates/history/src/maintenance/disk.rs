@@ -145,12 +145,15 @@ impl DiskWorker {
                     .map(|_| sealed.length())
                     .map_err(|error| copy.failed(error))
             });
-            sealed.extend(checksums.ok().map(|length| (name, length)));
+            sealed.push((name, checksums));
         }
         let mut state = self.maintenance.state.lock();
         state.inventory.tree = (top.seqno(), top.frontier().root());
         for (name, length) in sealed {
-            state.add_local(name, length);
+            match length {
+                Ok(length) => state.add_local(name, length),
+                Err(_) => state.disk.damaged.insert(seqnos_of(name)),
+            }
         }
     }
 
