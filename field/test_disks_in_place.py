@@ -102,8 +102,6 @@ def test_segments_that_are_deleted_under_a_running_replica_come_back(site):
     for segment in sorted(data.glob("ledger/*.segment"))[5:7]:
         segment.unlink()
     expect(within(LONG, lambda: sealed_ends(data) >= wanted), "a repair", "none")
-    is_told = within(LONG, lambda: "has been repaired" in str(service.status(name).get("alarms")))
-    expect(is_told, "an alarm for the repair", service.status(name))
 
 
 # A file `trigger` beside the data directory has the next segment deleted as soon as it is sealed.
@@ -138,4 +136,6 @@ def test_a_segment_that_is_deleted_as_it_is_sealed_comes_back(site):
     within(LONG, lambda: sealed_ends(service.data(name)) >= wanted or not service.is_running(name))
     expect(service.is_running(name), "the replica to go on", service.log(name)[-300:])
     expect(sealed_ends(service.data(name)) >= wanted, "a repair", "none")
+    is_told = within(LONG, lambda: "has been repaired" in str(service.status(name).get("alarms")))
+    expect(is_told, "an alarm for the repair", service.status(name))
     assert service.payments_from(1, LONG)[0] >= 1000
