@@ -36,12 +36,11 @@ def recovered_from(service, backup):
 
 
 @pytest.mark.parametrize(("missing", "is_hidden"), [(2, False), (6, True)])
-def test_a_drill_names_what_a_gap_hides(site, missing, is_hidden):
+def test_a_drill_and_a_recovery_name_what_a_gap_hides(site, missing, is_hidden):
     service, backup = backup_with_a_gap(site, missing)
-    drill = service.offline("rehearse", backup)
-    expect(is_named(drill, EARLY) == is_hidden, f"named: {is_hidden}", drill.json["warnings"])
+    for done in service.offline("rehearse", backup), recovered_from(service, backup):
+        expect(is_named(done, EARLY) == is_hidden, f"named: {is_hidden}", done.json["warnings"])
     if not is_hidden:
-        recovered_from(service, backup)
         assert service.ask(f"/v1/transactions/{EARLY}", seconds=LONG)[0] == 200
 
 

@@ -28,8 +28,8 @@ def entry(term, index, payload):
 
 
 @known_issue("a crafted file in the archive costs a reader many times its size in memory")
-@pytest.mark.parametrize("kind", PAYLOADS)
-def test_a_crafted_run_costs_a_reader_little_more_than_its_size(site, kind):
+@pytest.mark.parametrize(("kind", "count"), [("blank", 500_000), ("members", 200_000)])
+def test_a_crafted_run_costs_a_reader_little_more_than_its_size(site, kind, count):
     """These entries carry no signature, so whoever can write to the archive can add any number."""
     service, archive = archived_service(site, names=["replica1"])
     pay_into_archive(service, 10)
@@ -43,7 +43,7 @@ def test_a_crafted_run_costs_a_reader_little_more_than_its_size(site, kind):
     *segment, end, start = run.stem.split("-")
     first, content = int(end, 16) ^ (2**64 - 1), run.read_bytes()
     (term,) = struct.unpack_from(">Q", content, 16 + int.from_bytes(content[4:8], "big") + 16)
-    indexes = range(first, first + 200_000)
+    indexes = range(first, first + count)
     content += b"".join(entry(term, index, PAYLOADS[kind]) for index in indexes)
     name = "-".join([*segment, f"{indexes.stop ^ (2**64 - 1):016x}", start])
     (crafted := run.with_stem(name)).write_bytes(content)

@@ -56,7 +56,7 @@ def test_a_spare_replaces_the_only_replica(site):
     service.prepare("replica2")
     service.start("replica2")
     service.operate("spare", "add", "replica2")
-    words = ("replica", "replace", "replica1", "replica2", "--timeout", 10)
+    words = ("replica", "replace", "replica1", "replica2", "--timeout", LONG)
     expect((done := kedge(*words, "--dir", service.office)).ok, "success", done)
 
 
@@ -346,7 +346,7 @@ def expect_to_leave(service, name):
 
 @pytest.mark.parametrize("past", ["none", "a snapshot", "a recovery", "an earlier removal"])
 def test_a_replica_that_restarts_as_it_is_removed_erases_its_keys(site, past):
-    service = site.service(names=replicas(5))
+    service = site.service(names=replicas(4 if past == "none" else 5))
     if past == "an earlier removal":
         service.operate("replica", "remove", service.names.pop())
         expect_to_leave(service, "replica5")

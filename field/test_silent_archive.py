@@ -79,16 +79,17 @@ def test_a_silent_archive_stops_only_the_files_that_it_may_hold(site, is_answeri
     expect_paid(service, 20_006)
 
 
-def test_a_new_file_is_paid_after_a_restart_beside_a_slow_archive(site, is_answering):
+@pytest.mark.parametrize("delay", [4.5, None])
+def test_a_new_file_is_paid_after_a_restart_beside_a_slow_archive(site, is_answering, delay):
     drop_old_segments(service := on_a_small_disk(site))
     service.stop()
     service.start()
     require(within(LONG, lambda: service.status("replica1").get("index_complete")), "no index")
-    is_answering.delay = 4.5
+    is_answering.delay = delay
     is_answering.clear()
     file = payment_file(site.dir / "new", invoices(3))
     # The slow archive alone takes a minute of this.
-    done = Desk(site, service).pay("--file", file, "--timeout", 2 * LONG)
+    done = Desk(site, service).pay("--file", file, "--timeout", 2 * LONG if delay else LONG)
     require(done.ok or code(done) == "history_unread", done)
     expect(done.ok, "a new file to be paid", done)
 
