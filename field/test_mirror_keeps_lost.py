@@ -13,6 +13,8 @@ from test_lost_uncompared import give_the_certificate
 from test_mirror_disasters import await_mirror, await_saved
 
 ONE = "replica1"
+# Seconds between the snapshots that a mirror saves. It deletes no file that follows the last one.
+SAVE_EVERY = 60
 
 
 def with_an_archive(site, **settings):
@@ -38,6 +40,8 @@ def pay_what_is_rolled_back(site, service, archive, count):
             empty(folder)
             shutil.copytree(site.dir / "images" / folder.name, folder, dirs_exist_ok=True)
         service.start(ONE)
+        # A mirror that nobody introduces starts from its own snapshot, and is fed no earlier entry.
+        require(service.ask("/v1/accounts/B", seconds=LONG)[0] == 200, "it did not open")
         service.paid -= count
 
     return roll_back
@@ -62,7 +66,7 @@ def let_it_trim(service):
         service.pay(1000)
         return not newest.exists()
 
-    require(within(LONG, is_gone), "the mirror deletes nothing")
+    require(within(SAVE_EVERY + LONG, is_gone), "the mirror deletes nothing")
 
 
 def expect_kept(service, count):
@@ -118,8 +122,10 @@ def test_the_files_after_the_one_that_forked_are_kept_too(site):
     service, archive = with_an_archive(site)
     roll_back = pay_what_is_rolled_back(site, service, archive, 0)
     # An archive that is away keeps the mirror from deleting what it is about to lose.
+    service.signal(signal.SIGSTOP, ONE)  # Or it could make the folder anew in between.
     archive.rename(away := site.dir / "away")
     archive.touch()
+    service.signal(signal.SIGCONT, ONE)
     service.pay(3500, "only-here")
     await_mirror(service)
     service.stop("mirror1")

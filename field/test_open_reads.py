@@ -1,7 +1,9 @@
 """Reads that are still answered wrongly, or not at all."""
 
-from outages import leader_first
+from operators import take_images
+from outages import WATCH, leader_first
 from rig import LONG, expect, known_issue, require, within
+from test_mirror_disasters import await_mirror, await_saved, shown
 
 
 @known_issue("a replica that is not open gives its status to a key revoked while it was down")
@@ -33,3 +35,26 @@ def test_a_replica_that_is_cut_off_refuses_a_key_that_was_revoked_meanwhile(isol
     service.operate("key", "revoke", key, "--url", url, "--timeout", LONG)
     status, reply = service.call(away, "/v1/status", caller="former")
     expect(status != 200, "a refusal", reply)
+
+
+@known_issue("a mirror that starts first after a rollback waits for the ledger to reach it")
+def test_a_mirror_that_starts_from_a_lost_snapshot_comes_back(site):
+    service = site.service(names=["replica1", "mirror1"])
+    service.stop("replica1")
+    put_back = take_images(service, "replica1")
+    service.start("replica1")
+    service.pay(1500)
+    await_saved(service, 0)
+    service.stop()
+    put_back()
+    service.start("mirror1")
+    require(within(LONG, lambda: service.status("mirror1").get("commit")), "it did not resume")
+    service.start("replica1")
+    service.paid = 0
+    service.pay(1)
+    is_back = within(WATCH, lambda: shown(service) is not None)
+    assert shown(service) in (None, 1)
+    service.stop("mirror1")
+    service.start("mirror1")
+    await_mirror(service)
+    expect(is_back, "an answer without a restart", "none")
