@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 from itertools import count
 
 from rig import LONG, empty, kedge, program, require, within
@@ -91,6 +92,28 @@ def settle(service, *names):
 def await_archive(service):
     leader = service.leader()
     require(within(LONG, lambda: service.status(leader).get("unarchived") == 0), "not archived")
+
+
+def await_evidence(service, *names):
+    """Waits until these replicas have the snapshot of the last cut that the payments have caused.
+
+    Its evidence takes a seqno of its own some time after the cut, so the ledger grows until then.
+    """
+    before = service.seqno - service.settings["snapshot_every"]
+    has_come = within(LONG, lambda: all(service.snapshot_seqno(name) > before for name in names))
+    require(has_come, "no snapshot")
+
+
+def copy_live_archive(archive, copy):
+    """Begins again if a file goes meanwhile, as drafts and the runs that were merged do."""
+
+    def is_copied():
+        shutil.rmtree(copy, ignore_errors=True)
+        with suppress(shutil.Error):
+            return shutil.copytree(archive, copy)
+
+    require(within(LONG, is_copied), "the archive does not stand still")
+    return copy
 
 
 def take_images(service, *names):

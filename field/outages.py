@@ -83,7 +83,7 @@ def pay_while_pausing(service, leader, others, payments):
         node.request("GET", "/v1/status")
         node.getresponse().read()
         node.sock.settimeout(5)
-        service.signal(SIGSTOP, *others)
+        service.signal(SIGSTOP, *others, waits=False)
         node.request("POST", "/v1/payments", body)
         with suppress(OSError, HTTPException):
             node.getresponse().read()

@@ -15,6 +15,7 @@ import subprocess
 import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from signal import SIGSTOP
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -220,9 +221,14 @@ class Service:
     def is_running(self, name):
         return name in self.processes and self.processes[name].poll() is None
 
-    def signal(self, number, *names):
-        for name in names:
-            self.processes[name].send_signal(number)
+    def signal(self, number, *names, waits=True):
+        """A node's threads run on for a while after SIGSTOP is sent. It `waits` until none does."""
+        processes = [self.processes[name] for name in names]
+        for process in processes:
+            process.send_signal(number)
+        for process in processes:
+            if waits and number == SIGSTOP and process.returncode is None:
+                os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def kill(self, *names):
         for name in names or self.names:
@@ -301,6 +307,10 @@ class Service:
 
     def status(self, name):
         return self.call(name, "/v1/status", caller="operator")[1]
+
+    def snapshot_seqno(self, name):
+        """0 while the node has no snapshot, or gives no answer."""
+        return self.status(name).get("snapshot_seqno") or 0
 
     def is_current(self, name):
         status = self.status(name)

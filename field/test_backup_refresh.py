@@ -78,16 +78,14 @@ def test_a_replica_that_lacks_the_segment_to_compare_costs_the_backup_nothing(si
     service.pay(5)
     images = take_images(service, site.dir / "images")
     service.pay(2400, "only-here")
-    require(within(LONG, lambda: service.status("replica1")["snapshot_seqno"]), "no snapshot")
+    require(within(LONG, lambda: service.snapshot_seqno("replica1")), "no snapshot")
     require(refresh(service, backup).ok, "no backup")
     newest = max(backup.glob("snapshots/*.snapshot"))
     before = {*files(backup / "ledger").values(), newest.read_bytes()}
 
     go_back(service, images, how)
     service.pay(5300)
-    require(
-        within(LONG, lambda: (service.status("replica1")["snapshot_seqno"] or 0) > 5000), "none"
-    )
+    require(within(LONG, lambda: service.snapshot_seqno("replica1") > 5000), "none")
     service.stop()
     shutil.copytree(service.data("replica1"), data)
     for segment in sorted(data.glob("ledger/*"))[:4]:
@@ -276,9 +274,7 @@ def test_a_backup_of_an_abandoned_identity_is_not_refreshed_from_its_rival(site)
     service.restore(images / "replica1")
     require((recovery := service.recover_as_advised("--identity", founding)).ok, recovery)
     service.pay(5300)
-    require(
-        within(LONG, lambda: (service.status("replica1")["snapshot_seqno"] or 0) > 5000), "none"
-    )
+    require(within(LONG, lambda: service.snapshot_seqno("replica1") > 5000), "none")
     service.stop()
     shutil.copytree(service.data("replica1"), data)
     for segment in sorted(data.glob("ledger/*"))[:4]:

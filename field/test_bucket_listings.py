@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote
 
 import pytest
-from operators import await_archive
+from operators import await_archive, await_evidence
 from outages import WATCH, begin_recovery
 from rig import LONG, empty, expect, known_issue, require, within
 
@@ -122,6 +122,7 @@ def archive_all(service):
 def test_stray_keys_and_odd_listings_hide_no_run(site, bucket):
     service = site.service(names=["replica1"], archive="s3://b/p")
     service.pay(1000)
+    await_evidence(service, "replica1")
     for _ in range(RUNS + 10):
         service.pay(1)
     archive_all(service)
@@ -172,7 +173,7 @@ def test_a_silent_bucket_holds_up_no_recovery_without_the_archive(site, bucket, 
     service.pay(2500)
     await_archive(service)
     backup = service.back_up(site.dir / "backup")
-    # An election may have followed the last payment.
+    # The last cut's evidence may have followed the last payment.
     last = service.offline("rehearse", backup).json["seqno"]
     require(last >= service.seqno, "the backup lacks payments")
     service.stop()

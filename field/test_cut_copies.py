@@ -12,7 +12,7 @@ def test_a_copy_whose_older_segments_are_not_whole_fails_the_drill(site, harm):
     """`cp` onto a disk that fills makes every file, and leaves the later ones empty."""
     service = site.service(names=["replica1"], snapshot_every=250)
     service.pay(5000)
-    require(within(LONG, lambda: service.status("replica1")["snapshot_seqno"] > 4000), "snapshot")
+    require(within(LONG, lambda: service.snapshot_seqno("replica1") > 4000), "snapshot")
     backup = site.dir / "backup"
     require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
     copy = shutil.copytree(backup, site.dir / "copy")

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from network import private_network
-from operators import await_archive, kept, loss_after, settle, take_images, warnings
+from operators import await_archive, await_evidence, kept, loss_after, settle, take_images, warnings
 from outages import lose_disks, repeat_until_done
 from rig import LONG, THREE, expect, kedge, known_issue, require, within
 from test_rival_histories import archived_service
@@ -17,6 +17,7 @@ def after_a_clone(site, payments, real_payments=0):
     store.mkdir()
     service = site.service(archive=store)
     service.pay(1500)
+    await_evidence(service, *THREE)
     settle(service)
     await_archive(service)
     repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", site.dir / "first")
@@ -132,6 +133,7 @@ def test_the_archive_is_still_heard_after_a_clone_was_disowned(isolated_site):
     service = after_a_clone(isolated_site, 5)
     disown(service, isolated_site.dir / "store")
     service.pay(1500)
+    await_evidence(service, *THREE)
     settle(service)
     await_archive(service)
     service.kill()

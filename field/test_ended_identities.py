@@ -9,7 +9,15 @@ from http.client import HTTPException
 
 import pytest
 from bank_programs import APPROVALS, recover_approved
-from operators import CLEAN, add_clean_machines, change, directory, killed_recovery, planned
+from operators import (
+    CLEAN,
+    add_clean_machines,
+    change,
+    copy_live_archive,
+    directory,
+    killed_recovery,
+    planned,
+)
 from outages import lose_disks, repeat_until_done, takes_payments
 from rig import LONG, THREE, expect, kedge, known_issue, require, within
 from test_long_branch import header
@@ -171,7 +179,7 @@ def test_a_successor_that_two_operators_have_abandoned_stays_shut(site, recoveri
 def test_lost_replicas_stay_shut_although_the_lost_part_changed_the_directory(site, changed):
     is_approved = changed == "the version"
     service, archive = archived_service(site, **(TWO_OPERATORS if is_approved else {}))
-    before = shutil.copytree(archive, site.dir / "before")
+    before = copy_live_archive(archive, site.dir / "before")
     service.new_key("next")
     new = service.office / "next.pem"
 

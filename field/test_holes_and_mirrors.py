@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from operators import await_archive, kept, settle
+from operators import await_archive, await_evidence, kept, settle
 from outages import lose_disks, replicas
 from rig import LONG, THREE, expect, kedge, require, sealed_ends, within
 from test_mirror_disasters import await_mirror
@@ -27,13 +27,6 @@ def with_archive_away(site, names):
     return service, bring_back
 
 
-def await_cut(service, *names):
-    def is_cut(name):
-        return (service.status(name).get("snapshot_seqno") or 0) > service.seqno - 500
-
-    require(within(LONG, lambda: all(map(is_cut, names))), "no snapshot")
-
-
 def expect_whole_history(service):
     service.recover("--dry-run")
     recovery = service.recover_as_advised()
@@ -50,7 +43,7 @@ def test_a_survivor_that_is_far_behind_does_not_hide_the_backlog(site, also_sent
     service.stop(survivor)
     service.pay(4000)
     await_mirror(service)
-    await_cut(service, "replica1")
+    await_evidence(service, "replica1")
     service.kill(*lost)
     archive, data = bring_back(), service.data("replica1")
     # It is sent its backlog newest first.
@@ -68,7 +61,7 @@ def test_a_mirror_is_read_for_the_backlog_although_three_others_lead_further(sit
     service, bring_back = with_archive_away(site, [*THREE, "mirror1", *others])
     service.stop(*others)
     service.pay(4000)
-    await_cut(service, *THREE)
+    await_evidence(service, *THREE)
     service.start(*others)
     settle(service)
 
@@ -94,7 +87,7 @@ def test_a_segment_that_is_cut_short_in_the_archive_is_as_good_as_missing(site, 
     service, bring_back = with_archive_away(site, [*THREE, "mirror1"])
     service.pay(3000)
     await_mirror(service)
-    await_cut(service, "replica1")
+    await_evidence(service, "replica1")
     service.kill(*THREE)
     archive, data = bring_back(), service.data("replica1")
     ends = sorted(sealed_ends(data))
@@ -143,7 +136,7 @@ def test_a_rotted_segment_that_the_restore_skips_is_taken_from_the_mirror(site, 
     service, bring_back = with_archive_away(site, [*THREE, "mirror1"])
     service.pay(3000)
     await_mirror(service)
-    await_cut(service, "replica1")
+    await_evidence(service, "replica1")
     service.kill(*THREE)
     archive, data = bring_back(), service.data("replica1")
     ends = sorted(sealed_ends(data))

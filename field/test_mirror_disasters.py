@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from operators import await_evidence
 from rig import LONG, THREE, empty, expect, require, sealed_ends, within
 
 
@@ -30,11 +31,7 @@ def without_the_mirror(service, payments):
     service.stop("mirror1")
     before = service.seqno
     service.pay(payments)
-
-    def has_snapshot(name):
-        return (service.status(name).get("snapshot_seqno") or 0) > service.seqno - 1000
-
-    require(within(LONG, lambda: all(map(has_snapshot, THREE))), "no snapshot")
+    await_evidence(service, *THREE)
     service.start("mirror1")
     await_mirror(service)
     await_saved(service, before + 1)
@@ -153,11 +150,7 @@ def test_a_backlog_that_the_archive_lacks_is_taken_from_the_mirror_or_named(site
     service.pay(4000)
     await_mirror(service)
     data = service.data("replica1")
-
-    def is_cut():
-        return (service.status("replica1").get("snapshot_seqno") or 0) > service.seqno - 1000
-
-    require(within(LONG, is_cut), "no snapshot")
+    await_evidence(service, "replica1")
     service.kill(*THREE)
     shutil.rmtree(archive, ignore_errors=True)
     away.rename(archive)

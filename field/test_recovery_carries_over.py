@@ -9,6 +9,7 @@ from operators import (
     CLEAN,
     await_archive,
     code,
+    copy_live_archive,
     copy_office,
     directory,
     kept,
@@ -109,7 +110,7 @@ def test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead(site, way_
     await_archive(service)
     # It stays empty, and so knows nothing against the key. That says nothing for it.
     service.prepare(*CLEAN, "mirror2")
-    older, before = copy_office(service, "older"), shutil.copytree(archive, site.dir / "before")
+    older, before = copy_office(service, "older"), copy_live_archive(archive, site.dir / "before")
     revoked = rotate_operator(service)
     service.pay(300)
     await_mirror(service)

@@ -137,10 +137,7 @@ def test_after_a_restart_the_sites_that_a_payment_needed_are_those_of_the_log(si
     survivors = ("replica5", "spare1", "spare2")
     service = site.service(names=dict(zip((*FIVE[:4], *survivors), places, strict=True)))
     service.pay(1500)
-    require(
-        within(LONG, lambda: all(service.status(it)["snapshot_seqno"] for it in survivors)),
-        "no snapshot",
-    )
+    require(within(LONG, lambda: all(map(service.snapshot_seqno, survivors))), "no snapshot")
     service.operate("policy", "--sites-needed", 2)
     service.pay(1)
     settle(service)

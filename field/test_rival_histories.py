@@ -5,7 +5,16 @@ import shutil
 
 import pytest
 from network import private_network
-from operators import add_clean_machines, await_archive, code, kept, loss_after, settle, take_images
+from operators import (
+    add_clean_machines,
+    await_archive,
+    await_evidence,
+    code,
+    kept,
+    loss_after,
+    settle,
+    take_images,
+)
 from outages import lose_disks, repeat_until_done
 from rig import LONG, THREE, empty, expect, kedge, known_issue, open_segment, within
 
@@ -14,6 +23,7 @@ def archived_service(site, payments):
     (site.dir / "store").mkdir()
     service = site.service(archive=site.dir / "store")
     service.pay(payments)
+    await_evidence(service, *THREE)
     settle(service)
     await_archive(service)
     return service

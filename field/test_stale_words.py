@@ -9,6 +9,7 @@ from operators import (
     CLEAN,
     add_clean_machines,
     await_archive,
+    await_evidence,
     change,
     code,
     copy_office,
@@ -24,7 +25,6 @@ from operators import (
 )
 from outages import begin_recovery, replicas
 from rig import LONG, SAMPLE, THREE, expect, kedge, known_issue, require, sealed_ends, within
-from test_holes_and_mirrors import await_cut
 
 SPARES = ("spare1", "spare2", "spare3")
 
@@ -137,7 +137,8 @@ def test_one_operators_old_plan_seats_no_replica_that_was_removed_since(site, of
 
 
 @pytest.mark.parametrize("flags", [[], ["--hold"]], ids=["restarted", "held"])
-def test_a_copied_operator_file_does_not_bring_its_key_back_once_that_is_revoked(site, flags):
+@pytest.mark.parametrize("back", [2, 3])
+def test_a_copied_operator_file_does_not_bring_its_key_back_once_that_is_revoked(site, back, flags):
     service = site.service(**APPROVALS)
     rotate_operator(service)
     for kind in ("pem", "key"):
@@ -148,10 +149,10 @@ def test_a_copied_operator_file_does_not_bring_its_key_back_once_that_is_revoked
     service.pay(10)
     settle(service)
     service.kill()
-    service.start(*THREE[:2], flags=flags)
-    attested = "--disks-intact", "--onto", ",".join(THREE[:2])
+    service.start(*THREE[:back], flags=flags)
+    attested = ("--disks-intact", "--onto", ",".join(THREE[:2])) if back == 2 else ()
     use_key(service, site.dir / "stolen")
-    refusal = service.recover(*attested)
+    refusal = service.recover_as_advised(*attested)
     expect(code(refusal) == "not_admitted", "a refusal", refusal)
     use_key(service, service.office / "next")
     dry_run, plan = planned(service, *attested)
@@ -209,7 +210,7 @@ def test_a_hole_in_a_backup_is_named_although_it_is_put_on_a_listed_replica(site
     service.pay(3000)
     data = service.data("replica1")
     require(within(LONG, lambda: len(sealed_ends(data)) >= 5), "too few segments")
-    await_cut(service, "replica1")
+    await_evidence(service, "replica1")
     backup = service.back_up(site.dir / "backup")
     min(backup.glob("ledger/*.segment")).unlink()
     service.restore(backup)
@@ -252,7 +253,7 @@ def test_an_approved_run_removes_no_spare_that_its_dry_run_kept(site):
 def test_a_rerun_names_the_hole_that_the_loss_of_the_backups_machine_has_left(site):
     service = site.service(snapshot_every=500)
     service.pay(3000)
-    await_cut(service, "replica1")
+    await_evidence(service, "replica1")
     backup = service.back_up(site.dir / "backup")
     service.kill()
     holder, *seated = ("spare6", *CLEAN)

@@ -22,7 +22,7 @@ def back_up(service, folder):
 def test_a_copy_that_lacks_older_segments_fails_the_drill(site):
     service = site.service(names=ONE, snapshot_every=250)
     service.pay(5000)
-    require(within(LONG, lambda: service.status("replica1")["snapshot_seqno"] > 4000), "snapshot")
+    require(within(LONG, lambda: service.snapshot_seqno("replica1") > 4000), "snapshot")
     backup = back_up(service, site.dir / "backup")
     require(service.offline("rehearse", backup).ok, "the whole backup fails")
     sorted(backup.glob("ledger/*"))[1].unlink()
