@@ -166,6 +166,30 @@ def test_a_halt_at_attested_disks_says_that_a_payment_is_gone(site, caller, word
         bank.account("B")
 
 
+@pytest.mark.parametrize("is_rolled_back", [False, True], ids=["control", "rolled back"])
+def test_a_halt_at_a_loss_says_that_an_earlier_payment_is_gone(site, is_rolled_back):
+    service = site.service()
+    service.stop()
+    shutil.copytree(service.office / "nodes", site.dir / "images")
+    service.start()
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    require(all(desk.pay(by) == "settled" for by, desk in desks.items()), "no payment")
+    if is_rolled_back:
+        service.stop()
+        shutil.rmtree(service.office / "nodes")
+        shutil.copytree(site.dir / "images", service.office / "nodes")
+        service.start()
+    service.pay(100)
+    service.pay(1, "shows that those were committed")
+    go_back_to(service, image_of(service, site.dir / "backup"))
+    with desks["python"].client() as bank, pytest.raises(Halted) as halt:
+        bank.account("B")
+    for text in (str(desks["command"].run("accounts").json), str(halt.value)):
+        assert "loss_accepted" in text
+        assert "has not shown" not in text
+        assert ("does not hold seqno" in text) == is_rolled_back, text
+
+
 def test_a_halt_dates_the_loss_before_a_deposed_leaders_tail(site):
     """The recovery keeps that tail, so it ends far beyond the payment that the bank lost."""
     service = site.service(names=FIVE)

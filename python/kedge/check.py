@@ -278,7 +278,7 @@ class Check:
                 own = follower.anchor_in(lineage.json())
                 halted.claimed = halted.claimed or (own.fingerprint if own else None)
                 is_later = bool(own and held.identity.is_before(identity_in(own.pem)))
-                if own and halted.code in ("disks_attested", "succession_invalid"):
+                if own and _may_hide_loss(halted, held):
                     self._say_what_it_lacks(halted, own, held)
         # A replica that lags may lack the newest roster.
         may_lag = is_vouched and halted.code == "succession_invalid"
@@ -300,7 +300,8 @@ class Check:
         except Halted as lacks:
             if lacks.code == "history_diverged":
                 doubt = lacks.message
-        halted.message += f"; and {doubt}"
+        if doubt not in halted.message:
+            halted.message += f"; and {doubt}"
 
     def _advised(self, halted: Halted) -> Halted:
         claimed, files = halted.claimed, self._trust.folder.files
@@ -324,6 +325,13 @@ class Check:
     @property
     def _file(self) -> str:
         return str(self._trust.folder.files.certificate)
+
+
+def _may_hide_loss(halted: Halted, held: Held) -> bool:
+    """A recovery that admits a later loss does not list what a rollback took before that."""
+    if halted.code == "loss_accepted" and halted.loss:
+        return all(seqno <= halted.loss["after"] for seqno, _ in held.checkpoints)
+    return halted.code in ("disks_attested", "succession_invalid")
 
 
 def _anchor(identity: Identity) -> "Anchor":

@@ -355,10 +355,17 @@ impl<'a> Asked<'a> {
                 .map(|(claimed, _)| claimed),
             known => known,
         };
-        // A recovery that admits no loss lists none, and accepting it gives up the checkpoint.
-        let why = match (&halt, &claimed) {
-            (Halt::DisksAttested { .. } | Halt::SuccessionInvalid(_), Some(claimed)) => {
+        // A recovery that admits no loss lists none, and accepting it gives up the checkpoint. Nor
+        // does one that admits a later loss list what a rollback took before that.
+        let may_hide_loss = match halt {
+            Halt::DisksAttested { .. } | Halt::SuccessionInvalid(_) => true,
+            Halt::LossAccepted { after, .. } => held.checkpoints.iter().all(|it| it.seqno <= after),
+            _ => false,
+        };
+        let why = match &claimed {
+            Some(claimed) if may_hide_loss => {
                 let lacks = self.lacks(claimed, held).await;
+                let lacks = lacks.filter(|lacks| why.as_ref() != Some(lacks));
                 why.into_iter()
                     .chain(lacks)
                     .reduce(|why, lacks| format!("{why}; and {lacks}"))
