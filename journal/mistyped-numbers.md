@@ -33,4 +33,4 @@ A model attacked it.
 | it showed | what was done |
 | --- | --- |
 | A bank with all 4,096 channels took an earlier epoch's lane after a loss, and a lost payment's number reported a new one | it takes one only if no recovery may have lost anything, and otherwise refuses (`test_a_bank_with_all_its_channels_uses_an_old_lane_only_if_nothing_was_lost`) |
-| A payment with `--channel`, repeated with a short number that `pay` had not printed, is made again | left. That command is how a program makes a new, equal payment there. A search before each would refuse those, and stop them beside a silent archive |
+| A payment with `--channel`, repeated with a short number that `pay` had not printed, is made again | [refused](listed-sequences.md) if the ledger lists an equal payment under that number, on a lane |

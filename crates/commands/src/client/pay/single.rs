@@ -88,10 +88,22 @@ impl Single<'_> {
             },
         };
         results.request = Some((place.channel.clone(), number));
-        if named.is_none() && !place.is_ticket() {
-            self.check_is_not_a_lanes(number).await?;
+        if !place.is_ticket() {
+            let last = self.client.sequence(&place.channel).await?;
+            // The number is used up, since an earlier run's request may still be on its way.
+            if last < number
+                && let Some(refusal) = self.refuse_a_lanes(number).await?
+                && (last + 1 < number || desk::void(self.client, &place.channel, number).await?)
+            {
+                bail!(refusal);
+            }
         }
         if !self.send(&place, false, results).await? {
+            if !place.is_ticket()
+                && let Some(refusal) = self.refuse_a_lanes(number).await?
+            {
+                bail!(refusal);
+            }
             let message = format!(
                 "the ledger has no such payment as request {number} on the channel {}, and that \
                  number cannot be taken now. If they are the last that were printed for this \
@@ -104,29 +116,28 @@ impl Single<'_> {
     }
 
     /// `kedge transactions` lists a payment under its number on its lane, which is not its ticket.
-    async fn check_is_not_a_lanes(&self, sequence: u64) -> anyhow::Result<()> {
+    /// Whoever repeats it with that number would pay again, on another channel.
+    async fn refuse_a_lanes(&self, sequence: u64) -> anyhow::Result<Option<Refusal>> {
         let channels = self.client.channels().await?;
         let mut reached = channels.iter().filter(|it| it.sequence >= sequence);
-        if reached.clone().any(|it| it.channel == DEFAULT_CHANNEL)
-            || reached.all(|it| Ticket::of(&it.channel, sequence).is_none())
-        {
-            return Ok(());
+        if reached.all(|it| Ticket::of(&it.channel, sequence).is_none()) {
+            return Ok(None);
         }
         let ticket = |sent: &RecordedPayment| Ticket::of(&sent.channel, sent.sequence);
         let is_it = |sent: &RecordedPayment| sent.sequence == sequence && ticket(sent).is_some();
         let lately = search::end(self.client).await?.lately;
         let Some((sent, result)) = self.find(lately, is_it).await? else {
-            return Ok(());
+            return Ok(None);
         };
         let message = format!(
             "an equal payment is request {sequence} on the channel {}, as seqno {}, so nothing was \
-             paid now. If you mean that one, give --sequence {}. If kedge 0.3.0 printed the number, \
-             add --channel {DEFAULT_CHANNEL}",
+             paid now. If you mean that one, give --sequence {}. Only if this is another payment, \
+             leave out --sequence, or give the next number of your channel",
             sent.channel,
             result.seqno,
             ticket(&sent).map_or(0, |ticket| ticket.number),
         );
-        bail!(Refusal::new(Code::AlreadySent, message))
+        Ok(Some(Refusal::new(Code::AlreadySent, message)))
     }
 
     /// False if the payment is not at that place, and cannot come to be.

@@ -53,14 +53,10 @@ fn a_new_bank_joins_pays_and_proves_it_from_the_command_line() {
         service.command("balance --as bank01 007").refused().code,
         "not_found"
     );
-    assert_eq!(
-        service
-            .command("transactions --as Été")
-            .text()
-            .lines()
-            .count(),
-        4
-    );
+    let listed = service.command("transactions --as Été").text();
+    let (notes, others): (Vec<_>, Vec<_>) =
+        (listed.lines()).partition(|line| line.contains("uses up a number on command-line"));
+    assert_eq!((notes.len(), others.len()), (1, 4));
 
     // A bank has only its own three files and a URL.
     let seqno = &paid["results"][0]["seqno"];

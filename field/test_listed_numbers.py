@@ -1,0 +1,33 @@
+"""A single payment is repeated with the sequence that the ledger lists, not the one printed."""
+
+import pytest
+from desk import ONE, advice, code, expect_paid, ledger
+from rig import expect, release, require
+
+
+@pytest.mark.parametrize("channel", [None, "desk", "command-line", "used"])
+def test_a_listed_sequence_pays_nothing_on_any_channel(service, desk, channel):
+    words = (*ONE, "--channel", channel) if channel else ONE
+    other = (*ONE, "--reference", "other", "--channel", "used", "--sequence", 1)
+    require(desk.pay(*other).ok and (first := desk.pay(*words)).ok, "the payments")
+    listed = ledger(service)[-1]
+    for _ in range(2):
+        done = desk.pay(*words, "--sequence", listed["sequence"])
+        expect_paid(service, 2)
+        expect(code(done) == "already_sent", "a refusal that names the payment", done)
+    expect(desk.pay(*words, *advice(done.text)).json == first.json, "the advice to report it", done)
+    whole = desk.pay(*ONE, "--channel", listed["channel"], "--sequence", listed["sequence"])
+    expect(whole.json["results"] == first.json["results"], "its own channel to report it", whole)
+
+
+def test_another_payment_with_that_number_can_be_made_once(service, desk):
+    words = (*ONE, "--channel", "desk")
+    require(desk.pay(*words).ok, "an equal payment, as a lane's first")
+    with release("0.3.0"):
+        trap = desk.trapped(*words)
+    done = desk.pay(*words, *advice(trap.run.err.read_text()))
+    expect(code(done) == "already_sent", "a refusal", done)
+    expect(desk.pay(*words, "--sequence", 2).ok, "the advice to work", done)
+    trap.open()
+    expect(not trap.run.outcome().ok, "the request that was held to be refused", "a payment")
+    expect_paid(service, 2)
