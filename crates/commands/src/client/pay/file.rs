@@ -5,13 +5,12 @@ use std::time::Duration;
 use anyhow::bail;
 use kedge_client::wire::{MAX_BODY_BYTES, MAX_ITEMS, PaymentResult};
 use kedge_client::{Client, Error, Payment};
-use kedge_history::FILE_CHANNELS;
 use kedge_trust::{Code, Seqno};
 use serde_json::json;
 
 use super::desk::{self, Desk};
 use super::label::Labels;
-use super::plan::{Asked, Channel, FORMER, Holds, Plan, SHARED, Step, plan, runs};
+use super::plan::{Asked, Channel, FORMER, Holds, Plan, SHARED, Step, plan, runs, settled_since};
 use super::record::Reader;
 use super::respelled;
 use super::results::Results;
@@ -22,7 +21,6 @@ use crate::output::{Output, Refusal};
 const SHARED_CHANNEL: &str = "file-shared";
 /// Room in a request for all but its payments.
 const ENVELOPE_BYTES: usize = 1024;
-const LINES_NAMED: usize = 10;
 const SLOW_SEARCH: Duration = Duration::from_secs(5);
 
 pub async fn pay(
@@ -104,12 +102,13 @@ impl Sender<'_> {
                 asked.sequence = is_begun.then_some(*number);
             }
             let Plan { run, step } = plan(parts, record, asked);
-            let rows = run.requests.iter().flat_map(|request| &request.rows);
-            let (answers, sent) = (Vec::from_iter(rows.map(|it| it.1)), run.requests.len());
+            let (answers, sent) = (Vec::from_iter(run.results().copied()), run.requests.len());
             if results.answers.is_empty() && sent < parts.len() {
                 results.sent_before = answers.len();
             }
             (results.answers, results.in_doubt) = (answers, false);
+            results.settled_since = settled_since(parts, record, &run);
+            results.lately = record.since;
             results.request = run.requests.first().map(|first| {
                 let name = record.channels[first.channel].name.clone();
                 (name, run.number.unwrap_or(first.sequence))
@@ -126,7 +125,11 @@ impl Sender<'_> {
                     desk::void(self.client, &former.name, former.last + 1).await?;
                     continue;
                 }
-                refused => bail!(refusal(refused, asked, results, self.labels.new_run())),
+                refused => {
+                    let (is_own, new_run) =
+                        (record.is_surely_of(parts, &run), self.labels.new_run());
+                    bail!(refusal(refused, asked, results, is_own, new_run))
+                }
             };
             if sent < parts.len() && !may_try {
                 bail!(crowded_out(&channel.name, results));
@@ -212,24 +215,34 @@ fn crowded_out(channel: &str, results: &Results<'_>) -> Refusal {
     Refusal::new(Code::SequenceConflict, message)
 }
 
-fn refusal(step: Step, asked: Asked, results: &Results<'_>, new_run: u64) -> Refusal {
+/// Unless `is_own`, the run in question may be another file's.
+fn refusal(step: Step, asked: Asked, results: &Results<'_>, is_own: bool, new_run: u64) -> Refusal {
     let (channel, first) = results.request.clone().unwrap_or_default();
+    let when = results.answers.first().and_then(|it| it.time);
+    let when = when.map_or(String::new(), |time| format!(" at {time}"));
+    let since = match results.settled_since.len() {
+        0 => String::new(),
+        count => format!(
+            "{count} of the file's rows equal other payments that have settled since ({}). ",
+            results.name(&results.settled_since)
+        ),
+    };
     let message = match step {
         Step::Sent => format!(
-            "these payments were sent before, on the channel {channel}, so nothing was paid now. \
-             --sequence {first} shows what became of them. Only if they are due once more, give \
-             --again and no number"
+            "these payments were sent before, on the channel {channel}{when}, so nothing was paid \
+             now. --sequence {first} shows what became of them. {since}Only if all are due once \
+             more, give --again and no number"
         ),
         Step::RejectedSince => "these payments were paid as a file before, so nothing was paid now. \
             When they were last sent, all were rejected. If those are still due, give --again and no \
             number"
             .into(),
         Step::Unfinished => format!(
-            "the first {} of these payments were sent by a run that has not finished, so nothing was \
-             paid now. {}--sequence {first} {}sends the rest. Only if all are due once more, give \
-             --again with the number {new_run}",
+            "the first {} of these payments were sent{when} by a run that has not finished, so \
+             nothing was paid now. {}--sequence {first} {}sends the rest. {since}Only if all are due \
+             once more, give --again with the number {new_run}",
             results.answers.len(),
-            match channel == SHARED_CHANNEL || (asked.again && channel.starts_with(FILE_CHANNELS)) {
+            match is_own {
                 true => "",
                 false => "It may be another file's, which began alike. If it is this one's, ",
             },
@@ -238,7 +251,7 @@ fn refusal(step: Step, asked: Asked, results: &Results<'_>, new_run: u64) -> Ref
                 _ => "without --again ",
             },
         ),
-        Step::Settled(rows) => settled(&rows, asked, results),
+        Step::Settled(rows) => settled(&rows, asked, results, is_own),
         Step::Unread(seqnos) => {
             let message = format!(
                 "the service cannot read the seqnos from {} to {}, which may hold some of these \
@@ -261,12 +274,8 @@ fn refusal(step: Step, asked: Asked, results: &Results<'_>, new_run: u64) -> Ref
     Refusal::new(Code::AlreadySent, message)
 }
 
-fn settled(rows: &[(usize, Seqno)], asked: Asked, results: &Results<'_>) -> String {
+fn settled(rows: &[(usize, Seqno)], asked: Asked, results: &Results<'_>, is_own: bool) -> String {
     let lines = results.lines.unwrap_or_default();
-    let named = rows.iter().take(LINES_NAMED);
-    let mut named =
-        Vec::from_iter(named.map(|(at, seqno)| format!("line {} as seqno {seqno}", lines[*at])));
-    named.extend((rows.len() > LINES_NAMED).then(|| "and more".into()));
     let sent = results.answers.len();
     let advice = match &results.request {
         None => {
@@ -278,19 +287,25 @@ fn settled(rows: &[(usize, Seqno)], asked: Asked, results: &Results<'_>) -> Stri
         Some((_, first)) => format!(
             "none after the first {sent} was sent. {}Copy the rows from line {} on to a file of their \
              own, and pay that: without those that are named, or with --again if they are due once \
-             more",
+             more{}",
             match asked.has_number() {
                 true => String::new(),
                 false => format!("If this is a run of --again, --sequence {first} may finish it. "),
             },
             lines[sent],
+            match is_own {
+                true => "",
+                false =>
+                    ". What was sent may be another file's, which began alike. If so, copy this \
+                    one's first rows too",
+            },
         ),
     };
     format!(
         "{} of these {} payments equal ones that have settled already ({}), so {advice}",
         rows.len(),
         lines.len(),
-        named.join(", "),
+        results.name(rows),
     )
 }
 

@@ -5,7 +5,8 @@
 //! - A row is skipped only if the ledger has its whole request, in its place in a *run*: the file's
 //!   requests, in order, on one channel. Unless one request is the whole of a file that is paid for
 //!   the first time, each follows a [label](super::label) that names its run.
-//! - Any other row that equals a settled payment refuses the file. So does being unable to tell.
+//! - Any other row that equals a settled payment refuses the file, if that is of the last five days
+//!   or came after the run in question began. So does being unable to tell.
 //! - The next request takes the number after the last that was read on the [`SHARED`] channel.
 //!
 //! Without the last: two desks each find nothing of a file and its sorted copy, and both pay. Now
@@ -26,6 +27,8 @@ pub const FORMER: usize = 1;
 
 /// Equal rows have one value.
 pub type Value = usize;
+/// Rows by their places in the file, in order, each with a settled payment that it equals.
+pub type Equals = Vec<(usize, Seqno)>;
 
 /// What the ledger holds of a file's rows.
 #[derive(Default)]
@@ -42,6 +45,8 @@ pub struct Record {
     pub elsewhere: HashMap<Value, PaymentResult>,
     /// Five days before the ledger's time.
     pub since: Time,
+    /// Where the shared channel reached the number before the one that was given, if that is known.
+    pub number_free_at: Option<Seqno>,
 }
 
 #[derive(Clone)]
@@ -114,8 +119,8 @@ pub enum Step {
     RejectedSince,
     /// The run was cut short, and may not be the one that this command means.
     Unfinished,
-    /// These rows, by their places in the file, equal those settled payments.
-    Settled(Vec<(usize, Seqno)>),
+    /// These rows may have been paid.
+    Settled(Equals),
     /// Those transactions cannot be read, and may hold some of the rows.
     Unread(RangeInclusive<Seqno>),
 }
@@ -145,35 +150,40 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     let (mut runs, number) = (runs(parts, record), asked.run);
     let is_next = |channel: usize| asked.sequence == Some(record.channels[channel].last + 1);
     let is_finished = |run: &Run| run.requests.len() == parts.len();
-    let go_on = |run: Run<'a>, repeated: &[&Request]| {
-        let (sent, first) = (&run.requests, run.requests[0]);
-        let step = settled(parts, sent.len(), record, |request, result| match request {
+    let is_own = |run: &Run| record.is_surely_of(parts, run);
+    let go_on = |run: Run<'a>, repeated: &[Run], rivals: &[Run]| {
+        let first = run.requests[0];
+        let counts = |request: Option<&Request>, result: &PaymentResult| match request {
             _ if asked.again && asked.is_under_way => false,
-            Some(request) if sent.iter().chain(repeated).any(|own| own.is(request)) => false,
-            Some(request) if asked.again => {
-                let label = record.label_of(parts, request);
+            Some(request) if rivals.iter().any(|it| it.has(request)) => true,
+            Some(request) if repeated.iter().chain([&run]).any(|it| it.has(request)) => false,
+            _ if asked.again => {
+                let label = request.and_then(|it| record.label_of(parts, it));
                 result.seqno > first.seqno() && label.is_none_or(|it| it.part.is_none())
             }
-            None if asked.again => false,
             _ => result.seqno > first.seqno() || record.is_recent(result),
-        });
+        };
         let send = (run.number).map_or(Step::Send(first.channel), |_| Step::SendLabelled);
-        let step = step.unwrap_or(send);
+        let step = send.unless(settled(parts, run.requests.len(), record, counts));
         Plan { run, step }
     };
 
+    let has_number = |run: &Run| match run.number {
+        Some(own) => number == Some(own),
+        None if asked.is_former && run.requests[0].channel == SHARED => false,
+        None => (run.requests.iter()).any(|it| Some(it.sequence) == asked.sequence),
+    };
+    // Each channel has a request of that number. Last month's results would be given for today's.
     let numbered = (0..runs.len())
-        .filter(|&at| match runs[at].number {
-            Some(own) => number == Some(own),
-            None if asked.is_former && runs[at].requests[0].channel == SHARED => false,
-            None => (runs[at].requests.iter()).any(|it| Some(it.sequence) == asked.sequence),
-        })
-        .min_by_key(|&at| runs[at].requests[0].channel);
+        .filter(|&at| has_number(&runs[at]))
+        .max_by_key(|&at| (record.holds(&runs[at]) != Holds::OneAlike, at));
     if let Some(at) = numbered {
+        let run = runs.remove(at);
+        // If the number was meant for another run, this one's rest has been paid.
+        let (rivals, mut repeated): (Vec<_>, Vec<_>) = runs.into_iter().partition(has_number);
         // Only `--again` can have begun a run after a finished one.
-        let earlier = runs[..at].iter().filter(|run| is_finished(run));
-        let repeated = Vec::from_iter(earlier.flat_map(|run| &run.requests).copied());
-        return go_on(runs.swap_remove(at), &repeated);
+        repeated.retain(|it| is_finished(it) && it.seqno() < run.seqno());
+        return go_on(run, &repeated, &rivals);
     }
 
     let anew = |step| Plan {
@@ -195,47 +205,106 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     }
 
     let is_paid = |run: &Run| is_finished(run) && run.requests.iter().any(|it| it.moved_money());
-    // 0.3.0 had a run of `--again` repeated with `--sequence` alone.
-    let is_former_repeat = is_next(FORMER)
-        && (runs.last()).is_some_and(|run| is_paid(run) && run.requests[0].channel == FORMER);
-    if !is_former_repeat && let Some(at) = runs.iter().rposition(is_paid) {
+    if let Some(at) = runs.iter().rposition(is_paid) {
+        // 0.3.0 had a run of `--again` repeated with `--sequence` alone.
+        if is_next(FORMER) && at + 1 == runs.len() && runs[at].requests[0].channel == FORMER {
+            // A desk prints this number for the shared channel, and is killed. Another pays the file
+            // with 0.3.0. The first one's rerun would be taken for a repeat, and pay it again.
+            let may_be_shared = !asked.is_former
+                && parts.len() == 1
+                && asked.sequence <= Some(record.channels[SHARED].last)
+                && record.number_free_at < runs.iter().find(|it| is_paid(it)).map(Run::seqno);
+            let is_due = !may_be_shared && settled_since(parts, record, &runs[at]).is_empty();
+            return anew(match is_due && !is_next(SHARED) {
+                true => Step::Send(FORMER),
+                false => Step::VoidFormer,
+            });
+        }
+        let mut later = runs.split_off(at + 1);
+        later.retain(is_own);
         // Last month's results would hide that this month's run of `--again` was cut short.
-        let is_open = |run: &mut Run| {
-            let holds = record.channels[run.requests[0].channel].holds;
-            !is_finished(run) && (run.number.is_some() || holds == Holds::ThisFile)
+        return match later.pop_if(|run| !is_finished(run)) {
+            Some(run) => Plan {
+                run,
+                step: Step::Unfinished,
+            },
+            None => refuse_paid(
+                parts,
+                record,
+                runs.remove(at),
+                later.iter().any(is_finished),
+            ),
         };
-        let (run, step) = match runs.pop_if(is_open) {
-            Some(run) => (run, Step::Unfinished),
-            // This week's wages are rejected, and last week's results would call them settled.
-            None if settled(parts, 0, record, |_, _| true).is_none() => {
-                (Run::default(), Step::RejectedSince)
-            }
-            None => (runs.swap_remove(at), Step::Sent),
-        };
-        return Plan { run, step };
     }
-    if let Some(run) = runs.pop().filter(|run| !is_finished(run)) {
-        let first = run.requests[0];
-        // Last week's equal file is another. So may be one that 0.3.0 sent on a named channel.
-        let is_this_one = record.channels[first.channel].holds == Holds::ThisFile
-            || (run.number.is_some() && record.is_recent(&first.rows[0].1));
-        let mut plan = go_on(run, &[]);
+    if let Some(run) = runs.pop_if(|run| !is_finished(run)) {
+        // Last week's equal file is another.
+        let is_this_one = is_own(&run) && record.is_recent(&run.requests[0].rows[0].1);
+        let mut plan = go_on(run, &[], &[]);
         if !is_this_one && !matches!(plan.step, Step::Settled(_)) {
             plan.step = Step::Unfinished;
         }
         return plan;
     }
 
-    let is_recent = |_: Option<&Request>, result: &PaymentResult| record.is_recent(result);
-    let refusal = settled(parts, 0, record, is_recent).filter(|_| !is_former_repeat);
+    // A file is rejected, and its rows are paid one by one. A week later it would pay them again.
+    let counts = |_: Option<&Request>, result: &PaymentResult| {
+        record.is_recent(result) || runs.last().is_some_and(|run| result.seqno > run.seqno())
+    };
     let follows_label = record.labels.contains_key(&record.channels[SHARED].last);
-    anew(refusal.unwrap_or(match is_next(FORMER) {
+    let send = match is_next(FORMER) {
         false if parts.len() > 1 || follows_label => Step::SendLabelled,
         false => Step::Send(SHARED),
-        true if !is_next(SHARED) && record.channels[FORMER].last > 0 => Step::Send(FORMER),
-        // Either release may have printed this number, each for its own channel.
+        // Either release may have printed this number, each for its own channel. A file that went
+        // on the former would pass for 0.3.0's, and the next number there would pay it again.
         true => Step::VoidFormer,
-    }))
+    };
+    anew(send.unless(settled(parts, 0, record, counts)))
+}
+
+/// The refusal of a file that `run` was the last to pay. `is_rejected` if a later one paid nothing.
+///
+/// This week's wages are rejected, and last week's results would call them settled. So those are
+/// not given once all that the run paid has been sent again, and some of it is still due.
+fn refuse_paid<'a>(
+    parts: &[Vec<Value>],
+    record: &Record,
+    run: Run<'a>,
+    is_rejected: bool,
+) -> Plan<'a> {
+    let is_later = |request: Option<&Request>, result: &PaymentResult| {
+        result.seqno > run.seqno() && !request.is_some_and(|it| run.has(it))
+    };
+    let later = settled(parts, 0, record, is_later);
+    let is_due_again = |(place, result): (usize, &PaymentResult)| {
+        result.status == PaymentStatus::Settled
+            && later.binary_search_by_key(&place, |it| it.0).is_err()
+    };
+    let is_stale = is_rejected
+        || (later == settled(parts, 0, record, |_, _| true)
+            && run.results().enumerate().any(is_due_again));
+    let (run, step) = match is_stale {
+        true => (Run::default(), Step::RejectedSince.unless(later)),
+        false => (run, Step::Sent),
+    };
+    Plan { run, step }
+}
+
+/// The rows that equal a payment which settled after `run` began, and is not that run's.
+pub fn settled_since(parts: &[Vec<Value>], record: &Record, run: &Run) -> Equals {
+    let Some(first) = run.requests.first() else {
+        return Vec::new();
+    };
+    let others = record.requests.iter().filter(|it| !run.has(it));
+    let others = others.flat_map(|it| &it.rows).map(|it| (&it.0, &it.1));
+    let mut last = HashMap::<Value, Seqno>::new();
+    for (value, result) in others.chain(&record.elsewhere) {
+        if result.status == PaymentStatus::Settled && result.seqno > first.seqno() {
+            let last = last.entry(*value).or_default();
+            *last = result.seqno.max(*last);
+        }
+    }
+    let rows = parts.iter().flatten().enumerate();
+    Vec::from_iter(rows.filter_map(|(place, value)| Some((place, *last.get(value)?))))
 }
 
 /// Oldest first. Other files' requests may lie between those of a run.
@@ -268,13 +337,13 @@ pub fn runs<'a>(parts: &[Vec<Value>], record: &'a Record) -> Vec<Run<'a>> {
     runs
 }
 
-/// The refusal, if a row after the first `sent` parts equals a settled payment that `counts`.
+/// The rows after the first `sent` parts that equal a settled payment that `counts`.
 fn settled(
     parts: &[Vec<Value>],
     sent: usize,
     record: &Record,
     counts: impl Fn(Option<&Request>, &PaymentResult) -> bool,
-) -> Option<Step> {
+) -> Equals {
     #[derive(Default)]
     struct Past {
         settled: Option<Seqno>,
@@ -315,13 +384,35 @@ fn settled(
     }
     let rows = parts.iter().flatten().enumerate();
     let rest = rows.skip(parts[..sent].iter().map(Vec::len).sum());
-    let found = Vec::from_iter(rest.filter_map(|(place, value)| {
+    Vec::from_iter(rest.filter_map(|(place, value)| {
         let (past, left) = (past.get(value)?, copies.get_mut(value)?);
         // Those that are named get taken out of the file, so as many as are due must stay.
         *left = left.checked_sub(1).filter(|left| *left >= past.due)?;
         Some((place, past.settled?))
-    }));
-    (!found.is_empty()).then_some(Step::Settled(found))
+    }))
+}
+
+impl Step {
+    fn unless(self, settled: Equals) -> Self {
+        match settled.is_empty() {
+            true => self,
+            false => Self::Settled(settled),
+        }
+    }
+}
+
+impl Run<'_> {
+    pub fn results(&self) -> impl Iterator<Item = &PaymentResult> {
+        (self.requests.iter().flat_map(|it| &it.rows)).map(|(_, result)| result)
+    }
+
+    fn seqno(&self) -> Seqno {
+        self.requests[0].seqno()
+    }
+
+    fn has(&self, request: &Request) -> bool {
+        (self.requests.iter()).any(|own| own.seqno() == request.seqno())
+    }
 }
 
 impl Channel {
@@ -351,6 +442,17 @@ impl Asked {
 }
 
 impl Record {
+    /// False for a beginning that 0.3.0 sent, and that may be another file's.
+    pub fn is_surely_of(&self, parts: &[Vec<Value>], run: &Run) -> bool {
+        [0, parts.len()].contains(&run.requests.len())
+            || run.number.is_some()
+            || self.holds(run) == Holds::ThisFile
+    }
+
+    fn holds(&self, run: &Run) -> Holds {
+        self.channels[run.requests[0].channel].holds
+    }
+
     fn label_of(&self, parts: &[Vec<Value>], request: &Request) -> Option<Label> {
         let (label, _) = self.labels.get(&(request.sequence - 1))?;
         (request.channel == SHARED && request.equals(&parts[label.rows])).then_some(*label)
@@ -377,10 +479,6 @@ impl Request {
 
     pub fn seqno(&self) -> Seqno {
         self.rows[0].1.seqno
-    }
-
-    fn is(&self, other: &Self) -> bool {
-        self.seqno() == other.seqno()
     }
 
     fn moved_money(&self) -> bool {

@@ -8,7 +8,7 @@ use kedge_client::{Client, Error, Payment};
 use kedge_trust::{Code, Seqno, Time};
 
 use super::label::{self, Labels};
-use super::plan::{self, Asked, Channel, Record, Request, SHARED, Step, Value};
+use super::plan::{self, Asked, Channel, FORMER, Record, Request, SHARED, Step, Value};
 use super::respelled;
 use super::search::{self, Span, compared};
 
@@ -75,7 +75,9 @@ impl<'a> Reader<'a> {
         if !asked.again {
             self.take_in(&Span::Since(end.lately), asked).await?;
             let step = plan::plan(&self.parts, &self.record, asked).step;
-            if !asked.has_number() && matches!(step, Step::Sent | Step::Settled(_)) {
+            // A row that settled this week does not end the search. The clerk would be told to take
+            // it out, and would pay the rest of last month's file again.
+            if !asked.has_number() && step == Step::Sent {
                 return Ok(());
             }
             if end.can_search {
@@ -89,6 +91,21 @@ impl<'a> Reader<'a> {
             && (asked.again || begun < end.lately)
         {
             self.take_in(&Span::Since(begun), asked).await?;
+        }
+        Ok(self.note_number(asked).await?)
+    }
+
+    /// Dates a number that either release may have printed.
+    async fn note_number(&mut self, asked: Asked) -> Result<(), Error> {
+        let record = &mut self.record;
+        let (shared, last) = (&record.channels[SHARED], record.channels[FORMER].last);
+        if asked.sequence == Some(last + 1)
+            && (1..shared.last).contains(&last)
+            && let Some(oldest) = record.requests.first()
+        {
+            let span = Span::Since(oldest.rows[0].1.time.unwrap_or(Time::UNSET));
+            let rows = search::request(self.client, (&shared.name, last), &span, true).await?;
+            record.number_free_at = rows.into_keys().next();
         }
         Ok(())
     }

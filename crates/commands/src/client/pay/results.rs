@@ -1,5 +1,6 @@
 //! What became of each row, what to do next, and the file of the rows that were rejected.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -7,13 +8,16 @@ use anyhow::{Context, bail, ensure};
 use kedge_client::wire::files::{self, Readers};
 use kedge_client::wire::{PaymentResult, PaymentStatus};
 use kedge_client::{Error, Payment};
-use kedge_trust::Code;
+use kedge_trust::{Code, Seqno, Time};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::plan::Equals;
 use crate::client::rows::payments_file;
 use crate::client::table::{layout, word};
 use crate::output::{Output, Refusal};
+
+const SEQNOS_NAMED: usize = 10;
 
 #[derive(Default)]
 pub(super) struct Results<'a> {
@@ -28,6 +32,10 @@ pub(super) struct Results<'a> {
     pub(super) sent_before: usize,
     /// Whether this run or an earlier one may have applied more than those.
     pub(super) in_doubt: bool,
+    /// The rows that equal other payments, which settled after their run began.
+    pub(super) settled_since: Equals,
+    /// A new file is compared with the payments from this time on.
+    pub(super) lately: Time,
 }
 
 #[derive(Serialize)]
@@ -156,6 +164,49 @@ impl Results<'_> {
         Ok(Refusal::new(code, format!("{cause}. {advice}")))
     }
 
+    /// Names every line. One that is left out stays in the file, and after five days nothing refuses it.
+    pub(super) fn name(&self, rows: &[(usize, Seqno)]) -> String {
+        let line = |row: &(usize, Seqno)| self.lines.unwrap_or_default()[row.0];
+        let (first, rest) = rows.split_at(rows.len().min(SEQNOS_NAMED));
+        let first = (first.iter()).map(|row| format!("line {} as seqno {}", line(row), row.1));
+        let spans = rest.chunk_by(|one, next| one.0 + 1 == next.0);
+        let rest = spans.map(|span| match span {
+            [from, .., to] => format!("lines {} to {}", line(from), line(to)),
+            _ => format!("line {}", line(&span[0])),
+        });
+        let named = Vec::from_iter(first.chain(rest)).join(", ");
+        match BTreeSet::from_iter(rows.iter().map(|row| row.1)).len() == rows.len() {
+            true => named,
+            false => format!(
+                "{named}; some of these rows equal each other, and fewer may have settled, so count \
+                 those with `kedge transactions`"
+            ),
+        }
+    }
+
+    /// Why the rejected rows may be due no longer.
+    ///
+    /// A row is rejected, and paid some other way. A week later its file comes back, the row is saved
+    /// "to correct and pay", and is paid again. Yet an equal payment may be another week's, so only
+    /// the bank can tell, and every row is saved.
+    fn doubt_of_rejected(&self) -> Option<String> {
+        let is_rejected = |answer: &&PaymentResult| answer.status == PaymentStatus::Rejected;
+        let paid = self.settled_since.iter().copied().filter(|(place, seqno)| {
+            (self.answers.get(*place).filter(is_rejected)).is_some_and(|it| it.seqno < *seqno)
+        });
+        let paid = Vec::from_iter(paid);
+        if !paid.is_empty() {
+            let (count, lines) = (paid.len(), self.name(&paid));
+            return Some(format!(
+                "{count} of those, by their lines in --file, equal payments that have settled since \
+                 ({lines})"
+            ));
+        }
+        let time = self.answers.iter().find(is_rejected)?.time?;
+        (time < self.lately)
+            .then(|| format!("that was at {time}, and they may have been paid since"))
+    }
+
     /// Saves even an empty list, so that the rows of an earlier file are not paid by mistake. Says
     /// what was rejected, if anything was.
     fn save_rejected(&self, path: Option<&Path>) -> Option<String> {
@@ -166,14 +217,17 @@ impl Results<'_> {
             let bytes = payments_file(path, &rejected)?;
             anyhow::Ok(files::replace(path, &bytes, Readers::Owner)?)
         };
-        let saved = match path.filter(|_| !self.answers.is_empty()) {
+        let doubt = self.doubt_of_rejected();
+        let mut saved = match path.filter(|_| !self.answers.is_empty()) {
             None => "--rejected FILE saves them".into(),
             // The payments are made, so their results are shown whatever becomes of the file.
             Some(path) => match save(path) {
+                Ok(()) if doubt.is_some() => format!("they are in {}", path.display()),
                 Ok(()) => format!("they are in {}, to correct and pay", path.display()),
                 Err(why) => format!("they could not be saved in {}: {why}", path.display()),
             },
         };
+        saved.extend(doubt.map(|it| format!(". But {it}. Pay only those that are still due")));
         let (count, of) = (rejected.len(), self.answers.len());
         (count > 0)
             .then(|| format!("{count} of {of} payments were rejected, and moved no money; {saved}"))
