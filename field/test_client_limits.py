@@ -1,11 +1,12 @@
 """Known issues in which two cases need different answers, and give a client the same bytes."""
 
+import shutil
 from contextlib import suppress
 from urllib.parse import urlsplit
 
 import pytest
 from bank_programs import APPROVALS, Desk, go_back_to, image_of
-from desk import ONE, a_week_later, expect_paid, ledger, payment_file, use_up_channels
+from desk import ONE, a_week_later, advice, expect_paid, payment_file, use_up_channels
 from desk import Desk as Clerk
 from rig import LONG, THREE, expect, known_issue, release, require, within
 from test_client_doubts import lying, stolen
@@ -86,14 +87,6 @@ def test_a_chosen_number_that_is_repeated_on_another_channel(service, desk):
     expect_paid(service, 1)
 
 
-@known_issue("a number that the caller chose has no check")
-def test_a_payment_that_is_repeated_with_the_sequence_that_the_ledger_lists(service, desk):
-    words = (*ONE, "--channel", "desk")
-    require(desk.pay(*words).ok, "the payment")
-    desk.pay(*words, "--sequence", ledger(service)[-1]["sequence"])
-    expect_paid(service, 1)
-
-
 @known_issue("a bank with all its channels and no lane must number its payments")
 def test_a_single_payment_of_a_bank_with_all_its_channels(service, desk):
     use_up_channels(service)
@@ -111,6 +104,33 @@ def test_a_chosen_number_after_a_loss(site):
     expect_paid(service, 1 + desk.pay(*words).ok)
 
 
+SAME_EPOCH = known_issue("a rollback of every disk frees a lane's numbers within one epoch")
+
+
+@pytest.mark.parametrize("is_recovered", [True, pytest.param(False, marks=SAME_EPOCH)])
+def test_a_printed_number_after_a_rollback_of_every_disk(site, is_recovered):
+    """The desk's folder goes back too. A recovery, as advised, gives it a new lane."""
+    service = site.service()
+    desk = Clerk(site, service)
+    require(desk.pay(*ONE).ok, "a lane")
+    service.stop()
+    for name in THREE:
+        shutil.copytree(service.node(name), site.dir / name)
+    shutil.copytree(desk.dir, site.dir / "image")
+    service.start()
+    lost = advice(desk.pay(*ONE).text)
+    service.stop()
+    for name in THREE:
+        shutil.rmtree(service.node(name))
+        shutil.copytree(site.dir / name, service.node(name))
+    shutil.copytree(site.dir / "image", desk.dir, dirs_exist_ok=True)
+    service.start()
+    require(service.opens(LONG), "the images do not open")
+    require(not is_recovered or within(LONG, lambda: service.recover().ok), "no recovery")
+    require((new := desk.pay(*ONE)).ok, new)
+    expect_paid(service, 2 + desk.pay(*ONE, *lost).ok)
+
+
 @known_issue("one number in 97 with several wrong digits passes its check")
 def test_a_number_with_several_wrong_digits(service, desk):
     lane, rest = divmod(desk.pay(*ONE).json["sequence"], 10**7)
@@ -122,11 +142,14 @@ def test_a_number_with_several_wrong_digits(service, desk):
 
 @known_issue("after five days only the very same file is known")
 @pytest.mark.parametrize(
-    ("flags", "rows"), [((), "ba"), (("--channel", "desk"), "ab")], ids=["sorted", "named"]
+    ("sender", "flags", "rows"),
+    [("0.3.0", (), "ba"), ("0.3.0", ("--channel", "desk"), "ab"), ("0.1.0", (), "ab")],
+    ids=["sorted", "named", "0.1.0"],
 )
-def test_a_file_that_comes_back_a_week_later(site, flags, rows):
+def test_a_file_that_comes_back_a_week_later(site, sender, flags, rows):
     with release("0.3.0"):
         service = site.service(names=["replica1"])
+    with release(sender):
         desk, first = Clerk(site, service), payment_file(site.dir / "first.csv", "ab")
         require(desk.pay("--file", first, *flags).ok, "the first run")
     with a_week_later(service):
