@@ -26,6 +26,16 @@ def flip(file, place):
     file.write_bytes(content)
 
 
+def copy_as_under_a_budget(service, data):
+    """Pays five segments more, stops, and copies a disk without its first four."""
+    service.pay(5300)
+    require(within(LONG, lambda: service.snapshot_seqno("replica1") > 5000), "none")
+    service.stop()
+    shutil.copytree(service.data("replica1"), data)
+    for segment in sorted(data.glob("ledger/*"))[:4]:
+        segment.unlink()
+
+
 def take_images(service, folder):
     require(service.opens(LONG), "a replica lags")
     service.stop()
@@ -84,12 +94,7 @@ def test_a_replica_that_lacks_the_segment_to_compare_costs_the_backup_nothing(si
     before = {*files(backup / "ledger").values(), newest.read_bytes()}
 
     go_back(service, images, how)
-    service.pay(5300)
-    require(within(LONG, lambda: service.snapshot_seqno("replica1") > 5000), "none")
-    service.stop()
-    shutil.copytree(service.data("replica1"), data)
-    for segment in sorted(data.glob("ledger/*"))[:4]:
-        segment.unlink()
+    copy_as_under_a_budget(service, data)
     for snapshot in sorted(data.glob("snapshots/*.snapshot"))[:-1]:
         snapshot.unlink()
     done = kedge("backup", "--data", data, "--to", backup)
@@ -273,11 +278,6 @@ def test_a_backup_of_an_abandoned_identity_is_not_refreshed_from_its_rival(site)
 
     service.restore(images / "replica1")
     require((recovery := service.recover_as_advised("--identity", founding)).ok, recovery)
-    service.pay(5300)
-    require(within(LONG, lambda: service.snapshot_seqno("replica1") > 5000), "none")
-    service.stop()
-    shutil.copytree(service.data("replica1"), data)
-    for segment in sorted(data.glob("ledger/*"))[:4]:
-        segment.unlink()
+    copy_as_under_a_budget(service, data)
     done = kedge("backup", "--data", data, "--to", backup)
     expect(done.names("only copy") and files(backup) == before, "a refusal", done)

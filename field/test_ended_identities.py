@@ -260,13 +260,7 @@ def test_replicas_that_were_only_out_of_reach_stop_by_themselves(site):
 
 def test_replicas_that_were_frozen_through_the_recovery_acknowledge_nothing(site):
     service, archive = archived_service(site)
-    service.signal(signal.SIGSTOP, *THREE)
-    frozen = time.monotonic()
-    recover_elsewhere(service, archive)
-    # A replica thinks nothing of a sleep of under three seconds.
-    require(within(LONG, lambda: time.monotonic() - frozen > 3), "time stands still")
-    service.signal(signal.SIGCONT, *THREE)
-    expect_to_end_without_an_answer(service)
+    expect_no_answer_after_a_freeze(service, archive)
 
 
 def test_replicas_that_are_frozen_again_as_they_look_for_a_notice_acknowledge_nothing(site):
@@ -276,15 +270,17 @@ def test_replicas_that_are_frozen_again_as_they_look_for_a_notice_acknowledge_no
     time.sleep(3.5)
     service.signal(signal.SIGCONT, *THREE)
     time.sleep(0.3)
+    expect_no_answer_after_a_freeze(service, archive)
+
+
+def expect_no_answer_after_a_freeze(service, archive):
     service.signal(signal.SIGSTOP, *THREE)
     frozen = time.monotonic()
     recover_elsewhere(service, archive)
+    # A replica thinks nothing of a sleep of under three seconds.
     require(within(LONG, lambda: time.monotonic() - frozen > 3), "time stands still")
     service.signal(signal.SIGCONT, *THREE)
-    expect_to_end_without_an_answer(service)
 
-
-def expect_to_end_without_an_answer(service):
     def has_ended():
         served = [name for name in THREE if takes_payments(service, name)] + answering(service)
         expect(not served, "no answer under the ended identity", served)

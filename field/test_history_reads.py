@@ -67,8 +67,8 @@ def test_a_page_is_as_long_whether_or_not_others_used_its_reference(site):
     expect(longest, "two whole pages", (length("used"), length("unused")))
 
 
-def test_a_feed_is_not_woken_by_payments_that_its_bank_cannot_read(site):
-    service = with_another_bank(site)
+def expect_a_feed_to_sleep(site, service, query, unreadable):
+    """The other bank's feed sleeps through that payment, and wakes for its own."""
 
     def reads():
         node = service.connect("replica1", "other", LONG)
@@ -78,14 +78,19 @@ def test_a_feed_is_not_woken_by_payments_that_its_bank_cannot_read(site):
 
     feed = service.connect("replica1", "other", LONG)
     site.callback(feed.close)
-    feed.request("GET", "/v1/transactions?reference=deal&wait=60")
+    feed.request("GET", f"/v1/transactions?{query}&wait=60")
     require(within(LONG, reads), "the feed did not begin")
     for _ in range(20):
-        post(service, [payment("A", "B", "deal")])
+        post(service, [unreadable])
         time.sleep(0.05)
     expect(reads() <= 4, "only the reads with which a feed begins", reads())
     post(service, [payment("C", "D", "deal")], "other")
     expect(b'"deal"' in feed.getresponse().read(), "the bank's own payment", "none")
+
+
+def test_a_feed_is_not_woken_by_payments_that_its_bank_cannot_read(site):
+    service = with_another_bank(site)
+    expect_a_feed_to_sleep(site, service, "reference=deal", payment("A", "B", "deal"))
 
 
 def test_a_page_is_bounded_by_its_bytes(site):

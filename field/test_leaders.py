@@ -48,22 +48,24 @@ def test_a_leader_whose_port_is_blocked_gives_way(isolated_site):
     expect_payments(service, *others)
 
 
-def test_a_leader_that_only_its_own_site_can_call_gives_way(isolated_site):
+def with_a_firewalled_leader(isolated_site):
+    """Gives the service, its leader, and the nodes that cannot call the leader's site."""
     service, network = isolated_site.service(names=SAMPLE), isolated_site.network
     leader = service.leader()
     inside = [name for name in SAMPLE if SAMPLE[name] == SAMPLE[leader]]
     outside = [name for name in SAMPLE if name not in inside]
     network.block(service.ports_of(*inside), callers=service.ports_of(*outside))
+    return service, leader, outside
+
+
+def test_a_leader_that_only_its_own_site_can_call_gives_way(isolated_site):
+    service, _, outside = with_a_firewalled_leader(isolated_site)
     expect_payments(service, *(name for name in outside if name in replicas(7)))
 
 
 @known_issue("a leader that only its own site can call stays while a bank there pays")
 def test_a_busy_leader_that_only_its_own_site_can_call_gives_way(isolated_site):
-    service, network = isolated_site.service(names=SAMPLE), isolated_site.network
-    leader = service.leader()
-    inside = [name for name in SAMPLE if SAMPLE[name] == SAMPLE[leader]]
-    outside = [name for name in SAMPLE if name not in inside]
-    network.block(service.ports_of(*inside), callers=service.ports_of(*outside))
+    service, leader, outside = with_a_firewalled_leader(isolated_site)
 
     def pays_outside():
         takes_payments(service, leader)

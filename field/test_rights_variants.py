@@ -1,10 +1,8 @@
 """Rules of keys and privacy that other tests show on one path, on the paths beside it."""
 
-import time
-
 from outages import leader_first
 from rig import LONG, expect, require, within
-from test_history_reads import is_indexed, payment, post, with_another_bank
+from test_history_reads import expect_a_feed_to_sleep, is_indexed, payment, post, with_another_bank
 from test_revoked_keys import change
 
 
@@ -51,21 +49,5 @@ def test_a_page_is_as_long_whether_or_not_others_rejected_payments_name_its_acco
 
 def test_a_feed_is_not_woken_by_others_rejected_payments_that_name_its_account(site):
     service = with_another_bank(site)
-
-    def reads():
-        node = service.connect("replica1", "other", LONG)
-        node.request("GET", "/metrics")
-        lines = node.getresponse().read().decode().splitlines()
-        return next(int(it.split()[1]) for it in lines if it.startswith("kedge_history_reads_t"))
-
-    first = post(service, [payment("A", "B")]) + 1
-    feed = service.connect("replica1", "other", LONG)
-    site.callback(feed.close)
-    feed.request("GET", f"/v1/transactions?account=C&from={first}&wait=60")
-    require(within(LONG, reads), "the feed did not begin")
-    for _ in range(20):
-        post(service, [payment("C", "B")])
-        time.sleep(0.05)
-    expect(reads() <= 4, "only the reads with which a feed begins", reads())
-    post(service, [payment("C", "D", "own")], "other")
-    expect(b'"own"' in feed.getresponse().read(), "the bank's own payment", "none")
+    query = f"account=C&from={post(service, [payment('A', 'B')]) + 1}"
+    expect_a_feed_to_sleep(site, service, query, payment("C", "B"))
