@@ -148,6 +148,7 @@ def test_a_copied_operator_file_does_not_bring_its_key_back_once_that_is_revoked
     stolen = rotate_operator(service)
     service.pay(10)
     settle(service)
+    version = directory(service)["version"]
     service.kill()
     service.start(*THREE[:back], flags=flags)
     attested = ("--disks-intact", "--onto", ",".join(THREE[:2])) if back == 2 else ()
@@ -155,6 +156,11 @@ def test_a_copied_operator_file_does_not_bring_its_key_back_once_that_is_revoked
     refusal = service.recover_as_advised(*attested)
     expect(code(refusal) == "not_admitted", "a refusal", refusal)
     use_key(service, service.office / "next")
+    if back == 3 and not flags:
+        # They reopen by themselves, which outdates any plan from before.
+        require(within(LONG, lambda: directory(service)["version"] > version), "no reopening")
+        service.pay(1)
+        settle(service)
     dry_run, plan = planned(service, *attested)
     expect(dry_run.ok, "a plan", dry_run)
     require((recovery := service.recover("--approved", plan)).ok, recovery)
