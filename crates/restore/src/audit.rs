@@ -50,6 +50,24 @@ pub fn audit(
     since: (Seqno, Option<Fingerprint>),
     options: &Options,
 ) -> Result<Audit, Error> {
+    let audit = check_all(data, sources, anchor, since, options);
+    // A recovery opens while the audit runs. The anchor endorses none of the sound files that it writes.
+    if !audit.as_ref().is_ok_and(|it| it.report.rejected.is_empty())
+        && let Err(stale @ Error::StaleIdentity { .. }) =
+            furthest(sources, anchor).and_then(|end| end.whole(data))
+    {
+        return Err(stale);
+    }
+    audit
+}
+
+fn check_all(
+    data: Option<&dyn FileSource>,
+    sources: &Sources,
+    anchor: &Anchor,
+    since: (Seqno, Option<Fingerprint>),
+    options: &Options,
+) -> Result<Audit, Error> {
     let end = furthest(sources, anchor)?.whole(data)?;
     let (tail, progress) = (&end.tail, &options.progress);
     let mut found = Findings {
