@@ -78,13 +78,16 @@ impl Supply {
         Ok(restored)
     }
 
-    /// [`Self::restore`] for a recovery, whose opening will put a snapshot on every disk.
+    /// [`Self::restore`] for a recovery, whose opening nearly always puts a snapshot on every disk.
     fn restore_parent(
         &self,
         owner: &dyn Owner,
         goal: &Goal,
         tail: &Tail,
     ) -> Result<Restored, Refusal> {
+        if tail.last_seqno() == tail.head().start.seqno() {
+            return self.restore_sealed_end(owner, goal, tail);
+        }
         let (restored, archive) = (
             self.read(owner, &goal.anchor, tail, &goal.options)?,
             &self.archive,
@@ -92,12 +95,37 @@ impl Supply {
         restored.keep_segments(&*self.keep_on, archive.as_slice())?;
         // An imported folder stays where it is, and the opening's snapshot is written within seconds.
         // Until then the archive alone would do, by a full replay, so payments need not wait for a copy.
-        let ends_in_a_cut = tail.last_seqno() > tail.head().start.seqno();
-        let lasting = match archive.is_some() && ends_in_a_cut {
+        let lasting = match archive.is_some() {
             true => self.near(),
-            false => Vec::from_iter(archive.clone()),
+            false => Vec::new(),
         };
         restored.keep_snapshot(&*self.keep_on, &lasting)?;
+        Ok(restored)
+    }
+
+    /// [`Self::restore`] for a recovery whose `tail` holds no transaction.
+    ///
+    /// The archive ends on a sealed segment, so the epoch ends with no further cut, and no snapshot.
+    /// Under a disk budget no replica would hold the balances, which are then lost with the archive.
+    fn restore_sealed_end(
+        &self,
+        owner: &dyn Owner,
+        goal: &Goal,
+        tail: &Tail,
+    ) -> Result<Restored, Refusal> {
+        let mut restored = self.read(owner, &goal.anchor, tail, &goal.options)?;
+        // The successor will not endorse evidence that is lost.
+        if !restored.has_sealed_evidence() {
+            let options = Options {
+                needs_sealed_evidence: true,
+                ..goal.options.clone()
+            };
+            match self.read(owner, &goal.anchor, tail, &options) {
+                Ok(lasting) => restored = lasting,
+                Err(why) => tracing::warn!("no snapshot that outlasts the loss restores: {why}"),
+            }
+        }
+        restored.keep(&*self.keep_on, &[])?;
         Ok(restored)
     }
 

@@ -23,6 +23,12 @@ impl Restored {
         self.keep_snapshot(disk, durable)
     }
 
+    /// Whether the evidence of the snapshot that was used, if any, is in the sealed ledger.
+    pub fn has_sealed_evidence(&self) -> bool {
+        let top = self.origin.ledger.top.seqno();
+        (self.origin.snapshot.iter()).all(|it| it.file.receipt.seqno() <= top)
+    }
+
     /// [`Self::keep`] for the segments alone.
     pub fn keep_segments(
         &self,

@@ -40,6 +40,8 @@ pub struct Options {
     pub snapshot: Option<PathBuf>,
     /// Trust nothing derived: hash and execute every transaction from genesis.
     pub full_replay: bool,
+    /// Pass over a snapshot whose evidence lies beyond the sealed ledger.
+    pub needs_sealed_evidence: bool,
     /// Receipts, by file name, whose transactions [`Restored::finish`] must find in the ledger.
     pub receipts: Vec<(String, Bytes)>,
     pub progress: Arc<Progress>,
@@ -63,6 +65,7 @@ pub fn restore(
         progress: &options.progress,
         workers: options.workers.as_deref(),
         timeline: &origin.timeline,
+        needs_sealed_evidence: options.needs_sealed_evidence,
         rejected: Vec::new(),
         second_chances: Vec::new(),
         behind_gap: None,
@@ -110,6 +113,7 @@ struct Search<'a> {
     progress: &'a Progress,
     workers: Option<&'a dyn Workers>,
     timeline: &'a Timeline,
+    needs_sealed_evidence: bool,
     rejected: Vec<Rejected>,
     /// The snapshots that were rejected for their sidecars, newest first.
     second_chances: Vec<Candidate>,
@@ -179,6 +183,11 @@ impl Search<'_> {
     }
 
     fn try_snapshot(&mut self, candidate: &Candidate, sidecars: Sidecars) -> Result<Found, Unused> {
+        if self.needs_sealed_evidence
+            && candidate.read()?.0.receipt.seqno() > self.ledger.top.seqno()
+        {
+            return Err(Unused::Ahead);
+        }
         loop {
             self.progress.advance(0).map_err(Unused::Ledger)?;
             let Loaded {
