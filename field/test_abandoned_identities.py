@@ -16,7 +16,7 @@ from operators import (
     settle,
 )
 from outages import WATCH, lose_disks
-from rig import LONG, THREE, expect, kedge, known_issue, require, within
+from rig import LONG, THREE, expect, kedge, require, within
 from test_ended_identities import NEW, TWO_OPERATORS, answering, expect_shut
 
 
@@ -190,18 +190,21 @@ def test_a_way_back_that_opened_unseen_by_its_command_still_counts(site):
     expect(code(refusal) == "stale_identity", "a refusal", refusal)
 
 
-@known_issue("with no archive, nothing ends a way back that has not opened yet")
-def test_a_way_back_that_was_passed_over_does_not_open_afterwards(site):
+@pytest.mark.parametrize("settings", [{}, APPROVALS], ids=["one operator", "approvals"])
+@pytest.mark.parametrize("disks", ["whole", "too few"])
+def test_a_way_back_that_was_passed_over_does_not_open_afterwards(site, settings, disks):
     # A spare would be handed the new certificate.
     onto = ("replica4", "replica5", "replica6")
-    service, live = way_back_killed_at_publishing(site, onto=onto)
+    service, live = way_back_killed_at_publishing(site, onto=onto, **settings)
     unopened = shutil.copy(service.identity, site.dir / "unopened.pem")
     service.kill(*onto)
     for name in onto:
         shutil.copy(unopened, service.node(name) / "service.pem")
     service.start(*onto, flags=["--hold"])
     pay_under(service, live)
-    recovery = service.recover("--identity", live, "--onto", ",".join(THREE))
+    if disks == "too few":
+        lose_disks(service, *THREE[1:])
+    recovery = recover(service, settings, "--identity", live, "--onto", ",".join(THREE))
     require(recovery.ok, recovery)
     service.kill(*onto)
     service.start(*onto)

@@ -173,3 +173,24 @@ def test_a_note_of_one_abandoned_branch_undoes_no_revocation_on_another(site):
     again = service.recover_as_advised(*flags, "--supersede", way_back.json["fingerprint"])
     require(again.ok, again)
     expect(key not in operators(service), "the revoked key to stay out", "it listed")
+
+
+def test_the_way_back_keeps_a_revocation_from_a_branch_that_is_shorter_than_its_own(site):
+    service = site.service()
+    leaver = service.new_key("leaver")
+    service.operate("key", "add", "--operator", service.office / "leaver.pem")
+    service.pay(100)
+    older = service.back_up(site.dir / "older")
+    service.pay(2000)
+    newer = service.back_up(site.dir / "newer")
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    service.restore(older)
+    require((left := service.recover_as_advised()).ok, left)
+    service.operate("follow", "--once", "--accept", left.json["fingerprint"])
+    service.operate("key", "revoke", service.office / "leaver.pem")
+    service.pay(1)
+    settle(service)
+    service.restore(newer)
+    flags = "--identity", first, "--supersede", left.json["fingerprint"]
+    require((way_back := service.recover_as_advised(*flags)).ok, way_back)
+    expect(leaver not in operators(service), "the revoked key to stay out", "it listed")

@@ -1,6 +1,7 @@
 """A file, a plan or a first impression is out of date, and a recovery must not go by it."""
 
 import shutil
+import tomllib
 
 import pytest
 from disks import preload
@@ -25,6 +26,7 @@ from operators import (
 )
 from outages import begin_recovery, replicas
 from rig import LONG, SAMPLE, THREE, expect, kedge, known_issue, require, sealed_ends, within
+from test_abandoned_identities import recover
 
 SPARES = ("spare1", "spare2", "spare3")
 
@@ -95,25 +97,30 @@ def test_an_old_office_puts_no_replica_back_in_a_site_that_it_has_left(site, res
     assert recovery.names("It is taken to be in north")
 
 
-BOTH_MAY_BE_OLD = known_issue("after a loss, an old office's site outranks the ledger's")
-
-
-@pytest.mark.parametrize("older", ["the backup", pytest.param("the office", marks=BOTH_MAY_BE_OLD)])
-def test_a_loss_puts_no_replica_back_in_a_site_that_it_has_left(site, older):
-    service = site.service(
-        names=dict(zip(THREE, ("north", "east", "west"), strict=True)), sites_needed=2
-    )
+@pytest.mark.parametrize("older", ["the backup", "the office"])
+@pytest.mark.parametrize("moved", ["replica2", "spare1"])
+@pytest.mark.parametrize("settings", [{}, APPROVALS], ids=["one operator", "approvals"])
+def test_a_loss_puts_no_node_back_in_a_site_that_it_has_left(site, older, moved, settings):
+    names = dict(zip((*THREE, "spare1"), ("north", "east", "west", "south"), strict=True))
+    service = site.service(names=names, sites_needed=2, **settings)
     office, backup = copy_office(service, "older"), service.back_up(site.dir / "before")
-    service.operate("policy", "--site", "replica2=north")
+    move = "--site", f"{moved}=north"
+    change(service, "policy", *move) if settings else service.operate("policy", *move)
     service.pay(1)
     if older == "the office":
         backup = service.back_up(site.dir / "after")
         put_office_back(service, office)
     service.restore(backup)
-    require((recovery := service.recover_as_advised()).ok, recovery)
-    require(recovery.names("replica2 is in site"), recovery.text)
+    for flags in (["--dry-run"], []):
+        refusal = service.recover_as_advised(*flags)
+        expect(code(refusal) == "bad_settings", "no guess", refusal)
+        assert refusal.names(" ".join(move))
+    assert code(service.recover("--site", "replica9=north")) == "unknown_node"
+    require((recovery := recover(service, settings, *move)).ok, recovery)
     listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]
-    expect(listed["sites"]["replica2"] == "north", "its new site", listed["sites"])
+    expect(listed["sites"] == names | {moved: "north"}, "its new site", listed["sites"])
+    filed = tomllib.loads((service.office / "operator.toml").read_text())["sites"]
+    expect(filed == listed["sites"], "the same in the file", filed)
 
 
 @pytest.mark.parametrize("office", ["current", "older"])

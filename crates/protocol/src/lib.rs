@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_books::Member;
-use kedge_rules::admission::OperatorsView;
+use kedge_rules::admission::{OperatorsView, Revoked};
 use kedge_rules::discard::Loss;
 use kedge_rules::marks::Pledge;
 use kedge_rules::roll_call::Presence;
@@ -79,7 +79,7 @@ requests! {
         Roll(CallRoll) -> Roll,
         Key(FetchKey) -> String,
         Entries(FetchEntries) -> Option<Vec<kedge_store::Entry>>,
-        Operators(AskOperators) -> (Option<OperatorsView>, Trailing<Vec<Fingerprint>>),
+        Operators(AskOperators) -> (Option<OperatorsView>, Trailing<Revoked>),
         Loss(ReportLoss) -> (),
         Holdings(AskHoldings) -> kedge_history::Holdings,
         Checked(AskChecked) -> kedge_history::Seqnos,

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use kedge_books::{Change, Directory, Member, Proposal, Threshold};
+use kedge_books::{Change, Directory, Member, Principal, Proposal, Threshold};
 use kedge_restore::{FirstSegment, Fork, Options, Report, Warning};
-use kedge_rules::admission::OperatorsAt;
+use kedge_rules::admission::{OperatorsAt, Revoked};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
 use kedge_rules::histories::SignedEnd;
@@ -206,6 +206,8 @@ pub struct Outlook {
     pub mirrors: Vec<Member>,
     /// The key of every replica that its rosters have ever named.
     pub rostered: BTreeSet<Fingerprint>,
+    /// Every key that is in force.
+    pub roles: BTreeMap<Fingerprint, Principal>,
 }
 
 /// What a plan must know of the directory.
@@ -247,6 +249,8 @@ pub struct RaiseFence {
     /// A log on disk counts only once all its signatures are checked, which takes a while.
     pub verify: bool,
     pub approval: Option<Proposal>,
+    /// The identities that the recovery passes over, which are fenced with it.
+    pub abandons: Trailing<BTreeSet<Fingerprint>>,
 }
 
 /// Asks how far the restore has come. Changes nothing.
@@ -454,7 +458,7 @@ pub struct DiskDetails {
     pub is_noted_here: bool,
     /// The operators' keys that it has seen revoked, unless that note is of an earlier identity or
     /// another branch.
-    pub revoked: Vec<Fingerprint>,
+    pub revoked: Revoked,
     /// Those of whom it needs more than one to have approved its fence.
     pub approvers: Option<(BTreeSet<Fingerprint>, Threshold)>,
     /// The ways that it has noted from this identity to later ones, opened or not.

@@ -42,6 +42,7 @@ impl Plan {
             let onto = Vec::from_iter(approved.onto.iter().map(Member::from));
             self.sites
                 .retain(|name, _| onto.iter().all(|one| one.name != *name));
+            self.placed = approved.sites.keys().cloned().collect();
             self.sites.extend(approved.sites);
             self.replicas = Some(onto);
             self.attestation = Attestation {

@@ -70,6 +70,8 @@ pub struct Plan {
     pub has_opening: bool,
     /// The site of each node that names one.
     pub sites: BTreeMap<String, String>,
+    /// The nodes whose site the operator or a plan has stated for this recovery.
+    pub placed: BTreeSet<String>,
     /// The new epoch's replicas. `None` leaves the choice to the recovery.
     pub replicas: Option<Vec<Member>>,
     /// `None` keeps the number, or lowers it to the sites that are left.
@@ -139,6 +141,7 @@ impl Plan {
             proposes: false,
             keep: Arc::new(|_, _| Ok(())),
             sites: BTreeMap::new(),
+            placed: BTreeSet::new(),
             replicas: None,
             sites_needed: None,
             approval: None,

@@ -204,6 +204,8 @@ pub struct Machine {
     witnesses: Witnesses,
     /// The plan's unfinished identities, once their own disks have shown that none has opened.
     unopened: BTreeSet<Fingerprint>,
+    /// The other identities that the fence ends too.
+    abandons: BTreeSet<Fingerprint>,
     has_countersigned: bool,
     has_announced: bool,
     phase: Phase,
@@ -268,6 +270,7 @@ impl Machine {
             misplaced: BTreeMap::new(),
             witnesses: Witnesses::default(),
             unopened: BTreeSet::new(),
+            abandons: BTreeSet::new(),
             plan,
             is_dry_run,
             setbacks: 0,

@@ -16,7 +16,7 @@ pub struct Outcome {
     /// The restore of the replica that minted the identity, with the recovery's own warnings.
     #[serde(flatten)]
     pub report: Report,
-    /// The grounds for going ahead, as the new identity signed them.
+    /// The grounds for going ahead, as the new identity signed them; or a killed run's, if weaker.
     pub completeness: Completeness,
     /// Whether a caller that holds the certificate which the command began with follows by itself.
     pub followed: bool,
@@ -28,6 +28,9 @@ pub struct Outcome {
     pub stopped: Vec<String>,
     /// The replicas of the new identity.
     pub onto: Vec<Member>,
+    /// The sites that it gave to nodes.
+    #[serde(skip)]
+    pub sites: BTreeMap<String, String>,
     /// The parent's replicas that did not answer and are not among those, and the spares that go too.
     pub lost: Vec<String>,
     /// Whether an archive holds the opening.

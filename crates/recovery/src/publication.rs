@@ -52,6 +52,9 @@ pub struct Unreported {
     /// That identity's certificate, which the banks hold.
     pub origin: String,
     pub loss: Option<Completeness>,
+    /// The grounds of a step that had only a bare majority of the disks.
+    #[serde(default)]
+    pub bare_majority: Option<Completeness>,
     /// Whether too few replicas signed for some step, so that only its plan can lead the banks on.
     #[serde(default)]
     pub is_unsigned: bool,

@@ -32,7 +32,15 @@ pub struct OperatorsView {
     pub end: (Option<EntryId>, Seqno),
     /// The operators' keys that it has seen revoked. They travel after the view.
     #[serde(skip)]
-    pub revoked: BTreeSet<Fingerprint>,
+    pub revoked: Revoked,
+}
+
+/// The operators' keys that a machine has seen revoked under one identity, or since.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Revoked {
+    pub keys: BTreeSet<Fingerprint>,
+    /// Whether it noted that once the identity had ended.
+    pub is_later: bool,
 }
 
 impl OperatorsView {
@@ -59,7 +67,7 @@ impl OperatorsView {
             keys,
             threshold,
             end,
-            revoked: BTreeSet::new(),
+            revoked: Revoked::default(),
         }
     }
 
@@ -99,17 +107,20 @@ pub fn newest_operators<'a>(
     newest
 }
 
-/// `newest` without the keys that any witness has seen `revoked`, if it is a note and enough remain.
+/// `newest` without the keys that any witness has seen `revoked`, if enough remain. Against the ledger
+/// itself, only a later identity's witness counts.
 ///
 /// The operators go back behind a recovery. A note of the branch that they leave has the highest seqno,
-/// and lists a key that was revoked on another. Seqnos do not order branches.
+/// and lists a key that was revoked on another; or it has the lowest, and alone knows of a revocation.
+/// Seqnos do not order branches.
 pub fn without_revoked<'a>(
     newest: OperatorsAt,
     recovered: &OperatorsAt,
-    revoked: impl IntoIterator<Item = &'a Fingerprint>,
+    revoked: impl IntoIterator<Item = &'a Revoked>,
 ) -> OperatorsAt {
-    let keys = &newest.keys - &revoked.into_iter().copied().collect();
-    match newest.seqno > recovered.seqno && keys.len() >= newest.threshold.needed as usize {
+    let heeded = (revoked.into_iter()).filter(|it| it.is_later || newest.seqno > recovered.seqno);
+    let keys = &newest.keys - &heeded.flat_map(|it| &it.keys).copied().collect();
+    match keys.len() >= newest.threshold.needed as usize {
         true => OperatorsAt { keys, ..newest },
         false => newest,
     }

@@ -30,6 +30,8 @@ pub enum Safeguard {
     NoticesAreHeeded,
     /// No roll call goes ahead without what the notes beside the replicas' keys tell of.
     ProgressIsMarked,
+    /// A recovery fences the identities that it passes over.
+    AbandonedAreFenced,
 }
 
 #[cfg(feature = "faults")]

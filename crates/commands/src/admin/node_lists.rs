@@ -22,11 +22,17 @@ pub enum List {
     Removed,
 }
 
-/// The lost nodes go, and the spares that took their seats become replicas.
+/// The lost nodes go, the spares that took their seats become replicas, and all get the ledger's sites.
 pub fn after_recovery(config: &Path, outcome: &Outcome) -> anyhow::Result<()> {
     let lost = (outcome.lost.iter()).map(|name| (name.as_str(), List::Removed));
     let seated = (outcome.onto.iter()).map(|node| (node.name.as_str(), List::Replicas));
-    refile(config, lost.chain(seated))
+    refile(config, lost.chain(seated))?;
+    let filed = OperatorConfig::load(config)?.sites;
+    let moved = Vec::from_iter((outcome.sites.iter()).filter(|it| filed.get(it.0) != Some(it.1)));
+    match moved.is_empty() {
+        true => Ok(()),
+        false => set_sites(config, &moved),
+    }
 }
 
 /// Moves each named node to its list. `config` is the absolute path of `operator.toml`.

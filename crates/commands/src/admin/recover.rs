@@ -83,6 +83,9 @@ pub struct Flags {
     /// How many sites must have a payment from now on [default: as before, or all that are left]
     #[arg(long, value_name = "N")]
     pub sites_needed: Option<NonZeroU32>,
+    /// The site in which a node stands now, where operator.toml and the ledger disagree
+    #[arg(long, value_name = "NODE=SITE", value_delimiter = ',', value_parser = placed)]
+    pub site: Vec<(String, String)>,
     /// Say what the recovery would do and whom it would stop, and change nothing
     #[arg(long)]
     pub dry_run: bool,
@@ -108,6 +111,12 @@ pub enum RecoverCommand {
 
 fn checkpoint(text: &str) -> Result<Checkpoint, &'static str> {
     kedge_wire::checkpoint_from_header(text.as_bytes()).ok_or("it is not SEQNO:ROOT")
+}
+
+fn placed(text: &str) -> Result<(String, String), String> {
+    let (name, site) = text.split_once('=').ok_or("write it as NODE=SITE")?;
+    kedge_books::limits::check_name("a site's name", site).map_err(|why| why.to_string())?;
+    Ok((name.into(), site.into()))
 }
 
 /// A recovery whose files have all been read.
@@ -157,6 +166,8 @@ impl Recovery {
         let (certificate, identity) = (operator.identity.clone(), anchor.fingerprint());
         let note = read_note(&certificate, &identity)?.unwrap_or_default();
         let parents = published.parents()?;
+        let placed = Vec::from_iter(flags.site.iter().map(|(name, _)| name.clone()));
+        named(&operator, &placed)?;
         let mut plan = Plan {
             operator: Some(key.fingerprint()),
             own_key: Some(OwnKey::from_pem(&folder::read(&operator.key)?)?.into()),
@@ -178,7 +189,12 @@ impl Recovery {
             spares: operator.spares,
             mirrors: operator.mirrors,
             removed: operator.removed,
-            sites: operator.sites,
+            sites: operator
+                .sites
+                .into_iter()
+                .chain(flags.site.clone())
+                .collect(),
+            placed: placed.into_iter().collect(),
             sites_needed: flags.sites_needed.map(NonZeroU32::get),
             choices: Choices {
                 snapshot: snapshot.transpose()?,

@@ -12,7 +12,7 @@ use arc_swap::ArcSwapOption;
 use kedge_books::{Directory, Principal, Threshold};
 use kedge_local::Owner;
 use kedge_protocol::Refusal;
-use kedge_rules::admission::OperatorsAt;
+use kedge_rules::admission::{OperatorsAt, Revoked};
 use kedge_tasks::offload;
 use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
@@ -117,12 +117,15 @@ impl Operators {
     }
 
     /// The keys that it has seen revoked, if the note was made under `identity` or after it.
-    pub fn revoked_since(&self, identity: &Fingerprint) -> Vec<Fingerprint> {
+    pub fn revoked_since(&self, identity: &Fingerprint) -> Revoked {
         let is_since = |it: &Arc<OperatorsNote>| {
             it.identity == *identity || it.past.identities.contains(identity)
         };
         let note = self.note.load_full().filter(is_since);
-        note.map_or(Vec::new(), |it| it.past.keys.iter().copied().collect())
+        note.map_or(Revoked::default(), |it| Revoked {
+            keys: it.past.keys.clone(),
+            is_later: it.identity != *identity,
+        })
     }
 
     /// Whether the machine's administrator has named a key since a ledger last spoke.

@@ -87,6 +87,10 @@ impl Replica {
             };
             check_version((&view.threshold, false))?;
             let plan = check_signers(subject(false))?;
+            if !(fence.abandons.0.iter()).all(|it| it.is_subset(&plan.supersedes)) {
+                let why = "the fence would end an identity that the plan does not abandon";
+                return Err(not_approved(why.into()));
+            }
             // Neither question is put in an ordinary recovery, which so waits for no peer.
             if named != identity {
                 let has_served = self.anchor.load().fingerprint() == identity

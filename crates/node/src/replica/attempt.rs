@@ -15,7 +15,7 @@ use kedge_protocol::{DiskReport, Minted, Prepare, RecoveryStep, Reply, Request};
 use kedge_restore::{Finished, FirstSegment};
 use kedge_rules::admission::{self, OperatorsView};
 use kedge_rules::approvals;
-use kedge_rules::fence::Ballot;
+use kedge_rules::fence::{Ballot, Fence};
 use kedge_store::{Draft, Manifest, ReplicaId};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Chain, Code, Completeness, Fingerprint, Signature};
@@ -98,6 +98,13 @@ impl Attempt {
         let replica = replica.clone();
         let fencing = offload(move || {
             change_fence(&replica.host, identity, |fence| fence.raise(ballot))?;
+            for abandoned in step.abandons.0.into_iter().flatten() {
+                if !(replica.host.durable_state.get().retired).contains(&abandoned) {
+                    // A higher ballot's fence will do as well.
+                    let raise = |fence: &mut Fence<_>| fence.raise(ballot.max(fence.ballot));
+                    change_fence(&replica.host, abandoned, raise)?;
+                }
+            }
             replica.release();
             let mut report = replica.disk_report(&anchor);
             report.signed = replica.sign_report(identity, ballot, &report);

@@ -218,6 +218,7 @@ pub(super) fn foresee<'a>(
         inherited: link.map_or(Seqno(0), |link| link.claims().last),
         spares: directory.spares().cloned().collect(),
         mirrors: directory.mirrors().cloned().collect(),
+        roles: (directory.keys().map(|(key, role)| (*key, role.clone()))).collect(),
         rostered: (directory.lineage().rosters().iter())
             .flat_map(|it| it.statement.keys())
             .collect(),

@@ -44,6 +44,14 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
     let removed = removed.map(|member| Change::RemoveReplica {
         name: member.name.clone(),
     });
+    // The lost part has taken a key from its role, and made it an operator's. A key has only one.
+    let promoted = operators.iter().filter(|_| !new.are_replaced);
+    let freed = promoted.filter_map(|&key| match old.principal(&key)? {
+        Principal::Bank(_) | Principal::Auditor => Some(Change::RevokeKey { key }),
+        Principal::Mirror(name) => Some(Change::RemoveMirror { name }),
+        Principal::Spare(name) => Some(Change::RemoveSpare { name }),
+        Principal::Operator | Principal::Replica(_) => None,
+    });
     let added = replicas
         .iter()
         .filter(|new| old.replica(&new.name) != Some(new))
@@ -78,6 +86,7 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
     let raised = (is_changing && needed > 1).then_some(Change::OperatorsNeeded(needed));
     (removed
         .chain(lowered)
+        .chain(freed)
         .chain(dismissed)
         .chain(added)
         .chain(own)
@@ -88,7 +97,11 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
 
 /// Ends `changes` with the replicas' sites, and with a `sites_needed` that those can meet.
 fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
-    let moved = (step.sites.iter()).filter(|(name, site)| old.named_site(name) != Some(site));
+    // A plan may place a spare that its first run has removed.
+    let is_node =
+        |name: &str| old.spare(name).is_some() || step.replicas.iter().any(|it| it.name == name);
+    let moved = (step.sites.iter())
+        .filter(|(name, site)| is_node(name) && old.named_site(name) != Some(site));
     changes.extend(moved.map(|(name, site)| Change::Site {
         name: name.clone(),
         site: site.clone(),

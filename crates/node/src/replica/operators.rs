@@ -11,7 +11,7 @@ use kedge_protocol::Refusal;
 use kedge_protocol::steps::signed_policy;
 use kedge_protocol::{AskOperators, Request, Trailing};
 use kedge_restore::{Finished, verify_blocks};
-use kedge_rules::admission::{self, OperatorsAt, OperatorsView};
+use kedge_rules::admission::{self, OperatorsAt, OperatorsView, Revoked};
 use kedge_rules::clearance::Clearance;
 use kedge_store::{ReplicaId, Tail};
 use kedge_tasks::gather;
@@ -121,8 +121,8 @@ impl Replica {
         let call = &AskOperators.under(identity);
         let ask = async |peer: Member| {
             let connection = self.host.connection(&peer);
-            let whole = |(view, Trailing(revoked)): (Option<_>, Trailing<Vec<_>>)| {
-                let revoked = revoked.into_iter().flatten().collect();
+            let whole = |(view, Trailing(revoked)): (Option<_>, Trailing<Revoked>)| {
+                let revoked = revoked.unwrap_or_default();
                 view.map(|view| OperatorsView { revoked, ..view })
             };
             let answer = connection.ask(call, CONSULT_TIMEOUT).await;
@@ -205,7 +205,7 @@ impl Replica {
         let signed = mirrored.and_then(|lineage| signed_policy(lineage, anchor));
         let newest = admission::newest_operators(&recovered, notes, signed.as_ref());
         let own = self.host.operators.revoked_since(&anchor.fingerprint());
-        let revoked = own.iter().chain(peers.iter().flat_map(|it| &it.revoked));
+        let revoked = peers.iter().map(|it| &it.revoked).chain([&own]);
         let newest = admission::without_revoked(newest, &recovered, revoked);
         let logged = peers.iter().cloned().chain(self.known_operators());
         let witnessed = (logged.map(|view| view.threshold.version))

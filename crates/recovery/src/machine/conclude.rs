@@ -383,7 +383,13 @@ impl Machine {
     fn announce(&mut self, concluding: &Concluding, lineage: &Lineage) {
         self.has_announced = true;
         let behind = &self.rounds.fences.answered() - &concluding.members();
-        let (spares, replicas): (Ids, Ids) = behind.iter().partition(|id| self.plan.is_spare(id));
+        // One that has never served was fenced too, and could not be added if nothing led it on.
+        let stands_by = |id: &&ReplicaId| {
+            let is_new =
+                (self.rounds.fences.answers[id].details()).is_some_and(|it| !it.has_served);
+            self.plan.is_spare(id) || (is_new && !lineage.is_vouched_for())
+        };
+        let (spares, replicas): (Ids, Ids) = behind.iter().partition(stands_by);
         let members = concluding.successor.replicas.clone();
         let mirrors = self
             .plan

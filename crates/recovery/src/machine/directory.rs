@@ -1,9 +1,9 @@
 //! The directory of the history that will be recovered, which the plan and the seats go by.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kedge_books::Member;
+use kedge_books::{Member, Principal};
 use kedge_protocol::steps::{DiskDetails, Outlook, Rehearse, Settings, signed_policy};
 use kedge_protocol::{DiskReport, Refusal, Trailing};
 use kedge_restore::Warning;
@@ -31,7 +31,7 @@ fn newest_operators(
 ) -> OperatorsAt {
     let notes = machines.iter().filter_map(|it| it.operators.as_ref());
     let newest = admission::newest_operators(listed, notes, signed);
-    admission::without_revoked(newest, listed, machines.iter().flat_map(|it| &it.revoked))
+    admission::without_revoked(newest, listed, machines.iter().map(|it| &it.revoked))
 }
 
 impl Machine {
@@ -141,7 +141,7 @@ impl Machine {
         let recorded = BTreeMap::from_iter(self.settings().sites);
         let differs = |one: &Member| {
             let (filed, site) = (self.plan.sites.get(&one.name)?, recorded.get(&id_of(one))?);
-            (site != filed && *site != one.name)
+            (site != filed && *site != one.name && !self.plan.placed.contains(&one.name))
                 .then(|| (one.name.clone(), (filed.clone(), site.clone())))
         };
         let machines = self.plan.machines().filter(|_| self.files_sites());
@@ -151,6 +151,33 @@ impl Machine {
             }
             self.misplaced.insert(name, (filed, site));
         }
+    }
+
+    /// After a loss, nothing shows whether the file or the ledger has missed a move. A wrong guess
+    /// would count one site as two, so only the operator can place a node that stays.
+    pub(super) fn check_sites_are_known(
+        &self,
+        choice: &Choice,
+        members: &[Member],
+    ) -> Result<(), Refusal> {
+        let disputed = |Member { name, .. }: &Member| {
+            let (filed, site) = self.misplaced.get(name)?;
+            Some(format!(
+                "{name} is in site {site} by the recovered ledger, and in {filed} by operator.toml: \
+                 add --site {name}={site} or --site {name}={filed}"
+            ))
+        };
+        let staying = members.iter().chain(&self.seating.kept_spares);
+        let disputes = Vec::from_iter(BTreeSet::from_iter(staying.filter_map(disputed)));
+        if disputes.is_empty() || !choice.is_lossy() || self.plan.drill {
+            return Ok(());
+        }
+        let message = format!(
+            "the file may be older than the ledger, or a move may be in the part that is lost. Say \
+             where each machine stands now.\n{}",
+            disputes.join("\n")
+        );
+        Err(Refusal::new(Code::BadSettings, message))
     }
 
     /// The transactions of `choice` that no source has.
@@ -267,7 +294,7 @@ impl Machine {
         let minted = newest_operators(&listed, &believed, self.signed_policy().as_ref());
         let witness = others.iter().find(|(_, it)| {
             (it.operators.as_ref()).is_some_and(|note| note.keys == planned.operators)
-                || it.revoked.iter().any(|key| minted.keys.contains(key))
+                || !it.revoked.keys.is_disjoint(&minted.keys)
         });
         let Some((id, _)) = witness
             .filter(|_| minted.keys != planned.operators && self.replacing_operator().is_none())
@@ -282,6 +309,35 @@ impl Machine {
             self.plan.name(id)
         );
         Err(Refusal::new(Code::UnknownNode, message))
+    }
+
+    /// A key has one role, so neither a seat nor root's word can give it another.
+    fn check_keys_are_free(&self, members: &[Member]) -> Result<(), Refusal> {
+        let operators = self.settings().operators;
+        let listed = |key: &Fingerprint| self.outlook()?.roles.get(key);
+        if let Some(key) = self.replacing_operator()
+            && let Some(holder) = listed(&key).filter(|it| **it != Principal::Operator)
+        {
+            let message = format!(
+                "root has named key {key}, which belongs to {holder} in the recovered ledger. Name \
+                 a key of its own, from `kedge key new`"
+            );
+            return Err(Refusal::new(Code::NotAdmitted, message));
+        }
+        members.iter().try_for_each(|Member { name, key, .. }| {
+            let as_operator = operators.contains(key).then_some(&Principal::Operator);
+            match as_operator.or(listed(key)) {
+                None | Some(Principal::Replica(_)) => Ok(()),
+                Some(Principal::Spare(own)) if own == name => Ok(()),
+                Some(holder) => {
+                    let message = format!(
+                        "{name} can get no seat, since its key belongs to {holder} in the recovered \
+                         ledger. Prepare the machine under a new name, or leave it out with --onto"
+                    );
+                    Err(Refusal::new(Code::UnknownNode, message))
+                }
+            }
+        })
     }
 
     /// Refuses now what the minter would refuse behind the fence.
@@ -324,6 +380,7 @@ impl Machine {
             return Err(Refusal::new(Code::UnknownNode, message));
         }
         self.check_notes_are_believed(members)?;
+        self.check_keys_are_free(members)?;
         let mut others =
             (self.outlook().into_iter()).flat_map(|it| it.spares.iter().chain(&it.mirrors));
         let clashes = |node: &&Member| {

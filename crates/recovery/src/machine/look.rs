@@ -2,7 +2,7 @@
 
 use kedge_books::{Member, Proposal};
 use kedge_protocol::steps::{Look, RaiseFence};
-use kedge_protocol::{DiskReport, Refusal};
+use kedge_protocol::{DiskReport, Refusal, Trailing};
 use kedge_rules::admission::{dismissed_spares, may_be_seated};
 use kedge_rules::approvals::{self, Subject};
 use kedge_rules::fence::Ballot;
@@ -110,6 +110,7 @@ impl Machine {
         let dismissed = dismissed_spares((&choice.replicas, &spares), &members, grounds);
         let kept = spares.iter().filter(|spare| !dismissed.contains(spare));
         self.seating.kept_spares = kept.cloned().collect();
+        self.check_sites_are_known(&choice, &members)?;
         self.check_running(&members)?;
         // Nobody has read that the service would shrink, so the missing get all their time.
         let shrinks = self.plan.replicas.is_none() && members.len() < choice.replicas.len();
@@ -133,6 +134,7 @@ impl Machine {
         if !self.is_dry_run || self.plan.approval.is_some() {
             self.check_approved()?;
         }
+        self.abandons = self.to_fence(&choice)?;
         self.check_approvers(&choice, &members)?;
         self.check_new_plan_can_finish(&choice, &members)?;
         if self.is_dry_run {
@@ -202,6 +204,7 @@ impl Machine {
             everyone: self.plan.machines().cloned().collect(),
             verify: self.distrusts_logs,
             approval: self.plan.approval.clone(),
+            abandons: Trailing(Some(self.abandons.clone())),
         };
         self.ask(Topic::Fence, self.everyone(), step);
         Ok(Phase::Fence)

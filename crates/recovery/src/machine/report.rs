@@ -22,13 +22,15 @@ use crate::{
 };
 
 impl Machine {
-    /// The site of each of `members` that names one.
+    /// The site of each of `members` that names one, and of each spare that stays and has been placed.
     pub(super) fn sites_of(&self, members: &[Member]) -> BTreeMap<String, String> {
-        let named = |member: &Member| self.plan.sites.get_key_value(&member.name);
-        let sites = members.iter().filter_map(named);
+        let (plan, mut sites) = (&self.plan, self.plan.sites.clone());
+        sites.retain(|name, _| {
+            let is_among = |nodes: &[Member]| nodes.iter().any(|one| one.name == *name);
+            let stays = plan.approval.is_some() || is_among(&self.seating.kept_spares);
+            is_among(members) || (stays && plan.placed.contains(name))
+        });
         sites
-            .map(|(name, site)| (name.clone(), site.clone()))
-            .collect()
     }
 
     /// The new number, if the operator sets it, or if too few sites are left for the old one.
@@ -310,7 +312,9 @@ impl Machine {
                 format!("an interrupted recovery has accepted a loss after seqno {after}");
             all.push(Warning::new(Code::LossAccepted, message));
         }
-        all.extend(self.misplaced.iter().map(|(name, (filed, site))| {
+        let staying = || members.iter().chain(&self.seating.kept_spares);
+        let misplaced = (self.misplaced.iter()).filter(|it| staying().any(|one| one.name == *it.0));
+        all.extend(misplaced.map(|(name, (filed, site))| {
             let (taken, other) = match plan.sites.get(name) == Some(site) {
                 true => (site, filed),
                 false => (filed, site),
@@ -360,7 +364,10 @@ impl Machine {
             identity: self.plan.anchor.fingerprint(),
             seqno,
             holder: self.plan.name(&choice.holder).into(),
-            completeness,
+            // An earlier loss has its warning.
+            completeness: (self.weakest([completeness].into_iter()))
+                .filter(|how| lost_after(*how).is_none() && !self.has_opened())
+                .unwrap_or(completeness),
             accepts_loss_after: [completeness, choice.completeness]
                 .into_iter()
                 .filter_map(lost_after)
@@ -404,6 +411,16 @@ impl Machine {
         self.unreported.as_ref()?.loss
     }
 
+    /// The weakest grounds among `steps` and those of the runs that were killed.
+    ///
+    /// A run rests on the operator's word for four disks of seven, and is killed. All seven hold what it
+    /// minted. By that count the rerun would call it proven that nothing is lost.
+    fn weakest(&self, steps: impl Iterator<Item = Completeness>) -> Option<Completeness> {
+        let earlier = (self.unreported.iter()).flat_map(|it| [it.loss, it.bare_majority]);
+        let all = Vec::from_iter(earlier.flatten().chain(steps));
+        earliest_loss(all.iter().copied()).or(barest(all.into_iter()))
+    }
+
     /// All that has been done once the successor in `concluding` is published.
     pub(super) fn done_so_far(&self, concluding: &Concluding) -> Unreported {
         let (choice, members) = (&concluding.fenced.choice, &concluding.successor.replicas);
@@ -426,6 +443,7 @@ impl Machine {
         let mut done = self.unreported.clone().unwrap_or_else(|| Unreported {
             origin: self.held.pem().into(),
             loss: None,
+            bare_majority: None,
             is_unsigned: false,
             is_stranded: false,
             warnings: Vec::new(),
@@ -449,6 +467,7 @@ impl Machine {
         done.warnings
             .extend(choice.warnings.iter().filter(is_of_history).cloned());
         done.is_unsigned |= concluding.signed.is_none();
+        done.bare_majority = barest(done.bare_majority.into_iter().chain([how]));
         done.loss = earliest_loss(done.loss.into_iter().chain([how]));
         done
     }
@@ -470,10 +489,11 @@ impl Machine {
             .map(|since| since.links)
             .unwrap_or_default();
         let grounds = steps.iter().map(|link| link.claims().completeness);
-        let earliest = earliest_loss(grounds.chain(self.unreported_loss()));
+        let earliest = earliest_loss(grounds.clone().chain(self.unreported_loss()));
         // If that identity has served since, this is another recovery.
         let is_another = self.has_opened() && !self.rounds.mints.answers.is_empty();
-        let completeness = earliest.filter(|_| !is_another).unwrap_or(completeness);
+        let weakest = self.weakest(grounds.chain([completeness]));
+        let completeness = weakest.filter(|_| !is_another).unwrap_or(completeness);
         let is_approved = steps.iter().any(|link| !link.claims().may_be_followed())
             && (lineage.opened.iter()).any(|it| it.statement.certificate == lineage.certificate);
         let mut findings = self.findings(choice, completeness, true);
@@ -548,6 +568,7 @@ impl Machine {
             replicas: members.iter().filter_map(work).collect(),
             stopped: self.names_of(&stopped),
             onto: members.clone(),
+            sites: self.sites_of(members),
             lost: (self.unreported.iter().flat_map(|it| it.lost.clone())).collect(),
             steps: Vec::new(),
         }
@@ -569,4 +590,14 @@ fn lost_after(how: Completeness) -> Option<Seqno> {
 fn earliest_loss(grounds: impl Iterator<Item = Completeness>) -> Option<Completeness> {
     let losses = grounds.filter(|how| lost_after(*how).is_some());
     losses.min_by_key(|how| lost_after(*how))
+}
+
+/// The first grounds that rest on the operator's word for a bare majority, or else on its running.
+fn barest(grounds: impl Iterator<Item = Completeness>) -> Option<Completeness> {
+    let rank = |how: &Completeness| match how {
+        Completeness::MajorityAttested { .. } => Some(0),
+        Completeness::MajorityRunning { .. } => Some(1),
+        _ => None,
+    };
+    grounds.filter(|how| rank(how).is_some()).min_by_key(rank)
 }

@@ -7,12 +7,13 @@ use kedge_books::Member;
 use kedge_protocol::{DiskReport, Refusal, Successor};
 use kedge_restore::Warning;
 use kedge_rules::quorum::Quorum;
+use kedge_rules::safeguards::Safeguard;
 use kedge_rules::{choice, fence};
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Link, Pins, Receipt, Seqno};
 
 use super::choose::{Choice, Reports, log_summaries};
-use super::{Machine, Step};
+use super::{Machine, Step, require};
 use crate::outcome::names;
 use crate::round::Obstacle;
 use crate::seats::are_enough;
@@ -100,7 +101,8 @@ impl Machine {
         }
     }
 
-    /// Finds out whether the branch of the operator's certificate has ever opened.
+    /// Finds out whether the branch of the operator's certificate has ever opened, or behind the fence
+    /// still can.
     ///
     /// A way back is killed once it has published, and the replicas that it took for lost return. Their
     /// identity is the only one that has paid, and must not be called stale for a certificate.
@@ -111,14 +113,44 @@ impl Machine {
         }
         let (machines, mut is_shown) = (Vec::from_iter(plan.machines().cloned()), true);
         for anchor in &plan.unfinished {
-            let seen = self.enquire(&machines, anchor, is_fenced)?.answers;
-            let counted = choice::lossless(&log_summaries(&seen), plan.attestation.disks_intact);
-            // A machine that fails behind the fence takes back nothing that it has shown.
-            is_shown &= !show_opened(&seen) && (is_fenced || counted.is_some());
+            if is_fenced {
+                let before = log_summaries(&self.begin_enquiry(&[], anchor, false).answers);
+                require(!(before.keys()).any(|id| self.rounds.fences.pending.contains(id)))?;
+            }
+            let seen = self.enquire(&machines, anchor, is_fenced)?;
+            // Only a fence keeps it from opening later, and release 0.3.0 raises none for it.
+            let mut bound = seen.answers.clone();
+            bound.retain(|_, it| it.details().is_some() && (!is_fenced || it.fence.is_some()));
+            let counted = choice::lossless(&log_summaries(&bound), plan.attestation.disks_intact);
+            if counted.is_none() {
+                self.hear_out(&seen)?;
+            }
+            is_shown &= !show_opened(&seen.answers) && counted.is_some();
         }
         let unopened = plan.unfinished.iter().filter(|_| is_shown);
         self.unopened = unopened.map(Anchor::fingerprint).collect();
         Ok(())
+    }
+
+    /// The identities that `choice` passes over, as far as any plan allows them to be fenced.
+    ///
+    /// A way back is killed once it has published, and is passed over. No archive has the notice. Its
+    /// machines restart with its certificate, open it, and take payments beside the service.
+    pub(super) fn to_fence(&self, choice: &Choice) -> Result<BTreeSet<Fingerprint>, Refusal> {
+        if !Safeguard::AbandonedAreFenced.is_kept() {
+            return Ok(BTreeSet::new());
+        }
+        if self.plan.approval.is_none() {
+            return Ok(choice.abandons.clone());
+        }
+        if let Some(other) = self.unopened.difference(&self.plan.supersedes).next() {
+            let message = format!(
+                "an interrupted recovery has left identity {other}, which the plan does not \
+                 abandon. Make a new plan from this folder"
+            );
+            return Err(Refusal::new(Code::NotApproved, message));
+        }
+        Ok(&choice.abandons & &self.plan.supersedes)
     }
 
     /// Whether `identity` begins an unfinished branch that no machine shows to have opened.
@@ -314,9 +346,9 @@ impl Machine {
         if let Some(other) = published.filter(|it| later.is_none() && self.may_be_unopened(it)) {
             let message = format!(
                 "a recovery left this identity's branch for {other} and did not finish, and too few \
-                 of that one's disks answer to show that it never opened. Start its replicas and run \
-                 this command again; then nothing is lost. If they are gone, add --supersede \
-                 {other}, which keeps this history and records a loss where the two part"
+                 of that one's disks answer to show that it never opened. Start its replicas, on this \
+                 release, and run this command again; then nothing is lost. If they are gone, add \
+                 --supersede {other}, which keeps this history and records a loss where the two part"
             );
             return Err(Refusal::new(Code::StaleIdentity, message));
         }

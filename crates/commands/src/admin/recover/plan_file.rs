@@ -32,6 +32,7 @@ pub fn adopt(plan: &mut Plan, path: &Path) -> anyhow::Result<()> {
         && (approved.without_archive || !plan.without_archive)
         && approved.supersedes.is_superset(&plan.supersedes)
         && (plan.sites_needed.is_none() || plan.sites_needed == approved.sites_needed)
+        && (plan.placed.iter()).all(|name| approved.sites.get(name) == plan.sites.get(name))
         && plan.replicas.as_ref().is_none_or(is_onto)
         && !onto.iter().any(has_moved);
     ensure!(agrees, approve::differs(path, &proposal));

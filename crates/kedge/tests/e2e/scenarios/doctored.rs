@@ -44,6 +44,7 @@ impl Command<'_> {
             ballot,
             everyone: self.members(),
             verify: true,
+            abandons: Default::default(),
             approval: None,
         };
         (self.nodes.iter().map(|node| self.ask(node, step.clone()))).collect()
@@ -200,6 +201,7 @@ fn no_step_of_one_operator_stops_a_service_that_needs_two() {
         ballot,
         everyone: members.clone(),
         verify: true,
+        abandons: Default::default(),
         approval: None,
     };
     let prepare = Prepare {

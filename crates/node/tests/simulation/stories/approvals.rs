@@ -68,6 +68,7 @@ impl World {
             },
             everyone: self.machines.iter().map(|one| one.member.clone()).collect(),
             verify: false,
+            abandons: Default::default(),
             approval: Some(approval.clone()),
         };
         let (call, process) = (fence.under(self.anchor().fingerprint()), Process::new(0));

@@ -6,15 +6,17 @@
 use std::ops::Range;
 
 use kedge_node::host::{MarksNote, Vault};
-use kedge_recovery::Plan;
+use kedge_recovery::{Milestone, Plan};
 use kedge_rules::safeguards::Safeguard;
 use kedge_store::MemoryDisk;
-use kedge_trust::{Code, Completeness, Seqno};
+use kedge_trust::{Anchor, Code, Completeness, Seqno};
+use rand::Rng;
 
 use crate::runner::for_seeds;
-use crate::world::{Machine, SECOND, Shape, World};
+use crate::world::{Machine, SECOND, Shape, TICK, World};
 
 const ALL: [usize; 3] = [0, 1, 2];
+const CLEAN: [usize; 3] = [3, 4, 5];
 const SEEDS: Range<u64> = 0..4;
 
 impl World {
@@ -140,5 +142,109 @@ fn a_dead_branch_with_a_higher_epoch_does_not_make_the_newest_certificate_stale(
         let without = Some(Safeguard::DeadBranchesArePassedOver);
         let outcome = recovered_beside_a_dead_branch(seed, without);
         assert_eq!(outcome, Err(Code::StaleIdentity));
+    });
+}
+
+impl World {
+    fn plan_onto(&mut self, places: [usize; 3]) -> Plan {
+        Plan {
+            replicas: Some(places.map(|it| self.machines[it].member.clone()).into()),
+            ..self.operator.plan()
+        }
+    }
+
+    fn give_to_the_clean(&mut self, anchor: &Anchor) {
+        for place in CLEAN {
+            self.machines[place].certificate.set(anchor.clone());
+        }
+    }
+
+    /// Whether the clean machines open `anchor`, once they have restarted with it.
+    fn clean_ones_open(&mut self, anchor: &Anchor) -> bool {
+        self.give_to_the_clean(anchor);
+        for place in CLEAN {
+            self.machines[place].lose_power();
+        }
+        self.start(CLEAN);
+        self.run_until(20 * SECOND, |world| {
+            (CLEAN.iter()).any(|it| world.machines[*it].is_open_under(anchor))
+        })
+    }
+}
+
+/// The replicas are taken for lost, and a way back onto clean machines is killed once it has published.
+/// They return. Gives its certificate, and a plan for theirs.
+fn beside_an_unopened_way_back(seed: u64) -> (World, Anchor, Plan) {
+    let shape = Shape {
+        spares: 3,
+        ..Shape::of(3)
+    };
+    let mut world = World::with_shelved_spares(seed, shape);
+    world.until_acknowledged(20);
+    world.come_to_rest();
+    world.banks.stop_reading();
+    let (first, backup) = (world.anchor(), world.machines[0].disk.backup());
+    world.recover(|_| {}).unwrap();
+    world.commit_changes(&ALL, 5, 1000);
+    let live = world.anchor();
+    world.cut_all_power();
+
+    world.machines[CLEAN[0]].swap_disk(backup);
+    (world.machines.iter_mut()).for_each(|it| it.is_shelved = false);
+    world.start(CLEAN);
+    world.operator.certificate.set(first.clone());
+    let mut plan = world.plan_onto(CLEAN);
+    plan.attestation.accept_loss_after = world.dry_run(&plan).unwrap_err().loss.map(|it| it.last);
+    // The command would hand the certificate over in the very tick in which it publishes.
+    let (net, operator) = (world.net.clone(), world.operator.key);
+    plan.keep = std::sync::Arc::new(move |_, _| {
+        net.sever(operator, SECOND);
+        Ok(())
+    });
+    world.operator.begin(plan, Some(Milestone::Publish));
+    world.expect("it is killed", |world| !world.operator.is_busy());
+    let unopened = world.anchor();
+    assert!(unopened != first);
+
+    world.operator.certificate.set(live);
+    world.start(ALL);
+    world.until_open(ALL);
+    let plan = Plan {
+        published: [(unopened.fingerprint(), None)].into(),
+        ..world.plan_onto(ALL)
+    };
+    (world, unopened, plan)
+}
+
+#[test]
+fn a_way_back_that_races_the_recovery_which_passes_it_over_never_opens_beside_it() {
+    for_seeds(0..24, |seed| {
+        let (mut world, unopened, mut plan) = beside_an_unopened_way_back(seed);
+        plan.unfinished = vec![unopened.clone()];
+        let races = seed % 4 != 0;
+        if races {
+            world.give_to_the_clean(&unopened);
+            let lead = TICK * world.random.random_range(0..300);
+            world.run_for(lead);
+        }
+        match world.recover(|own| *own = plan) {
+            Ok(_) => assert!(!world.clean_ones_open(&unopened)),
+            Err(why) => assert!(races && why.is(Code::StaleIdentity), "{why}"),
+        }
+    });
+}
+
+#[test]
+fn a_way_back_that_is_superseded_does_not_open_afterwards() {
+    let opens = |seed| {
+        let (mut world, unopened, mut plan) = beside_an_unopened_way_back(seed);
+        plan.supersedes = [unopened.fingerprint()].into();
+        world.recover_with_loss(plan).unwrap();
+        world.clean_ones_open(&unopened)
+    };
+    for_seeds(SEEDS, |seed| assert!(!opens(seed)));
+    for_seeds(0..1, |seed| {
+        Safeguard::AbandonedAreFenced.leave_out();
+        assert!(opens(seed));
     });
 }

@@ -1,0 +1,13 @@
+# A recovery with a loss guessed a machine's site
+
+**Found by** a model, attacking the fix for an old copy of `office/`. With a copy from before `policy --site`, a recovery that accepted a loss
+put the replica back in its old site, so that one real site counted as two. A spare kept the ledger's site, even if its move was in the lost part.
+
+**Cause.** After a loss nothing shows whether the file or the ledger is the older. Each choice had been tried, and each is wrong in one of the two cases.
+
+**Fix.** Where they disagree on a node that stays listed, the dry run and the run refuse before the fence. `--site NODE=SITE` settles it, for a spare too, and is
+part of the plan. Afterwards `operator.toml` gets the sites that the recovery recorded.
+
+**Cost.** One more dry run, where they disagree. If both have missed the same move, nothing shows it.
+
+**Test.** `test_a_loss_puts_no_node_back_in_a_site_that_it_has_left`. It replaces one that wanted the file's site to be taken unasked.
