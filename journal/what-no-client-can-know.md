@@ -19,6 +19,12 @@ A model reread each limit and warning in those pages, and looked for a fix. In e
 Those that default settings allow are among the README's known issues, and `field/test_client_limits.py` shows each. A file that is cut at a line end is not: its
 results list just the rows that it had.
 
+## A file after five days, tried
+
+A build that compared a file's rows with all of history refused the sorted copy, the file that 0.3.0 sent on a named channel, and that of 0.1.0. It also refused
+the next week's standing orders in `test_a_week_later_only_the_same_file_is_refused`. That test and the sorted case of `test_a_file_that_comes_back_a_week_later` both
+have 0.3.0 pay two rows, and give them in the other order a week later. One needs them paid, as 0.3.0 promised, and the other refused, so no rule passes both. It was undone.
+
 ## An index that is never said to be complete
 
 Under a disk budget `index_complete` can stay false, which was suspected of holding up a file. It does not. A replica looks at the old part of its index only once a
