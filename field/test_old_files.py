@@ -238,3 +238,14 @@ def test_equal_rejected_rows_of_which_one_was_paid_singly(service, desk, file):
         (done := desk.pay(*words)).names("fewer may have settled") or len(named(done)) == 1, done
     )
     expect(len(named(done)) == 1, "one row to be named", done)
+
+
+def test_a_respelled_files_own_rows_are_not_named_as_others(site, service, desk, file):
+    words = (*padded(site.dir / "wages.json", "ab"), "--again")
+    with release("0.3.0"):
+        require(desk.pay(*words).ok, "last week's")
+    with a_week_later(service):
+        with release("0.3.0"):
+            require(desk.pay(*words).ok, "this week's")
+        done = desk.pay(*file("wages", "ab"))
+    expect(done.names("sent before") and not named(done), "just this week's run", done)

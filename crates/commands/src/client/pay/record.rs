@@ -90,6 +90,8 @@ impl<'a> Reader<'a> {
         if let Some(begun) = self.beginning(asked).await?
             && (asked.again || begun < end.lately)
         {
+            // All are read again, and some may be on a channel that was not known to be the file's.
+            self.record.elsewhere.clear();
             self.take_in(&Span::Since(begun), asked).await?;
         }
         Ok(self.note_number(asked).await?)
