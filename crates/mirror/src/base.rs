@@ -30,6 +30,8 @@ struct Saved {
     /// The newest snapshot's digest, and when it was saved.
     last: Option<(Hash, Instant)>,
     base: Option<Seqno>,
+    /// Whether the disk keeps a later snapshot than the books have, until they are current.
+    has_later: bool,
     failure: Option<String>,
 }
 
@@ -70,7 +72,11 @@ impl Mirror {
                 Some(newest) => self.save_if_due(newest, &mut saved).await,
                 None => true,
             };
-            let adrift = self.home.log.footing().filter(|log| !saved.bears(log));
+            let adrift = self
+                .home
+                .log
+                .footing()
+                .filter(|log| !saved.has_later && !saved.bears(log));
             if adrift.is_none() {
                 borne_at = Instant::now();
             }
@@ -90,6 +96,13 @@ impl Mirror {
         let (cut, digest) = (newest.seqno(), newest.digest());
         let is_stale = saved.is_stale(digest);
         if !is_stale && !saved.is_urgent(cut, self.home.log.footing()) {
+            return true;
+        }
+        // The service is lost, and this mirror restarts beside a survivor that is far behind. That
+        // one's snapshot would take the place of the only base under the last payments.
+        let is_current = self.mirror_status.lock().current;
+        saved.has_later = !is_current && self.swarm.cache.may_have_later_than(cut).await;
+        if saved.has_later {
             return true;
         }
         let Ok(evidence) = proven_evidence(&newest.offer().receipt, &self.swarm.anchor) else {

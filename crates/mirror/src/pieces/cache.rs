@@ -92,6 +92,12 @@ impl Cache {
         outcome.await?
     }
 
+    pub async fn may_have_later_than(&self, cut: Seqno) -> bool {
+        let disk = self.disk.clone();
+        let listed = offload(move || snapshot::list(&*disk)).await;
+        !listed.is_ok_and(|listed| listed.iter().all(|it| it.seqno <= cut))
+    }
+
     /// The manifest that `evidence` names, if the disk has it.
     pub async fn manifest(&self, evidence: Evidence) -> Option<Bytes> {
         let disk = self.disk.clone();
