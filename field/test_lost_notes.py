@@ -65,3 +65,27 @@ def test_a_disk_that_missed_two_recoveries_is_held_against_the_first(site):
     expect(lost.ok and lost.text.count("LOST") == 300, "its 300 payments", lost.text[:200])
     note = service.office / f"service.recovery-{second.json['fingerprint'][:16]}.json"
     expect(not kedge(*words, note).ok, "a refusal of the later note", "a clean bill")
+
+
+def test_a_log_between_two_recoveries_from_one_backup_is_listed(site):
+    service, backup = site.service(names=["replica1"]), site.dir / "backup"
+    service.pay(100)
+    settle(service)
+    service.stop()
+    repeat_until_done(kedge, "backup", "--data", service.data("replica1"), "--to", backup)
+
+    def recover_onto(name):
+        service.kill()
+        service.prepare(name)
+        service.names = [name]
+        shutil.copytree(backup, service.data(name), dirs_exist_ok=True)
+        service.start()
+        require((recovery := service.recover_as_advised()).ok, recovery)
+        return loss_after(recovery)
+
+    recover_onto("spare1")
+    service.pay(300, "LOST")
+    words = ["--after", recover_onto("spare2"), "--recovery", service.office]
+    lost = kedge("lost", "--data", service.data("spare1"), *words)
+    rows = [row for row in lost.json["transactions"] if row.get("reference") == "LOST"]
+    expect(len(rows) == 300, "its 300 payments", (len(rows), str(lost)))

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from operators import loss_after, settle
-from rig import LONG, empty, expect, known_issue, open_segment, require, within
+from rig import LONG, empty, expect, open_segment, require, within
 from test_backup_refresh import go_back, take_images
 from test_lost import keep_disk, lost, lost_after
 from test_rot import last_long_frame
@@ -67,10 +67,7 @@ def test_nor_does_the_operators_word_that_nothing_was_kept_show_it_lost(site):
     assert listed == 400
 
 
-SHORTER = known_issue("with --after, a log that ends before that seqno is not compared")
-
-
-@pytest.mark.parametrize("paid_since", [500, pytest.param(1500, marks=SHORTER)])
+@pytest.mark.parametrize("paid_since", [500, 1000, 1500])
 def test_a_log_that_parted_before_the_loss_does_not_pass_for_listed(site, paid_since):
     service = site.service(snapshot_every=10_000)
     service.pay(100)
@@ -81,6 +78,19 @@ def test_a_log_that_parted_before_the_loss_does_not_pass_for_listed(site, paid_s
     service.pay(paid_since)
     service.restore(service.back_up(site.dir / "backup"))
     require((recovery := service.recover_as_advised()).ok, recovery)
-    done, listed = lost(disk, "--after", loss_after(recovery), "--recovery", service.office)
-    expect(not done.ok, "a failure", f"{listed} payments, and exit 0")
+    for flags in ("--recovery", service.office), (), ("--bank", "another"):
+        done, listed = lost(disk, "--after", loss_after(recovery), *flags)
+        expect(not done.ok, f"a failure with {flags}", f"{listed} payments, and exit 0")
     assert lost_after(disk, before)[1] == 1000
+
+
+def test_a_log_that_ends_in_the_recoverys_root_has_lost_nothing(site):
+    service = site.service(names=["replica1"])
+    service.pay(100)
+    service.stop()
+    disk = shutil.copytree(service.data("replica1"), site.dir / "returned")
+    shutil.copytree(disk / "ledger", site.dir / "backup/ledger")
+    service.restore(site.dir / "backup")
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    done, listed = lost(disk, "--after", loss_after(recovery), "--recovery", service.office)
+    expect(done.ok and listed == 0, "nothing, and exit 0", done)

@@ -41,5 +41,4 @@ or so after a mirror rejoins, `kedge lost` exits 1.
 | With `--after`, a mirror that lacked its newest file listed 1,000 of 1,302, with exit 0 | Only a replica's note of its reach was read | So is a mirror's `commit` | `field/test_lost_on_mirrors.py` |
 | With `--after`, a log that a rollback had parted from the ledger earlier listed 500 of 1,000, with exit 0 | The link's other root was not remarked on | It is named | `field/test_lost_resent.py` |
 
-**Still open.** Such a log that ends before the loss still passes. The command has only the link's root, at a seqno that the log never reached, so
-it cannot tell that log from one that merely lagged. A node that runs with the new certificate asks the replicas.
+Such a log that ends before the loss has [its own entry](lost-before-the-loss.md).

@@ -43,6 +43,11 @@ const COLUMNS: [&str; 18] = [
     "frozen",
 ];
 
+const UNCOMPARED: &str = "nothing here shows that the ledger kept what this disk holds up to that \
+    seqno, and a rollback of the other disks may have taken some. Keep this disk, start its node with \
+    the new certificate, and leave out --after. Or give --nothing-kept, with the last seqno of this \
+    log that you know the ledger to hold";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The data directory of a replica, a spare or a mirror, which may be running
@@ -103,6 +108,7 @@ impl Arguments {
             logs,
             unread: mut doubts,
             earlier,
+            is_uncompared,
         } = match self.after {
             Some(after) => Listing::beyond(
                 disk.clone(),
@@ -181,6 +187,8 @@ impl Arguments {
                 "this list may not be all: {}. Keep this disk, and ask the other nodes",
                 doubts.join("; ")
             ));
+        } else if is_uncompared {
+            messages.push(UNCOMPARED.into());
         }
         if messages.is_empty() {
             return out.print(&report, text);

@@ -15,7 +15,7 @@ use kedge_store::{
     MovedLog, OpenSegment, Result, SET_ASIDE, Sealed, SegmentFile, SegmentName, Tail, block_ends,
     has_forked,
 };
-use kedge_trust::{Checkpoint, Fingerprint, Link, PublicKey, Seqno};
+use kedge_trust::{Checkpoint, Epoch, Fingerprint, Link, PublicKey, Seqno};
 
 use super::{awaiting, committed, is_a_mirrors};
 
@@ -26,6 +26,8 @@ pub struct Listing {
     pub unread: Vec<String>,
     /// What it has set aside for an earlier recovery than the one that was asked about.
     pub earlier: Vec<LostBranch>,
+    /// Whether nothing shows that the ledger kept what it holds up to the seqno that was asked about.
+    pub is_uncompared: bool,
 }
 
 /// A lost branch, and where it is read.
@@ -162,6 +164,7 @@ impl Listing {
         // Before the logs, which a running mirror writes first.
         let executed = executed_by_a_mirror(&*disk);
         let (mut reached, mut furthest) = (None, after);
+        let mut compared = Compared::default();
         // A node that has run since may have only the copies of a log that it set aside.
         let copies: Arc<dyn FileSource> = Arc::new(LostLogs(disk.clone()));
         for source in with_moved_logs(&disk)?.into_iter().chain([copies]) {
@@ -170,7 +173,11 @@ impl Listing {
                 if mark.is_some_and(|mark| mark.identity == identity) {
                     reached = reached.max(Some(tail.last_seqno()));
                 }
-                if !tail.has_opened() || tail.last_seqno() <= after {
+                if !tail.has_opened() {
+                    continue;
+                }
+                compared.add(&*source, &tail, link)?;
+                if tail.last_seqno() <= after {
                     continue;
                 }
                 furthest = furthest.max(tail.last_seqno());
@@ -192,13 +199,16 @@ impl Listing {
                     .any(|own| Some(own.signer()) == link.map(Link::signer));
                 let is_its_loss =
                     |own: &Link| own.claims().lost_after().is_some() && goes_on_from(own, after);
+                // Two recoveries from one backup date their losses alike, and the second ends this log.
+                let has_ended = link.is_some_and(|it| it.claims().previous == tail.head().key);
                 if !abandoned.contains(&identity)
-                    && (is_living || links.into_iter().any(is_its_loss))
+                    && (is_living || !has_ended && links.into_iter().any(is_its_loss))
                 {
                     listing.unread.push(format!(
                         "the log of identity {identity} goes on from a recovery after seqno \
-                         {after}. If `kedge recoveries` lists that identity, this \
-                         node has run since: leave out --after. If not, add --abandoned {identity}"
+                         {after}. If `kedge recoveries` lists that identity, and no later loss after \
+                         that seqno, this node has run since: leave out --after. If not, add \
+                         --abandoned {identity}"
                     ));
                     continue;
                 }
@@ -238,6 +248,10 @@ impl Listing {
         if is_a_mirrors(&*disk) {
             listing.join_logs();
         }
+        listing.is_uncompared = match kept {
+            Kept::Exactly(_) => false,
+            _ => !compared.is_kept_until(after) || has_forked(&*disk)?,
+        };
         if let Some(mark) = mark.filter(|it| it.seqno > after && Some(it.seqno) > reached) {
             listing.unread.push(format!(
                 "the log of identity {} once reached seqno {}, and no longer does",
@@ -329,6 +343,42 @@ impl Listing {
     }
 }
 
+/// How the logs of one disk stand to the root at which a recovery ended their identity.
+///
+/// Every other disk is rolled back and pays on, and a loss is accepted beyond this log's end. Nothing
+/// is listed, and the only copy is wiped. A log that merely lagged looks just the same.
+#[derive(Default)]
+struct Compared {
+    /// Where the newest log ends.
+    newest: Option<(Epoch, Seqno)>,
+    /// The same for those that have that root.
+    with_root: Option<(Epoch, Seqno)>,
+}
+
+impl Compared {
+    fn add(&mut self, source: &dyn FileSource, tail: &Tail, link: Option<&Link>) -> Result<()> {
+        let end = Some((tail.head().epoch, tail.last_seqno()));
+        self.newest = self.newest.max(end);
+        if let Some(link) = link
+            && Ancestry::list(source)?.holds(tail, end_of(link)) == Some(true)
+        {
+            self.with_root = self.with_root.max(end);
+        }
+        Ok(())
+    }
+
+    fn is_kept_until(&self, after: Seqno) -> bool {
+        let is_listed = self.newest.is_some_and(|(_, last)| last > after);
+        self.with_root.is_some() && (self.with_root == self.newest || is_listed)
+    }
+}
+
+/// Where `link` ended the identity before it.
+fn end_of(link: &Link) -> Checkpoint {
+    let (seqno, root) = (link.claims().last, link.claims().root);
+    Checkpoint { seqno, root }
+}
+
 /// How far the log reached, by the note that only a mirror keeps.
 fn executed_by_a_mirror(disk: &dyn FileSource) -> Option<Seqno> {
     Some(Checkpoint::peek(&disk.read(COMMIT, 0..u64::MAX).ok()?)?.seqno)
@@ -413,13 +463,12 @@ impl Log {
 
     /// Begins the branch where `link` ended the identity, if the log has that very root there.
     fn leave_out_kept(&mut self, link: &Link) -> Result<()> {
-        let (seqno, root) = (link.claims().last, link.claims().root);
-        let (end, ancestry) = (Checkpoint { seqno, root }, Ancestry::list(&*self.source)?);
+        let (end, ancestry) = (end_of(link), Ancestry::list(&*self.source)?);
         let has_end =
             |file: &OpenSegment| block_ends(&file.head, file.entries.iter()).contains(&end);
-        self.doubtful = seqno;
+        self.doubtful = end.seqno;
         if self.before_gap.iter().any(has_end) || ancestry.holds(&self.tail, end) == Some(true) {
-            self.branch.after = self.branch.after.max(seqno);
+            self.branch.after = self.branch.after.max(end.seqno);
         } else {
             self.doubt_resent(Some(link));
         }
@@ -431,11 +480,10 @@ impl Log {
     /// Every other disk is rolled back and pays on, and later a loss is accepted. What the rollback took
     /// lies before that loss, so it is not listed.
     fn parted_before(&self, link: &Link) -> Result<Option<String>> {
-        let (seqno, root) = (link.claims().last, link.claims().root);
-        let ancestry = Ancestry::list(&*self.source)?;
+        let (seqno, ancestry) = (link.claims().last, Ancestry::list(&*self.source)?);
         let has_parted = surely_kept(link) == seqno
             && self.branch.committed >= seqno
-            && ancestry.holds(&self.tail, Checkpoint { seqno, root }) == Some(false);
+            && ancestry.holds(&self.tail, end_of(link)) == Some(false);
         Ok(has_parted.then(|| {
             format!(
                 "the log of identity {} parted from the ledger before seqno {seqno}, as after a \
