@@ -13,17 +13,17 @@ def page(service, cursor=None):
     return service.ask(f"/v1/transactions?{query}", seconds=LONG)
 
 
-def rolled_back(site, service, clocks="+0"):
+def rolled_back(site, service, clocks="+0", read=page):
     """Gives a cursor from before the images were made, and one from what they lack."""
     service.pay(10)
-    shared = page(service)[1]["cursor"]
+    shared = read(service)[1]["cursor"]
     require(service.opens(LONG), "the replicas are not level")
     service.stop()
     for name in service.names:
         shutil.copytree(service.data(name), site.dir / "images" / name)
     service.start()
     service.pay(100, "lost")
-    lost = page(service)[1]["cursor"]
+    lost = read(service)[1]["cursor"]
     with clocks_off_by(clocks):
         roll_back(service, site.dir / "images")
     return shared, lost
@@ -66,3 +66,26 @@ def test_a_recovery_does_not_hide_an_earlier_rollback_from_a_cursor(site, is_los
             go_back_to(service, image_of(service, site.dir / "backup"))
     require(len(page(service, shared)[1]["transactions"]) == 50, "no page from before it")
     expect_told_in_time(service, lost, kept)
+
+
+def search(service, cursor=None):
+    sought = {"payments": [], "references": ["lost", "new"], "cursor": cursor}
+    return service.ask("/v1/payments/search", sought, seconds=LONG)
+
+
+def test_nor_does_a_search_go_on_across_a_rollback(site):
+    service = site.service()
+    shared, lost = rolled_back(site, service, read=search)
+
+    def expect_refusal():
+        status, reply = search(service, lost)
+        assert (status, reply.get("error", {}).get("code")) == (409, "history_diverged")
+
+    service.pay(50, "new")
+    backup = image_of(service, site.dir / "backup")
+    service.pay(100, "new")
+    expect_refusal()
+    assert len(search(service, shared)[1]["transactions"]) == 150
+    go_back_to(service, backup)
+    expect_refusal()
+    assert len(search(service, shared)[1]["transactions"]) == 50

@@ -15,7 +15,8 @@ use super::caller::Caller;
 use super::error::ApiError;
 use super::feeds::Feed;
 use super::query::{
-    Answer, Filter, HistoryQuery, Interest, PageQuery, Place, Query, Start, json, only_bank,
+    Answer, Cursor, Filter, HistoryQuery, Interest, Loss, PageQuery, Place, Query, Start, json,
+    only_bank,
 };
 use super::reads::{JSON, Parameters, Reply, ask, page_size, reply};
 
@@ -53,19 +54,9 @@ pub(super) async fn transactions(
             return Err(ApiError::unacknowledged(*loss));
         }
         match (&answer, place.take(), std::mem::take(&mut is_given)) {
-            (Answer::HistoryLost(_), Some(place), _)
-                if is_kept(&api, &mut caller, place).await? =>
-            {
-                page.start = Start::Cursor(place.proved());
+            (Answer::HistoryLost(loss), Some(place), _) => {
+                page.start = Start::Cursor(past_loss(&api, &mut caller, place, *loss).await?);
                 continue;
-            }
-            (Answer::HistoryLost(loss), Some(place), _)
-                if place
-                    .cursor
-                    .was_read_under(api.service.status().fingerprint)
-                    || parted_before(&api, &mut caller, place, loss.after).await? =>
-            {
-                return Err(place.cursor.diverged().into());
             }
             // Every disk is rolled back, and the ledger grows past the reader's place again. It would
             // keep payments that no longer exist, and miss those that took their seqnos.
@@ -109,6 +100,23 @@ pub(super) async fn transactions(
         api.service.admit(&caller.key, &caller.principal).await?;
         page.start = Start::Cursor(*cursor);
     }
+}
+
+/// The cursor by which a reader goes on although it has passed `loss`, or else what it must be told.
+pub(super) async fn past_loss(
+    api: &Api,
+    caller: &mut Caller,
+    place: Place,
+    loss: Loss,
+) -> Result<Cursor, ApiError> {
+    if is_kept(api, caller, place).await? {
+        return Ok(place.proved());
+    }
+    let (cursor, identity) = (place.cursor, api.service.status().fingerprint);
+    if cursor.was_read_under(identity) || parted_before(api, caller, place, loss.after).await? {
+        return Err(cursor.diverged().into());
+    }
+    Err(loss.into())
 }
 
 /// Whether the ledger holds all that a reader has read.

@@ -12,7 +12,8 @@ use kedge_wire::{Found, SearchRequest, from_json};
 
 use super::Api;
 use super::error::ApiError;
-use super::query::{Filter, HistoryQuery, PageQuery, Place, Query, Start};
+use super::pages::past_loss;
+use super::query::{Answer, Filter, HistoryQuery, PageQuery, Place, Query, Start};
 use super::reads::{JSON, Reply, ask, page_size, reply};
 use super::writes::{Writer, receive};
 
@@ -35,7 +36,7 @@ pub(super) async fn search(State(api): State<Arc<Api>>, http: extract::Request) 
     }
     let place = asked.cursor.as_deref().map(str::parse::<Place>);
     let place = place.transpose().map_err(ApiError::malformed)?;
-    let page = PageQuery {
+    let mut page = PageQuery {
         start: place.map_or(Start::From(Seqno(1)), |it| Start::Cursor(it.cursor)),
         limit: page_size(asked.limit)?,
         filter: Filter {
@@ -43,6 +44,13 @@ pub(super) async fn search(State(api): State<Arc<Api>>, http: extract::Request) 
             ..Filter::default()
         },
     };
-    let query = Query::History(HistoryQuery::Sent(page, Box::new(asked)));
-    reply(JSON, ask(&api, &mut caller, query).await?)
+    let query =
+        |page, seen| Query::History(HistoryQuery::Sent(page, Box::new(asked.clone()), seen));
+    let seen = place.and_then(|place| place.checkpoint());
+    let mut answer = ask(&api, &mut caller, query(page.clone(), seen)).await?;
+    if let (Answer::HistoryLost(loss), Some(place)) = (&answer, place) {
+        page.start = Start::Cursor(past_loss(&api, &mut caller, place, *loss).await?);
+        answer = ask(&api, &mut caller, query(page, seen)).await?;
+    }
+    reply(JSON, answer)
 }

@@ -76,13 +76,13 @@ impl Ledger {
             HistoryQuery::Recoveries | HistoryQuery::Checkpoint(_) => unreachable!("it is urgent"),
             HistoryQuery::Page(page) => return self.page(reader?, &page, None),
             HistoryQuery::Referenced(page, text) => return self.page(reader?, &page, Some(&text)),
-            HistoryQuery::Sent(page, asked) => {
+            HistoryQuery::Sent(page, asked, seen) => {
                 let bank = reader?.ok_or_else(|| forbidden(caller, "banks"))?;
                 let impatient = Self {
                     history: history.impatient(),
                     ..self.clone()
                 };
-                return impatient.sent(bank, &page, &asked);
+                return impatient.sent(bank, &page, &asked, seen);
             }
             HistoryQuery::News(_) if reader.clone()?.is_some() => {
                 return Err(forbidden(caller, "nodes"));

@@ -59,14 +59,15 @@ pub enum HistoryQuery {
     Referenced(PageQuery, String),
     /// What all after this seqno touched.
     News(Seqno),
-    /// A page of the payments that a bank sent and seeks. It never leaves the node that was asked.
-    Sent(PageQuery, Box<SearchRequest>),
+    /// A page of the payments that a bank sent and seeks, if the ledger holds what its cursor has read.
+    /// It never leaves the node that was asked.
+    Sent(PageQuery, Box<SearchRequest>, Option<Checkpoint>),
 }
 
 impl HistoryQuery {
     pub fn page(&self) -> Option<&PageQuery> {
         match self {
-            Self::Page(page) | Self::Referenced(page, _) | Self::Sent(page, _) => Some(page),
+            Self::Page(page) | Self::Referenced(page, _) | Self::Sent(page, ..) => Some(page),
             _ => None,
         }
     }

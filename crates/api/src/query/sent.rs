@@ -3,11 +3,11 @@
 use kedge_books::Transaction;
 use kedge_history::Sought;
 use kedge_protocol::Refusal;
-use kedge_trust::{Code, Seqno, Time};
+use kedge_trust::{Checkpoint, Code, Seqno, Time};
 use kedge_wire::{Found, SearchRequest, Unread};
 
 use super::history::unreadable;
-use super::{Answer, Ledger, PageQuery, json};
+use super::{Answer, Ledger, PageQuery, Start, json};
 
 impl Ledger {
     pub(super) fn sent(
@@ -15,12 +15,21 @@ impl Ledger {
         bank: &str,
         page: &PageQuery,
         asked: &SearchRequest,
+        seen: Option<Checkpoint>,
     ) -> Result<Answer, Refusal> {
         let (history, since) = (&self.history, page.filter.since);
         let from = match self.start(Some(bank), page.start)? {
             Ok(from) => since.map_or(from, |since| self.no_later_than(since, from)),
             Err(loss) => return Ok(Answer::HistoryLost(loss)),
         };
+        // Every disk is rolled back, and the ledger grows past the cursor again. The search would miss
+        // the payments that took those seqnos, and the bank would pay them twice.
+        if let (Start::Cursor(cursor), Some(seen)) = (page.start, seen)
+            && seen != history.checkpoint()
+            && history.root_at(seen.seqno).map_err(unreadable)? != Some(seen.root)
+        {
+            return Err(cursor.diverged());
+        }
         let request = asked.request.as_ref().map(|it| (&*it.channel, it.sequence));
         let sought = Sought::new(bank, &asked.payments, &asked.references, request);
         let (found, unread) =
