@@ -1,6 +1,8 @@
 """What a gap in the history hides beside its own transactions."""
 
+import os
 import re
+import shutil
 
 import pytest
 from rig import LONG, expect, kedge, known_issue, require, sealed_ends, within
@@ -55,3 +57,16 @@ def test_what_precedes_a_long_gap_can_be_read(site):
 def test_a_recovery_from_a_backup_names_its_gap(site):
     recovery = recovered_from(*backup_with_a_gap(site, 2))
     expect(is_named(recovery, 4500), "the gap to be named", recovery.json["warnings"])
+
+
+@pytest.mark.parametrize("share", [0, 0.5])
+def test_a_copy_that_cut_a_segment_before_the_gap_fails_the_drill(site, share):
+    service, backup = backup_with_a_gap(site, 2)
+    copy = shutil.copytree(backup, site.dir / "copy")
+    require((whole := service.offline("rehearse", copy)).ok, whole)
+    segment = sorted(copy.glob("ledger/*"))[1]
+    os.truncate(segment, int(segment.stat().st_size * share))
+    drill = service.offline("rehearse", copy)
+    expect(not drill.ok and drill.names(segment.name), "a refusal that names it", drill)
+    drill = kedge("rehearse", "--data", copy, "--identity", service.identity, "--archive", backup)
+    expect(drill.ok, "a whole copy elsewhere to do", drill)

@@ -4,7 +4,7 @@
 //! newest segments; the drill, which skips the older ones, passes; and the original is given up.
 //! Nor do names show it: `cp` onto a disk that fills makes every file, and leaves some empty.
 
-use kedge_ledger::read_all;
+use kedge_ledger::{place, read_all};
 use kedge_store::{FileSource, HighWaterMark, Sealed, SegmentName};
 use kedge_trust::Seqno;
 
@@ -37,7 +37,7 @@ impl Backup {
             names.extend(whole_on(&**source, unbroken)?);
             unbroken = unbroken.min(Stretches::of(&names).start_before(tail.head().first()));
             if unbroken <= start {
-                return Ok(());
+                return check_older(data, sources, start);
             }
         }
         let problem = format!(
@@ -53,13 +53,33 @@ impl Backup {
     }
 }
 
-/// The sealed segments that begin before `end`, and end as they were written. Each costs a small read.
+/// Refuses if a segment that `data` has from before its last gap, which ends at `start`, is whole nowhere.
+fn check_older(data: &dyn FileSource, sources: &Sources, start: Seqno) -> Result<(), Error> {
+    let broken = read_all(&sealed_before(data, start)?, |name| {
+        let mut copies = sources.sources.iter();
+        (!copies.any(|source| is_whole(&**source, name))).then_some(*name)
+    });
+    broken.into_iter().flatten().next().map_or(Ok(()), |name| {
+        let problem = "the segment is cut short or unreadable, so this copy is not whole; put it \
+                       back from the backup that this was copied from, or from the archive";
+        Err(Error::damaged(place(data, name), name.first(), problem))
+    })
+}
+
+/// The sealed segments that begin before `end`, and are whole.
 fn whole_on(source: &dyn FileSource, end: Seqno) -> Result<Vec<SegmentName>, Error> {
+    let names = sealed_before(source, end)?;
+    let whole = read_all(&names, |name| is_whole(source, name).then_some(*name));
+    Ok(whole.into_iter().flatten().collect())
+}
+
+fn sealed_before(source: &dyn FileSource, end: Seqno) -> Result<Vec<SegmentName>, Error> {
     let mut names = names_on(source)?;
     names.retain(|name| matches!(*name, SegmentName::Sealed { first, .. } if first < end));
-    let whole = read_all(&names, |name| {
-        let sealed = Sealed::open_end(source, &name.to_string());
-        sealed.is_ok().then_some(*name)
-    });
-    Ok(whole.into_iter().flatten().collect())
+    Ok(names)
+}
+
+/// Whether it ends as it was written, which costs a small read.
+fn is_whole(source: &dyn FileSource, name: &SegmentName) -> bool {
+    Sealed::open_end(source, &name.to_string()).is_ok()
 }
