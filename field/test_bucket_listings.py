@@ -8,8 +8,8 @@ from urllib.parse import parse_qsl, unquote
 
 import pytest
 from operators import await_archive, await_evidence
-from outages import WATCH, begin_recovery
-from rig import LONG, empty, expect, known_issue, require, within
+from outages import begin_recovery
+from rig import LONG, empty, expect, require, within
 
 RUNS = 200
 
@@ -154,10 +154,7 @@ def test_a_bucket_that_cannot_be_listed_is_not_empty(site, bucket, quirk):
     expect(not recovery.ok and recovery.names("archive_unread"), "archive_unread", recovery)
 
 
-WAITS = known_issue("a recovery from a backup waits for a silent bucket, even without the archive")
-
-
-@pytest.mark.parametrize("setting", [pytest.param("is kept", marks=WAITS), "is taken out"])
+@pytest.mark.parametrize("setting", ["is kept", "is taken out"])
 def test_a_silent_bucket_holds_up_no_recovery_without_the_archive(site, bucket, setting):
     answers = threading.Event()
     answers.set()
@@ -184,6 +181,5 @@ def test_a_silent_bucket_holds_up_no_recovery_without_the_archive(site, bucket, 
     service.restore(backup)
     flags = "--without-archive", "--accept-loss-after", str(last)
     command = begin_recovery(site, service, *flags)
-    patience = LONG if setting == "is taken out" else WATCH
-    within(patience, lambda: command.poll() is not None)
+    within(LONG, lambda: command.poll() is not None)
     expect(command.poll() == 0, "a recovery", command.poll())

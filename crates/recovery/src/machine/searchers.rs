@@ -40,7 +40,8 @@ impl Machine {
 
     /// A further machine for each archive that none has read or is reading. It is the one that read
     /// it for an earlier command, which knows what to ask and has its connections, or else the one
-    /// with the longest log, which has least to read.
+    /// with the longest log, which has least to read. With `--without-archive`, all the others follow
+    /// the first that fails.
     pub(super) fn archive_readers(&self, has_waited: bool) -> Ids {
         let (looks, searches) = (&self.rounds.looks, &self.rounds.searches);
         let has_tried = |id: &ReplicaId| self.sources.archive_readers.contains(id);
@@ -63,19 +64,26 @@ impl Machine {
             && !(looks.answers.values()).any(|report| report.fetched_from.is_some_and(is_coming));
         let next = |machines: Vec<(&ReplicaId, &DiskReport)>| {
             let is_read = machines.iter().any(|(id, _)| has_tried(id) && will_do(id));
+            // Each would wait for a silent archive in its turn, while the service stays closed.
+            let has_failed = !is_read && machines.iter().any(|(id, _)| has_tried(id));
             let untried = machines
                 .into_iter()
                 .filter(|(id, _)| !is_read && !has_tried(id));
-            let (id, report) = untried.max_by_key(|(_, it)| {
+            if has_failed && self.plan.without_archive {
+                return untried.map(|(id, _)| *id).collect();
+            }
+            let best = untried.max_by_key(|(_, it)| {
                 (
                     it.has_searched,
                     it.log_summary.as_ref().map(|log| log.seqno),
                 )
-            })?;
-            let will_serve = has_waited && (is_complete || report.signed_end.is_some());
-            (report.has_searched || will_serve).then_some(*id)
+            });
+            let is_ready = |(_, report): &(_, &DiskReport)| {
+                report.has_searched || has_waited && (is_complete || report.signed_end.is_some())
+            };
+            Ids::from_iter(best.filter(is_ready).map(|(id, _)| *id))
         };
-        sharing.into_values().filter_map(next).collect()
+        sharing.into_values().flat_map(next).collect()
     }
 
     /// Asks the machines that have read an archive whether it has gained anything.

@@ -51,6 +51,11 @@ pub(super) struct Bucket {
     /// When a request last met nothing but silence. Those that follow it fail at once for a while,
     /// so that callers move on to other copies without each waiting as long.
     silent_at: Mutex<Option<Instant>>,
+    /// Whether nothing but silence has come since. One more from each gateway then ends a request.
+    ///
+    /// Otherwise a recovery's reads wait out all their attempts although a listing has given up, and
+    /// its later steps do so again, while the service stays closed.
+    is_silent: AtomicBool,
     /// Whether the last request to end used up its patience. The next then get none, likewise.
     is_overloaded: AtomicBool,
 }
@@ -76,6 +81,7 @@ impl Bucket {
             gateways: gateways.collect::<io::Result<_>>()?,
             patience: settings.stall,
             silent_at: Mutex::new(None),
+            is_silent: AtomicBool::new(false),
             is_overloaded: AtomicBool::new(false),
         })
     }
@@ -229,7 +235,10 @@ impl Bucket {
         let mut pauses = pauses.build();
         loop {
             let gateway = order[attempt % order.len()];
-            let error = match request(gateway).await {
+            let reply = request(gateway).await;
+            let is_silence = matches!(&reply, Err(error) if error.kind() == ErrorKind::TimedOut);
+            self.is_silent.fetch_and(is_silence, Relaxed);
+            let error = match reply {
                 Err(error) if is_refusal(&error) => {
                     self.is_overloaded.store(false, Relaxed);
                     let second = self.second_opinion(Some(gateway), &request).await;
@@ -240,8 +249,18 @@ impl Bucket {
             };
             gateway.note_failure();
             attempt += 1;
-            silences += usize::from(error.kind() == ErrorKind::TimedOut);
-            if silences == most_silences {
+            silences += usize::from(is_silence);
+            let pause = pauses.next().unwrap_or(LONGEST_BACKOFF);
+            let paused_until = tokio::time::Instant::now() + pause;
+            if is_silence && silences < most_silences {
+                // A listing that began with this request is about to give up.
+                tokio::time::sleep_until(paused_until).await;
+            }
+            let is_still_silent =
+                is_silence && silences >= order.len() && self.is_silent.load(Relaxed);
+            let is_given_up = silences == most_silences || is_still_silent;
+            if is_given_up {
+                self.is_silent.store(true, Relaxed);
                 *self.silent_at.lock() = Some(Instant::now());
             }
             let is_busy = error.kind() == BUSY;
@@ -249,7 +268,7 @@ impl Bucket {
                 self.is_overloaded.store(true, Relaxed);
             }
             let is_patient = is_busy && !self.is_overloaded.load(Relaxed);
-            if silences == most_silences || (attempt >= ATTEMPTS && !is_patient) {
+            if is_given_up || (attempt >= ATTEMPTS && !is_patient) {
                 let message = format!(
                     "the archive {} failed {attempt} times: {error}",
                     self.location
@@ -257,7 +276,7 @@ impl Bucket {
                 return Err(io::Error::new(error.kind(), message));
             }
             tracing::debug!(%path, %error, "trying the archive again");
-            tokio::time::sleep(pauses.next().unwrap_or(LONGEST_BACKOFF)).await;
+            tokio::time::sleep_until(paused_until).await;
         }
     }
 

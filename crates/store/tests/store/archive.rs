@@ -203,6 +203,19 @@ fn a_silent_server_holds_up_a_restore_for_one_listing_only() {
 }
 
 #[test]
+fn a_read_that_meets_only_silence_ends_with_the_listing_that_gave_up() {
+    let server = Unruly::start(random_bytes(9), &[Mood::Silent]);
+    let archive = archive_on(&[&server], Duration::from_secs(3));
+    let error = std::thread::scope(|scope| {
+        let read = scope.spawn(|| archive.read(FILE, 0..9).unwrap_err());
+        archive.list("ledger").unwrap_err();
+        read.join().unwrap()
+    });
+    assert_eq!(error.kind(), ErrorKind::TimedOut);
+    assert!(!error.to_string().contains("5 times"), "{error}");
+}
+
+#[test]
 fn a_gateway_that_is_down_is_passed_over() {
     let file = random_bytes(100);
     let (down, up) = (
