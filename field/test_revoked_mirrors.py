@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 from bank_programs import Desk
 from rig import LONG, THREE, expect, program, release, require, within
+from test_backup_refresh import copies
 from test_client_doubts import lying, stolen
 
 from kedge import OutcomeUnknown, Payment, Unavailable
@@ -134,3 +135,24 @@ def test_a_revoked_mirror_is_not_believed_under_a_certificate_from_0_1_0(site):
         expect(777 not in read.values(), "no balance", read)
         with desks["python"].client(patience=2) as bank, pytest.raises(OutcomeUnknown):
             bank.channel("gateway", sequence=0).pay([Payment("A", "B", 1, "EUR")])
+
+
+def test_replicas_that_restart_together_feed_no_revoked_mirror(site):
+    """Until it opens, a replica has the directory of its snapshot, which lists the mirror."""
+    service = site.service(names=(*THREE, "mirror1"), snapshot_every=2000)
+    service.pay(2300)
+    require(service.opens(LONG), "a node lags")
+    for data in map(service.data, THREE):
+        require(within(LONG, lambda data=data: any(data.glob("*/*.snapshot"))), "no snapshot")
+    service.operate("mirror", "revoke", "mirror1")
+    service.pay(500, "secret")
+    service.stop(*THREE)
+    feeds = service.log("mirror1").count("following")
+    service.start("replica1")
+    # It need not be let in at all.
+    within(15, lambda: service.log("mirror1").count("following") > feeds)
+    service.start("replica2", "replica3")
+    service.pay(1)
+    held = within(3, lambda: service.status("mirror1").get("commit", 0) > service.seqno - 100)
+    service.stop("mirror1")
+    expect(not held and not copies(service.data("mirror1"), "secret"), "none of them", "some")

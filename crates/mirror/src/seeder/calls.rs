@@ -62,7 +62,11 @@ impl Visit {
             }
             Call::Query(caller, query) => {
                 let _room = self.room_to_read()?;
-                Reply::Answer(self.source.query(caller, query).await?)
+                let answer = self.source.query(caller, query).await;
+                self.while_admitted().ok_or_else(|| {
+                    Refusal::catching_up("the replica no longer serves this mirror")
+                })?;
+                Reply::Answer(answer?)
             }
             Call::Manifest(evidence) => {
                 let (_room, source) = (self.room_to_read()?, self.source.clone());

@@ -64,7 +64,7 @@ impl Supply for Visit {
         if blocks.is_empty() {
             return Ok(Vec::new());
         }
-        let replica = self.source.replica_status().ok_or(Gone)?;
+        let replica = self.while_admitted().ok_or(Gone)?;
         let archived = self.source.archived();
         Ok(offload(move || runs_of(&blocks, &archived, &replica.signer)).await)
     }

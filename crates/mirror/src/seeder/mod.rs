@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use kedge_api::feed::{Served, Snapshot, Source, Subscriber};
+use kedge_api::feed::{ReplicaStatus, Served, Snapshot, Source, Subscriber};
 use kedge_books::Member;
 use kedge_peer::Stream;
 use kedge_store::{Entry, Head};
@@ -157,19 +157,17 @@ impl Subscriber for Seeder {
     }
 
     async fn serve(self: Arc<Self>, source: Arc<dyn Source>, key: Fingerprint, stream: Stream) {
-        let admitted = || {
-            source
-                .replica_status()
-                .and_then(|now| super::admitted(&now.directory, &key))
+        let now = source.replica_status();
+        let Some(mirror) = now.and_then(|now| super::admitted(&now.directory, &key)) else {
+            return;
         };
-        let Some(mirror) = admitted() else { return };
         let visit = Visit {
             seeder: self.clone(),
             source: source.clone(),
             mirror,
         };
         let revoked = async {
-            while admitted().is_some() {
+            while visit.while_admitted().is_some() {
                 sleep(RECHECK).await;
             }
         };
@@ -182,6 +180,15 @@ impl Subscriber for Seeder {
 }
 
 impl Visit {
+    /// How the replica stands, if it still lists this mirror. Ask once what is to be sent is at hand.
+    ///
+    /// A replica restarts, and lets in a mirror that its snapshot lists. It then commits its log in an
+    /// instant: the revocation, and all that was paid since.
+    fn while_admitted(&self) -> Option<ReplicaStatus> {
+        let now = self.source.replica_status()?;
+        super::admitted(&now.directory, &self.mirror.key).map(|_| now)
+    }
+
     async fn serve(&self, mut stream: Stream) -> io::Result<()> {
         let opening = wire::opening(&mut stream).await?;
         let replica = self
@@ -263,7 +270,7 @@ impl Visit {
 impl Gate for Visit {
     async fn pass(&self, packed: u64, plain: u64, of: &HeldSnapshot) {
         let replicas = loop {
-            match self.source.replica_status() {
+            match self.while_admitted() {
                 Some(now) if !now.strained => break now.directory.replicas().len(),
                 _ => sleep(RECHECK).await,
             }
