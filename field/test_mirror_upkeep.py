@@ -1,10 +1,12 @@
 """A mirror serves on, comes back, and says what is wrong with it."""
 
 import json
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import pytest
 from rig import LONG, THREE, empty, expect, release, require, within
 
 
@@ -33,7 +35,8 @@ def test_an_emptied_mirror_finds_a_service_that_has_moved(site):
     expect(is_back, "the mirror to come back", service.status("mirror1"))
 
 
-def test_a_mirror_that_starts_first_finds_replicas_that_its_snapshot_lacks(site):
+def killed_after_a_move(site):
+    """Gives the service, and the replicas that took the place of all those in its snapshots."""
     service, new = site.service(names=[*THREE, "mirror1"]), ["replica4", "replica5", "replica6"]
     service.pay(2500)
     require(within(LONG, lambda: has_snapshot(service.status("mirror1"))), "no snapshot")
@@ -50,6 +53,27 @@ def test_a_mirror_that_starts_first_finds_replicas_that_its_snapshot_lacks(site)
     known = service.data("mirror1") / "known"
     require(within(LONG, lambda: b"replica6" in known.read_bytes()), "nothing was noted")
     service.kill("mirror1", *new)
+    return service, new
+
+
+@pytest.mark.parametrize("early", [0, 1])
+def test_a_mirror_outwaits_replicas_that_its_snapshot_lacks(site, early):
+    """One that starts early stays closed, and introduces it to the replicas of the snapshot."""
+    service, new = killed_after_a_move(site)
+    for name in new[:early]:
+        service.start(name)
+        require(within(LONG, lambda name=name: service.status(name).get("commit")), name)
+    service.start("mirror1")
+    gave_up = re.compile("is not current|no peer supplies")
+    require(within(LONG, lambda: gave_up.search(service.log("mirror1"))), service.log("mirror1"))
+    service.start(*new[early:])
+    service.pay(1)
+    is_back = within(LONG, lambda: shown(service) == service.paid)
+    expect(is_back, "the mirror to come back", service.status("mirror1"))
+
+
+def test_a_mirror_that_starts_first_finds_replicas_that_its_snapshot_lacks(site):
+    service, new = killed_after_a_move(site)
     service.start("mirror1")
     require(within(LONG, lambda: service.status("mirror1").get("commit")), "it did not resume")
     service.start(*new)

@@ -8,20 +8,24 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_store::{Disk, read_note, write_note};
 use kedge_tasks::offload;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use super::Mirror;
 use super::position::Position;
+use super::{Mirror, admitted};
 
 /// Beside the key, where a replica has a `contacts` of its own, and in the data directory.
 const NOTES: [&str; 2] = ["mirror-contacts", "contacts"];
 /// Other mirrors in the note, for a mirror that sleeps while every replica is replaced.
 const MIRRORS: usize = 8;
+/// The books can catch up with no change to the fleet.
+const NOTE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Note {
@@ -122,10 +126,36 @@ impl Mirror {
     pub(super) async fn keep_noting_contacts(&self) {
         let mut fleet = self.fleet.subscribe();
         loop {
-            if let Some(position) = self.position() {
+            if let Some(position) = self.position().filter(|_| !self.may_be_outdated()) {
                 self.home.contacts.note(&position).await;
             }
-            let _ = fleet.changed().await;
+            let _ = timeout(NOTE_EVERY, fleet.changed()).await;
         }
+    }
+
+    /// Whether the position may name replicas that have been replaced since.
+    ///
+    /// Every replica is replaced after the last snapshot, and all nodes restart. That snapshot, and a
+    /// replica that is not open yet, name only the old ones. The mirror would call those for ever.
+    fn may_be_outdated(&self) -> bool {
+        let (identity, applied) = (self.swarm.anchor.fingerprint(), self.books.applied());
+        applied
+            .is_none_or(|it| !it.is_own() || self.home.known.borrow().is_after(identity, it.seqno))
+    }
+
+    /// Whom to ask for the feed: also the contacts, once a position that may be outdated has failed.
+    pub(super) fn position_to_follow(&self) -> Option<Arc<Position>> {
+        let (mut position, has_trouble) = (self.position()?, self.mirror_status.lock().has_trouble);
+        if let Some(applied) = self.books.applied()
+            && has_trouble
+            && self.may_be_outdated()
+        {
+            let mut others = self.home.contacts.to_ask(true);
+            others.retain(|it| {
+                !position.replicas.contains(it) && admitted(&applied.directory, &it.key).is_none()
+            });
+            Arc::make_mut(&mut position).replicas.extend(others);
+        }
+        Some(position)
     }
 }

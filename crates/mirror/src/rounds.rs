@@ -288,7 +288,7 @@ impl Mirror {
         AbortOnDropHandle::new(tokio::spawn(async move {
             let position = || {
                 mirror
-                    .position()
+                    .position_to_follow()
                     .expect("a round has a position before it follows")
             };
             mirror.follower.follow(&position).await
