@@ -3,7 +3,9 @@
 import shutil
 
 import pytest
+from bank_programs import roll_back
 from rig import LONG, THREE, expect, open_segment, require, within
+from test_lost import lost_after
 
 
 def mirrored(site, **settings):
@@ -39,6 +41,33 @@ def test_a_mirror_does_not_answer_from_a_history_that_every_replica_has_lost(sit
         return any("rolled back" in alarm for alarm in service.status("mirror1").get("alarms", []))
 
     expect(within(LONG, has_noticed), "an alarm", service.status("mirror1"))
+
+
+def test_a_mirror_that_starts_first_from_a_lost_snapshot_raises_the_alarm(site):
+    service = mirrored(site)
+    data = service.data("mirror1")
+    service.pay(1)
+    before = service.seqno
+    service.stop(*THREE)
+    for name in THREE:
+        shutil.copytree(service.data(name), site.dir / "images" / name)
+    service.start(*THREE)
+    service.pay(1500)
+    require(within(LONG, lambda: shown(service) == 1501), "the mirror lags")
+    is_saved = within(LONG, lambda: any(int(it.stem) > 500 for it in data.glob("*/*.snapshot")))
+    require(is_saved, "the mirror has saved no snapshot")
+    service.stop()
+    service.start("mirror1")
+    require(within(LONG, lambda: service.status("mirror1").get("commit")), "it loaded no snapshot")
+    roll_back(service, site.dir / "images")
+
+    is_said = within(LONG, lambda: "rolled back" in str(service.status("mirror1").get("alarms")))
+    expect(is_said, "an alarm", service.status("mirror1"))
+    assert shown(service) is None
+    assert lost_after(data, before)[1] == 1500
+    service.stop("mirror1")
+    service.start("mirror1")
+    assert within(LONG, lambda: shown(service) == 1)
 
 
 def test_a_mirror_keeps_a_file_whose_head_is_damaged(site):

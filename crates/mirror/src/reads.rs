@@ -110,11 +110,26 @@ impl Mirror {
             if reached.is_err() && self.follower.end() < point.seqno {
                 self.forget_introduction();
                 self.follower.starved.notify_waiters();
+                if let Some(applied) = &unsure {
+                    self.check_not_ahead(applied).await?;
+                }
             }
             let applied = reached.map_err(|_| not_ready())??;
             if unsure.is_none() && began.elapsed() <= CURRENT {
                 return self.settle_in(&applied).await;
             }
+        }
+    }
+
+    /// For books that nothing has followed. Their replicas may be retired, so their word only refuses.
+    ///
+    /// Every replica is rolled back, and this mirror starts first, from a snapshot that they have lost.
+    /// It waits for the next block, and nobody learns that it alone holds those payments.
+    async fn check_not_ahead(&self, applied: &Applied) -> Result<(), Refusal> {
+        let replicas = Vec::from_iter(applied.directory.replicas().cloned());
+        match self.uplink.confirm(&replicas).await {
+            Ok(point) if point.seqno < applied.seqno => Err(self.has_lost_history()),
+            _ => Ok(()),
         }
     }
 
