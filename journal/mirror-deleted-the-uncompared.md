@@ -20,4 +20,4 @@ A flag said whether the log had been compared. It is now a count of doubts, so a
 three mirrors then kept a bank from any proof out of a slow archive. A mirror hashes the first block of each run twice. A mirror reads its log once
 more each time that it begins from a snapshot.
 
-**Tests.** `field/test_mirror_keeps_lost.py`; all five failed first.
+**Tests.** `field/test_mirror_keeps_lost.py`; all five failed first. The pause has `a_question_that_stays_open_is_asked_about_once_a_minute`.

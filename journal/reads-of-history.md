@@ -40,4 +40,4 @@ requests of 2,000, in two runs.
 A receipt, a single transaction and a mirror's feed also read whole blocks, and passed by the bound. A model found that by reading. They now count:
 28 readers of receipts in blocks of 8 MB took 64 MiB, against 97, in one run.
 
-**Tests.** `field/test_page_memory.py`.
+**Tests.** `field/test_page_memory.py`, and `readers_of_a_large_block_take_turns_whatever_they_want_of_it`.

@@ -165,3 +165,43 @@ fn before_gaps(log: &Log, identity: Fingerprint, links: &[Link]) -> Vec<(Fingerp
     }
     stretches
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use kedge_peer::{Network, Stream};
+    use kedge_trust::{Epoch, Hash, LedgerId, ServiceKey};
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Calls(AtomicUsize);
+
+    #[async_trait::async_trait]
+    impl Network for Calls {
+        async fn connect(&self, _: &Member) -> io::Result<Stream> {
+            self.0.fetch_add(1, Relaxed);
+            Err(io::ErrorKind::ConnectionRefused.into())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_question_that_stays_open_is_asked_about_once_a_minute() {
+        let (calls, key) = (Arc::new(Calls::default()), Fingerprint([1; 32]));
+        let anchor = ServiceKey::from_seed([2; 32]).anchor(LedgerId([3; 16]), Epoch(0));
+        let mut comparison = Comparison::new(anchor.fingerprint(), 0);
+        let (seqno, root) = (Seqno(5), Hash([4; 32]));
+        comparison.unanswered.push(Checkpoint { seqno, root });
+        let search = Search::new(calls.clone(), anchor, &key);
+        let (name, url) = ("replica1".into(), "https://localhost:1".into());
+        let replicas = [Member { name, url, key }];
+        for _ in 0..600 {
+            sleep(EVERY).await;
+            assert!(!comparison.is_any_answered(&search, &replicas).await);
+        }
+        let calls = calls.0.load(Relaxed);
+        assert!((10..20).contains(&calls), "{calls} in ten minutes");
+    }
+}

@@ -33,6 +33,8 @@ pub static BRANCH: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(3));
 pub static CHANGING: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(4));
 /// One of some four hundred segments, whose payments have times: a millisecond for every ten.
 pub static LONG: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(5));
+/// One with a block of over 8 MiB.
+pub static BULKY: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(6));
 
 pub fn signer(epoch: u64) -> Signer {
     Signer {
@@ -234,6 +236,17 @@ impl Ledger {
                     };
                     writer.execute(epoch, Request::account_changes(vec![change]).unwrap());
                 }
+                if seed == 6 && round == 250 {
+                    let bulky = Payment {
+                        from: "busy0".into(),
+                        to: "busy1".into(),
+                        amount: 1,
+                        currency: "EUR".into(),
+                        reference: "x".repeat(1024),
+                    };
+                    let batch = Batch::new("busy", "bulky", 1, &vec![bulky; 8192]);
+                    writer.execute(epoch, Request::Payments(batch.unwrap()));
+                }
                 if seed == 4 && round == 250 {
                     let late = NewAccount {
                         id: "late".into(),
@@ -328,6 +341,9 @@ pub struct Probe {
     read: AtomicU64,
     /// How many segments' files have been begun.
     pub created: AtomicU64,
+    /// Reads of over 8 MiB, which take a while: how many are under way, and the most that were.
+    large_reads: AtomicU64,
+    pub most_large_reads: AtomicU64,
 }
 
 impl Probe {
@@ -337,6 +353,8 @@ impl Probe {
             down: AtomicBool::new(false),
             read: AtomicU64::new(0),
             created: AtomicU64::new(0),
+            large_reads: AtomicU64::new(0),
+            most_large_reads: AtomicU64::new(0),
         }
     }
 
@@ -374,6 +392,13 @@ impl FileSource for Probe {
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let bytes = self.up()?.read(name, range)?;
         self.read.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        if bytes.len() > 8 << 20 {
+            let others = self.large_reads.fetch_add(1, Ordering::SeqCst);
+            self.most_large_reads
+                .fetch_max(others + 1, Ordering::SeqCst);
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            self.large_reads.fetch_sub(1, Ordering::SeqCst);
+        }
         Ok(bytes)
     }
 }

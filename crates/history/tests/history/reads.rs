@@ -7,7 +7,7 @@ use kedge_store::write_atomic;
 use kedge_trust::{Chain, Epoch, Receipt, Seqno};
 use rand::prelude::*;
 
-use crate::fixture::{BANKS, FORGERY, LEDGER, all_pages, anchor, signer};
+use crate::fixture::{BANKS, BULKY, FORGERY, LEDGER, all_pages, anchor, signer};
 
 /// Each segment's first and last seqno, with some in between and some that are not sealed yet.
 fn sample() -> Vec<Seqno> {
@@ -176,5 +176,31 @@ fn an_archive_that_is_down_fails_only_the_reads_that_need_it() {
     assert!(
         refusal.contains("seqno 1 ") && refusal.contains("it is down"),
         "{refusal}"
+    );
+}
+
+#[test]
+fn readers_of_a_large_block_take_turns_whatever_they_want_of_it() {
+    let index = BULKY
+        .leaves
+        .iter()
+        .position(|leaf| leaf.windows(1024).any(|it| it == [b'x'; 1024]));
+    let seqno = Seqno(index.unwrap() as u64 + 100);
+    let reads: [fn(&History, Seqno); 3] = [
+        |history, seqno| drop(history.page(seqno, 1, None).unwrap()),
+        |history, seqno| drop(history.receipt(seqno, &signer(2)).unwrap().unwrap()),
+        |history, seqno| drop(history.entries_from(seqno, 1).unwrap().unwrap()),
+    ];
+    let at_once = reads.map(|read| {
+        let archive = BULKY.disk(|_| true);
+        let history = BULKY.history(&BULKY.disk(|_| false), Some(&archive));
+        std::thread::scope(|scope| {
+            (0..8).for_each(|_| drop(scope.spawn(|| read(&history, seqno))))
+        });
+        archive.most_large_reads.load(Ordering::SeqCst)
+    });
+    assert!(
+        at_once.iter().all(|most| (1..=2).contains(most)),
+        "{at_once:?}"
     );
 }
