@@ -1,13 +1,17 @@
 """Pages in the making stay within the memory that a node's requests and replies may hold."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from pathlib import Path
 
+from disks import preload
 from rig import LONG, expect, require
 from test_history_reads import ONE, is_indexed, open_accounts, payment, post
 
 BANKS = [f"bank{number}" for number in range(14)]
+NO_EXEC = """#include <errno.h>
+int execvp(const char *file, char *const words[]) { errno = EACCES; return -1; }"""
 
 
 def test_the_largest_pages_of_many_banks_fit_in_the_stated_memory(site):
@@ -57,3 +61,14 @@ def test_a_node_gives_freed_memory_back_at_once_unless_it_is_told_otherwise(site
     service.environments["replica1"] = {"MIMALLOC_PURGE_DELAY": "1000"}
     service.start()
     assert service.opens(LONG) and delays() == [b"MIMALLOC_PURGE_DELAY=1000"]
+
+
+def test_a_node_that_cannot_start_itself_again_outlasts_a_broken_pipe(site):
+    preload(site, "no_exec", NO_EXEC)
+    service = site.service(names=ONE)
+    require("freed memory is kept" in service.log("replica1"), "it did start itself again")
+    # As a write to a caller that has hung up does.
+    service.signal(signal.SIGPIPE, "replica1")
+    service.stop()
+    status = service.processes["replica1"].returncode
+    expect(status == 0, "a clean stop", status)

@@ -6,6 +6,7 @@
 use std::env;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::Arc;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,5 +22,8 @@ pub fn free_at_once() -> std::io::Result<()> {
     }
     let (mut command, mut words) = (Command::new(env::current_exe()?), env::args_os());
     command.arg0(words.next().unwrap_or_default()).args(words);
-    Err(command.env(PURGE_DELAY, "0").exec())
+    let failure = command.env(PURGE_DELAY, "0").exec();
+    // The attempt has made this signal fatal again, and any caller that hangs up could raise it.
+    signal_hook::flag::register(signal_hook::consts::SIGPIPE, Arc::default())?;
+    Err(failure)
 }
