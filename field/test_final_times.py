@@ -3,10 +3,13 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from datetime import UTC, datetime, timedelta
 
 import pytest
 from bank_programs import Desk
+from disks import use_faulty_disks
+from outages import takes_payments
 from rig import LONG, THREE, expect, known_issue, release, require, within
 from test_times import clocks_off_by
 
@@ -151,3 +154,17 @@ def test_a_time_is_final_at_a_replica_that_is_not_upgraded_yet(site):
     service.pay(1)
     later = service.call("replica1", f"/v1/accounts/B?at={moment}")[1]
     expect(status != 200 or told["balance"] == later.get("balance"), told, later)
+
+
+def test_a_read_whose_time_cannot_be_made_final_gets_a_503(site):
+    use_faulty_disks(site)
+    service = site.service(names=THREE[:1])
+    (service.data("replica1") / "ledger" / "stall").touch()
+    # More blocks than a leader keeps in flight.
+    for _ in range(24):
+        takes_payments(service, "replica1", timeout=0.2)
+    time.sleep(0.1)
+    with closing(service.connect("replica1", timeout=LONG)) as node:
+        node.request("GET", f"/v1/accounts/B?at={stamp()}")
+        reply = node.getresponse()
+        expect(reply.status == 503, "a 503", (reply.status, reply.read()))

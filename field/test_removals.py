@@ -230,6 +230,48 @@ def test_a_dead_replica_is_removed_although_a_newcomer_is_awaited(site):
     expect(has_left, "four voters", service.status("replica1").get("voters"))
 
 
+@pytest.mark.parametrize("old", ["the leader", "a follower", "one that was removed unforced"])
+def test_a_forced_removal_waits_for_no_newcomer(site, old):
+    service = site.service(names=replicas(5))
+    name = leader_first(service)[0 if old == "the leader" else -1]
+    newcomer = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
+    changes = [{"add_replica": newcomer}]
+    if "unforced" in old:
+        changes += [{"remove_replica": {"name": name}}]
+    require(service.ask("/v1/directory", {"changes": changes}, "operator", LONG)[0] == 200, "no")
+    words = ("replica", "remove", name, "--force", "--timeout", str(LONG), "--dir", service.office)
+    removing = subprocess.Popen([program(), *words], stdout=subprocess.DEVNULL)
+    site.callback(lambda: (removing.kill(), removing.wait()))
+    within(LONG, lambda: removing.poll() is not None)
+    expect(removing.poll() == 0, "the removal", service.status(name).get("voters"))
+    expect_to_leave(service, name)
+    service.pay(1)
+
+
+def test_a_forced_replacement_still_waits_for_its_own_newcomer(site):
+    service = site.service()
+    newcomer = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
+    changes = {"changes": [{"add_replica": newcomer}, {"remove_replica": {"name": "replica3"}}]}
+    replaced = service.ask("/v1/directory", changes, "operator", LONG, {"Kedge-Force": "true"})
+    require(replaced[0] == 200, replaced)
+    assert not within(4, lambda: len(service.status("replica1").get("voters", THREE)) == 2)
+
+
+@known_issue("a forced removal waits with a replica whose replacement has not joined")
+def test_a_forced_removal_does_not_wait_for_anothers_replacement(site):
+    service = site.service(names=replicas(5))
+    newcomer = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
+    replacement = [{"add_replica": newcomer}, {"remove_replica": {"name": "replica4"}}]
+    for changes in replacement, [{"remove_replica": {"name": "replica5"}}]:
+        body, force = {"changes": changes}, {"Kedge-Force": "true"}
+        require(service.ask("/v1/directory", body, "operator", LONG, force)[0] == 200, "refused")
+
+    def votes():
+        return "replica5" in service.status("replica1").get("voters", ["replica5"])
+
+    expect(within(6, lambda: not votes()), "replica5 to leave", "its vote")
+
+
 @pytest.mark.parametrize("returns", [True, False])
 def test_a_removal_does_not_succeed_while_only_a_silent_replica_has_some_history(site, returns):
     service = site.service(snapshot_every=250)
@@ -394,6 +436,29 @@ def test_a_paused_replica_that_is_removed_added_again_and_woken_keeps_its_keys(s
 
         require(within(LONG, is_decided), "it neither left nor came back")
         expect(service_keys(service, name), "it to keep its keys", "none")
+
+
+@pytest.mark.parametrize("role", ["replica", "spare"])
+def test_a_node_that_is_listed_again_keeps_its_key_if_one_that_lags_turns_it_away(
+    isolated_site, role
+):
+    service, network = isolated_site.service(names=replicas(5)), isolated_site.network
+    prepared = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
+    *current, lagging, name = leader_first(service)
+    service.signal(signal.SIGSTOP, name)
+    service.operate("replica", "remove", name, "--force", "--timeout", LONG)
+    time.sleep(0.7)  # The word to erase its keys waits in its socket.
+    network.cut(service.ports_of(lagging), service.ports_of(*current))
+    network.block(service.ports_of(*current), callers=service.ports_of(name))
+    again = {"changes": [{f"add_{role}": next(it for it in prepared if it["name"] == name)}]}
+    service.names = current
+    require((listed := service.ask("/v1/directory", again, "operator", LONG))[0] == 200, listed)
+    service.signal(signal.SIGCONT, name)
+    has_left = within(6, lambda: not service.is_running(name))
+    expect(not has_left, "it to keep its key", service.log(name)[-200:])
+    network.heal()
+    service.pay(1)
+    assert within(LONG, lambda: service.is_current(name))
 
 
 def test_a_replica_that_comes_back_as_a_spare_gives_up_the_service_key(site):

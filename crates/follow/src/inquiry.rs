@@ -41,6 +41,8 @@ enum Question {
     /// Whether the history holds a checkpoint, for a replica of that earlier identity which is listed
     /// no more. It learns nothing of what came after. Release 0.3.0 hangs up on this.
     Holds(Fingerprint, Checkpoint),
+    /// Whether the asker is a replica or a spare now. Release 0.3.0 hangs up on this.
+    ListsAsker,
 }
 
 type Answer = Result<Bytes, Refusal>;
@@ -80,6 +82,12 @@ async fn answer(
         // A spare that is only prepared, and a replica that a recovery left behind, are not listed.
         (Question::Lineage(from), _) => lineages.json(&key, || service.lineage(Some(from))).await,
         (Question::Lists(key, role), _) => Ok(service.lists(&key, &role).await?.to_string().into()),
+        (Question::ListsAsker, _) => {
+            service.refresh().await?;
+            let role = service.principal(&key)?;
+            let is_listed = matches!(role, Some(Principal::Replica(_) | Principal::Spare(_)));
+            Ok(is_listed.to_string().into())
+        }
         (Question::Holds(earlier, seen), _) => {
             let is_held = holds(&*service, (key, earlier), seen).await?;
             Ok(is_held.to_string().into())
@@ -185,6 +193,10 @@ impl Inquiry {
 
     pub(super) async fn lists(&self, key: Fingerprint, role: Principal) -> Option<bool> {
         self.ask(Question::Lists(key, role)).await.ok()
+    }
+
+    pub(super) async fn lists_asker(&self) -> Option<bool> {
+        self.ask(Question::ListsAsker).await.ok()
     }
 
     pub(super) async fn holds(&self, earlier: Fingerprint, seen: Checkpoint) -> Option<bool> {

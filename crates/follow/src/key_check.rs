@@ -64,3 +64,15 @@ impl KeyCheck {
         answer
     }
 }
+
+/// Whether this node is a replica or a spare, by one of `nodes` that has caught up since this call.
+/// `None` if none has.
+pub async fn is_listed(network: &Arc<dyn Network>, nodes: Vec<Member>) -> Option<bool> {
+    let ask = async |node| {
+        Inquiry::of_holder(network.clone(), node)
+            .lists_asker()
+            .await
+    };
+    let asked = FuturesUnordered::from_iter(nodes.into_iter().map(ask));
+    pin!(asked.filter_map(std::future::ready)).next().await
+}

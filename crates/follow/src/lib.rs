@@ -31,7 +31,7 @@ use tokio::time::sleep;
 
 pub use self::inquiry::unless_inquiry;
 use self::inquiry::{Inquiry, Unanswered, shows_lacking};
-pub use self::key_check::KeyCheck;
+pub use self::key_check::{KeyCheck, is_listed};
 pub use self::pins::{read_parent, write_parent};
 pub use self::witness::{Testimony, testimony};
 

@@ -53,7 +53,7 @@ pub enum Replica {
 #[derive(clap::Args)]
 pub struct Force {
     /// Remove even if too few sites would be at work to pay, or too few replicas to reopen after a
-    /// restart; and wait for no history
+    /// restart; and wait for no history, nor for a replica that another command added
     #[arg(long = "force")]
     pub is_forced: bool,
 }
@@ -151,13 +151,13 @@ impl Replica {
         let mut settings = connection.settings()?;
         let newcomer = newcomer.filter(|url| !settings.urls.contains(url));
         settings.urls.extend(newcomer);
-        let client = Client::new(settings)?;
+        let client = Client::new(settings)?.forcing(is_forced);
         let mut voters = Vec::new();
         if let Some(name) = &new {
             out.say(format_args!(
                 "Waiting for {name} to catch up; it must be running."
             ));
-            let leader = wait_for_voters(&client, |voters| voters.contains(name)).await?;
+            let leader = wait_for_leader(&client, |it| it.voters.contains(name)).await?;
             voters = leader.voters;
             connection
                 .refile(std::slice::from_ref(name), List::Replicas, out)
@@ -167,8 +167,13 @@ impl Replica {
             if let Some(removal) = removing {
                 changer.make(&[removal]).await?;
             }
-            out.say(format_args!("Waiting until {name} no longer votes. Any replica that was added must vote first, and the others must have its history."));
-            let leader = wait_for_voters(&client, |voters| !voters.contains(name)).await?;
+            let leader = if is_forced && new.is_none() {
+                out.say(format_args!("Waiting until {name} no longer votes. If that lasts, start or remove any replica that is listed and does not vote."));
+                force_out(&client, name).await?
+            } else {
+                out.say(format_args!("Waiting until {name} no longer votes. Any replica that was added must vote first, and the others must have its history."));
+                wait_for_leader(&client, |it| !it.voters.contains(name)).await?
+            };
             connection
                 .refile(std::slice::from_ref(name), List::Removed, out)
                 .await;
@@ -187,26 +192,55 @@ impl Replica {
 
 /// Of the listed replicas that serve.
 async fn statuses(client: &Client) -> anyhow::Result<Vec<Status>> {
-    let listing = client.directory().await;
-    let replicas = listing.map_err(kedge_client::Error::in_doubt)?.replicas;
+    let replicas = listed_replicas(client).await?;
     let statuses = join_all(replicas.iter().map(|replica| client.status(&replica.url))).await;
     Ok(Vec::from_iter(
         statuses.into_iter().flatten().filter(Status::serves),
     ))
 }
 
-/// Waits until the leader's voters are as wanted, and gives its status. Catching up takes as long
-/// as it takes.
-async fn wait_for_voters(
+/// Waits until the removed replica `name` no longer votes. The ledger does not record that a removal
+/// was forced, so each leader that awaits a newcomer is told.
+async fn force_out(client: &Client, name: &String) -> anyhow::Result<Status> {
+    let mut told = None;
+    loop {
+        let is_news = |it: &Status| !it.voters.contains(name) || told != Some((it.epoch, it.term));
+        let leader = wait_for_leader(client, is_news).await?;
+        if !leader.voters.contains(name) {
+            return Ok(leader);
+        }
+        let listed = listed_replicas(client).await?;
+        let awaits_newcomer = listed.iter().any(|it| !leader.voters.contains(&it.name));
+        if awaits_newcomer
+            && find(&listed, name).is_err()
+            && let Err(error) = client
+                .change(&[Change::RemoveReplica { name: name.clone() }])
+                .await
+            && error.code() != Code::ChangeRefused
+        {
+            return Err(error.in_doubt().into());
+        }
+        told = Some((leader.epoch, leader.term));
+    }
+}
+
+/// For a command that has made its change.
+async fn listed_replicas(client: &Client) -> anyhow::Result<Vec<Member>> {
+    let listing = client.directory().await;
+    Ok(listing.map_err(kedge_client::Error::in_doubt)?.replicas)
+}
+
+/// Waits until the leader's status is as wanted, and gives it. Catching up takes as long as it takes.
+async fn wait_for_leader(
     client: &Client,
-    wanted: impl Fn(&[String]) -> bool,
+    wanted: impl Fn(&Status) -> bool,
 ) -> anyhow::Result<Status> {
     loop {
         let leader = (statuses(client).await?.into_iter())
             .filter(|status| status.role == Role::Leader)
             .max_by_key(|status| (status.epoch, status.term));
         match leader {
-            Some(leader) if wanted(&leader.voters) => return Ok(leader),
+            Some(leader) if wanted(&leader) => return Ok(leader),
             _ => sleep(POLL_GAP).await,
         }
     }

@@ -26,7 +26,7 @@ const DISMISS_INTERVAL: Duration = Duration::from_millis(250);
 /// One that has left is told this rarely in the end.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Before it answers, it asks the others whether it is still out.
-const DISMISS_TIMEOUT: Duration = Duration::from_secs(2);
+const DISMISS_TIMEOUT: Duration = Duration::from_secs(4);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The changes that take the records from `known` to `all`.

@@ -2,7 +2,7 @@
 //!
 //! Any leader can pick this up at any point, since each step is worked out afresh from the two. A
 //! new replica first only listens, and votes once it is cleared, so its disk counts from the start.
-//! A spare only ever listens.
+//! A spare only ever listens. That a removal was forced is known only to the leaders that were told.
 //! The voters change only once a majority of the roster has signed the next, and that is committed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,11 +32,12 @@ pub async fn run(engine: Arc<Engine>) {
     let mut handover = Handover::default();
     loop {
         sleep(INTERVAL).await;
+        let from = engine.core.log.window.read().membership();
+        let forced = engine.forced_out(&from);
         if !engine.has_majority() {
             continue;
         }
-        let from = engine.core.log.window.read().membership();
-        if let Some(change) = next_change(&engine, &from, &mut handover).await {
+        if let Some(change) = next_change(&engine, &from, &forced, &mut handover).await {
             let _ = engine
                 .proposals
                 .try_send(Proposal::Members(Edit { from, change }));
@@ -47,6 +48,7 @@ pub async fn run(engine: Arc<Engine>) {
 async fn next_change(
     engine: &Engine,
     now: &Membership,
+    forced: &BTreeSet<ReplicaId>,
     handover: &mut Handover,
 ) -> Option<ChangeMembers<u64, Member>> {
     let raw = |ids: &BTreeSet<ReplicaId>| ids.iter().map(|id| id.0).collect();
@@ -92,8 +94,11 @@ async fn next_change(
     let staying = Vec::from_iter(next.iter().map(|id| wanted[id]));
     // One that has only just fallen silent may be restarting, and stays too.
     let is_gone = |id| engine.core.log.release.silence_of(id) > RESTART_TIME;
-    let may_leave_early =
-        leavers.is_empty() && (!next.is_subset(voters) || voters.difference(&next).all(is_gone));
+    // A roster names only listed replicas, so all that are unlisted leave together.
+    let may_leave_early = voters.difference(&next).all(|id| {
+        let works = leavers.contains(&&now.members[id]);
+        forced.contains(id) || !works && (!next.is_subset(voters) || is_gone(id))
+    });
     if next.len() < wanted.len() && !may_leave_early
         || handover.done_by(engine, &leavers, &staying).await != leavers
     {

@@ -1,6 +1,7 @@
 //! The leader refuses a removal that would stop payments, or after which one more restart could close
 //! the service until a recovery.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -9,7 +10,7 @@ use kedge_protocol::{Acknowledgement, CallRoll, Refusal, Removals, Request as _}
 use kedge_rules::quorum::Quorum;
 use kedge_rules::removal;
 use kedge_rules::sites::Sites;
-use kedge_store::ReplicaId;
+use kedge_store::{Membership, ReplicaId};
 use kedge_trust::{Code, Fingerprint};
 use tokio::time::timeout;
 
@@ -34,7 +35,7 @@ impl Engine {
         removals: Option<Removals>,
     ) -> Result<Acknowledgement, Refusal> {
         if removals == Some(Removals::Forced) || !request.removes_a_log_holder() {
-            return self.propose(Some(key), request, precondition).await;
+            return self.propose_forced(key, request, precondition).await;
         }
         let done = Box::pin(self.propose_checked(key, request, precondition)).await?;
         // An earlier release does not say whether it was forced, so its caller is to try another node.
@@ -42,6 +43,40 @@ impl Engine {
             && done.checkpoint.is_none()
             && matches!(done.reply, Reply::Changes(Err(_)));
         (!is_unsure).then_some(done).ok_or_else(Refusal::no_leader)
+    }
+
+    /// Applies a request here, as the leader, with no check. The replicas that it removes, and does not
+    /// replace, wait for no newcomer.
+    ///
+    /// A replica is listed, and never started. Another's keys are stolen, and it is removed by force.
+    /// It would vote, and be sent every payment, for good.
+    pub(super) async fn propose_forced(
+        &self,
+        key: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
+        let names = removed_outright(&request);
+        let done = self.propose(Some(key), request, precondition).await?;
+        if matches!(done.reply, Reply::Changes(Ok(()))) {
+            self.forced_out.lock().extend(names);
+        }
+        Ok(done)
+    }
+
+    /// Those in `now` that this replica has removed by force. It forgets any that is listed again.
+    pub(super) fn forced_out(&self, now: &Membership) -> BTreeSet<ReplicaId> {
+        let mut names = self.forced_out.lock();
+        let listed = self.core.directory.load();
+        names.retain(|name| {
+            now.members.values().any(|it| it.name == *name)
+                && listed.replicas().all(|it| it.name != *name)
+        });
+        let forced = now
+            .members
+            .iter()
+            .filter(|(_, it)| names.contains(&it.name));
+        forced.map(|(id, _)| *id).collect()
     }
 
     /// Applies a request here, as the leader, unless it leaves too few nodes at work. One such is
@@ -150,4 +185,19 @@ impl Engine {
             Vec::from_iter(idle.iter().map(|replica| replica.name.as_str())).join(", ")
         ))
     }
+}
+
+fn removed_outright(request: &Request) -> Vec<String> {
+    let Request::Changes(changes) = request else {
+        return Vec::new();
+    };
+    let mut names = Vec::new();
+    for change in changes {
+        match change {
+            Change::AddReplica(_) => return Vec::new(),
+            Change::RemoveReplica { name } => names.push(name.clone()),
+            _ => {}
+        }
+    }
+    names
 }

@@ -44,7 +44,7 @@ impl Engine {
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
         if self.is_leading() {
-            return self.propose(Some(key), request, precondition).await;
+            return self.propose_forced(key, request, precondition).await;
         }
         let reply = if request.weight() < forward::SMALL_BYTES && precondition.is_none() {
             let (responder, reply) = oneshot::channel();
@@ -152,8 +152,14 @@ impl Engine {
 
     /// Has a majority commit an entry that is made after this call. It need not be released: the
     /// site that is missing may be the one whose nodes are asking.
+    ///
+    /// It applies nothing, so its outcome is never unknown.
     pub async fn barrier(&self) -> Result<EntryId, Refusal> {
-        let (_, entry) = self.enqueue(Proposal::Barrier).await?;
+        let made = self.enqueue(Proposal::Barrier).await;
+        let (_, entry) = made.map_err(|why| match why.code {
+            Code::OutcomeUnknown => Refusal::no_leader(),
+            _ => why,
+        })?;
         match timeout(COMMIT_TIMEOUT, self.core.log.release.until_committed(entry)).await {
             Ok(true) => Ok(entry),
             _ => Err(Refusal::no_leader()),

@@ -128,6 +128,7 @@ impl Engine {
                 forwarded,
                 voting: Default::default(),
                 removing: Default::default(),
+                forced_out: Default::default(),
                 handed_over: Default::default(),
                 own_holdings: Default::default(),
                 tasks: Default::default(),

@@ -53,7 +53,7 @@ impl Replica {
         }
         match engine.catch_up().await {
             Ok(_) => engine.is_spare(own),
-            Err(_) => !engine.was_rostered() && self.is_still_out(identity).await,
+            Err(_) => !engine.was_rostered() && self.is_turned_away(identity).await,
         }
     }
 

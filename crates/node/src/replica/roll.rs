@@ -137,11 +137,18 @@ pub fn marks(rolls: &Rolls, own: (ReplicaId, &Roll)) -> Marks {
 }
 
 impl Replica {
-    /// Whether the others turn this replica away now, and no leader knows it.
+    /// Whether the directory leaves this replica out, by all that was acknowledged before the call.
     ///
     /// A replica is paused and removed, and the word to erase its keys waits in its socket. It is
-    /// taken back, wakes, and reads that word.
+    /// taken back, wakes, and reads that word. The only one that it reaches lags, and turns it away.
     pub(super) async fn is_still_out(&self, identity: Fingerprint) -> bool {
+        self.is_turned_away(identity).await
+            && kedge_follow::is_listed(&self.host.setup.network, self.contacts()).await
+                == Some(false)
+    }
+
+    /// Whether another turns this replica away now, and no leader knows it.
+    pub(super) async fn is_turned_away(&self, identity: Fingerprint) -> bool {
         let asked = self
             .contacts()
             .into_iter()
