@@ -1,11 +1,13 @@
 """Machines come back that still believe in voters, or in an identity, that the service has left."""
 
+import re
 import shutil
 import signal
 import time
 
+import operators
 import pytest
-from rig import LONG, THREE, expect, known_issue, require, within
+from rig import LONG, THREE, expect, kedge, known_issue, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
 # A roll call that may be held at all is over in about a second.
@@ -224,15 +226,17 @@ def change(service, **keys):
     require(status == 200, reply)
 
 
-def lose_changes(service, *changes):
-    """Makes them, and rolls every disk back to before. Only the replicas start again."""
+def lose_changes(service, make_changes, whole_machines=()):
+    """Rolls every disk back to before them. Only the replicas start again."""
     service.pay(1)
     require(service.opens(LONG), "some replica lags")
-    put_back = [image(service, name, service.data(name)) for name in service.names]
+    put_back = [
+        image(service, name, service.node(name) if name in whole_machines else service.data(name))
+        for name in service.names
+    ]
     service.pay(2000)
-    for one in changes:
-        change(service, **one)
-        service.pay(1500)  # A change is noted before it is sealed.
+    make_changes()
+    service.pay(1500)  # A change is noted before it is sealed.
     require(service.opens(LONG), "some replica lags")
     service.stop()
     for one in put_back:
@@ -240,7 +244,23 @@ def lose_changes(service, *changes):
     service.names = list(THREE)
     service.start()
     service.seqno = 0
-    require(service.opens(LONG), "closed")
+
+
+def expect_to_stay_closed(service):
+    def is_decided():
+        return all(
+            it.get("state") == "open" or "noted the operators" in it.get("message", "")
+            for it in map(service.status, THREE)
+        )
+
+    require(within(LONG, is_decided), service.status("replica1"))
+    stale = any_answers(service, THREE)
+    expect(not stale, "no answer from a ledger with the earlier operators", stale)
+
+
+def recovered_operators(service):
+    require((done := service.recover_as_advised()).ok and service.opens(LONG), done)
+    return service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -250,48 +270,96 @@ def test_a_key_that_is_revoked_after_every_disk_went_back_stays_out(site, lost, 
     old, new, passing = map(service.new_key, ("old", "new", "passing"))
     for key in old, passing:
         change(service, add_operator=key)
-    again = [{"add_operator": passing}] if lost == "no change" else []
-    lose_changes(service, {"revoke_key": passing}, *again)
+    lose_changes(service, lambda: lost == "a revocation" and change(service, revoke_key=passing))
 
     if restarts:
+        service.opens(WATCH)
         service.kill()
         service.start()
-        require(service.opens(LONG), "closed")
+    if lost == "a revocation":
+        expect_to_stay_closed(service)
+        assert passing not in recovered_operators(service)
+    require(service.opens(LONG), "closed")
     change(service, add_operator=new, revoke_key=old)
 
     def served():
         return [service.call(name, "/v1/accounts/B", caller="old")[0] for name in THREE]
 
-    expect(within(WATCH, lambda: served() == [403] * 3), "the key to stay out", served())
-    is_said = any("a change of the operators" in alarm for alarm in service.alarms())
-    assert is_said == (lost == "a revocation")
+    expect(200 not in (first := served()), "the key to stay out", first)
+    assert within(LONG, lambda: served() == [403] * 3)
     require((done := service.recover()).ok and service.opens(LONG), done)
     listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
     expect(new in listed and old not in listed, "the rotation to hold", listed)
 
 
-def test_a_rotation_that_every_disk_has_lost_still_holds_in_a_recovery(site):
+def test_a_rotation_that_every_disk_has_lost_still_holds(site):
     service = site.service()
     old, new = map(service.new_key, ("old", "new"))
     change(service, add_operator=old)
-    lose_changes(service, {"add_operator": new, "revoke_key": old})
+    lose_changes(service, lambda: change(service, add_operator=new, revoke_key=old))
+    theft = {"changes": [{"add_auditor": {"key": "ab" * 32}}]}
+    status = service.ask("/v1/directory", theft, "old", WATCH)[0]
+    expect(status != 200, "no change by the revoked key", status)
+    expect_to_stay_closed(service)
     status, reply = service.call("replica1", "/v1/status", caller="new")
-    expect(status == 200, "the alarm for the current key", reply)
-    require((done := service.recover()).ok and service.opens(LONG), done)
-    listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
+    expect(status == 200, "the reason for the current key", reply)
+    thiefs = operators.copy_office(service, "thief")
+    for kind in ("pem", "key"):
+        shutil.copy(thiefs / f"old.{kind}", thiefs / f"operator.{kind}")
+    refused = kedge("recover", "--config", thiefs / "operator.toml")
+    expect(operators.code(refused) == "not_admitted", "no recovery by the revoked key", refused)
+    listed = recovered_operators(service)
     expect(new in listed and old not in listed, "the rotation to hold", listed)
 
 
-@known_issue("a node that is away after a rollback keeps the lost history's operators")
-def test_a_spare_that_returns_late_after_a_rollback_keeps_a_revoked_key_out(site):
+def test_approved_operators_recover_from_a_rollback_that_lost_their_rotation(site):
+    service = site.service(**operators.APPROVALS)
+    revoked = []
+    lose_changes(service, lambda: revoked.append(operators.rotate_operator(service)))
+    expect_to_stay_closed(service)
+    offer = re.search(r"--accept-loss-after (\d+)", (first := service.recover("--dry-run")).text)
+    assert offer, first
+    flags = ("--accept-loss-after", offer[1])
+    dry_run, plan = operators.planned(service, *flags)
+    require(dry_run.ok, dry_run)
+    expect((done := service.recover(*flags, "--approved", plan)).ok, "a recovery", done)
+    assert revoked[0] not in operators.directory(service)["operator"]
+    service.pay(1)
+
+
+AWAY = known_issue("after images of every replica, a node that is away keeps the lost operators")
+
+
+@pytest.mark.parametrize(
+    ("whole_machines", "is_late"),
+    [((), True), (THREE, False), pytest.param(THREE, True, marks=AWAY)],
+)
+def test_a_spare_that_returns_after_a_rollback_keeps_a_revoked_key_out(
+    site, whole_machines, is_late
+):
     service = site.service(names=(*THREE, "spare1"))
     old, passing = map(service.new_key, ("old", "passing"))
     for key in old, passing:
         change(service, add_operator=key)
-    lose_changes(service, {"revoke_key": passing})
+    lose_changes(service, lambda: change(service, revoke_key=passing), whole_machines)
+    if not service.opens(LONG if whole_machines else WATCH):
+        recovered_operators(service)
+
+    def start_spare():
+        shutil.copy(service.identity, service.node("spare1") / "service.pem")
+        service.start("spare1")
+        require(within(LONG, lambda: service.is_current("spare1")), "the spare lags")
+
+    def status():
+        return service.call("spare1", "/v1/status", caller="old")[0]
+
+    if not is_late:
+        start_spare()
+        assert "a change of the operators" in str(service.status("spare1"))
     change(service, revoke_key=old)
     service.pay(1)
-    service.start("spare1")
-    require(within(LONG, lambda: service.is_current("spare1")), "the spare lags")
-    status = service.call("spare1", "/v1/status", caller="old")[0]
-    expect(status != 200, "a refusal", status)
+    if is_late:
+        start_spare()
+    else:
+        within(LONG, lambda: status() == 403)
+    expect((last := status()) != 200, "a refusal", last)

@@ -14,8 +14,8 @@ ledger, it takes the ledger's seqno. Otherwise an alarm says so, and the node no
 **A first fix** replaced the note at once. Another model showed that a rotation which the rollback had lost then no longer held: the revoked key could recover, and the current one could not.
 
 **What is left.** Where the two differ, the note is replaced up to a tenth of a second after the change. A node that is away from the rollback until after the
-change keeps the old note until the ledger has outgrown it, since nothing in a note shows which history it is of. That test is expected to fail.
+change keeps the old note until the ledger has outgrown it, since nothing in a note shows which history it is of. [A later fix](rollback-past-the-operators.md) leaves all of this to images of whole machines.
 
 **Cost.** One small file, and two writes.
 
-**Tests.** `test_a_key_that_is_revoked_after_every_disk_went_back_stays_out` and `test_a_rotation_that_every_disk_has_lost_still_holds_in_a_recovery`, in `field/test_old_services.py`.
+**Tests.** `test_a_key_that_is_revoked_after_every_disk_went_back_stays_out` and `test_a_rotation_that_every_disk_has_lost_still_holds`, in `field/test_old_services.py`.

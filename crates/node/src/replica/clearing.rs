@@ -312,6 +312,18 @@ impl Clearing<'_> {
                  This one waits for the others. {WAY_ON}"
                 ))
             }
+            // A stolen operator's key is revoked, and every disk is put back to before that. The
+            // service would obey the thief again, whereas a recovery takes the operators from the notes.
+            _ if lacking.is_some_and(|log| {
+                everyone().any(|roll| roll.operators_noted.0 > Some(log.seqno))
+            }) =>
+            {
+                Refusal::recovering(
+                    "every disk was rolled back to before the replicas last noted the operators, so \
+                     the ledger may list a key that was revoked since. Put back later disks, or run \
+                     a recovery, which keeps today's operators",
+                )
+            }
             Verdict::Call {
                 candidacy,
                 all_present,

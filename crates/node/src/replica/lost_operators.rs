@@ -1,4 +1,5 @@
-//! The note of the operators, when it is of a history that a rollback of every disk has lost.
+//! The note of the operators, when it is of a history that a rollback of every disk has lost. The
+//! service reopens so only if no node at the roll call has such a note, as after images of every replica.
 //!
 //! It still keeps out of recoveries a key whose revocation was lost, and lets in the one that took its
 //! place. But once the new history changes the operators, that is the later word, whatever its seqno.

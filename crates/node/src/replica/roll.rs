@@ -228,6 +228,10 @@ impl Replica {
             members,
             reached: Trailing(self.host.marks.reached(identity)),
             pledge: Trailing(Some(self.host.pledged.under(identity))),
+            operators_noted: Trailing(
+                (self.host.operators.noted())
+                    .and_then(|(under, noted)| (under == *identity).then_some(noted.seqno)),
+            ),
         }
     }
 }

@@ -58,6 +58,7 @@ fn boast(own: &Member, retired: &ServiceKey) -> Roll {
         members: vec![own.clone()],
         reached: kedge_protocol::Trailing(None),
         pledge: kedge_protocol::Trailing(None),
+        operators_noted: kedge_protocol::Trailing(None),
     }
 }
 
