@@ -206,6 +206,25 @@ def test_a_command_that_finds_nothing_to_do_still_turns_a_late_attempt_back(site
         expect(status == 409, f"{first} to be turned back after {then}", reply)
 
 
+@pytest.mark.parametrize("command", ["revoke", "rotate"])
+def test_a_stolen_keys_refused_requests_do_not_hold_back_its_approved_revocation(site, command):
+    service = site.service(**APPROVALS)
+    stolen, new = "operators/operator3", service.new_key("next")
+    words = ["key", command, service.office / f"{stolen}.pem"]
+    words += [new] if command == "rotate" else []
+    request = request_of(service, words, site.dir / "plan.json", APPROVALS)
+    junk = {"changes": [*request["changes"], {"snapshot_every": 5}]}
+    precondition = "new"
+    for _ in range(10):
+        status, reply = attempt(service, request, precondition)
+        if status != 409:
+            break
+        precondition = reply["error"]["precondition"]
+        require(service.ask("/v1/directory", junk, stolen, LONG)[0] == 400, "it was not refused")
+    expect(status == 200, "the revocation", reply)
+    assert service.ask("/v1/directory", caller=stolen, seconds=LONG)[0] == 403
+
+
 def attempt(service, request, precondition):
     headers = {"Kedge-Precondition": precondition}
     return service.ask("/v1/directory", request, "operator", LONG, headers)

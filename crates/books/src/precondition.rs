@@ -8,7 +8,7 @@
 //! account, key, node or setting was answered since the leader gave it that. Only a sender that still
 //! waits can have one renewed, and it is told if any change was made since it first asked.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
@@ -74,7 +74,15 @@ impl Precondition {
 pub struct Answered {
     /// Nothing is known of the entries up to this one.
     since: u64,
-    subjects: HashMap<u64, u64>,
+    subjects: HashMap<u64, Last>,
+}
+
+/// The last answer for one subject, the hash of its sender's key, and the last to any other sender.
+#[derive(Default)]
+struct Last {
+    index: u64,
+    sender: u64,
+    to_another: u64,
 }
 
 impl Answered {
@@ -87,21 +95,38 @@ impl Answered {
     ///
     /// A revocation is held back only by a [listing](Self::note_listings) of its key. If any answer did
     /// that, the thief of an operator's key could keep it listed by asking for that again and again.
+    /// For the same reason, no answer to a key holds back any part of another's request that revokes it.
     pub fn last_for(&self, request: &Request) -> Option<u64> {
-        let subjects = subjects(request, |sender, change| match change {
+        let (sender, subjects) = subjects(request, |sender, change| match change {
+            // It sets nothing, and lapses by itself once any other is carried out.
+            Change::Approved(_) => Vec::new(),
             Change::RevokeKey { key } => vec![listing(key, None), listing(key, Some(sender))],
             other => vec![subject_of(other)],
         })?;
+        let mut revoked = HashSet::new();
+        if let Request::ChangesBy(_, changes) = request {
+            revoked.extend(changes.iter().filter_map(|change| match change {
+                Change::RevokeKey { key } if key != sender => Some(hash(key)),
+                _ => None,
+            }));
+        }
         let known = subjects.iter().filter_map(|it| self.subjects.get(it));
-        Some(known.fold(self.since, |last, index| last.max(*index)))
+        let counted = known.map(|last| match revoked.contains(&last.sender) {
+            true => last.to_another,
+            false => last.index,
+        });
+        Some(counted.fold(self.since, u64::max))
     }
 
     /// Says whether `request`, which the entry at `index` answers, is an operator's change.
     pub fn note(&mut self, request: &Request, index: u64) -> bool {
-        let Some(subjects) = subjects(request, |_, change| vec![subject_of(change)]) else {
+        let Some((sender, subjects)) = subjects(request, |_, change| vec![subject_of(change)])
+        else {
             return false;
         };
-        (self.subjects).extend(subjects.into_iter().map(|subject| (subject, index)));
+        for subject in subjects {
+            self.insert(subject, sender, index);
+        }
         if self.subjects.len() > MOST_SUBJECTS {
             *self = Self::since(index);
         }
@@ -126,12 +151,20 @@ impl Answered {
                 && let holder @ Some(_) = after.principal(key)
             {
                 if holder != before.principal(key) {
-                    self.subjects.insert(listing(key, None), index);
+                    self.insert(listing(key, None), sender, index);
                 } else if key != sender {
-                    self.subjects.insert(listing(key, Some(sender)), index);
+                    self.insert(listing(key, Some(sender)), sender, index);
                 }
             }
         }
+    }
+
+    fn insert(&mut self, subject: u64, sender: &Fingerprint, index: u64) {
+        let (last, sender) = (self.subjects.entry(subject).or_default(), hash(sender));
+        if last.sender != sender {
+            last.to_another = last.index;
+        }
+        (last.index, last.sender) = (index, sender);
     }
 }
 
@@ -159,17 +192,15 @@ fn subject_of(change: &Change) -> u64 {
 fn subjects(
     request: &Request,
     of_change: fn(&Fingerprint, &Change) -> Vec<u64>,
-) -> Option<Vec<u64>> {
+) -> Option<(&Fingerprint, Vec<u64>)> {
     match request {
-        Request::AccountChangesBy(_, changes) => {
-            Some(changes.0.iter().map(|change| hash(&change.id)).collect())
+        Request::AccountChangesBy(sender, changes) => {
+            Some((sender, changes.0.iter().map(|it| hash(&it.id)).collect()))
         }
-        Request::ChangesBy(sender, changes) => Some(
-            changes
-                .iter()
-                .flat_map(|it| of_change(sender, it))
-                .collect(),
-        ),
+        Request::ChangesBy(sender, changes) => {
+            let subjects = changes.iter().flat_map(|it| of_change(sender, it));
+            Some((sender, subjects.collect()))
+        }
         _ => None,
     }
 }
