@@ -7,8 +7,8 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from disks import mend_disks, slow_disks, use_faulty_disks
-from outages import leader_first, lose, replicas
+from disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
+from outages import WATCH, leader_first, lose, replicas
 from rig import (
     LONG,
     THREE,
@@ -146,6 +146,22 @@ def test_the_service_itself_refuses_a_removal_that_leaves_too_few_disks(site):
     assert remove("replica4", **{"Kedge-Force": "true"})[0] == 200
     assert remove("replica4")[0] == 200
     assert remove("replica5")[0] == 200
+    service.pay(1)
+
+
+def test_a_removal_waits_while_those_that_stay_need_a_disk_that_hangs(site):
+    use_faulty_disks(site)
+    service = site.service()
+    leader, old, hung = leader_first(service)
+    hang_disks(service, hung)
+    service.names = [leader, old]
+    changes = {"changes": [{"remove_replica": {"name": old}}]}
+    status, _ = service.ask("/v1/directory", changes, "operator", LONG, {"Kedge-Force": "true"})
+    require(status == 200, "refused")
+    time.sleep(7)
+    expect(service.try_to_pay(seconds=LONG), "a payment", service.status(leader).get("voters"))
+    mend_disks(service, hung)
+    expect_to_leave(service, old)
     service.pay(1)
 
 
@@ -459,6 +475,31 @@ def test_a_node_that_is_listed_again_keeps_its_key_if_one_that_lags_turns_it_awa
     network.heal()
     service.pay(1)
     assert within(LONG, lambda: service.is_current(name))
+
+
+@known_issue("a voter that missed a removed replica's return takes it for a stranger")
+def test_a_replica_that_was_taken_back_makes_a_majority_with_one_that_was_away(isolated_site):
+    service, network = isolated_site.service(names=replicas(4)), isolated_site.network
+    leader, old, back, away = leader_first(service)
+    lose(service, back)
+    service.operate("replica", "remove", back, "--force", "--timeout", LONG)
+    service.pay(1)
+    require(within(LONG, lambda: service.is_current(away)), "it lags")
+    time.sleep(1)
+    network.cut(service.ports_of(away), service.ports_of(leader, old, back))
+    service.names = [leader, old]
+    prepared = tomllib.loads((service.office / "operator.toml").read_text())["removed"]
+    again = {"changes": [{"add_replica": prepared[0]}, {"remove_replica": {"name": old}}]}
+    listed = service.ask("/v1/directory", again, "operator", LONG, {"Kedge-Force": "true"})
+    require(listed[0] == 200, listed)
+    service.start(back)
+    require(within(LONG, lambda: not service.is_running(old)), "it was not replaced")
+
+    service.kill(leader)
+    network.rules = []  # The dead must deliver nothing late.
+    network.cut(service.ports_of(away), service.ports_of(leader, old))
+    service.names = [back, away]
+    expect(service.try_to_pay(seconds=WATCH), "a payment", "none")
 
 
 def test_a_replica_that_comes_back_as_a_spare_gives_up_the_service_key(site):

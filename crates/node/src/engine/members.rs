@@ -17,7 +17,7 @@ use kedge_rules::removal;
 use kedge_store::{Membership, ReplicaId};
 use kedge_trust::{Roster, RosterEntry};
 use openraft::ChangeMembers;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Engine;
 use super::edit::Edit;
@@ -26,6 +26,8 @@ use super::sequencer::Proposal;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
+const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RESTART_TIME: Duration = Duration::from_secs(15);
 
 pub async fn run(engine: Arc<Engine>) {
@@ -173,6 +175,9 @@ async fn working_leavers<'a>(
 }
 
 /// A change to voters of whom no majority is at work would stop the service, so it waits.
+///
+/// One disk of three hangs, and its replica still answers the roll. Another replica is removed.
+/// Nothing could commit, not even the request that takes it back. So they must have synced the log.
 async fn would_work(
     engine: &Engine,
     voters: &BTreeSet<ReplicaId>,
@@ -184,7 +189,16 @@ async fn would_work(
         .zip(cleared)
         .filter_map(|(id, ok)| ok.then_some(id))
         .collect();
-    Quorum::new([voters.clone()]).may_commit(|id| working.contains(id))
+    let (quorum, release) = (Quorum::new([voters.clone()]), &engine.core.log.release);
+    let (last, began) = (engine.log_summary().last, Instant::now());
+    while !quorum.may_commit(|id| working.contains(id) && release.synced(*id) >= last) {
+        let may_come = quorum.may_commit(|id| working.contains(id) && release.is_answering(id));
+        if !may_come || began.elapsed() > SYNC_TIMEOUT {
+            return false;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    true
 }
 
 pub(super) async fn is_cleared(engine: &Engine, member: &Member) -> bool {
