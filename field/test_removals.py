@@ -71,7 +71,6 @@ def test_a_mistyped_key_takes_no_voters_seat(site, role):
     lose(service, "replica2")
 
 
-@known_issue("a mistyped key takes the seat of a replica that is removed and still votes")
 def test_a_mistyped_key_takes_no_seat_while_a_replacement_is_awaited(site):
     service = site.service()
     key = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["replicas"][2]["key"]

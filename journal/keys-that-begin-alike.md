@@ -10,6 +10,6 @@
 
 **Cost.** To correct the end of a listed node's key, remove the node first, in a request of its own.
 
-**Not mended,** for want of time: the check is against the directory, which lacks a replica that is removed and still votes. That test is expected to fail.
+**A first fix** checked only the directory, which lacks a replica that is removed and still votes. The rosters are checked too.
 
-**Test.** `test_a_mistyped_key_takes_no_voters_seat`, in `field/test_removals.py`.
+**Tests.** `test_a_mistyped_key_takes_no_voters_seat` and the one after it, in `field/test_removals.py`.

@@ -121,16 +121,20 @@ pub(super) fn objection(directory: &Directory, changes: &[Change]) -> Option<Str
     if removal::leaves_no_replica(directory, changes) {
         return Some("that would leave the service with no replica; add another first".into());
     }
-    let mut known = by_id(directory.log_holders());
+    // A replica that is no longer listed may still vote, and then some roster names it.
+    let rostered = (directory.lineage().rosters().iter()).flat_map(|it| &it.statement.replicas);
+    let known = (rostered.map(|it| (it.key, &it.name)))
+        .chain(directory.log_holders().map(|it| (it.key, &it.name)));
+    let mut known = BTreeMap::from_iter(known.map(|it| (ReplicaId::of(&it.0), it)));
     changes.iter().find_map(|change| {
         let (Change::AddReplica(node) | Change::AddSpare(node)) = change else {
             return None;
         };
-        let other = known.insert(ReplicaId::of(&node.key), node)?;
-        (other.key != node.key).then(|| {
+        let (key, name) = known.insert(ReplicaId::of(&node.key), (node.key, &node.name))?;
+        (key != node.key).then(|| {
             format!(
-                "the key of {} begins like that of {}, and is not the same; check it for a typing error",
-                node.name, other.name
+                "the key of {} begins like that of {name}, and is not the same; check it for a typing error",
+                node.name
             )
         })
     })
