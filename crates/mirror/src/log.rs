@@ -38,7 +38,7 @@ const MOST_BYTES: u64 = 1 << 30;
 /// Without an archive, what precedes the base can only lengthen a backup or a disk that is behind.
 const MOST_BYTES_WITHOUT_ARCHIVE: u64 = 128 << 20;
 const MOST_FILES: usize = 4096;
-const LONGEST_CHECKPOINT: u64 = 1 << 10;
+pub(super) const LONGEST_CHECKPOINT: u64 = 1 << 10;
 
 type Outcome<T = ()> = Result<T, Box<dyn Error + Send + Sync>>;
 

@@ -31,7 +31,7 @@ const NOTE_EVERY: Duration = Duration::from_secs(5);
 
 impl MirrorNode {
     pub(super) async fn keep_rejoining(&self, mut file: Watched) {
-        let mut seen = Seen::read(&*self.home.setup.disk, file.holds);
+        let mut seen = Seen::read(&*self.home.setup.disk, &self.mirror().swarm.anchor);
         loop {
             let (home, mirror) = (&self.home, self.mirror());
             let held = &mirror.swarm.anchor;
@@ -65,6 +65,13 @@ impl MirrorNode {
                 Err(chosen) => {
                     mirror.stop();
                     home.drop_books(false).await;
+                    // The recovery may have left none of the noted replicas.
+                    let mut machines = Vec::from(home.named.lock().clone());
+                    let noted = home.contacts.replicas();
+                    machines.retain(|named| !noted.contains(named));
+                    home.contacts
+                        .note_replicas([machines, noted].concat())
+                        .await;
                     seen = Seen::default();
                     (chosen, None)
                 }

@@ -4,12 +4,13 @@
 
 use std::sync::Arc;
 
-use kedge_store::{Disk, read_note, write_note};
+use kedge_store::{COMMIT, Disk, read_note, write_note};
 use kedge_tasks::offload;
-use kedge_trust::{Checkpoint, Fingerprint, Roster};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::Mirror;
+use super::log::LONGEST_CHECKPOINT;
 
 const NOTE: &str = "seen";
 
@@ -20,17 +21,22 @@ pub(super) struct Seen {
 }
 
 impl Seen {
-    /// What was noted under `identity`. Under any other, a person has decided since.
-    pub fn read(disk: &dyn Disk, identity: Fingerprint) -> Self {
+    /// What was noted under `anchor`. Under any other, a person has decided since.
+    ///
+    /// The note lags the log by seconds. A recovery from this mirror's snapshot can prove only what
+    /// follows that, so the log's end counts too.
+    pub fn read(disk: &dyn Disk, anchor: &Anchor) -> Self {
         let noted = read_note::<(Fingerprint, Self)>(disk, NOTE);
         let noted = noted
             .inspect_err(|error| tracing::warn!("{error}"))
             .ok()
             .flatten();
-        noted
-            .filter(|(under, _)| *under == identity)
-            .map(|(_, seen)| seen)
-            .unwrap_or_default()
+        let noted = noted.filter(|(under, _)| *under == anchor.fingerprint());
+        let mut seen = noted.map(|(_, seen)| seen).unwrap_or_default();
+        let logged = disk.read(COMMIT, 0..LONGEST_CHECKPOINT).ok();
+        let logged = logged.and_then(|signed| Checkpoint::verify(&signed, anchor).ok());
+        seen.checkpoint = seen.checkpoint.max(logged);
+        seen
     }
 
     pub async fn write(self, disk: Arc<dyn Disk>, identity: Fingerprint) {
