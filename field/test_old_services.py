@@ -249,7 +249,7 @@ def lose_changes(service, make_changes, whole_machines=()):
 def expect_to_stay_closed(service):
     def is_decided():
         return all(
-            it.get("state") == "open" or "noted the operators" in it.get("message", "")
+            it.get("state") == "open" or "noted the operators" in (it.get("message") or "")
             for it in map(service.status, THREE)
         )
 
@@ -264,21 +264,28 @@ def recovered_operators(service):
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-@pytest.mark.parametrize("lost", ["no change", "a revocation"])
+@pytest.mark.parametrize("lost", ["no change", "a revocation", "one that was undone"])
 def test_a_key_that_is_revoked_after_every_disk_went_back_stays_out(site, lost, restarts):
     service = site.service()
     old, new, passing = map(service.new_key, ("old", "new", "passing"))
     for key in old, passing:
         change(service, add_operator=key)
-    lose_changes(service, lambda: lost == "a revocation" and change(service, revoke_key=passing))
 
+    def make_changes():
+        if lost != "no change":
+            change(service, revoke_key=passing)
+        if lost == "one that was undone":
+            service.pay(1500)
+            change(service, add_operator=passing)
+
+    lose_changes(service, make_changes)
     if restarts:
         service.opens(WATCH)
         service.kill()
         service.start()
-    if lost == "a revocation":
+    if lost != "no change":
         expect_to_stay_closed(service)
-        assert passing not in recovered_operators(service)
+        assert (passing in recovered_operators(service)) == (lost != "a revocation")
     require(service.opens(LONG), "closed")
     change(service, add_operator=new, revoke_key=old)
 
