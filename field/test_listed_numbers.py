@@ -1,7 +1,7 @@
 """A single payment is repeated with the sequence that the ledger lists, not the one printed."""
 
 import pytest
-from desk import ONE, advice, code, expect_paid, ledger
+from desk import ONE, advice, code, expect_paid, ledger, use_up_channels
 from rig import expect, release, require
 
 
@@ -31,3 +31,10 @@ def test_another_payment_with_that_number_can_be_made_once(service, desk):
     trap.open()
     expect(not trap.run.outcome().ok, "the request that was held to be refused", "a payment")
     expect_paid(service, 2)
+
+
+def test_a_bank_with_all_its_channels_is_told_the_printed_number(service, desk):
+    printed = advice(desk.pay(*ONE).text)
+    use_up_channels(service)
+    done = desk.pay(*ONE, "--sequence", 1)
+    expect(done.names("settled as seqno") and advice(done.text) == printed, printed, done)

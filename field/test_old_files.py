@@ -154,6 +154,7 @@ def test_a_paid_file_that_was_rejected_and_then_paid_in_part(
         done = desk.pay(*file("wages", "ab"), "--rejected", saved)
     expect("b" in saved_references(saved), "the row that is due to stay", saved.read_text())
     expect("results" not in done.json, "no old results", done)
+    expect(done.names("paid as a file before"), "it not to be taken for a new file", done)
     expect(named(done) == [0], "the other to be named", done)
 
 
@@ -183,12 +184,14 @@ def test_a_file_that_was_cut_short_and_then_paid_by_0_3_0(service, desk, file):
     expect(code(done) == "already_sent", "a refusal", done)
 
 
-def test_a_number_that_two_runs_have_reports_the_later(service, desk, file):
+def test_a_number_that_two_runs_have_says_so(service, desk, file):
     words = file("rent", "ab")
     first = advice(desk.pay(*words).text)
     with release("0.3.0"):
         require(have_rejected(service, desk, *words, "--again") == first, "the same number")
-    expect(code(done := desk.pay(*words, *first)) == "payment_rejected", "its rejection", done)
+    done = desk.pay(*words, *first)
+    expect(code(done) == "already_sent" and done.names("more than one"), "a refusal", done)
+    expect(done.json["results"][0]["status"] == "rejected", "the later's results", done.json)
 
 
 def test_a_number_that_another_files_beginning_has_too(service, desk, file):
@@ -217,8 +220,41 @@ def test_a_script_that_numbers_its_files_is_given_one_twice(service, desk, file)
         done = desk.pay(*file("day", rows), "--channel", "desk", "--sequence", number)
     expect_paid(service, 6)
     expect(code(done) == "already_sent", "a refusal", done)
+
+
+def test_a_chosen_number_reports_a_file_that_was_rejected(service, desk, file):
+    for rows in "abc":
+        require(desk.pay(*file("other", rows)).ok, "another desk's")
+    require(desk.pay(*ONE, "--channel", "desk", "--sequence", 1).ok, "the channel's first")
+    words = (*file("day", "de"), "--channel", "desk", "--sequence", 2)
+    have_rejected(service, desk, *words)
+    expect(code(done := desk.pay(*words)) == "payment_rejected", "its first results", done)
+
+
+def test_a_file_that_0_3_0_had_rejected_before_and_after_a_row_was_paid(service, desk, file):
+    words = file("old", "ab")
+    with release("0.3.0"):
+        have_rejected(service, desk, *words)
+        require(desk.pay(*ONE, "--reference", "a").ok, "one row")
+        have_rejected(service, desk, *words)
     with a_week_later(service):
-        expect(code(done := desk.pay(*file("day", "bc"))) == "already_sent", "a refusal", done)
+        expect(named(done := desk.pay(*words)) == [0], "that row to refuse it", done)
+
+
+UNBEGUN = known_issue("a run of --again that got no request in heeds no other file")
+
+
+@pytest.mark.parametrize(
+    ("flags", "is_single"),
+    [((), True), (("--again",), True), pytest.param(("--again",), False, marks=UNBEGUN)],
+)
+def test_a_run_that_was_cut_short_at_its_first_request(service, desk, file, flags, is_single):
+    words = (*file("long", [*STANDING, "last"]), *flags)
+    printed = desk.cut_short(*words)
+    row = (*ONE, "--reference", "last") if is_single else file("row", ["last"])
+    require(desk.pay(*row).ok, "one row")
+    with a_week_later(service):
+        expect(named(done := desk.pay(*words, *printed)) == [REQUEST], "it to be refused", done)
 
 
 def test_a_file_of_0_1_0_is_known_by_its_channel(service, desk, file):

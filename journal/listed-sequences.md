@@ -11,7 +11,7 @@ If that channel had used the number, the refusal advised paying anew.
 on its way cannot land afterwards, and a program that reads its channel's next number gets another.
 
 **Cost.** One or two more calls for a chosen number, and a search of five days if a lane is that long. If those cannot be read, the outcome is unknown. A new payment
-that equals a lane's, and has its sequence, is refused once.
+that equals a lane's, and has its sequence, is refused, even if that one was rejected. So is the next number, if the lane's next is equal too.
 
 **What is left.** After five days it pays again. A search of all history would let any old gap stop such numbers for good.
 

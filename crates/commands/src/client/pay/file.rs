@@ -233,10 +233,23 @@ fn refusal(step: Step, asked: Asked, results: &Results<'_>, is_own: bool, new_ru
              now. --sequence {first} shows what became of them. {since}Only if all are due once \
              more, give --again and no number"
         ),
-        Step::RejectedSince => "these payments were paid as a file before, so nothing was paid now. \
-            When they were last sent, all were rejected. If those are still due, give --again and no \
-            number"
+        Step::RejectedSince(rows) if rows.is_empty() => "these payments were paid as a file before, \
+            so nothing was paid now. When they were last sent, all were rejected. If those are still \
+            due, give --again and no number"
             .into(),
+        Step::RejectedSince(rows) => format!(
+            "these payments were paid as a file before, so nothing was paid now. {} of them equal \
+             other payments that have settled since ({}). The rest were rejected when they were last \
+             sent, perhaps in another file. Only if those are still due, pay them as a file of their \
+             own, with --again",
+            rows.len(),
+            results.name(&rows),
+        ),
+        Step::Ambiguous => format!(
+            "these payments were sent under that number on more than one channel, and nothing was \
+             paid now. The results are those of the last run, on the channel {channel}{when}. \
+             `kedge transactions --reference` shows a row's others"
+        ),
         Step::Unfinished => format!(
             "the first {} of these payments were sent{when} by a run that has not finished, so \
              nothing was paid now. {}--sequence {first} {}sends the rest. {since}Only if all are due \

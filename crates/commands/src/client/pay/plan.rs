@@ -115,8 +115,10 @@ pub enum Step {
     VoidFormer,
     /// The whole file was sent.
     Sent,
-    /// It was paid once, but each of its rows was rejected when it was last sent.
-    RejectedSince,
+    /// It was paid once. These rows have settled since, and the others were rejected when last sent.
+    RejectedSince(Equals),
+    /// An earlier run, on another channel, has the same number as this one.
+    Ambiguous,
     /// The run was cut short, and may not be the one that this command means.
     Unfinished,
     /// These rows may have been paid.
@@ -133,13 +135,9 @@ pub fn plan<'a>(parts: &[Vec<Value>], record: &'a Record, asked: Asked) -> Plan<
         return Plan { run, step };
     }
     // What came before a run began was weighed then.
-    let mut labels = record.labels.values();
-    let first = labels.find(|(label, _)| Some(label.run) == run.number && label.part == Some(0));
     let begun = match run.requests.first() {
         Some(request) => Some(request.seqno()),
-        None => first
-            .filter(|_| asked.again)
-            .map(|(_, result)| result.seqno),
+        None => record.first_label(run.number).filter(|_| asked.again),
     };
     let unread = record.unread.iter().find(|it| Some(*it.end()) > begun);
     let step = unread.cloned().map_or(step, Step::Unread);
@@ -181,6 +179,10 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
         let run = runs.remove(at);
         // If the number was meant for another run, this one's rest has been paid.
         let (rivals, mut repeated): (Vec<_>, Vec<_>) = runs.into_iter().partition(has_number);
+        if is_finished(&run) && rivals.iter().any(is_finished) {
+            let step = Step::Ambiguous;
+            return Plan { run, step };
+        }
         // Only `--again` can have begun a run after a finished one.
         repeated.retain(|it| is_finished(it) && it.seqno() < run.seqno());
         return go_on(run, &repeated, &rivals);
@@ -193,14 +195,20 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
         },
         step,
     };
+    // A run that was cut short at its first request has left only that label.
+    let begun = record.first_label(number);
+    let is_since_begun = |result: &PaymentResult| begun.is_some_and(|it| result.seqno > it);
     if asked.again {
+        let counts = |request: Option<&Request>, result: &PaymentResult| {
+            request.is_none() && is_since_begun(result)
+        };
         return match runs.pop().filter(|run| !is_finished(run)) {
             // It may be yesterday's, or another desk's. Finishing it would not pay this one.
             Some(run) if number.is_none() => Plan {
                 run,
                 step: Step::Unfinished,
             },
-            _ => anew(Step::SendLabelled),
+            _ => anew(Step::SendLabelled.unless(settled(parts, 0, record, counts))),
         };
     }
 
@@ -214,7 +222,11 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
                 && parts.len() == 1
                 && asked.sequence <= Some(record.channels[SHARED].last)
                 && record.number_free_at < runs.iter().find(|it| is_paid(it)).map(Run::seqno);
-            let is_due = !may_be_shared && settled_since(parts, record, &runs[at]).is_empty();
+            // A script gives each file its channel's next number, and is handed one twice.
+            let may_be_chosen = !asked.is_former && record.holds(&runs[at]) == Holds::AnyFile;
+            let is_due = !may_be_shared
+                && !may_be_chosen
+                && settled_since(parts, record, &runs[at]).is_empty();
             return anew(match is_due && !is_next(SHARED) {
                 true => Step::Send(FORMER),
                 false => Step::VoidFormer,
@@ -247,15 +259,18 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
     }
 
     // A file is rejected, and its rows are paid one by one. A week later it would pay them again.
+    let rejected = runs.iter().find(|run| is_finished(run)).map(Run::seqno);
     let counts = |_: Option<&Request>, result: &PaymentResult| {
-        record.is_recent(result) || runs.last().is_some_and(|run| result.seqno > run.seqno())
+        record.is_recent(result)
+            || is_since_begun(result)
+            || rejected.is_some_and(|it| result.seqno > it)
     };
     let follows_label = record.labels.contains_key(&record.channels[SHARED].last);
     let send = match is_next(FORMER) {
         false if parts.len() > 1 || follows_label => Step::SendLabelled,
         false => Step::Send(SHARED),
-        // Either release may have printed this number, each for its own channel. A file that went
-        // on the former would pass for 0.3.0's, and the next number there would pay it again.
+        true if !is_next(SHARED) && record.channels[FORMER].last > 0 => Step::Send(FORMER),
+        // Either release may have printed this number, each for its own channel.
         true => Step::VoidFormer,
     };
     anew(send.unless(settled(parts, 0, record, counts)))
@@ -283,7 +298,7 @@ fn refuse_paid<'a>(
         || (later == settled(parts, 0, record, |_, _| true)
             && run.results().enumerate().any(is_due_again));
     let (run, step) = match is_stale {
-        true => (Run::default(), Step::RejectedSince.unless(later)),
+        true => (Run::default(), Step::RejectedSince(later)),
         false => (run, Step::Sent),
     };
     Plan { run, step }
@@ -447,6 +462,12 @@ impl Record {
         [0, parts.len()].contains(&run.requests.len())
             || run.number.is_some()
             || self.holds(run) == Holds::ThisFile
+    }
+
+    fn first_label(&self, run: Option<u64>) -> Option<Seqno> {
+        let mut labels = self.labels.values();
+        let first = labels.find(|(label, _)| Some(label.run) == run && label.part == Some(0));
+        first.map(|(_, result)| result.seqno)
     }
 
     fn holds(&self, run: &Run) -> Holds {

@@ -13,6 +13,7 @@ use super::desk::{self, Desk};
 use super::results::Results;
 use super::search::{self, Span};
 use super::ticket::Ticket;
+use crate::client::table::word;
 use crate::output::{Output, Refusal};
 
 /// The channel of a number that is no ticket, such as those that 0.3.0 printed.
@@ -90,10 +91,9 @@ impl Single<'_> {
         results.request = Some((place.channel.clone(), number));
         if !place.is_ticket() {
             let last = self.client.sequence(&place.channel).await?;
-            // The number is used up, since an earlier run's request may still be on its way.
             if last < number
                 && let Some(refusal) = self.refuse_a_lanes(number).await?
-                && (last + 1 < number || desk::void(self.client, &place.channel, number).await?)
+                && (last + 1 < number || self.close(&place).await?)
             {
                 bail!(refusal);
             }
@@ -115,6 +115,14 @@ impl Single<'_> {
         Ok(())
     }
 
+    /// Keeps out an earlier run's request that may still be on its way. False if the place is taken.
+    async fn close(&self, place: &Place) -> Result<bool, Error> {
+        match desk::void(self.client, &place.channel, place.sequence).await {
+            Err(error) if error.code() == Code::TooManyChannels => Ok(true),
+            closed => closed,
+        }
+    }
+
     /// `kedge transactions` lists a payment under its number on its lane, which is not its ticket.
     /// Whoever repeats it with that number would pay again, on another channel.
     async fn refuse_a_lanes(&self, sequence: u64) -> anyhow::Result<Option<Refusal>> {
@@ -130,10 +138,11 @@ impl Single<'_> {
             return Ok(None);
         };
         let message = format!(
-            "an equal payment is request {sequence} on the channel {}, as seqno {}, so nothing was \
+            "an equal payment is request {sequence} on the channel {}, {} as seqno {}, so nothing was \
              paid now. If you mean that one, give --sequence {}. Only if this is another payment, \
              leave out --sequence, or give the next number of your channel",
             sent.channel,
+            word(result.status),
             result.seqno,
             ticket(&sent).map_or(0, |ticket| ticket.number),
         );

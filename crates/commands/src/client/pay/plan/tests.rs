@@ -310,12 +310,15 @@ fn a_file_that_was_paid_is_not_called_settled_once_all_its_rows_have_since_been_
     };
     let mut ledger = Ledger::default();
     ledger.bare(SHARED, &[1, 2]).labelled(&[1, 2], 0, 70);
-    assert_eq!(step(&ledger, &[6, 7]), Step::RejectedSince);
+    assert_eq!(step(&ledger, &[6, 7]), Step::RejectedSince(vec![]));
     assert_eq!(step(&ledger, &[7]), Step::Sent);
     assert_eq!(step(&ledger, &[2, 3]), Step::Sent);
     ledger.bare(SHARED, &[2, 9]);
-    assert_eq!(step(&ledger, &[6, 7]), Step::Settled(vec![(1, Seqno(8))]));
-    assert_eq!(step(&ledger, &[6, 7, 8]), Step::RejectedSince);
+    assert_eq!(
+        step(&ledger, &[6, 7]),
+        Step::RejectedSince(vec![(1, Seqno(8))])
+    );
+    assert_eq!(step(&ledger, &[6, 7, 8]), Step::RejectedSince(vec![]));
 }
 
 #[test]
