@@ -5,7 +5,9 @@ import shutil
 import pytest
 from operators import (
     APPROVALS,
+    approve,
     await_archive,
+    change,
     code,
     copy_office,
     kept,
@@ -16,7 +18,7 @@ from operators import (
     settle,
 )
 from outages import WATCH, lose_disks
-from rig import LONG, THREE, expect, kedge, require, within
+from rig import LONG, THREE, empty, expect, kedge, require, within
 from test_ended_identities import NEW, TWO_OPERATORS, answering, expect_shut
 
 
@@ -207,7 +209,49 @@ def test_a_way_back_that_was_passed_over_does_not_open_afterwards(site, settings
     recovery = recover(service, settings, "--identity", live, "--onto", ",".join(THREE))
     require(recovery.ok, recovery)
     service.kill(*onto)
+    for name in onto:
+        shutil.copy(unopened, service.node(name) / "service.pem")
     service.start(*onto)
     service.identity = unopened
     stale = within(WATCH, lambda: answering(service, onto))
     expect(not stale, "no answer under the identity that was passed over", stale)
+
+
+def test_a_way_back_whose_machines_would_refuse_their_fences_stops_no_payments(site):
+    service = site.service(names=(*THREE, *NEW), **APPROVALS)
+    keys, backup = service.office / "operators", service.back_up(site.dir / "backup")
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    require((left := recover(service, APPROVALS)).ok, left)
+    service.pay(50)
+    settle(service)
+    live = shutil.copy(service.identity, site.dir / "live.pem")
+    service.kill()
+    for name in NEW:
+        empty(service.data(name))
+        # With the live certificate they would rejoin, and hear of the new key.
+        shutil.copy(first, service.node(name) / "service.pem")
+    shutil.copytree(backup, service.data(NEW[0]), dirs_exist_ok=True)
+    service.start(*NEW)
+    flags = "--identity", first, "--onto", ",".join(NEW), "--supersede", left.json["fingerprint"]
+    loss = "--accept-loss-after", service.recover("--dry-run", *flags).json["error"]["last"]
+    killed_recovery(service, "publish", *flags, "--approved", planned(service, *flags, *loss)[1])
+    service.kill(*NEW)
+    service.start(*NEW, flags=["--hold"])
+    unopened = service.identity.read_bytes()
+    shutil.copy(live, service.identity)
+    pay_under(service, live)
+    service.new_key("operators/next")
+    change(service, "key", "rotate", keys / "operator2.pem", keys / "next.pem")
+    service.pay(1)
+    settle(service)
+    service.identity.write_bytes(unopened)
+    flags, plan = ("--identity", live, "--onto", ",".join(THREE)), site.dir / "last.json"
+    require((dry_run := service.recover("--dry-run", "--plan", plan, *flags)).ok, dry_run)
+    approve(service, plan, ["next", "operator3"])
+    refusal = service.recover("--approved", plan, *flags)
+    expect(refusal.names("missed changes to the operators"), "an early refusal", refusal)
+    service.identity = live
+    service.pay(1)
+    approve(service, plan, ["../operator"])
+    recovery = service.recover("--approved", plan, *flags)
+    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)

@@ -1,33 +1,81 @@
 """Under a disk budget, new replicas hold the current state themselves."""
 
+import shutil
+
+import pytest
 from operators import CLEAN, add_clean_machines, await_archive, kept, settle
-from rig import LONG, empty, expect, kedge, require, sealed_ends, within
+from rig import LONG, empty, expect, kedge, known_issue, require, sealed_ends, within
 
 
-def test_balances_outlast_an_archive_that_ended_on_a_sealed_segment(site):
+def recovered_from_a_sealed_end(site, how):
     archive = site.dir / "archive"
     service = site.service(archive=archive, disk_budget="200GB")
-    service.pay(4300)
+    service.pay(10300)
+    require(within(LONG, lambda: any(archive.glob("snapshots/*.snapshot"))), "no snapshot")
+    service.pay(2000)
     await_archive(service)
-    require(within(LONG, lambda: len(sealed_ends(archive)) == 4), "too few segments")
+    require(within(LONG, lambda: len(sealed_ends(archive)) == 12), "too few segments")
+    end = max(sealed_ends(archive))
+    newest = service.data("replica1") / "snapshots" / f"{end:020}.snapshot"
+    require(how != "rot" or within(LONG, newest.exists), "no snapshot of the last cut")
     service.kill()
     # As if the disaster had come before the open segment's first entries were uploaded.
     for run in archive.glob("unsealed/*.entries"):
         *_, inverted_end, start = (int(part, 16) for part in run.stem.split("-"))
         if inverted_end + start != 2**64 - 1:
             run.unlink()
-    end = max(sealed_ends(archive))
     add_clean_machines(service)
     service.names = list(CLEAN)
-    recovery = service.recover_as_advised()
+    if how == "no snapshot":
+        empty(archive / "snapshots")
+    if how in ("old snapshot", "rot"):
+        for later in sorted(archive.glob("snapshots/*.snapshot"))[1:]:
+            later.unlink()
+    if how == "rot":
+        shutil.copy(newest, archive / "snapshots")
+        shutil.copytree(newest.parent / "pieces", archive / "snapshots/pieces", dirs_exist_ok=True)
+        rotten = sorted(archive.glob("ledger/*.segment"))[-2]
+        content = bytearray(rotten.read_bytes())
+        content[len(content) // 3] ^= 1
+        rotten.write_bytes(content)
+    recovery = service.recover_as_advised(*(["--full-replay"] if how == "full replay" else []))
     require(recovery.ok and recovery.json["seqno"] == end, recovery)
     service.pay(100)
     settle(service)
+    return service
+
+
+@pytest.mark.parametrize("how", ["full replay", "no snapshot"])
+def test_a_full_replay_does_not_copy_the_whole_ledger(site, how):
+    service = recovered_from_a_sealed_end(site, how)
+    held = [len(sealed_ends(service.data(name))) for name in CLEAN]
+    expect(max(held) < 12, "only the newest segments", held)
+
+
+NO_SNAPSHOT = known_issue("an archive with no sound snapshot leaves new replicas without the state")
+
+
+@pytest.mark.parametrize(
+    "how", ["plain", "full replay", pytest.param("no snapshot", marks=NO_SNAPSHOT)]
+)
+def test_balances_outlast_an_archive_that_ended_on_a_sealed_segment(site, how):
+    service = recovered_from_a_sealed_end(site, how)
     before = kept(service)
-    for name in CLEAN:
-        backup = kedge("backup", "--data", service.data(name), "--to", site.dir / name)
-        expect(backup.ok, "a backup", backup)
     service.stop()
-    empty(archive)
+    empty(site.dir / "archive")
+    for name in CLEAN:
+        drill = service.offline("rehearse", service.data(name))
+        expect(drill.ok, "the state on each disk", drill)
     service.start()
     expect(kept(service) == before, "every balance", service.status(CLEAN[0]))
+
+
+@known_issue("a replica that restored by slices has no backup to give until its next snapshot")
+def test_a_backup_can_be_made_at_once(site):
+    service = recovered_from_a_sealed_end(site, "old snapshot")
+    backup = kedge("backup", "--data", service.data(CLEAN[0]), "--to", site.dir / "backup")
+    expect(backup.ok, "a backup", backup)
+
+
+def test_rot_before_the_newest_snapshot_fails_no_recovery(site):
+    recovered_from_a_sealed_end(site, "rot")

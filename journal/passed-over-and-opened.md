@@ -9,6 +9,9 @@ its machines restarted with its certificate and opened it beside the service.
 A recovery that claims to lose nothing then counts that identity's disks again, and only those that show the fence. One with a loss fences
 whatever answers.
 
+**What the first fix broke.** Machines of the unopened identity that had missed a change of the operators refused their fences, so the run failed with the service closed.
+A model found that, attacking it. The check of the approvers now needs those machines too, and refuses before the fence.
+
 **Not chosen.** A fence step of its own would work on release 0.3.0 too, but each one resets a replica's attempt and its approval.
 
 **Cost.** A last field in the fence, and two more synced notes for each such identity. A machine of the unopened identity that fails between look and fence

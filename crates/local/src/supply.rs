@@ -3,13 +3,18 @@
 use std::sync::Arc;
 
 use kedge_protocol::Refusal;
-use kedge_restore::{Error, Finished, Options, Restored, Sources, restore};
+use kedge_restore::{Error, Finished, Options, Progress, Restored, Sources, restore};
 use kedge_rules::discard;
 use kedge_store::{Disk, FileSource, Tail};
-use kedge_trust::{Anchor, Code};
+use kedge_trust::{Anchor, Code, Seqno};
 use parking_lot::Mutex;
 
 use crate::{Goal, Owner};
+
+/// A recovery copies a ledger that it had to replay in full from the archive only up to so many segments.
+const MOST_REPLAYED_KEPT: u64 = 4;
+/// No longer one is replayed just for that.
+const LONGEST_REPLAYED: Seqno = Seqno(1_000_000);
 
 /// Where a restore may read.
 #[derive(Clone)]
@@ -85,9 +90,6 @@ impl Supply {
         goal: &Goal,
         tail: &Tail,
     ) -> Result<Restored, Refusal> {
-        if tail.last_seqno() == tail.head().start.seqno() {
-            return self.restore_sealed_end(owner, goal, tail);
-        }
         let (restored, archive) = (
             self.read(owner, &goal.anchor, tail, &goal.options)?,
             &self.archive,
@@ -95,38 +97,49 @@ impl Supply {
         restored.keep_segments(&*self.keep_on, archive.as_slice())?;
         // An imported folder stays where it is, and the opening's snapshot is written within seconds.
         // Until then the archive alone would do, by a full replay, so payments need not wait for a copy.
-        let lasting = match archive.is_some() {
+        let ends_in_a_cut = tail.last_seqno() > tail.head().start.seqno();
+        let lasting = match archive.is_some() && ends_in_a_cut {
             true => self.near(),
-            false => Vec::new(),
+            false => Vec::from_iter(archive.clone()),
         };
         restored.keep_snapshot(&*self.keep_on, &lasting)?;
+        // No dry run has read those files, so damage to them must not fail the recovery.
+        if !ends_in_a_cut && let Err(why) = self.keep_state(owner, goal, tail, &restored) {
+            tracing::warn!("until the next snapshot, this disk lacks the current state: {why}");
+        }
         Ok(restored)
     }
 
-    /// [`Self::restore`] for a recovery whose `tail` holds no transaction.
+    /// Copies what the next start will need, for a recovery whose `tail` holds no transaction.
     ///
     /// The archive ends on a sealed segment, so the epoch ends with no further cut, and no snapshot.
     /// Under a disk budget no replica would hold the balances, which are then lost with the archive.
-    fn restore_sealed_end(
+    fn keep_state(
         &self,
         owner: &dyn Owner,
         goal: &Goal,
         tail: &Tail,
-    ) -> Result<Restored, Refusal> {
-        let mut restored = self.read(owner, &goal.anchor, tail, &goal.options)?;
-        // The successor will not endorse evidence that is lost.
-        if !restored.has_sealed_evidence() {
-            let options = Options {
-                needs_sealed_evidence: true,
-                ..goal.options.clone()
-            };
-            match self.read(owner, &goal.anchor, tail, &options) {
-                Ok(lasting) => restored = lasting,
-                Err(why) => tracing::warn!("no snapshot that outlasts the loss restores: {why}"),
-            }
+        restored: &Restored,
+    ) -> Result<(), Refusal> {
+        // That start will not go the operator's way, and the successor endorses no evidence that is lost.
+        let is_chosen = goal.options.full_replay || goal.options.snapshot.is_some();
+        let options = Options {
+            needs_sealed_evidence: true,
+            progress: match tail.last_seqno() > LONGEST_REPLAYED {
+                true => Arc::new(Progress::short_of_a_full_replay()),
+                false => goal.options.progress.clone(),
+            },
+            ..Options::default()
+        };
+        let again = (is_chosen || !restored.has_sealed_evidence())
+            .then(|| self.read(owner, &goal.anchor, tail, &options))
+            .transpose()?;
+        let kept = again.as_ref().unwrap_or(restored);
+        if kept.report.segments_executed > MOST_REPLAYED_KEPT {
+            let why = "no snapshot is sound, and the whole ledger may not fit";
+            return Err(Refusal::new(Code::SnapshotDamaged, why));
         }
-        restored.keep(&*self.keep_on, &[])?;
-        Ok(restored)
+        Ok(kept.keep(&*self.keep_on, &[])?)
     }
 
     /// Restores the state at the end of the chosen log, for a recovery. Blocks.

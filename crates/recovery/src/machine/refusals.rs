@@ -15,7 +15,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Checkpoint, Code, Completeness, Seqno};
 
 use super::Machine;
-use super::choose::{Choice, log_summaries, with_tokens_out};
+use super::choose::{Choice, Reports, log_summaries, with_tokens_out};
 use crate::outcome::{LossToAccept, names};
 use crate::round::Obstacle;
 use crate::seats::{FEWEST, are_enough};
@@ -98,18 +98,26 @@ impl Machine {
             signers.intersection(&settings.operators).count() as u32 >= settings.threshold.needed;
         stale.retain(|one| is_approved && objects(one));
         let is_willing = |id: &ReplicaId| stale.iter().all(|one| id_of(one) != *id);
-        let mut logs = log_summaries(looks);
-        logs.retain(|id, _| is_willing(id));
+        let has_disks = |reports: &Reports| {
+            let mut logs = log_summaries(reports);
+            logs.retain(|id, _| is_willing(id));
+            choice::lossless(&logs, plan.attestation.disks_intact).is_some()
+        };
+        // An unopened identity that is passed over needs the fences of its own disks.
+        let mut of_unopened =
+            (self.unopened.iter()).map(|it| &self.rounds.enquiries[&(*it, false)]);
         let can_do_without = !choice.is_lossy()
-            && choice::lossless(&logs, plan.attestation.disks_intact).is_some()
+            && has_disks(looks)
+            && of_unopened.all(|seen| has_disks(&seen.answers))
             && are_enough(members, |id| looks.contains_key(id) && is_willing(id));
         if stale.is_empty() || can_do_without || plan.drill || plan.import.is_some() {
             return Ok(());
         }
         let message = format!(
             "{} missed changes to the operators, and would refuse to be fenced without the approval \
-             of those from before. Stop each until the service is open. If one holds history that is \
-             needed, first put a `kedge backup` of it on a clean machine, and start that with --hold",
+             of those from before. Stop each until the service is open, unless enough of those can sign \
+             too. If one holds history that is needed, first put a `kedge backup` of it on a clean \
+             machine, and start that with --hold",
             names(stale)
         );
         Err(Refusal::new(Code::NotApproved, message))
