@@ -2,13 +2,14 @@
 
 import json
 import re
+import signal
 import subprocess
 import sys
 from urllib.parse import urlsplit
 
 import pytest
 from bank_programs import Desk
-from rig import LONG, THREE, expect, program, release, require, within
+from rig import LONG, THREE, expect, known_issue, program, release, require, within
 from test_backup_refresh import copies
 from test_client_doubts import lying, stolen
 
@@ -156,3 +157,22 @@ def test_replicas_that_restart_together_feed_no_revoked_mirror(site):
     held = within(3, lambda: service.status("mirror1").get("commit", 0) > service.seqno - 100)
     service.stop("mirror1")
     expect(not held and not copies(service.data("mirror1"), "secret"), "none of them", "some")
+
+
+@known_issue("a mirror that catches up relays payments before it executes a revocation")
+def test_a_mirror_that_catches_up_feeds_no_revoked_child(site):
+    service = site.service(names=["replica1", *(f"mirror{number}" for number in range(1, 6))])
+    service.pay(1)
+
+    def follows_its_parent():
+        return service.log("mirror5").rsplit("following ", 1)[-1].startswith("mirror1")
+
+    require(within(LONG, follows_its_parent), service.log("mirror5"))
+    service.signal(signal.SIGSTOP, "mirror1")
+    service.operate("mirror", "revoke", "mirror5")
+    service.pay(500, "secret")
+    service.signal(signal.SIGCONT, "mirror1")
+    within(LONG, lambda: service.is_current("mirror1"))
+    within(3, lambda: service.status("mirror5").get("commit", 0) >= service.seqno)
+    service.stop("mirror5")
+    expect(not (held := copies(service.data("mirror5"), "secret")), "none of them", held)

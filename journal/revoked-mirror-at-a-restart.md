@@ -11,3 +11,9 @@
 **Cost.** A look-up for each.
 
 **Test.** `test_replicas_that_restart_together_feed_no_revoked_mirror`, which fails without the fix.
+
+## Still open: a parent mirror does the same
+
+A model that attacked this found that a mirror which was paused or restarted passes those payments to a revoked child. It relays each run as it comes, and learns of the
+revocation only when it executes that. No fix was tried. To relay only what is executed would close it, but mirrors [relay while they fetch](mirror-feed.md) so that a storm's tree does
+not fill level by level, and each hop would add its execution to every read. `test_a_mirror_that_catches_up_feeds_no_revoked_child` shows it.
