@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from operators import loss_after
-from rig import LONG, THREE, empty, expect, kedge, require, within
+from rig import LONG, THREE, empty, expect, kedge, require, sealed_ends, within
 from test_lost import lost
 from test_mirror_disasters import await_mirror, mirrored
 
@@ -166,3 +166,33 @@ def test_a_mirror_that_only_lagged_has_lost_nothing(site):
     require(within(LONG, (data / "uncompared").exists), "it has noted nothing")
     expect(within(LONG, lambda: lost(data)[0].ok), "it to compare its log", lost(data)[0])
     assert lost(data)[1] == 0 and not service.status("mirror1")["alarms"]
+
+
+def test_a_left_out_replica_lists_all_since_a_rollback_into_the_first_segment(site):
+    service = site.service(snapshot_every=400)
+    service.pay(100)
+    require(service.opens(LONG), "a replica lags")
+    service.stop()
+    images = shutil.copytree(service.office / "nodes", site.dir / "images")
+    service.start()
+    service.pay(1000, "lost")
+    require(service.opens(LONG), "a replica lags")
+    data = service.data("replica3")
+    require(within(LONG, lambda: len(sealed_ends(data)) > 1), "not sealed")
+    service.kill()
+    machine = shutil.copytree(service.node("replica3"), site.dir / "returned")
+
+    def put_back(name, image):
+        shutil.rmtree(service.node(name))
+        shutil.copytree(image, service.node(name))
+
+    for name in THREE:
+        put_back(name, images / name)
+    service.start()
+    service.pay(2500)
+    service.restore(service.back_up(site.dir / "backup"))
+    service.stop("replica2", "replica3")
+    require((recovery := service.recover_as_advised("--onto", "replica1")).ok, recovery)
+    put_back("replica3", machine)
+    give_the_certificate(service, "replica3")
+    expect(within(LONG, lambda: lost(data)[1] == 1000), "1,000 payments", lost(data)[1])

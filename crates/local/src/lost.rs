@@ -116,6 +116,8 @@ fn compare_one(
     let mut is_held = |own: Checkpoint| match own.seqno.cmp(&next.last) {
         std::cmp::Ordering::Equal => own.root == next.root,
         std::cmp::Ordering::Greater if end.is_some() => false,
+        // No replica answers for the empty tree, and an open question ends the comparison.
+        _ if own.seqno == Seqno(0) => true,
         _ => holds(own).unwrap_or_else(|| {
             is_exact = false;
             own.seqno <= vouched
