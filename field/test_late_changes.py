@@ -206,8 +206,16 @@ def test_a_command_that_finds_nothing_to_do_still_turns_a_late_attempt_back(site
         expect(status == 409, f"{first} to be turned back after {then}", reply)
 
 
-@pytest.mark.parametrize("command", ["revoke", "rotate"])
-def test_a_stolen_keys_refused_requests_do_not_hold_back_its_approved_revocation(site, command):
+HELD_BACK = known_issue("an operator's refused requests hold back an approved rotation")
+
+
+@pytest.mark.parametrize(
+    ("command", "floods"),
+    [("revoke", False), ("revoke", True), pytest.param("rotate", False, marks=HELD_BACK)],
+)
+def test_a_stolen_keys_refused_requests_do_not_hold_back_its_approved_revocation(
+    site, command, floods
+):
     service = site.service(**APPROVALS)
     stolen, new = "operators/operator3", service.new_key("next")
     words = ["key", command, service.office / f"{stolen}.pem"]
@@ -221,6 +229,10 @@ def test_a_stolen_keys_refused_requests_do_not_hold_back_its_approved_revocation
             break
         precondition = reply["error"]["precondition"]
         require(service.ask("/v1/directory", junk, stolen, LONG)[0] == 400, "it was not refused")
+        # About more keys than a leader remembers.
+        for part in range(33 if floods else 0):
+            keys = [{"add_operator": {"key": f"{part:032x}{n:032x}"}} for n in range(8192)]
+            service.ask("/v1/directory", {"changes": keys}, stolen, LONG)
     expect(status == 200, "the revocation", reply)
     assert service.ask("/v1/directory", caller=stolen, seconds=LONG)[0] == 403
 

@@ -8,7 +8,7 @@
 //! account, key, node or setting was answered since the leader gave it that. Only a sender that still
 //! waits can have one renewed, and it is told if any change was made since it first asked.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
@@ -72,63 +72,72 @@ impl Precondition {
 /// For each account, key, node and setting, the index of a leader's last entry that answers a change
 /// to it. They go by their hashes: two that share one only turn each other's writes back.
 pub struct Answered {
-    /// Nothing is known of the entries up to this one.
-    since: u64,
-    subjects: HashMap<u64, Last>,
+    subjects: Indexes,
+    /// Apart, so that no flood of refused requests makes a revocation's precondition lapse.
+    listings: Indexes,
 }
 
-/// The last answer for one subject, the hash of its sender's key, and the last to any other sender.
-#[derive(Default)]
-struct Last {
-    index: u64,
-    sender: u64,
-    to_another: u64,
+struct Indexes {
+    /// Nothing is known of the entries up to this one.
+    since: u64,
+    known: HashMap<u64, u64>,
+}
+
+impl Indexes {
+    fn since(since: u64) -> Self {
+        let known = HashMap::new();
+        Self { since, known }
+    }
+
+    fn last(&self, subject: u64) -> u64 {
+        self.known.get(&subject).copied().unwrap_or(self.since)
+    }
+
+    fn insert(&mut self, subject: u64, index: u64) {
+        self.known.insert(subject, index);
+        if self.known.len() > MOST_SUBJECTS {
+            *self = Self::since(index);
+        }
+    }
 }
 
 impl Answered {
     pub fn since(since: u64) -> Self {
-        let subjects = HashMap::new();
-        Self { since, subjects }
+        let (subjects, listings) = (Indexes::since(since), Indexes::since(since));
+        Self { subjects, listings }
     }
 
     /// The last that `request` could undo. `None` unless it is an operator's change.
     ///
     /// A revocation is held back only by a [listing](Self::note_listings) of its key. If any answer did
     /// that, the thief of an operator's key could keep it listed by asking for that again and again.
-    /// For the same reason, no answer to a key holds back any part of another's request that revokes it.
     pub fn last_for(&self, request: &Request) -> Option<u64> {
-        let (sender, subjects) = subjects(request, |sender, change| match change {
+        let of_change = |sender: &Fingerprint, change: &Change| match change {
             // It sets nothing, and lapses by itself once any other is carried out.
-            Change::Approved(_) => Vec::new(),
-            Change::RevokeKey { key } => vec![listing(key, None), listing(key, Some(sender))],
-            other => vec![subject_of(other)],
-        })?;
-        let mut revoked = HashSet::new();
-        if let Request::ChangesBy(_, changes) = request {
-            revoked.extend(changes.iter().filter_map(|change| match change {
-                Change::RevokeKey { key } if key != sender => Some(hash(key)),
-                _ => None,
-            }));
-        }
-        let known = subjects.iter().filter_map(|it| self.subjects.get(it));
-        let counted = known.map(|last| match revoked.contains(&last.sender) {
-            true => last.to_another,
-            false => last.index,
-        });
-        Some(counted.fold(self.since, u64::max))
+            Change::Approved(_) => 0,
+            Change::RevokeKey { key } => (self.listings.last(listing(key, None)))
+                .max(self.listings.last(listing(key, Some(sender)))),
+            other => self.subjects.last(subject_of(other)),
+        };
+        let last = match request {
+            Request::ChangesBy(sender, changes) => {
+                changes.iter().map(|it| of_change(sender, it)).max()
+            }
+            other => subjects(other)?
+                .into_iter()
+                .map(|it| self.subjects.last(it))
+                .max(),
+        };
+        Some(last.unwrap_or(self.subjects.since))
     }
 
     /// Says whether `request`, which the entry at `index` answers, is an operator's change.
     pub fn note(&mut self, request: &Request, index: u64) -> bool {
-        let Some((sender, subjects)) = subjects(request, |_, change| vec![subject_of(change)])
-        else {
+        let Some(subjects) = subjects(request) else {
             return false;
         };
         for subject in subjects {
-            self.insert(subject, sender, index);
-        }
-        if self.subjects.len() > MOST_SUBJECTS {
-            *self = Self::since(index);
+            self.subjects.insert(subject, index);
         }
         true
     }
@@ -151,20 +160,12 @@ impl Answered {
                 && let holder @ Some(_) = after.principal(key)
             {
                 if holder != before.principal(key) {
-                    self.insert(listing(key, None), sender, index);
+                    self.listings.insert(listing(key, None), index);
                 } else if key != sender {
-                    self.insert(listing(key, Some(sender)), sender, index);
+                    self.listings.insert(listing(key, Some(sender)), index);
                 }
             }
         }
-    }
-
-    fn insert(&mut self, subject: u64, sender: &Fingerprint, index: u64) {
-        let (last, sender) = (self.subjects.entry(subject).or_default(), hash(sender));
-        if last.sender != sender {
-            last.to_another = last.index;
-        }
-        (last.index, last.sender) = (index, sender);
     }
 }
 
@@ -189,18 +190,12 @@ fn subject_of(change: &Change) -> u64 {
     }
 }
 
-fn subjects(
-    request: &Request,
-    of_change: fn(&Fingerprint, &Change) -> Vec<u64>,
-) -> Option<(&Fingerprint, Vec<u64>)> {
+fn subjects(request: &Request) -> Option<Vec<u64>> {
     match request {
-        Request::AccountChangesBy(sender, changes) => {
-            Some((sender, changes.0.iter().map(|it| hash(&it.id)).collect()))
+        Request::AccountChangesBy(_, changes) => {
+            Some(changes.0.iter().map(|change| hash(&change.id)).collect())
         }
-        Request::ChangesBy(sender, changes) => {
-            let subjects = changes.iter().flat_map(|it| of_change(sender, it));
-            Some((sender, subjects.collect()))
-        }
+        Request::ChangesBy(_, changes) => Some(changes.iter().map(subject_of).collect()),
         _ => None,
     }
 }
