@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
-from outages import WATCH, leader_first, lose, replicas
+from outages import WATCH, leader_first, lose, replicas, takes_payments
 from rig import (
     LONG,
     THREE,
@@ -162,6 +162,28 @@ def test_a_removal_waits_while_those_that_stay_need_a_disk_that_hangs(site):
     mend_disks(service, hung)
     expect_to_leave(service, old)
     service.pay(1)
+
+
+def test_a_removal_under_load_is_made_beside_a_disk_that_is_only_slow(site):
+    use_faulty_disks(site)
+    service = site.service(snapshot_every=200_000)
+    leader, old, slow = leader_first(service)
+    slow_disks(service, 1200, slow)
+    service.names = [leader, old]
+
+    def pay_until_it_has_left():
+        takes_payments(service, leader)
+        return old not in service.status(leader).get("voters", [old])
+
+    with ThreadPoolExecutor() as pool:
+        paying = pool.submit(within, LONG, pay_until_it_has_left)
+        time.sleep(3)
+        changes = {"changes": [{"remove_replica": {"name": old}}]}
+        service.ask("/v1/directory", changes, "operator", LONG, {"Kedge-Force": "true"})
+        has_left, status = paying.result(), service.status(leader)
+    if not has_left and status.get("role") != "leader":
+        pytest.skip("the machine is too busy for the lead to stay put")
+    expect(has_left, "the removal", status.get("voters"))
 
 
 UNCHECKED = known_issue("a leader of release 0.3.0 checks no removal")

@@ -10,7 +10,7 @@
 the wait of an earlier removal. The history is still handed over first, and a majority of those that stay must work.
 
 **What is left.** A roster names only listed replicas, so all leavers go together, and a forced one waits with any that is not forced. Where approvals are required the repeat is refused, so a new
-leader waits as before. Both would take a new format. Removing the newcomer ends either wait.
+leader waits as before, and so does a removal that was first unforced. Both would take a new format. Removing the newcomer ends either wait.
 
 **Cost.** None.
 

@@ -8,6 +8,8 @@
 
 **Fix.** That majority must also have synced the leader's log as it ended when they were asked. A disk can still hang just after that, as it can at any time; the status does not see that a change of the voters is stuck.
 
-**Cost.** Under load a change waits for one more sync, and for as long as a needed replica is over 5 s behind.
+A first version gave up on a replica that had been silent for a second. A model that attacked it kept a removal waiting beside syncs of 1.2 s.
 
-**Test.** `test_a_removal_waits_while_those_that_stay_need_a_disk_that_hangs`, in `field/test_removals.py`.
+**Cost.** Under load a change waits for one more sync, and for as long as a needed replica is over 10 s behind. While one waits, a new node is fed up to 10 s later.
+
+**Tests.** `test_a_removal_waits_while_those_that_stay_need_a_disk_that_hangs` and the one after it, in `field/test_removals.py`.

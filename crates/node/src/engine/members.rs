@@ -26,7 +26,8 @@ use super::sequencer::Proposal;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
-const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+/// A replica may have to finish one batch before it syncs the next.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RESTART_TIME: Duration = Duration::from_secs(15);
 
@@ -196,8 +197,7 @@ async fn would_work(
     let (quorum, release) = (Quorum::new([voters.clone()]), &engine.core.log.release);
     let (last, began) = (engine.log_summary().last, Instant::now());
     while !quorum.may_commit(|id| working.contains(id) && release.synced(*id) >= last) {
-        let may_come = quorum.may_commit(|id| working.contains(id) && release.is_answering(id));
-        if !may_come || began.elapsed() > SYNC_TIMEOUT {
+        if !quorum.may_commit(|id| working.contains(id)) || began.elapsed() > SYNC_TIMEOUT {
             return false;
         }
         sleep(POLL_INTERVAL).await;
