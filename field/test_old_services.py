@@ -237,6 +237,12 @@ def lose_changes(service, make_changes, whole_machines=()):
     service.pay(2000)
     make_changes()
     service.pay(1500)  # A change is noted before it is sealed.
+    # The commit point is marked once a second, and the first mark may have been under way.
+    marks = service.node("replica1") / "marks"
+    for _ in range(2):
+        before = marks.read_bytes()
+        service.pay(1)
+        require(within(LONG, lambda before=before: marks.read_bytes() != before), "no mark")
     require(service.opens(LONG), "some replica lags")
     service.stop()
     for one in put_back:
@@ -283,9 +289,9 @@ def test_a_key_that_is_revoked_after_every_disk_went_back_stays_out(site, lost, 
         service.opens(WATCH)
         service.kill()
         service.start()
-    if lost != "no change":
+    if lost == "a revocation":
         expect_to_stay_closed(service)
-        assert (passing in recovered_operators(service)) == (lost != "a revocation")
+        assert passing not in recovered_operators(service)
     require(service.opens(LONG), "closed")
     change(service, add_operator=new, revoke_key=old)
 
@@ -332,6 +338,53 @@ def test_approved_operators_recover_from_a_rollback_that_lost_their_rotation(sit
     expect((done := service.recover(*flags, "--approved", plan)).ok, "a recovery", done)
     assert revoked[0] not in operators.directory(service)["operator"]
     service.pay(1)
+
+
+def test_a_rollback_to_a_longer_history_does_not_undo_a_revocation(site):
+    service = site.service()
+    change(service, add_operator=(old := service.new_key("old")))
+    longer = []
+
+    def copy_disks():
+        service.stop()
+        longer.append(operators.take_images(service, *THREE))
+        service.start()
+
+    lose_changes(service, copy_disks)
+    change(service, revoke_key=old)
+    service.pay(1500)
+    require(service.opens(LONG), "some replica lags")
+    service.stop()
+    longer[0]()
+    service.start()
+    expect_to_stay_closed(service)
+
+
+def test_a_rollback_just_after_a_change_of_the_operators_is_never_silent(site):
+    service = site.service(names=THREE[:1])
+    key = service.new_key("new")
+    put_back = image(service, "replica1", service.data("replica1"))
+    change(service, add_operator=key)
+    service.pay(1)
+    time.sleep(0.2)
+    put_back()
+    service.start()
+    within(LONG, lambda: "rolled back" in str(service.status("replica1")))
+    if "noted the operators" in str(service.status("replica1")):
+        expect(not (done := service.recover()).ok, "a refusal", done)
+    expect("disks were rolled back" in str(service.alarms()), "an alarm", service.alarms())
+
+
+@known_issue("a recovery is called lossless after every disk went back by under a second")
+def test_a_recovery_sees_that_every_disk_went_back_by_a_moment(site):
+    service = site.service(names=operators.FIVE)
+    put_back = [image(service, name, service.data(name)) for name in service.names]
+    service.pay(1)
+    service.kill()
+    for one in put_back:
+        one()
+    service.start(*service.names[:4])
+    expect(not (done := service.recover()).ok, "a refusal", done)
 
 
 AWAY = known_issue("after images of every replica, a node that is away keeps the lost operators")

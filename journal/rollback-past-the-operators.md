@@ -7,15 +7,19 @@ listed an auditor. A spare that was away kept the lost history's operators, and 
 
 **Cause.** After a total restart the roll call goes on without what the notes beside the keys tell of. One identity then had two histories of its operators.
 
-**Fix.** Each answer to the roll says at which seqno its node last noted the operators. The roll call does not go on without its marks if any such seqno is beyond
-the best log. The status says so, and a recovery takes the operators from the notes. The check is made only where the marks have shown already that every disk
+**Fix.** Each answer to the roll has the operators that its node last noted. The roll call does not go on without its marks if the candidate's log ends with others than
+the last such note. The status says so, and a recovery takes the operators from the notes. The check is made only where the marks have shown already that every disk
 was rolled back, so it can close no other service, and it grants no vote that was refused before.
+
+A first version compared seqnos. A model that attacked it reopened the service from a longer log of another history, and kept it closed although no change was lost.
+It also had the recovery say `lossless`, with no alarm, when all that was lost was newer than the marks. Now a change of the operators is marked at once, a note counts only when it is
+marked, and the closed replicas raise the alarm too.
 
 We weighed reopening, and refusing only the revoked key. The ledger would still list it, mirrors would serve it, and its approvals would count.
 
-**What is left.** Images of every replica's whole machine take the notes back too; that test is expected to fail. A change is noted just after it is committed, so one
-that every replica crashes upon is not. Banks' and auditors' keys are not noted at all.
+**What is left.** Images of every replica's whole machine take the notes back too; that test is expected to fail. A change is marked about 50 ms after it is committed; if
+every replica stops sooner, the service reopens with its alarms. Banks' and auditors' keys are not noted at all. The recovery [sees no loss](false-lossless.md) that is newer than every mark; that test is expected to fail too.
 
-**Cost.** Such a rollback takes a recovery that accepts the loss, and banks halt. So does one to before a node's first note, though the operators did not change. An answer to the roll is a few bytes longer.
+**Cost.** Such a rollback takes a recovery that accepts the loss, and banks halt. An answer to the roll is longer by the operators' keys.
 
-**Tests.** The last four of `field/test_old_services.py`. Three that expected the service to reopen now expect it to stay closed, and recover.
+**Tests.** Those from `test_a_key_that_is_revoked_after_every_disk_went_back_stays_out` on, in `field/test_old_services.py`. Three that expected the service to reopen now expect it to stay closed, and recover.

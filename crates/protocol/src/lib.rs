@@ -215,8 +215,8 @@ pub struct Roll {
     /// An entry that it has known to be committed, whatever its disk holds now.
     pub reached: Trailing<EntryId>,
     pub pledge: Trailing<Pledge>,
-    /// The committed seqno at which it last noted the operators, whatever its disk holds now.
-    pub operators_noted: Trailing<Seqno>,
+    /// The operators that it last noted under this identity, whatever its disk holds now.
+    pub operators_noted: Trailing<kedge_rules::admission::OperatorsAt>,
 }
 
 impl Roll {

@@ -35,6 +35,8 @@ const ROLL_CALL_TIME: Duration = Duration::from_millis(500);
 const MARK_INTERVAL: Duration = Duration::from_secs(1);
 
 const CATCHING_UP: &str = "this replica is catching up with the leader";
+const ROLLED_BACK: &str = "the replicas' disks were rolled back. Unless a recovery finds all that \
+    they had acknowledged since, have the banks reconcile";
 const WAY_ON: &str =
     "Start them, or mend the links to them; if their disks are lost, run a recovery";
 
@@ -120,11 +122,17 @@ impl Clearing<'_> {
     }
 
     /// Keeps a recent commit point beside the key. It only ever holds a roll call or a recovery back,
-    /// so payments never wait for it.
+    /// so payments never wait for it. A change of the operators is marked at once.
     async fn mark_progress(&self) {
         let identity = self.identity;
+        let operators = || self.replica.host.operators.noted();
+        let mut noted = operators();
         loop {
-            sleep(MARK_INTERVAL).await;
+            let since = Instant::now();
+            while since.elapsed() < MARK_INTERVAL && operators() == noted {
+                sleep(POLL_INTERVAL).await;
+            }
+            noted = operators();
             let (host, applied) = (
                 self.replica.host.clone(),
                 self.engine.core.applied.borrow().entry,
@@ -314,10 +322,10 @@ impl Clearing<'_> {
             }
             // A stolen operator's key is revoked, and every disk is put back to before that. The
             // service would obey the thief again, whereas a recovery takes the operators from the notes.
-            _ if lacking.is_some_and(|log| {
-                everyone().any(|roll| roll.operators_noted.0 > Some(log.seqno))
-            }) =>
-            {
+            _ if lacking.is_some() && lost_operators::are_not_in_log(self.engine, everyone()) => {
+                if !host.alarms().iter().any(|raised| raised == ROLLED_BACK) {
+                    host.alarm(ROLLED_BACK.into());
+                }
                 Refusal::recovering(
                     "every disk was rolled back to before the replicas last noted the operators, so \
                      the ledger may list a key that was revoked since. Put back later disks, or run \
