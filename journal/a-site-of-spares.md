@@ -4,12 +4,11 @@
 
 **Cause.** The command and the minter counted only the new replicas' sites.
 
-**Fix.** Where the old replicas never met the number alone, a lossless recovery counts the sites of the spares that run and stay listed. With a loss, or a machine on
-release 0.3.0, it lowers the number and warns as before.
+**Tried, and undone.** Where the old replicas never met the number alone, a lossless recovery counted the sites of the spares that answered. It then opened only once those had joined it.
+A model, attacking that, had it fail behind its fence with a spare that was cut off from the replicas, or had missed a change of the operators. That was worse than a warning.
+The look would first have to show that a spare can join.
 
-**Cost.** Such a recovery opens only once those spares have joined it.
+**Test.** `field/test_recovery_sites.py`, which is expected to fail.
 
-**Test.** `field/test_recovery_sites.py`.
-
-**Not fixed.** The same model saw a recovery fence three replicas and then refuse, since one reached the operator but not its peers. The look does not ask whether the machines
+**Also open.** The same model saw a recovery fence three replicas and then refuse, since one reached the operator but not its peers. The look does not ask whether the machines
 reach each other. No fix was tried, and a test there is expected to fail.

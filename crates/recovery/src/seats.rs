@@ -29,8 +29,6 @@ pub struct Seating {
     pub sole_holders: Ids,
     /// The spares that the new identity will list, once the seats are given out.
     pub kept_spares: Vec<Member>,
-    /// Whether their sites count towards the new identity's `sites_needed`.
-    pub counts_spares: bool,
     /// Those that are dead or removed, where a replica that is so loses its seat.
     pub lost_spares: Vec<Fingerprint>,
     /// The same, if they stay listed all the same.

@@ -202,13 +202,3 @@ pub fn dismissed_spares<'a>(
     let is_lost = |spare: &Member| drops_replicas && lost.contains(&spare.key);
     unseated.filter(|it| are_dismissed || is_lost(it)).collect()
 }
-
-/// Whether the sites of spares count when a recovery decides if `needed` must fall. They do where the old
-/// replicas, in `of_replicas` sites, never met it alone, and the spares still hold the history.
-///
-/// Three replicas share a site, and a spare is the second. A recovery of the healthy service would have
-/// every later payment acknowledged in one site.
-pub fn counts_spares_sites(of_replicas: u32, needed: u32, grounds: Completeness) -> bool {
-    use Completeness::{Drill, LossAccepted};
-    of_replicas < needed && !matches!(grounds, LossAccepted { .. } | Drill { .. })
-}

@@ -9,7 +9,7 @@ use kedge_protocol::Refusal;
 use kedge_protocol::statements::{Installation, certificate_hash};
 use kedge_protocol::steps::{LogEnd, Mint, NOTED_STEPS};
 use kedge_restore::{EpochPlan, Finished, FirstSegment};
-use kedge_rules::admission::{counts_spares_sites, dismissed_spares};
+use kedge_rules::admission::dismissed_spares;
 use kedge_store::Membership;
 use kedge_trust::{
     Anchor, BanksFollow, Chain, Completeness, Epoch, Fingerprint, Format, Hash, Lineage,
@@ -121,10 +121,7 @@ fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
         Some(site) => site.clone(),
         None => old.site_of(&one.name).to_owned(),
     };
-    let before = BTreeSet::from_iter(replicas.iter().map(site)).len() as u32;
-    let with_spares = counts_spares_sites(before, old.sites_needed(), step.completeness);
-    let staying = (spares.iter()).filter(|it| with_spares && !dismissed.contains(it));
-    let sites = BTreeSet::from_iter(step.replicas.iter().chain(staying).map(site)).len() as u32;
+    let sites = BTreeSet::from_iter(step.replicas.iter().map(site)).len() as u32;
     let needed = step.sites_needed.unwrap_or(old.sites_needed()).min(sites);
     changes.extend((needed != old.sites_needed()).then_some(Change::SitesNeeded(needed)));
 }

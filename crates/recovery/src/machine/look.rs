@@ -3,7 +3,7 @@
 use kedge_books::{Member, Proposal};
 use kedge_protocol::steps::{Look, RaiseFence};
 use kedge_protocol::{DiskReport, Refusal, Trailing};
-use kedge_rules::admission::{counts_spares_sites, dismissed_spares, may_be_seated};
+use kedge_rules::admission::{dismissed_spares, may_be_seated};
 use kedge_rules::approvals::{self, Subject};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
@@ -110,14 +110,6 @@ impl Machine {
         let dismissed = dismissed_spares((&choice.replicas, &spares), &members, grounds);
         let kept = spares.iter().filter(|spare| !dismissed.contains(spare));
         self.seating.kept_spares = kept.cloned().collect();
-        // Release 0.3.0 counts only the replicas' sites when it mints.
-        let is_upgraded = (self.rounds.looks.answers.values()).all(|it| it.details().is_some());
-        let (before, needed) = (
-            self.count_sites(&choice.replicas),
-            self.settings().sites_needed,
-        );
-        self.seating.counts_spares =
-            is_upgraded && counts_spares_sites(before, needed, choice.completeness);
         self.check_sites_are_known(&choice, &members)?;
         self.check_running(&members)?;
         // Nobody has read that the service would shrink, so the missing get all their time.

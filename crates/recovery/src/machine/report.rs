@@ -38,10 +38,7 @@ impl Machine {
         if self.plan.approval.is_some() || self.plan.sites_needed.is_some() {
             return self.plan.sites_needed;
         }
-        let left = match self.seating.counts_spares {
-            true => self.sites_running(members),
-            false => self.sites_left(members),
-        };
+        let left = self.sites_left(members);
         (left < self.sites_needed_before()).then_some(left)
     }
 
@@ -57,7 +54,7 @@ impl Machine {
             None => (self
                 .sites_needed(members)
                 .unwrap_or(self.sites_needed_before()))
-            .min(self.most_sites(members)),
+            .min(self.count_sites(members)),
         }
     }
 
@@ -67,19 +64,13 @@ impl Machine {
         self.count_sites(members.iter().filter(is_live))
     }
 
-    /// The highest number that the minter would set.
-    fn most_sites(&self, members: &[Member]) -> u32 {
-        let spares = (self.seating.kept_spares.iter()).filter(|_| self.seating.counts_spares);
-        self.count_sites(members.iter().chain(spares))
-    }
-
-    /// The sites that could hold the new identity's first payment, up to that number. Listed spares
-    /// can stand in for one that is down.
+    /// The sites that could hold the new identity's first payment. The number is never above those of
+    /// the replicas, but listed spares can stand in for one that is down.
     pub(super) fn sites_running(&self, members: &[Member]) -> u32 {
         let is_ready = |one: &&Member| self.seating.ready.iter().any(|(it, _)| it.key == one.key);
         let spares = self.seating.kept_spares.iter().filter(is_ready).cloned();
         let with_spares = Vec::from_iter(members.iter().cloned().chain(spares));
-        self.sites_left(&with_spares).min(self.most_sites(members))
+        self.sites_left(&with_spares).min(self.count_sites(members))
     }
 
     /// Counts as the minter will: by the operator's file, or else by the directory.
