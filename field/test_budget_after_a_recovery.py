@@ -1,10 +1,19 @@
 """Under a disk budget, new replicas hold the current state themselves."""
 
+import os
 import shutil
 
 import pytest
 from operators import CLEAN, add_clean_machines, await_archive, kept, settle
 from rig import LONG, empty, expect, kedge, known_issue, require, sealed_ends, within
+
+
+def lose_open_segment(archive):
+    """As if the disaster had come before its first entries were uploaded."""
+    for run in archive.glob("unsealed/*.entries"):
+        *_, inverted_end, start = (int(part, 16) for part in run.stem.split("-"))
+        if inverted_end + start != 2**64 - 1:
+            run.unlink()
 
 
 def recovered_from_a_sealed_end(site, how):
@@ -19,11 +28,7 @@ def recovered_from_a_sealed_end(site, how):
     newest = service.data("replica1") / "snapshots" / f"{end:020}.snapshot"
     require(how != "rot" or within(LONG, newest.exists), "no snapshot of the last cut")
     service.kill()
-    # As if the disaster had come before the open segment's first entries were uploaded.
-    for run in archive.glob("unsealed/*.entries"):
-        *_, inverted_end, start = (int(part, 16) for part in run.stem.split("-"))
-        if inverted_end + start != 2**64 - 1:
-            run.unlink()
+    lose_open_segment(archive)
     add_clean_machines(service)
     service.names = list(CLEAN)
     if how == "no snapshot":
@@ -79,3 +84,26 @@ def test_a_backup_can_be_made_at_once(site):
 
 def test_rot_before_the_newest_snapshot_fails_no_recovery(site):
     recovered_from_a_sealed_end(site, "rot")
+
+
+def test_a_state_that_does_not_fit_fails_no_recovery(isolated_site):
+    archive = isolated_site.dir / "archive"
+    service = isolated_site.service(archive=archive, disk_budget="1MB")
+    service.pay(2300)
+    require(within(LONG, lambda: any(archive.glob("snapshots/*.snapshot"))), "no snapshot")
+    while service.paid < 60250:
+        service.pay(250, os.urandom(16).hex())
+    await_archive(service)
+    service.kill()
+    lose_open_segment(archive)
+    for later in sorted(archive.glob("snapshots/*.snapshot"))[1:]:
+        later.unlink()
+    size = sum(path.stat().st_size for path in archive.glob("ledger/*")) // 3
+    service.prepare(*CLEAN)
+    for name in CLEAN:
+        service.data(name).mkdir(exist_ok=True)
+        isolated_site.network.mount(service.data(name), "-t", "tmpfs", "-o", f"size={size}", "disk")
+    service.start(*CLEAN)
+    recovery = service.recover_as_advised()
+    expect(recovery.ok, "a recovery", recovery)
+    service.pay(1)

@@ -12,6 +12,7 @@ evidence was in the lost part, so the new identity did not endorse it. The recov
 
 **What the first fix broke.** With `--full-replay` it copied every segment, which filled the disks behind the fence. A model found that, attacking it. What is kept is now what a
 plain start would use, whichever way the operator chose. Rot in a segment that only this copy reads also failed every run; now the replica logs that, and goes on.
+From an old snapshot the copy could still fill a small disk, so one that fails is removed again.
 
 **Not fixed.** With no sound snapshot and more than four segments, nothing is copied. That needs a snapshot of a cut that has no evidence; it was not tried, and that case is expected to fail.
 So is a backup before the next snapshot, where the state was kept as a snapshot and slices: a backup wants unbroken segments.

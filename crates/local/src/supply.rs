@@ -1,11 +1,12 @@
 //! Restoring a log from wherever its files are: the disk, other replicas and the archive.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kedge_protocol::Refusal;
 use kedge_restore::{Error, Finished, Options, Progress, Restored, Sources, restore};
 use kedge_rules::discard;
-use kedge_store::{Disk, FileSource, Tail};
+use kedge_store::{Disk, FileSource, LEDGER, Tail};
 use kedge_trust::{Anchor, Code, Seqno};
 use parking_lot::Mutex;
 
@@ -139,7 +140,22 @@ impl Supply {
             let why = "no snapshot is sound, and the whole ledger may not fit";
             return Err(Refusal::new(Code::SnapshotDamaged, why));
         }
-        Ok(kept.keep(&*self.keep_on, &[])?)
+        let disk = &*self.keep_on;
+        let before = disk.list(LEDGER)?;
+        let copied = kept.keep(disk, &[]);
+        // A part restores nothing, and may have left no room for the opening.
+        if copied.is_err() {
+            let is_archived =
+                |name: &str| self.archive.iter().any(|it| it.read_end(name, 0).is_ok());
+            let before = BTreeMap::from_iter(before);
+            for (name, _) in disk.list(LEDGER)? {
+                if !before.contains_key(&name) && (name.ends_with(".partial") || is_archived(&name))
+                {
+                    disk.remove(&name)?;
+                }
+            }
+        }
+        Ok(copied?)
     }
 
     /// Restores the state at the end of the chosen log, for a recovery. Blocks.
