@@ -215,6 +215,7 @@ def test_another_files_beginning_is_not_said_to_be_this_ones(site, service, desk
 
 
 def test_a_script_that_numbers_its_files_is_given_one_twice(service, desk, file):
+    """The shared channel has passed those numbers, so they need not be 0.3.0's."""
     for number, rows in enumerate(("a", "bc", "bc"), 1):
         require(desk.pay(*file("other", [f"other {number}"]), "--again").ok, "another desk's")
         done = desk.pay(*file("day", rows), "--channel", "desk", "--sequence", number)
@@ -241,18 +242,14 @@ def test_a_file_that_0_3_0_had_rejected_before_and_after_a_row_was_paid(service,
         expect(named(done := desk.pay(*words)) == [0], "that row to refuse it", done)
 
 
-UNBEGUN = known_issue("a run of --again that got no request in heeds no other file")
+UNBEGUN = known_issue("a run of --again that got no request in heeds no other payment")
 
 
-@pytest.mark.parametrize(
-    ("flags", "is_single"),
-    [((), True), (("--again",), True), pytest.param(("--again",), False, marks=UNBEGUN)],
-)
-def test_a_run_that_was_cut_short_at_its_first_request(service, desk, file, flags, is_single):
+@pytest.mark.parametrize("flags", [(), pytest.param(("--again",), marks=UNBEGUN)])
+def test_a_run_that_was_cut_short_at_its_first_request(service, desk, file, flags):
     words = (*file("long", [*STANDING, "last"]), *flags)
     printed = desk.cut_short(*words)
-    row = (*ONE, "--reference", "last") if is_single else file("row", ["last"])
-    require(desk.pay(*row).ok, "one row")
+    require(desk.pay(*ONE, "--reference", "last").ok, "one row")
     with a_week_later(service):
         expect(named(done := desk.pay(*words, *printed)) == [REQUEST], "it to be refused", done)
 

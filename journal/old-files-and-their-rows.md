@@ -14,7 +14,7 @@ Found by two models, one testing the clients and one reading `pay` against its r
 | A short number gave an older run's results, or finished another file's beginning and paid a row twice | each channel has that number, and the first channel won | the latest run is taken, and the rows of the others refuse it. If two are whole, the command fails and says whose results it gives |
 | 0.3.0's number for a repeat paid rows that another file had paid meanwhile | that path had no check | the number is used up, and the file refused |
 | A number printed for the shared channel paid again a file that 0.3.0 had paid meanwhile | it was taken for 0.3.0's repeat | the same, unless the shared channel came to that number only after the file was paid |
-| A script that numbers its files paid one twice, under two numbers | the first went on the named channel, and so passed for 0.3.0's | on a named channel, a repeat needs `--again` |
+| A script that numbers its files paid one twice, under two numbers | the first went on the named channel, and so passed for 0.3.0's | none, and it is a known issue |
 | One payment had three equal rows named as settled | a match is by value | none, and it is a known issue. The refusal says that fewer may have settled |
 
 A third model attacked these fixes.
@@ -23,18 +23,28 @@ A third model attacked these fixes.
 | --- | --- |
 | New files had been moved to the shared channel whatever their number. A repeat of that number then paid a rejected file, and the next one could report last week's | undone |
 | A paid file whose rows had been sent again got a new file's advice, to take some out | its refusal says that it was paid |
-| A run that had sent only its first label paid a row again that was paid singly | what follows that label counts. For `--again` other files do not, since `test_a_file_that_is_the_request_which_a_killed_run_was_about_to_send` needs both paid; that is a known issue |
+| A run that had sent only its first label paid a row again that was paid singly | what follows that label counts, but not for `--again`; that is a known issue |
+
+A fourth showed that two more had to be undone.
+
+| tried | why not |
+| --- | --- |
+| count what follows the first label of `--again` too | the refusal left the killed run's request on its way, and the advice then paid all the other rows twice |
+| on a named channel, repeat a file only with `--again` | a script's saved row, rejected two weeks running, was refused with the first week's `settled` |
 
 | tried on paper | why not |
 | --- | --- |
 | leave a row out of `--rejected` once an equal one has settled | that may be another week's, and this one still due |
 | count three rejected rows less one payment as two that are due | a row that was doubled by mistake, and then paid once, would be due for ever |
 
-**Cost.** A file that is refused for a recent row searches as far back as one that is paid.
+**Cost.** A file that was all rejected, and paid by hand, needs `--again` when it is next due: the ledger cannot tell that from its coming back by mistake.
+A file that is refused for a recent row searches as far back as one that is paid.
 A gateway's equal payment stops the rerun of an `--again`, whose rest must then go as a file of its own.
 
 **What is left.** 0.1.0 sent files on `command-line`, among single payments, so after five days they are known only with that `--channel`. Searching it unasked would take
 a single payment for a file of one row.
+
+A number that the caller chose does not say which channel it is for. `field/test_numbered_files.py` shows five ways in which that goes wrong.
 
 **Tests.** `field/test_old_files.py`. One assertion in `plan/tests.rs` required the old run's results for a file with one row still due; it now requires the refusal that names
 the other.

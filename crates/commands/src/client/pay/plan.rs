@@ -195,20 +195,14 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
         },
         step,
     };
-    // A run that was cut short at its first request has left only that label.
-    let begun = record.first_label(number);
-    let is_since_begun = |result: &PaymentResult| begun.is_some_and(|it| result.seqno > it);
     if asked.again {
-        let counts = |request: Option<&Request>, result: &PaymentResult| {
-            request.is_none() && is_since_begun(result)
-        };
         return match runs.pop().filter(|run| !is_finished(run)) {
             // It may be yesterday's, or another desk's. Finishing it would not pay this one.
             Some(run) if number.is_none() => Plan {
                 run,
                 step: Step::Unfinished,
             },
-            _ => anew(Step::SendLabelled.unless(settled(parts, 0, record, counts))),
+            _ => anew(Step::SendLabelled),
         };
     }
 
@@ -222,11 +216,7 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
                 && parts.len() == 1
                 && asked.sequence <= Some(record.channels[SHARED].last)
                 && record.number_free_at < runs.iter().find(|it| is_paid(it)).map(Run::seqno);
-            // A script gives each file its channel's next number, and is handed one twice.
-            let may_be_chosen = !asked.is_former && record.holds(&runs[at]) == Holds::AnyFile;
-            let is_due = !may_be_shared
-                && !may_be_chosen
-                && settled_since(parts, record, &runs[at]).is_empty();
+            let is_due = !may_be_shared && settled_since(parts, record, &runs[at]).is_empty();
             return anew(match is_due && !is_next(SHARED) {
                 true => Step::Send(FORMER),
                 false => Step::VoidFormer,
@@ -260,9 +250,11 @@ fn plan_by_what_was_read<'a>(parts: &[Vec<Value>], record: &'a Record, asked: As
 
     // A file is rejected, and its rows are paid one by one. A week later it would pay them again.
     let rejected = runs.iter().find(|run| is_finished(run)).map(Run::seqno);
+    // A run that was cut short at its first request has left only that label.
+    let begun = record.first_label(number);
     let counts = |_: Option<&Request>, result: &PaymentResult| {
         record.is_recent(result)
-            || is_since_begun(result)
+            || begun.is_some_and(|it| result.seqno > it)
             || rejected.is_some_and(|it| result.seqno > it)
     };
     let follows_label = record.labels.contains_key(&record.channels[SHARED].last);
