@@ -1,8 +1,9 @@
 """A single payment is repeated with the sequence that the ledger lists, not the one printed."""
 
 import pytest
-from desk import ONE, advice, code, expect_paid, ledger, use_up_channels
-from rig import expect, release, require
+from desk import ONE, a_week_later, advice, code, expect_paid, ledger, use_up_channels
+from rig import expect, known_issue, release, require
+from test_old_files import have_rejected
 
 
 @pytest.mark.parametrize("channel", [None, "desk", "command-line", "used"])
@@ -38,3 +39,23 @@ def test_a_bank_with_all_its_channels_is_told_the_printed_number(service, desk):
     use_up_channels(service)
     done = desk.pay(*ONE, "--sequence", 1)
     expect(done.names("settled as seqno") and advice(done.text) == printed, printed, done)
+
+
+@known_issue("lanes are searched for a listed sequence only five days back")
+def test_a_listed_sequence_pays_nothing_a_week_later(service, desk):
+    require(desk.pay(*ONE).ok, "the payment")
+    listed = ledger(service)[-1]
+    words = (*ONE, "--sequence", listed["sequence"])
+    with a_week_later(service):
+        before = service.balance()
+        done = desk.pay(*words, "--channel", listed["channel"])
+        require(done.ok and service.balance() == before, "its own channel to report it")
+        desk.pay(*words)
+        expect_paid(service, before)
+
+
+@known_issue("a chosen number is taken for the listed sequence of an equal payment")
+def test_a_chosen_number_that_a_lanes_rejected_payment_has(service, desk):
+    have_rejected(service, desk, *ONE)
+    done = desk.pay(*ONE, "--channel", "gateway", "--sequence", 1)
+    expect(done.ok, "it to be paid", done)

@@ -54,3 +54,24 @@ def test_a_channels_first_file_under_its_second_number(site, service, desk, wage
     require(desk.pay("--file", payment_file(site.dir / "other.csv", "c")).ok, "another file")
     require(desk.pay(*wages, *number(1)).ok, "the first run")
     expect_paid(service, 3 + 2 * desk.pay(*wages, *number(2)).ok)
+
+
+def test_a_rejected_file_whose_number_is_ahead_of_its_channel(service, desk, wages):
+    require(desk.pay(*ONE, *number(1)).ok, "the channel's first")
+    have_rejected(service, desk, *wages, *number(3))
+    desk.pay(*wages, *number(3))
+    expect_paid(service, 1)
+
+
+def test_saved_rows_that_are_rejected_two_weeks_running(site, service, desk, wages):
+    """The shared channel has passed the script's numbers."""
+    for other in "vwxyz":
+        require(desk.pay("--file", payment_file(site.dir / "other.csv", other)).ok, "another file")
+    require(desk.pay(*ONE, *number(1)).ok and desk.pay(*wages, *number(2)).ok, "last week's")
+    with a_week_later(service):
+        have_rejected(
+            service, desk, "--file", payment_file(site.dir / "all.csv", "abc"), *number(3)
+        )
+        before, done = service.balance(), desk.pay(*wages, *number(4))
+        is_paid = service.balance() == before + 2
+        expect(is_paid or not done.json.get("results"), "none of last week's results", done)

@@ -12,6 +12,7 @@ from desk import (
     code,
     expect_paid,
     invoices,
+    ledger,
     payment_file,
 )
 from rig import expect, known_issue, release, require
@@ -88,6 +89,25 @@ def test_a_rejected_file_whose_rows_were_then_paid_otherwise(service, desk, file
         expect_paid(service, before)
         expect(named(done) == [0, 2], "those two to be named", done)
         expect((done := desk.pay(*file("due", "de"))).ok, "the other to be paid", done)
+
+
+def test_the_advice_to_take_rows_out_says_when_they_settled(service, desk, file):
+    times = []
+    for words in file("part", "a"), (*ONE, "--reference", "b"):
+        require(desk.pay(*words).ok, "a row")
+        times.append(ledger(service)[-1]["time"])
+    expect((done := desk.pay(*file("one", "ac"))).names(f"at {times[0]}"), times[0], done)
+    done = desk.pay(*file("both", "abc"))
+    expect(all(map(done.names, ["Take them out", *times])), times, done)
+
+
+def test_a_refusal_that_names_every_row_speaks_of_no_rest(service, desk, file):
+    words = file("wages", "ab")
+    require(desk.pay(*words).ok, "the first time")
+    have_rejected(service, desk, *words, "--again")
+    require(all(desk.pay(*ONE, "--reference", it).ok for it in "ab"), "both rows")
+    done = desk.pay(*words)
+    expect(named(done) == [0, 1] and not done.names("The rest"), "just those two", done)
 
 
 def test_old_rejected_rows_are_all_saved_but_not_called_due(site, service, desk, file):
@@ -194,6 +214,16 @@ def test_a_number_that_two_runs_have_says_so(service, desk, file):
     expect(done.json["results"][0]["status"] == "rejected", "the later's results", done.json)
 
 
+def test_a_number_that_two_runs_have_calls_no_row_due(site, service, desk, file):
+    words, saved = file("rent", "ab"), site.dir / "rejected.csv"
+    first = advice(desk.pay(*words).text)
+    with release("0.3.0"):
+        require(have_rejected(service, desk, *words, "--again") == first, "the same number")
+    done = desk.pay(*words, *first, "--rejected", saved)
+    expect(done.names("may have paid") and not done.names("to correct and pay"), "a doubt", done)
+    expect(saved_references(saved) == ["a", "b"], "both rows", saved_references(saved))
+
+
 def test_a_number_that_another_files_beginning_has_too(service, desk, file):
     words, channel = file("mon", [*STANDING, "mon"]), ("--channel", "desk")
     with release("0.3.0"):
@@ -245,11 +275,13 @@ def test_a_file_that_0_3_0_had_rejected_before_and_after_a_row_was_paid(service,
 UNBEGUN = known_issue("a run of --again that got no request in heeds no other payment")
 
 
+@pytest.mark.parametrize("is_single", [False, True], ids=["in a file", "singly"])
 @pytest.mark.parametrize("flags", [(), pytest.param(("--again",), marks=UNBEGUN)])
-def test_a_run_that_was_cut_short_at_its_first_request(service, desk, file, flags):
+def test_a_run_that_was_cut_short_at_its_first_request(service, desk, file, flags, is_single):
     words = (*file("long", [*STANDING, "last"]), *flags)
     printed = desk.cut_short(*words)
-    require(desk.pay(*ONE, "--reference", "last").ok, "one row")
+    row = (*ONE, "--reference", "last") if is_single else file("row", ["last"])
+    require(desk.pay(*row).ok, "one row")
     with a_week_later(service):
         expect(named(done := desk.pay(*words, *printed)) == [REQUEST], "it to be refused", done)
 
@@ -260,6 +292,42 @@ def test_a_file_of_0_1_0_is_known_by_its_channel(service, desk, file):
     with a_week_later(service):
         done = desk.pay(*file("old", "ab"), "--channel", "command-line")
     expect(code(done) == "already_sent", "a refusal", done)
+
+
+@known_issue("after five days `command-line` is not searched for files")
+def test_a_file_of_0_1_0_is_known_without_its_channel(service, desk, file):
+    with release("0.1.0"):
+        require(desk.pay(*file("old", "ab")).ok, "the first run")
+    with a_week_later(service):
+        expect(code(done := desk.pay(*file("old", "ab"))) == "already_sent", "a refusal", done)
+
+
+@known_issue("a rejected file is compared with all that has settled since")
+def test_a_file_that_was_rejected_and_paid_apart_is_due_again(service, desk, file):
+    words = file("rent", "ab")
+    have_rejected(service, desk, *words)
+    require(all(desk.pay(*ONE, "--reference", it).ok for it in "ab"), "both rows")
+    with a_week_later(service):
+        expect((done := desk.pay(*words)).ok, "this week's to be paid", done)
+
+
+@known_issue("of two runs with one number, --channel cannot choose the earlier")
+def test_a_number_that_two_runs_have_is_told_by_its_channel(service, desk, file):
+    words = file("rent", "ab")
+    first = advice(desk.pay(*words).text)
+    with release("0.3.0"):
+        require(have_rejected(service, desk, *words, "--again") == first, "the same number")
+    done = desk.pay(*words, *first, "--channel", "file-shared")
+    expect(done.ok, "the first run's results", done)
+
+
+@known_issue("a refusal with no results leaves the file of --rejected as it was")
+def test_a_refusal_leaves_no_other_files_rejected_rows(site, desk, file):
+    saved = site.dir / "rejected.csv"
+    desk.pay(*file("other", ["a", "b typo"]), "--rejected", saved)
+    require(saved_references(saved) == ["b typo"], "a rejected row")
+    require(code(done := desk.pay(*file("new", "ac"), "--rejected", saved)) == "already_sent", done)
+    expect("b typo" not in saved_references(saved), "that row to be gone", saved.read_text())
 
 
 @known_issue("one payment refuses all the rejected rows that equal it")

@@ -32,6 +32,14 @@ A fourth showed that two more had to be undone.
 | count what follows the first label of `--again` too | the refusal left the killed run's request on its way, and the advice then paid all the other rows twice |
 | on a named channel, repeat a file only with `--again` | a script's saved row, rejected two weeks running, was refused with the first week's `settled` |
 
+It also found three messages that misled. Only their words changed, and each has a test that fails without that.
+
+| it said | now |
+| --- | --- |
+| "Take them out of the file", of rows that were due again | it says when the equal payments settled, and to take the rows out if those were for them |
+| "The rest were rejected", with every row named | it speaks of no rest |
+| "to correct and pay", of the later of two runs with one number | it says that the earlier may have paid them |
+
 | tried on paper | why not |
 | --- | --- |
 | leave a row out of `--rejected` once an equal one has settled | that may be another week's, and this one still due |
@@ -44,7 +52,9 @@ A gateway's equal payment stops the rerun of an `--again`, whose rest must then 
 **What is left.** 0.1.0 sent files on `command-line`, among single payments, so after five days they are known only with that `--channel`. Searching it unasked would take
 a single payment for a file of one row.
 
-A number that the caller chose does not say which channel it is for. `field/test_numbered_files.py` shows five ways in which that goes wrong.
+A number that the caller chose does not say which channel it is for. `field/test_numbered_files.py` shows seven ways in which that goes wrong.
+One came with these fixes: once the shared channel has passed a script's numbers, its saved rows can still be refused with last week's `settled`, where they were paid before.
+No fix was tried for that.
 
 **Tests.** `field/test_old_files.py`. One assertion in `plan/tests.rs` required the old run's results for a file with one row still due; it now requires the refusal that names
 the other.

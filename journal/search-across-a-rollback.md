@@ -10,6 +10,7 @@ payments that had taken those seqnos.
 **Fix.** A cursor beyond a loss is judged by the page's own code. Any other has its root compared inside the search, which waits only 10 s for a silent archive
 and does not queue behind the bank's statements, as the page's further reads would.
 
-**Cost.** One more proof for each page by cursor, unless the ledger has not moved. It is a 503 if that root cannot be read.
+**Cost.** One more proof for each page by cursor, unless the ledger has not moved. It is a 503 if that root cannot be read. A model that attacked the fix
+showed so under a disk budget, with a stored cursor whose segment was only in an archive that was away. Before, that search gave its matches.
 
 **Test.** `test_nor_does_a_search_go_on_across_a_rollback`, which fails without the fix.

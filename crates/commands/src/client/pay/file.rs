@@ -10,7 +10,9 @@ use serde_json::json;
 
 use super::desk::{self, Desk};
 use super::label::Labels;
-use super::plan::{Asked, Channel, FORMER, Holds, Plan, SHARED, Step, plan, runs, settled_since};
+use super::plan::{
+    Asked, Channel, FORMER, Holds, Plan, Record, SHARED, Step, plan, runs, settled_since,
+};
 use super::record::Reader;
 use super::respelled;
 use super::results::Results;
@@ -109,6 +111,7 @@ impl Sender<'_> {
             (results.answers, results.in_doubt) = (answers, false);
             results.settled_since = settled_since(parts, record, &run);
             results.lately = record.since;
+            results.is_ambiguous = step == Step::Ambiguous;
             results.request = run.requests.first().map(|first| {
                 let name = record.channels[first.channel].name.clone();
                 (name, run.number.unwrap_or(first.sequence))
@@ -128,7 +131,7 @@ impl Sender<'_> {
                 refused => {
                     let (is_own, new_run) =
                         (record.is_surely_of(parts, &run), self.labels.new_run());
-                    bail!(refusal(refused, asked, results, is_own, new_run))
+                    bail!(refusal(refused, asked, record, results, is_own, new_run))
                 }
             };
             if sent < parts.len() && !may_try {
@@ -216,7 +219,14 @@ fn crowded_out(channel: &str, results: &Results<'_>) -> Refusal {
 }
 
 /// Unless `is_own`, the run in question may be another file's.
-fn refusal(step: Step, asked: Asked, results: &Results<'_>, is_own: bool, new_run: u64) -> Refusal {
+fn refusal(
+    step: Step,
+    asked: Asked,
+    record: &Record,
+    results: &Results<'_>,
+    is_own: bool,
+    new_run: u64,
+) -> Refusal {
     let (channel, first) = results.request.clone().unwrap_or_default();
     let when = results.answers.first().and_then(|it| it.time);
     let when = when.map_or(String::new(), |time| format!(" at {time}"));
@@ -237,6 +247,12 @@ fn refusal(step: Step, asked: Asked, results: &Results<'_>, is_own: bool, new_ru
             so nothing was paid now. When they were last sent, all were rejected. If those are still \
             due, give --again and no number"
             .into(),
+        Step::RejectedSince(rows) if rows.len() == results.payments.len() => format!(
+            "these payments were paid as a file before, so nothing was paid now. All of them equal \
+             other payments that have settled since ({}). Only if some are still due, pay those as a \
+             file of their own, with --again",
+            results.name(&rows),
+        ),
         Step::RejectedSince(rows) => format!(
             "these payments were paid as a file before, so nothing was paid now. {} of them equal \
              other payments that have settled since ({}). The rest were rejected when they were last \
@@ -264,7 +280,7 @@ fn refusal(step: Step, asked: Asked, results: &Results<'_>, is_own: bool, new_ru
                 _ => "without --again ",
             },
         ),
-        Step::Settled(rows) => settled(&rows, asked, results, is_own),
+        Step::Settled(rows) => settled(&rows, asked, record, results, is_own),
         Step::Unread(seqnos) => {
             let message = format!(
                 "the service cannot read the seqnos from {} to {}, which may hold some of these \
@@ -287,13 +303,20 @@ fn refusal(step: Step, asked: Asked, results: &Results<'_>, is_own: bool, new_ru
     Refusal::new(Code::AlreadySent, message)
 }
 
-fn settled(rows: &[(usize, Seqno)], asked: Asked, results: &Results<'_>, is_own: bool) -> String {
+/// Without the date, this week's rent would be taken out for last week's.
+fn settled(
+    rows: &[(usize, Seqno)],
+    asked: Asked,
+    record: &Record,
+    results: &Results<'_>,
+    is_own: bool,
+) -> String {
     let lines = results.lines.unwrap_or_default();
     let sent = results.answers.len();
     let advice = match &results.request {
         None => {
-            "nothing was paid now. Take them out of the file. Only if they are due once more, pay \
-            them with --again and no number"
+            "nothing was paid now. Take them out of the file if those payments were for these rows. \
+            Only if they are due once more, pay them with --again and no number"
                 .into()
         }
         // A file with a row taken out is another, and --again would pay its beginning once more.
@@ -314,8 +337,13 @@ fn settled(rows: &[(usize, Seqno)], asked: Asked, results: &Results<'_>, is_own:
             },
         ),
     };
+    let when = match record.first_and_last_time(rows) {
+        None => String::new(),
+        Some((first, last)) if first == last => format!(", at {first}"),
+        Some((first, last)) => format!(", between {first} and {last}"),
+    };
     format!(
-        "{} of these {} payments equal ones that have settled already ({}), so {advice}",
+        "{} of these {} payments equal ones that have settled already{when} ({}), so {advice}",
         rows.len(),
         lines.len(),
         results.name(rows),

@@ -12,7 +12,7 @@
 //! Without the last: two desks each find nothing of a file and its sorted copy, and both pay. Now
 //! they take one number, the service refuses the second, and that desk reads again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use kedge_client::wire::{PaymentResult, PaymentStatus};
@@ -454,6 +454,16 @@ impl Record {
         [0, parts.len()].contains(&run.requests.len())
             || run.number.is_some()
             || self.holds(run) == Holds::ThisFile
+    }
+
+    /// When the payments that these rows equal settled. `None` if 0.1.0 recorded one, with no time.
+    pub fn first_and_last_time(&self, rows: &[(usize, Seqno)]) -> Option<(Time, Time)> {
+        let seqnos = HashSet::<Seqno>::from_iter(rows.iter().map(|row| row.1));
+        let results = self.requests.iter().flat_map(|it| &it.rows).map(|it| &it.1);
+        let results = results.chain(self.elsewhere.values());
+        let named = results.filter(|it| seqnos.contains(&it.seqno));
+        let times: Vec<Time> = named.map(|it| it.time).collect::<Option<_>>()?;
+        Some((*times.iter().min()?, *times.iter().max()?))
     }
 
     fn first_label(&self, run: Option<u64>) -> Option<Seqno> {

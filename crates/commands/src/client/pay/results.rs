@@ -34,6 +34,8 @@ pub(super) struct Results<'a> {
     pub(super) in_doubt: bool,
     /// The rows that equal other payments, which settled after their run began.
     pub(super) settled_since: Equals,
+    /// Whether an earlier run has the same number as the one that gave the answers.
+    pub(super) is_ambiguous: bool,
     /// A new file is compared with the payments from this time on.
     pub(super) lately: Time,
 }
@@ -201,6 +203,9 @@ impl Results<'_> {
                 "{count} of those, by their lines in --file, equal payments that have settled since \
                  ({lines})"
             ));
+        }
+        if self.is_ambiguous {
+            return Some("the earlier run with that number may have paid them".into());
         }
         let time = self.answers.iter().find(is_rejected)?.time?;
         (time < self.lately)
