@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from bank_programs import Desk
-from rig import LONG, THREE, expect, known_issue, program, release, require, within
+from rig import LONG, THREE, expect, program, release, require, within
 from test_backup_refresh import copies
 from test_client_doubts import lying, stolen
 
@@ -159,7 +159,6 @@ def test_replicas_that_restart_together_feed_no_revoked_mirror(site):
     expect(not held and not copies(service.data("mirror1"), "secret"), "none of them", "some")
 
 
-@known_issue("a mirror that catches up relays payments before it executes a revocation")
 def test_a_mirror_that_catches_up_feeds_no_revoked_child(site):
     service = site.service(names=["replica1", *(f"mirror{number}" for number in range(1, 6))])
     service.pay(1)

@@ -12,8 +12,17 @@
 
 **Test.** `test_replicas_that_restart_together_feed_no_revoked_mirror`, which fails without the fix.
 
-## Still open: a parent mirror does the same
+## A parent mirror did the same
 
-A model that attacked this found that a mirror which was paused or restarted passes those payments to a revoked child. It relays each run as it comes, and learns of the
-revocation only when it executes that. No fix was tried. To relay only what is executed would close it, but mirrors [relay while they fetch](mirror-feed.md) so that a storm's tree does
-not fill level by level, and each hop would add its execution to every read. `test_a_mirror_that_catches_up_feeds_no_revoked_child` shows it.
+A model that attacked this found that a mirror which was paused or restarted passed those payments to a revoked child. It relayed each run as it came, and learned of the
+revocation only when it executed that.
+
+**Fix.** A mirror looks into each run as it arrives. While it has one that revokes a mirror and is not executed, it relays only what it has executed, and asks its directory
+about the child each time.
+
+**Considered.** Always relaying only what is executed is simpler, but mirrors [relay while they fetch](mirror-feed.md) so that a storm's tree does not fill level by level, and
+each hop would add its execution to every read.
+
+**Cost.** A mirror unpacks each run twice; this was not measured. If a mirror was revoked since the snapshot that a parent is fetching, its children wait for it or find another.
+
+**Test.** `test_a_mirror_that_catches_up_feeds_no_revoked_child`, which fails without the fix.

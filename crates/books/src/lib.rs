@@ -43,7 +43,9 @@ pub use limits::Invalid;
 pub use payment::{Outcome, Payment, PaymentRef, Reason};
 pub use placement::check_sites_needed;
 pub use precondition::{Answered, Precondition, TurnedBack};
-pub use record::{Mention, Parties, RecordedAccountChange, changes_bank, mention, parties};
+pub use record::{
+    Mention, Parties, RecordedAccountChange, changes_bank, mention, parties, revokes_mirror,
+};
 pub use request::{AccountChanges, NewAccounts, Reply, Request};
 pub use shadow::Shadow;
 pub use stamp::Stamp;

@@ -263,6 +263,14 @@ pub fn changes_bank(leaf: &[u8], bank: &str) -> bool {
     open(leaf).and_then(concerns) == Ok(true)
 }
 
+/// Whether a leaf revokes a mirror.
+pub fn revokes_mirror(leaf: &[u8]) -> bool {
+    let Ok((Kind::Change, body)) = open(leaf) else {
+        return false;
+    };
+    ChangeRecord::read(body).is_ok_and(|it| matches!(it.change, Change::RemoveMirror { .. }))
+}
+
 /// What a leaf says about accounts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Mention<'a> {

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::books::Applied;
 use super::pieces::{self, Ungated};
 use super::position::{ACTIVE_NEIGHBOURS, Position};
-use super::relay::{self, Gone, RUN_BYTES, Relay, Run, Supply};
+use super::relay::{self, Gone, RUN_BYTES, Run, Span, Supply};
 use super::slots::Claim;
 use super::wire::{self, Call, Feed, Introduction, Replied, Reply, StreamPurpose, Writer};
 use super::{Mirror, admitted};
@@ -91,9 +91,37 @@ impl Fleet {
     }
 }
 
-impl Supply for Relay<Run> {
+/// A mirror that this one feeds.
+struct Child<'a> {
+    parent: &'a Mirror,
+    key: Fingerprint,
+}
+
+impl Supply for Child<'_> {
+    /// Runs are relayed before they are executed, but not while a revocation is among those.
+    ///
+    /// A mirror is paused while its child is revoked. It then receives the revocation, and all that
+    /// was paid since, sooner than its books get there.
     async fn runs_after(&self, seqno: Seqno) -> Result<Vec<Run>, Gone> {
-        self.borrow().read(seqno, RUN_BYTES)
+        let Mirror {
+            follower,
+            fleet,
+            books,
+            ..
+        } = self.parent;
+        let (runs, revocation) = {
+            let relayed = follower.relay.borrow();
+            (relayed.read(seqno, RUN_BYTES)?, relayed.revocation)
+        };
+        let Some(last) = runs.last() else {
+            return Ok(runs);
+        };
+        let needed = revocation.min(Span::last(last));
+        while needed > Seqno(0) && books.reached(needed).await.is_none() {
+            books.opened().await;
+        }
+        let child = (fleet.borrow().as_ref()).and_then(|fleet| fleet.admitted(&self.key));
+        child.map(|_| runs).ok_or(Gone)
     }
 }
 
@@ -186,7 +214,8 @@ impl Mirror {
             relay::SLOTS,
         ) {
             Ok(slot) => {
-                slot.while_held(relay::serve(writer, after, relay, relay))
+                let (parent, key) = (self, peer.key);
+                slot.while_held(relay::serve(writer, after, relay, &Child { parent, key }))
                     .await
             }
             Err(others) => writer.send(&Feed::Full(others)).await,

@@ -281,9 +281,9 @@ impl Mirror {
     }
 
     fn follow_from(self: &Arc<Self>, seqno: Seqno) -> AbortOnDropHandle<Gone> {
-        self.follower
-            .relay
-            .send_modify(|relayed| relayed.backlog = Some(Backlog::after(seqno)));
+        self.follower.relay.send_modify(|relayed| {
+            (relayed.backlog, relayed.revocation) = (Some(Backlog::after(seqno)), Seqno(0));
+        });
         let mirror = self.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
             let position = || {

@@ -237,7 +237,11 @@ impl Follower {
                 run.first()
             )));
         }
+        let may_revoke = run.may_revoke();
         self.relay.send_modify(|relayed| {
+            if may_revoke {
+                relayed.revocation = relayed.revocation.max(run.last());
+            }
             relayed
                 .backlog
                 .iter_mut()

@@ -30,6 +30,8 @@ pub struct Relayed<T> {
     pub backlog: Option<Backlog<T>>,
     /// The newest snapshot's seqno and receipt.
     pub published: Option<(Seqno, Bytes)>,
+    /// On a mirror, the end of the backlog's last run that may revoke another.
+    pub revocation: Seqno,
 }
 
 /// Readers wake at each change.
@@ -40,6 +42,7 @@ impl<T> Default for Relayed<T> {
         Self {
             backlog: None,
             published: None,
+            revocation: Seqno(0),
         }
     }
 }

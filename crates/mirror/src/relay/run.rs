@@ -4,7 +4,8 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use bytes::{Buf, Bytes};
-use kedge_books::{Block, Signer};
+use kedge_books::{Block, Signer, revokes_mirror};
+use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, BlockHeader, Checkpoint, Dispatch, Epoch, Hash, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +120,15 @@ impl Run {
     pub fn preface(&self) -> io::Result<Option<Preface>> {
         let decode = |bytes| postcard::from_bytes(bytes).map_err(lie);
         preface(&self.body).map(decode).transpose()
+    }
+
+    /// Whether it revokes a mirror, or cannot be read.
+    pub fn may_revoke(&self) -> bool {
+        let revokes = |block: &Block| {
+            (block.records()).any(|record| leaf::kind(record) == Some(Kind::Change))
+                && block.leaves().any(|it| revokes_mirror(&it))
+        };
+        (self.blocks().ok()).is_none_or(|blocks| blocks.iter().any(revokes))
     }
 
     pub fn blocks(&self) -> io::Result<Vec<Block>> {
