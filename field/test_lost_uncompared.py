@@ -168,7 +168,8 @@ def test_a_mirror_that_only_lagged_has_lost_nothing(site):
     assert lost(data)[1] == 0 and not service.status("mirror1")["alarms"]
 
 
-def test_a_left_out_replica_lists_all_since_a_rollback_into_the_first_segment(site):
+def leave_out_after_a_rollback(site):
+    """Only replica3, which is stopped, has the 1,000 payments that the rollback took."""
     service = site.service(snapshot_every=400)
     service.pay(100)
     require(service.opens(LONG), "a replica lags")
@@ -194,5 +195,24 @@ def test_a_left_out_replica_lists_all_since_a_rollback_into_the_first_segment(si
     service.stop("replica2", "replica3")
     require((recovery := service.recover_as_advised("--onto", "replica1")).ok, recovery)
     put_back("replica3", machine)
+    return service, data
+
+
+def test_a_left_out_replica_lists_all_since_a_rollback_into_the_first_segment(site):
+    service, data = leave_out_after_a_rollback(site)
     give_the_certificate(service, "replica3")
     expect(within(LONG, lambda: lost(data)[1] == 1000), "1,000 payments", lost(data)[1])
+
+
+def test_a_list_that_an_open_question_cut_short_says_so(site):
+    service, data = leave_out_after_a_rollback(site)
+    service.stop("replica1")
+    min(service.data("replica1").glob("ledger/*.segment")).unlink()
+    service.start("replica1")
+    require(service.ask("/v1/accounts/B", seconds=LONG)[0] == 200, "it did not open")
+    give_the_certificate(service, "replica3")
+    require(within(LONG, lambda: lost(data)[1]), "nothing was set aside")
+    done, listed = lost(data)
+    require(listed < 1000, "it could compare")
+    expect(done.names("may not be all"), "a doubt", (listed, done.json.get("error")))
+    expect(not lost(data, "--bank", "nobody")[0].ok, "a failure without rows too", "exit 0")

@@ -163,3 +163,59 @@ def test_a_block_of_the_other_history_is_not_added_to_the_lost_one(site):
     files = [file.read_bytes() for file in service.data("mirror1").glob("set-aside/*.segment.*")]
     is_mixed = any(b"only-here" in file and b"other" in file for file in files)
     expect(not is_mixed, "each file to hold one history", "both in one")
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_restarted_mirror_does_not_pass_a_log_that_it_has_not_compared(site, is_open):
+    """Nothing is paid after the rollback, so no entry contradicts the mirror's."""
+    service, archive = with_an_archive(site)
+    roll_back = pay_what_is_rolled_back(site, service, archive, 510)
+    service.stop("mirror1")
+    roll_back()
+    if not is_open:
+        service.stop(ONE)
+    service.start("mirror1")
+    data = service.data("mirror1")
+    expect(within(LONG, lambda: lost(data)[0].names("may not be all")), "a doubt", lost(data)[0])
+    expect(not within(8, lambda: lost(data)[0].ok), "the doubt to last", "exit 0")
+
+
+def test_a_restarted_mirror_that_has_lost_nothing_passes(site):
+    service, _ = with_an_archive(site)
+    await_mirror(service)
+    service.stop()
+    service.start("mirror1")
+    data = service.data("mirror1")
+    expect(within(LONG, lambda: not lost(data)[0].ok), "a doubt while it is alone", "exit 0")
+    service.start(ONE)
+    expect(within(LONG, lambda: lost(data)[0].ok), "it to compare its log", lost(data)[0])
+
+
+def test_a_recovery_does_not_settle_what_nobody_could_compare(site):
+    service, archive = with_an_archive(site, disk_budget="1MB")
+    roll_back = pay_what_is_rolled_back(site, service, archive, 510)
+    service.stop("mirror1")
+    roll_back()
+    pay_beyond(service, 5000, lambda: min(sealed_ends(service.data(ONE)), default=0) > 5000)
+    segment = min(archive.glob("ledger/*.segment"))
+    segment.write_bytes(bytes(segment.stat().st_size))
+    service.start("mirror1")
+    service.pay(2000)
+    await_mirror(service)
+    service.stop("mirror1")
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    give_the_certificate(service, "mirror1")
+    data = service.data("mirror1")
+    require(within(LONG, lambda: list(data.glob("set-aside/*.segment.*"))), "nothing was set aside")
+    expect(not within(5, lambda: lost(data)[0].ok), "a lasting doubt", "exit 0")
+    expect(lost(data)[0].names("may not be all"), "it to be named", lost(data)[0])
+
+
+def test_a_mirror_that_ran_throughout_does_not_pass_what_a_rollback_took(site):
+    service, archive = with_an_archive(site)
+    roll_back, data = pay_what_is_rolled_back(site, service, archive, 510), service.data("mirror1")
+    # The test passes either way, but shows something only once the first comparison is over.
+    time.sleep(4)
+    roll_back()
+    expect(within(LONG, lambda: not lost(data)[0].ok), "a doubt", "exit 0")
+    expect(not within(5, lambda: lost(data)[0].ok), "the doubt to last", "exit 0")

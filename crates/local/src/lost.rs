@@ -18,7 +18,7 @@ use kedge_store::{
 use kedge_trust::{Checkpoint, Epoch, Fingerprint, Link, Seqno};
 
 pub use self::alarms::Alarms;
-pub use self::awaiting::{await_answers, await_comparison};
+pub use self::awaiting::{await_answers, await_comparison, give_up_comparing};
 pub use self::listing::{Kept, Listing, Log, goes_on_from};
 use self::listing::{known_on, line_from};
 

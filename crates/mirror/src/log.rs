@@ -72,6 +72,10 @@ struct Writing {
     settled: Option<u64>,
     /// The files that stay in doubt, since the replicas could not say whether their history holds them.
     uncompared: BTreeSet<String>,
+    /// Whether it [was ahead](Self::is_ahead) when it was last reconciled.
+    was_ahead: bool,
+    /// Whether it [was contradicted](Comparison::is_contradicted) then.
+    was_contradicted: bool,
     /// The cut of the base on the disk.
     base: Option<Seqno>,
     /// As of the last sync.
@@ -184,10 +188,9 @@ impl Log {
         if written.is_err() {
             (writing.open, writing.end) = (None, None);
         }
-        if let Some(open) = &writing.open {
+        if writing.open.is_some() {
             self.alarms.lock().failure = None;
-            // A restarted mirror may hold more than it has been fed again.
-            let is_end = open.ahead.is_empty() && open.is_last;
+            let is_end = !writing.is_ahead();
             writing.end = is_end.then(|| (last.block.signature.clone(), checkpoint.clone()));
         }
         self.report(written);
@@ -205,7 +208,7 @@ impl Log {
     /// entry ever contradicts its log.
     pub fn begin_afresh(&self) {
         self.interrupt();
-        self.doubts.fetch_add(1, SeqCst);
+        self.compare_again();
     }
 
     /// `before` is the file that has just ended.
@@ -405,7 +408,7 @@ impl Log {
     /// `has_forked` from this log, no file is known to be part of it.
     pub fn doubt(&self, has_forked: bool) {
         self.report(self.note_commit());
-        self.doubts.fetch_add(1, SeqCst);
+        self.compare_again();
         let all_aside =
             || (self.files()?.iter()).try_for_each(|(name, _)| self.set_aside(&name.to_string()));
         if has_forked {
@@ -414,12 +417,24 @@ impl Log {
         }
     }
 
+    /// Counts a doubt. Does not block.
+    pub fn compare_again(&self) {
+        self.doubts.fetch_add(1, SeqCst);
+    }
+
     pub fn is_reconciled(&self) -> bool {
         self.writing.lock().settled == Some(self.doubts())
     }
 
     pub fn has_uncompared(&self) -> bool {
-        !self.writing.lock().uncompared.is_empty()
+        let writing = self.writing.lock();
+        writing.was_ahead || writing.was_contradicted || !writing.uncompared.is_empty()
+    }
+
+    /// Whether the feed has since reached what it had not when the log was reconciled.
+    pub fn has_been_fed_since(&self) -> bool {
+        let writing = self.writing.lock();
+        writing.was_ahead && !writing.is_ahead()
     }
 
     pub fn doubts(&self) -> u64 {
@@ -428,9 +443,25 @@ impl Log {
 
     /// Has the disk show that it is not, until it has been with the history of `identity`.
     pub fn await_reconciling(&self, identity: Fingerprint) {
-        if !self.is_reconciled() {
-            self.report(lost::await_comparison(&*self.disk, identity).map_err(Into::into));
+        let note = || {
+            lost::await_comparison(&*self.disk, identity)?;
+            let own = self.names_under(&identity)?;
+            Ok(lost::await_answers(&*self.disk, identity, &own)?)
+        };
+        if !self.is_reconciled() || self.has_uncompared() {
+            self.report(note());
         }
+    }
+
+    /// Has the disk show for good that what lies before a gap in an ended log was not compared.
+    pub fn give_up_comparing(&self) {
+        self.report(lost::give_up_comparing(&*self.disk).map_err(Into::into));
+    }
+
+    fn names_under(&self, identity: &Fingerprint) -> Outcome<BTreeSet<String>> {
+        let names = self.files()?.into_iter().map(|(name, _)| name);
+        let own = names.filter(|name| name.is_open_under(identity));
+        Ok(own.map(|name| name.to_string()).collect())
     }
 
     /// Reviews the alarms about what was set aside, by today's `directory`.
@@ -445,6 +476,14 @@ impl Log {
     pub fn reconcile(&self, links: &[Link], comparison: &Comparison, directory: &Directory) {
         let (identity, answers) = (comparison.identity, &comparison.answers);
         let reconcile = || {
+            let mut uncompared = comparison.uncompared.clone();
+            let is_ahead = self.writing.lock().is_ahead();
+            let is_in_doubt = is_ahead || comparison.is_contradicted;
+            let awaiting = match is_in_doubt || comparison.doubts != self.doubts() {
+                true => self.names_under(&identity)?,
+                false => uncompared.clone(),
+            };
+            lost::await_answers(&*self.disk, identity, &awaiting)?;
             self.close_gaps(links)?;
             let alarms = lost::note_beyond_given(&*self.disk, links, answers)?;
             alarms.iter().for_each(|alarm| tracing::error!("{alarm}"));
@@ -452,8 +491,6 @@ impl Log {
             for branch in LostBranch::list(&*self.disk)? {
                 remove_log(&*self.disk, &branch.identity, false)?;
             }
-            let mut uncompared = comparison.uncompared.clone();
-            lost::await_answers(&*self.disk, identity, &uncompared)?;
             if lost::next_to_compare(&*self.disk, links, answers)?.is_some() {
                 let names = self.files()?.into_iter().map(|(name, _)| name);
                 let ended = names.filter(|name| !name.is_open_under(&identity));
@@ -461,6 +498,7 @@ impl Log {
             }
             let writing = &mut *self.writing.lock();
             (writing.settled, writing.uncompared) = (Some(comparison.doubts), uncompared);
+            (writing.was_ahead, writing.was_contradicted) = (is_ahead, comparison.is_contradicted);
             Ok(())
         };
         self.report(reconcile());
@@ -603,7 +641,7 @@ impl Log {
 
     fn set_aside(&self, name: &str) -> Outcome {
         // The files that followed it are of the same history.
-        self.doubts.fetch_add(1, SeqCst);
+        self.compare_again();
         tracing::error!("setting {name} aside, since the service's history has forked from it");
         self.alarms.lock().set_aside.insert(format!(
             "the service's history has forked from the one that this mirror executed, so its disks \
@@ -644,6 +682,14 @@ impl Log {
 }
 
 impl Writing {
+    /// Whether the disk holds entries that have not been fed again, which is what compares them.
+    ///
+    /// Every disk is rolled back, and nobody pays. No entry contradicts the lost ones; `kedge lost`
+    /// lists nothing; and the mirror is wiped.
+    fn is_ahead(&self) -> bool {
+        (self.open.as_ref()).is_some_and(|open| !open.ahead.is_empty() || !open.is_last)
+    }
+
     fn flush(&mut self, bytes: &mut Vec<u8>) -> Outcome {
         if let Some(open) = &mut self.open {
             open.file.append(&std::mem::take(bytes))?;

@@ -16,11 +16,11 @@ use kedge_protocol::Refusal;
 use kedge_trust::{Admission, Anchor, Fingerprint, Lineage, Seqno, links_between};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Mirror;
 use super::backoff::{Backoff, jittered};
 use super::books::Applied;
 use super::known::is_whole;
 use super::roots::Point;
+use super::{Mirror, MirrorStatus};
 
 /// How long a read waits for a commit point, and for the feed to bring it.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,6 +35,16 @@ const CONFIRMATION_GAP: Duration = Duration::from_micros(20);
 
 /// A failed confirmation may have cost the replicas several handshakes.
 const AFTER_REFUSAL: Duration = Duration::from_millis(250);
+
+const ROLLED_BACK: &str = "the service lacks committed transactions that this mirror executed, so its \
+    disks were rolled back. The mirror answers no read from them. Keep its data directory, and have \
+    every bank reconcile";
+
+impl MirrorStatus {
+    pub(super) fn has_seen_a_rollback(&self) -> bool {
+        self.alarms.iter().any(|alarm| alarm == ROLLED_BACK)
+    }
+}
 
 /// One confirmation, for every read that was waiting when it began.
 pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Point, Refusal> {
@@ -145,16 +155,14 @@ impl Mirror {
 
     /// Raises the alarm. The log stays as it is, since a recovery may need it.
     fn has_lost_history(&self) -> Refusal {
-        let alarm = "the service lacks committed transactions that this mirror executed, so its \
-                     disks were rolled back. The mirror answers no read from them. Keep its data \
-                     directory, and have every bank reconcile";
         let mut status = self.mirror_status.lock();
-        if !status.alarms.iter().any(|raised| raised == alarm) {
-            tracing::error!("alarm: {alarm}");
-            status.alarms.push(alarm.into());
+        if !status.has_seen_a_rollback() {
+            tracing::error!("alarm: {ROLLED_BACK}");
+            status.alarms.push(ROLLED_BACK.into());
+            self.home.log.compare_again();
         }
         status.current = false;
-        Refusal::catching_up(alarm)
+        Refusal::catching_up(ROLLED_BACK)
     }
 
     fn forget_introduction(&self) {

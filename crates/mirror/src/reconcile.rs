@@ -35,6 +35,8 @@ pub(super) struct Comparison {
     pub answers: Answers,
     /// The files of `identity` whose stretch ends at one of the `unanswered`.
     pub uncompared: BTreeSet<String>,
+    /// Whether their commit point has shown that they lack something that the mirror executed.
+    pub is_contradicted: bool,
     unanswered: Vec<Checkpoint>,
     failures: usize,
     /// When those were last asked again, and how long to wait from then.
@@ -48,6 +50,7 @@ impl Comparison {
             doubts,
             answers: Answers::new(),
             uncompared: BTreeSet::new(),
+            is_contradicted: false,
             unanswered: Vec::new(),
             failures: 0,
             asked: (Instant::now(), EVERY),
@@ -87,10 +90,16 @@ impl Mirror {
             };
             if doubts != comparison.doubts {
                 comparison = Comparison::new(identity, doubts);
+                // The first is about what the disk held at the start, which is noted above.
+                if doubts > 1 {
+                    let home = home.clone();
+                    offload(move || home.log.await_reconciling(identity)).await;
+                }
             }
             let replicas = own.replicas().unwrap_or_default();
             is_due = is_due
                 || !home.log.is_reconciled()
+                || home.log.has_been_fed_since()
                 || comparison.is_any_answered(&search, &replicas).await;
             if !is_due {
                 offload(move || home.log.review(&own.directory)).await;
@@ -103,6 +112,7 @@ impl Mirror {
                 comparison.failures += usize::from(self.barrier().await.is_ok());
                 continue;
             }
+            comparison.is_contradicted = self.mirror_status.lock().has_seen_a_rollback();
             let comparison = comparison.clone();
             offload(move || home.log.reconcile(&links, &comparison, &own.directory)).await;
             is_due = false;
@@ -120,6 +130,7 @@ impl Mirror {
         let (identity, home, known) = (comparison.identity, self.home.clone(), links.clone());
         comparison.unanswered.clear();
         comparison.uncompared.clear();
+        let mut is_ended_in_doubt = false;
         for (under, (end, files)) in offload(move || before_gaps(&home.log, identity, &known)).await
         {
             let home = self.home.clone();
@@ -129,9 +140,20 @@ impl Mirror {
                     comparison.unanswered.push(end);
                     comparison.uncompared.extend(files);
                 }
-                // What lies before a gap in an ended log is kept in any case.
-                Some(true) | None => {}
+                None => {
+                    comparison.unanswered.push(end);
+                    is_ended_in_doubt = true;
+                }
+                Some(true) => {}
             }
+        }
+        // What lies before a gap in an ended log is now moved aside, and never asked about again.
+        if is_ended_in_doubt {
+            if comparison.failures < MOST_UNANSWERED {
+                return;
+            }
+            let home = self.home.clone();
+            offload(move || home.log.give_up_comparing()).await;
         }
         loop {
             let (home, links) = (self.home.clone(), links.clone());

@@ -12,12 +12,13 @@ use serde::{Deserialize, Serialize};
 use super::{EndedLog, is_a_mirrors};
 
 const NOTE: &str = "uncompared";
+const GIVEN_UP: &str = "set-aside/uncompared";
 
 /// The fields are frozen: they are the note's format.
 #[derive(Serialize, Deserialize)]
 struct Awaiting {
     under: Fingerprint,
-    /// The names of open segments: those of other identities, and a mirror's from before a gap.
+    /// The names of open segments: those of other identities, and those of a mirror's own.
     files: Vec<String>,
 }
 
@@ -43,35 +44,49 @@ pub fn await_comparison(disk: &dyn Disk, identity: Fingerprint) -> Result<()> {
     }
 }
 
-/// Adds `files` of `identity`'s own log, which no replica could compare with its ledger. Blocks.
+/// Notes which `files` of `identity`'s own log have yet to be compared with its ledger. Blocks.
 pub fn await_answers(
     disk: &dyn Disk,
     identity: Fingerprint,
     files: &BTreeSet<String>,
 ) -> Result<()> {
-    if files.is_empty() {
+    let noted = read_note::<Awaiting>(disk, NOTE).ok().flatten();
+    let before = BTreeSet::from_iter(noted.into_iter().flat_map(|it| it.files));
+    let others = before.iter().filter(|file| !is_under(file, &identity));
+    let all = BTreeSet::from_iter(others.chain(files).cloned());
+    if all == before {
         return Ok(());
-    }
-    let mut all = files.clone();
-    if let Ok(Some(noted)) = read_note::<Awaiting>(disk, NOTE) {
-        all.extend(noted.files);
     }
     let (under, files) = (identity, Vec::from_iter(all));
     write_note(disk, NOTE, &Awaiting { under, files })
 }
 
-/// Leaves in the note only the logs that were taken for held with no root to show it.
+/// Notes that a mirror is about to move files aside that no replica could compare. Blocks.
+pub fn give_up_comparing(disk: &dyn Disk) -> Result<()> {
+    write_note(disk, GIVEN_UP, &())
+}
+
+pub(super) fn has_given_up(disk: &dyn FileSource) -> Result<bool> {
+    Ok(read_note::<()>(disk, GIVEN_UP)?.is_some())
+}
+
+fn is_under(file: &str, identity: &Fingerprint) -> bool {
+    SegmentName::parse(file).is_some_and(|name| name.is_open_under(identity))
+}
+
+/// Of the ended logs, leaves in the note only those that were taken for held with no root to show it.
 pub(super) fn note_compared(disk: &dyn Disk, links: &[Link], logs: &[EndedLog]) -> Result<()> {
     let Ok(Some(mut noted)) = read_note::<Awaiting>(disk, NOTE) else {
         return Ok(());
     };
     let is_its_ledger = (links.iter()).any(|link| link.signer().fingerprint() == noted.under);
+    let living = (links.last()).map_or(noted.under, |link| link.signer().fingerprint());
     let is_unsure = |file: &String| {
         let unsure = logs
             .iter()
             .filter(|it| !it.branch.is_exact && !it.is_lost());
         let mut identities = unsure.map(|log| &log.branch.identity);
-        SegmentName::parse(file).is_some_and(|name| identities.any(|it| name.is_open_under(it)))
+        is_under(file, &living) || identities.any(|it| is_under(file, it))
     };
     if (is_its_ledger || links.is_empty()) && !noted.files.iter().all(is_unsure) {
         noted.files.retain(is_unsure);

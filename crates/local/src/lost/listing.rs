@@ -93,6 +93,14 @@ impl Listing {
         let mut listing = Self::default();
         let source: Arc<dyn FileSource> = Arc::new(LostLogs(disk.clone()));
         for branch in LostBranch::list(&*disk)? {
+            if !branch.is_exact {
+                listing.unread.push(format!(
+                    "nothing has shown that the ledger holds the log of identity {} up to seqno \
+                     {}, so if disks were rolled back, give --after the last seqno from before \
+                     that, and --nothing-kept",
+                    branch.identity, branch.after
+                ));
+            }
             match listing.read(&*source, &branch.identity)? {
                 Some(tail) => listing.logs.push(Log {
                     doubtful: if branch.is_exact {
@@ -123,6 +131,12 @@ impl Listing {
             listing.unread.push(format!(
                 "this node has not been able to compare its log with the ledger of identity \
                  {identity}, so give --after"
+            ));
+        }
+        if awaiting::has_given_up(&*disk)? {
+            listing.unread.push(format!(
+                "this mirror has files in {SET_ASIDE}/ that no replica could compare with the \
+                 ledger, so if disks were rolled back, give --after the last seqno from before that"
             ));
         }
         if has_forked(&*disk)? {
