@@ -70,3 +70,34 @@ def test_a_copy_that_cut_a_segment_before_the_gap_fails_the_drill(site, share):
     expect(not drill.ok and drill.names(segment.name), "a refusal that names it", drill)
     drill = kedge("rehearse", "--data", copy, "--identity", service.identity, "--archive", backup)
     expect(drill.ok, "a whole copy elsewhere to do", drill)
+
+
+@known_issue("a drill only warns if a copy altogether lacks a segment from before a gap")
+def test_a_copy_that_lacks_a_segment_before_the_gap_fails_the_drill(site):
+    service, backup = backup_with_a_gap(site, 2)
+    copy = shutil.copytree(backup, site.dir / "copy")
+    require((whole := service.offline("rehearse", copy)).ok, whole)
+    sorted(copy.glob("ledger/*"))[1].unlink()
+    expect(not (drill := service.offline("rehearse", copy)).ok, "a refusal", drill)
+
+
+@known_issue("a search is refused while its cursor's segment cannot be read")
+def test_a_search_goes_on_from_a_cursor_whose_segment_is_away(site):
+    archive = site.dir / "archive"
+    service = site.service(names=["replica1"], archive=archive, disk_budget="1MB")
+    path, sought = "/v1/payments/search", {"payments": [], "references": ["late"]}
+    service.pay(EARLY)
+    cursor = service.ask(path, sought, seconds=LONG)[1]["cursor"]
+
+    def is_dropped():
+        service.pay(1000, os.urandom(100).hex())
+        return min(sealed_ends(service.data("replica1")), default=0) > 3 * EARLY
+
+    require(within(LONG, is_dropped), "the replica keeps the segment")
+    service.pay(1, "late")
+    service.stop()
+    service.start()
+    require(within(LONG, lambda: service.status("replica1").get("index_complete")), "no index")
+    archive.rename(site.dir / "away")
+    status, reply = service.ask(path, {**sought, "cursor": cursor}, seconds=5)
+    expect(status == 200, "the late payment", reply)

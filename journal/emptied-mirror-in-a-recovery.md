@@ -6,3 +6,6 @@ Mirrors that kept their disks followed, also if restarted, missing from `operato
 **Cause.** It knows no operator's key, so it turns away the call that names the new replicas.
 
 **Not fixed,** and no fix was tried. `field/test_emptied_mirror.py` is expected to fail.
+
+A model attacking the recovery found the same of a mirror that was down during it, or that restarted before it had the new certificate. The first gets no call, and the second
+had the machines' names only in memory. No fix was tried for those either; the same file shows the first.
