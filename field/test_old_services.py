@@ -375,7 +375,6 @@ def test_a_rollback_just_after_a_change_of_the_operators_is_never_silent(site):
     expect("disks were rolled back" in str(service.alarms()), "an alarm", service.alarms())
 
 
-@known_issue("a recovery is called lossless after every disk went back by under a second")
 def test_a_recovery_sees_that_every_disk_went_back_by_a_moment(site):
     service = site.service(names=operators.FIVE)
     put_back = [image(service, name, service.data(name)) for name in service.names]
@@ -385,6 +384,104 @@ def test_a_recovery_sees_that_every_disk_went_back_by_a_moment(site):
         one()
     service.start(*service.names[:4])
     expect(not (done := service.recover()).ok, "a refusal", done)
+    assert "rolled back" in done.text
+    expect(not (done := service.recover("--disks-intact")).ok, "a refusal", done)
+    expect((done := service.recover_as_advised()).ok, "a recovery with a loss", done)
+
+
+def test_a_spare_that_lacks_the_last_moment_makes_no_rollback_lossless(site):
+    service = site.service(names=(*THREE, "spare1"))
+    change(service, add_operator=(old := service.new_key("old")))
+    put_back = [image(service, name, service.data(name)) for name in THREE]
+    change(service, revoke_key=old)
+    service.pay(1)
+    require(service.opens(LONG), "some node lags")
+    time.sleep(2.2)
+    service.kill("spare1")
+    service.names = list(THREE)
+    service.pay(50)
+    service.signal(signal.SIGKILL, *THREE)
+    for one in put_back:
+        one()
+    service.start("spare1")
+    service.start()
+    expect_to_stay_closed(service)
+    expect("--accept-loss-after" in (done := service.recover()).text, "a refusal", done)
+
+
+UNNOTED = known_issue("a rollback undoes a revocation that no replica had the time to note")
+
+
+@pytest.mark.parametrize("is_noted", [True, pytest.param(False, marks=UNNOTED)])
+def test_a_revocation_just_before_every_disk_goes_back_still_holds(site, is_noted):
+    service = site.service()
+    notes = [service.node(name) / "operators" for name in THREE]
+
+    def change_and_note(**keys):
+        before = {note: note.read_bytes() for note in notes}
+        change(service, **keys)
+        end = time.monotonic() + LONG
+        while any(note.read_bytes() == earlier for note, earlier in before.items()):
+            require(time.monotonic() < end, "no note")
+            time.sleep(0.001)
+        return before
+
+    require(within(LONG, lambda: all(note.exists() for note in notes)), "no note")
+    change_and_note(add_operator=(old := service.new_key("old")))
+    put_back = [image(service, name, service.data(name)) for name in THREE]
+    before = change_and_note(revoke_key=old)
+    service.signal(signal.SIGKILL, *THREE)
+    for one in put_back:
+        one()
+    if not is_noted:  # As a power cut between the answer and the notes leaves them.
+        for note, earlier in before.items():
+            note.write_bytes(earlier)
+    service.start()
+    expect_to_stay_closed(service)
+
+
+def test_a_rollback_does_not_let_a_spent_approval_count_again(site):
+    service = site.service(operators=3, operators_needed=2)
+    key = service.new_key("passing")
+
+    def add_and_revoke():
+        operators.change(service, "key", "add", "--operator", key)
+        operators.change(service, "key", "revoke", key)
+
+    lose_changes(service, add_and_revoke)
+    expect_to_stay_closed(service)
+    offer = re.search(r"--accept-loss-after (\d+)", (first := service.recover("--dry-run")).text)
+    assert offer, first
+    flags = ("--accept-loss-after", offer[1])
+    _, plan = operators.planned(service, *flags)
+    expect((done := service.recover(*flags, "--approved", plan)).ok, "a recovery", done)
+
+
+def test_a_spares_note_of_a_lost_history_does_not_undo_a_revocation(site):
+    service = site.service(names=(*THREE, "spare1"))
+    old, passing = map(service.new_key, ("old", "passing"))
+    change(service, add_operator=old)
+
+    def add_and_revoke():
+        change(service, add_operator=passing)
+        service.pay(1)
+        require(service.opens(LONG), "some node lags")
+        change(service, revoke_key=passing)
+
+    lose_changes(service, add_and_revoke)
+    require(service.opens(LONG), "closed")
+    service.stop()
+    put_back = operators.take_images(service, *THREE)
+    service.start()
+    change(service, revoke_key=old)
+    service.pay(1)
+    time.sleep(2)
+    service.stop()
+    put_back()
+    service.start("spare1")
+    time.sleep(1)
+    service.start()
+    expect_to_stay_closed(service)
 
 
 AWAY = known_issue("after images of every replica, a node that is away keeps the lost operators")

@@ -186,6 +186,23 @@ def test_a_removal_under_load_is_made_beside_a_disk_that_is_only_slow(site):
     expect(has_left, "the removal", status.get("voters"))
 
 
+@known_issue("the leader says that it can commit while a change of the voters is stuck")
+def test_the_status_sees_a_disk_hang_in_the_middle_of_a_removal(site):
+    use_faulty_disks(site)
+    service = site.service()
+    leader, old, hung = leader_first(service)
+    slow_disks(service, 1200, hung)
+    service.names = [leader, old]
+    changes = {"changes": [{"remove_replica": {"name": old}}]}
+    status, _ = service.ask("/v1/directory", changes, "operator", LONG, {"Kedge-Force": "true"})
+    require(status == 200, "refused")
+    within(LONG, lambda: old not in service.status(leader).get("voters", [old]))
+    hang_disks(service, hung)
+    if service.try_to_pay(seconds=15) or service.status(leader).get("role") != "leader":
+        pytest.skip("the machine is too busy for the disk to hang at that moment")
+    expect(not (told := service.status(leader)).get("can_commit"), "no claim to commit", told)
+
+
 UNCHECKED = known_issue("a leader of release 0.3.0 checks no removal")
 
 

@@ -14,7 +14,7 @@ Comparing the mark's entry id would not do. Disks that forgot a term use its ids
 not read by then, the count of disks stands, with a warning. A clone or a stranger who can write to the archive now makes such a
 recovery refuse until `--without-archive` is given. A restarted node's mark takes one more comparison of roots.
 
-**What is left.** The mark is up to a second old, and goes back with an image of the whole machine.
+**What is left.** The mark is up to a second old, which [the pledge makes up for](last-second-of-a-rollback.md), and goes back with an image of the whole machine.
 
 ## What the fixes broke
 

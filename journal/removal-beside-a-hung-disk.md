@@ -6,7 +6,7 @@
 
 **Cause.** A change of the voters waited only for a majority that answers the roll, as a replica with a hung disk does.
 
-**Fix.** That majority must also have synced the leader's log as it ended when they were asked. A disk can still hang just after that, as it can at any time; the status does not see that a change of the voters is stuck.
+**Fix.** That majority must also have synced the leader's log as it ended when they were asked. A disk can still hang just after that, as it can at any time; the status does not see that a change of the voters is stuck. No fix was tried for that, and `test_the_status_sees_a_disk_hang_in_the_middle_of_a_removal` is expected to fail.
 
 A first version gave up on a replica that had been silent for a second. A model that attacked it kept a removal waiting beside syncs of 1.2 s.
 

@@ -10,6 +10,7 @@ use kedge_rules::admission::{OperatorsAt, Revoked};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
 use kedge_rules::histories::SignedEnd;
+use kedge_rules::marks::Pledge;
 use kedge_rules::notice::Served;
 use kedge_store::{Disowned, Entry, EntryId, ReplicaId};
 use kedge_trust::{
@@ -477,6 +478,8 @@ pub struct DiskDetails {
     pub time_floor: Option<Time>,
     /// The banks that have made a claim since an earlier look, and since it last heard from a leader.
     pub late_claimants: Vec<String>,
+    /// Its pledge, if its log ends before that entry and it has not been cleared since it started.
+    pub broken_pledge: Option<Pledge>,
 }
 
 impl DiskReport {

@@ -268,8 +268,11 @@ impl RaftLogStorage<Types> for RaftLog {
         let lower = move || host.pledged.change(identity, |it| it.last = kept);
         let last = last.map(|id| Index(id.index));
         self.window.write().truncate_after(last);
-        self.writer.write(Write::TruncateAfter(last)).await?;
-        self.writer.write(Write::Note(Box::new(lower))).await
+        // A crash must leave no pledge beyond the log, as a rollback does. An append that is still
+        // queued would raise it again.
+        self.writer.write(Write::Flush).await?;
+        self.writer.write(Write::Note(Box::new(lower))).await?;
+        self.writer.write(Write::TruncateAfter(last)).await
     }
 
     /// The log is the ledger, so no file is touched: Raft only stops asking for those entries.

@@ -11,6 +11,7 @@ use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::histories::SignedEnd;
+use kedge_rules::marks::Pledge;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, EntryId, Membership, ReplicaId, Tail};
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Link, Seqno, Term};
@@ -84,6 +85,7 @@ impl Replica {
         };
         let (operators, lineages) = (&self.host.operators, durable_state.lineages.values());
         let leads_on = |lineage: &Lineage| !lineage.links.is_empty();
+        let is_suspect = self.host.clearance(&identity) != Clearance::Cleared;
         let mut details = DiskDetails {
             operators: operators.noted().map(|_| self.noted_under(&identity)),
             is_noted_here: (operators.noted()).is_some_and(|(under, _)| under == identity),
@@ -99,8 +101,7 @@ impl Replica {
             is_held: self.is_held(),
             is_import: self.import.lock().is_some(),
             is_own: durable_state.opened == Some(identity),
-            marked: (self.host.marks.committed(&identity))
-                .filter(|_| self.host.clearance(&identity) != Clearance::Cleared),
+            marked: self.host.marks.committed(&identity).filter(|_| is_suspect),
             time_floor: Some(self.host.time_floor.get()),
             late_claimants: self.claims.late(|span| self.was_led_within(span)),
             ..DiskDetails::default()
@@ -109,6 +110,8 @@ impl Replica {
             report.details = Trailing(Some(details));
             return report;
         }
+        // Read before the log, which may be growing.
+        let pledge = self.host.pledged.under(&identity);
         let loaded = self.ledger.loaded(&identity);
         let summary = match &loaded {
             Some(open) => Ok(open.summary()),
@@ -120,6 +123,8 @@ impl Replica {
         match summary {
             Ok(summary) => {
                 let (log, members, replicas) = self.describe(&identity, &summary);
+                let is_broken = pledge.last > log.last.unwrap_or(Pledge::NONE.last);
+                details.broken_pledge = (is_suspect && is_broken).then_some(pledge);
                 // Release 0.3.0 noted no holder. If a later vote has replaced the one for that leader,
                 // the holder is then no known replica.
                 let is_leaders =

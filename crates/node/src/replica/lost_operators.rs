@@ -10,7 +10,6 @@ use std::time::Duration;
 use kedge_books::Directory;
 use kedge_local::changes_in;
 use kedge_protocol::{Refusal, Roll};
-use kedge_rules::admission::OperatorsAt;
 use kedge_rules::clearance::Clearance;
 use kedge_store::{read_note, write_note};
 use kedge_tasks::offload;
@@ -18,7 +17,6 @@ use kedge_trust::Fingerprint;
 use tokio::time::sleep;
 
 use crate::engine::Engine;
-use crate::host::Host;
 
 /// In the data directory: the lost note's identity and seqno, and the operators with which the ledger
 /// went on.
@@ -29,27 +27,26 @@ fn operators(directory: &Directory) -> (BTreeSet<Fingerprint>, u64) {
     (directory.operators(), directory.threshold().needed.into())
 }
 
-/// The note under `identity`, once the marked commit point has reached it.
-///
-/// Every disk goes back by less than a mark's age, and a note keeps the service closed. The recovery
-/// goes by the marks, and would say that nothing was lost.
-pub fn marked(host: &Host, identity: &Fingerprint) -> Option<OperatorsAt> {
-    let ((under, note), mark) = (host.operators.noted()?, host.marks.committed(identity)?);
-    (under == *identity && note.seqno <= mark.seqno).then_some(note)
-}
-
-/// Whether this replica's log ends with other operators than the last note in `rolls` has. Its length
-/// would not tell, since it may be of another history.
+/// Whether this replica's log ends with other operators than the last note in `rolls` has, or than any
+/// from beyond its end. Seqnos alone would not tell, since the log or a note may be of another history.
 pub fn are_not_in_log<'a>(engine: &Engine, rolls: impl Iterator<Item = &'a Roll>) -> bool {
-    let notes = rolls.filter_map(|roll| roll.operators_noted.0.as_ref());
-    notes.max_by_key(|note| note.seqno).is_some_and(|note| {
-        let applied = engine.core.applied.borrow().entry;
-        let mut directory = Directory::clone(&engine.core.directory.load());
-        for (_, change) in changes_in(&engine.entries_after(applied)) {
-            let _the_leader_has_judged_it = directory.apply(&change);
-        }
-        operators(&directory) != (note.keys.clone(), note.threshold.needed.into())
-    })
+    let notes = Vec::from_iter(rolls.filter_map(|roll| roll.operators_noted.0.as_ref()));
+    let (last, end) = (
+        notes.iter().map(|note| note.seqno).max(),
+        engine.log_summary().seqno,
+    );
+    let applied = engine.core.applied.borrow().entry;
+    let mut directory = Directory::clone(&engine.core.directory.load());
+    for (_, change) in changes_in(&engine.entries_after(applied)) {
+        let _the_leader_has_judged_it = directory.apply(&change);
+    }
+    (notes.iter())
+        .filter(|note| note.seqno > end || Some(note.seqno) == last)
+        .any(|note| {
+            operators(&directory) != (note.keys.clone(), note.threshold.needed.into())
+                // An approval that was spent since would count again.
+                || note.threshold.version > directory.threshold().version
+        })
 }
 
 /// The ledger must be current, so that a note from beyond its end is of a lost history.

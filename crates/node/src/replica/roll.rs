@@ -20,7 +20,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Code, Fingerprint, Term};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Replica, lost_operators};
+use super::Replica;
 use crate::engine::Engine;
 
 pub const ROLL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -228,7 +228,10 @@ impl Replica {
             members,
             reached: Trailing(self.host.marks.reached(identity)),
             pledge: Trailing(Some(self.host.pledged.under(identity))),
-            operators_noted: Trailing(lost_operators::marked(&self.host, identity)),
+            operators_noted: Trailing(
+                (self.host.operators.noted())
+                    .and_then(|(under, noted)| (under == *identity).then_some(noted)),
+            ),
         }
     }
 }

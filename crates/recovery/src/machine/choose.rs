@@ -12,6 +12,7 @@ use kedge_protocol::{Call, DiskReport, Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::disks::{LogSummaries, LogSummary};
 use kedge_rules::histories::SignedEnd;
+use kedge_rules::marks::Marks;
 use kedge_rules::planned_stop::is_fence_firm;
 use kedge_rules::{choice, disks, fence, succession};
 use kedge_store::ReplicaId;
@@ -150,10 +151,20 @@ pub fn with_tokens_out(reports: &Reports, logs: &LogSummaries, best: &LogSummary
     weak.copied().collect()
 }
 
+/// Whether nothing beyond `best` can have been committed by the disks that were rolled back, together
+/// with those that do not count. It is the roll call's rule.
+pub fn keeps_pledges(reports: &Reports, logs: &LogSummaries, best: &LogSummary) -> bool {
+    let broken = (reports.iter())
+        .filter_map(|(id, report)| Some((*id, None, report.details()?.broken_pledge?)));
+    Marks::of(broken).admit(best, |id| logs.get(id).is_some_and(|log| log.counts))
+}
+
 /// The report with the best log, once more answers could not improve the grounds for going ahead.
 pub fn enough_disks(reports: &Reports) -> Option<&DiskReport> {
-    let (holder, grounds) = choice::lossless(&log_summaries(reports), false)?;
-    matches!(grounds, Completeness::Quorum { .. }).then(|| &reports[&holder])
+    let logs = log_summaries(reports);
+    let (holder, grounds) = choice::lossless(&logs, false)?;
+    let is_quorum = matches!(grounds, Completeness::Quorum { .. });
+    (is_quorum && keeps_pledges(reports, &logs, &logs[&holder])).then(|| &reports[&holder])
 }
 
 impl Machine {
@@ -186,7 +197,8 @@ impl Machine {
         }
         let counted = choice::lossless(&logs, plan.attestation.disks_intact)
             .map(|(holder, how)| Choice::on_disk(reports, (holder, &logs[&holder]), how))
-            .filter(|best| with_tokens_out(reports, &logs, &best.log).is_empty());
+            .filter(|best| with_tokens_out(reports, &logs, &best.log).is_empty())
+            .filter(|best| keeps_pledges(reports, &logs, &best.log));
         let whole = match counted {
             Some(best) => self.is_whole(&best, &fate, is_fenced)?.then_some(best),
             None => None,

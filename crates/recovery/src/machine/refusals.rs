@@ -15,7 +15,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Checkpoint, Code, Completeness, Seqno};
 
 use super::Machine;
-use super::choose::{Choice, Reports, log_summaries, with_tokens_out};
+use super::choose::{Choice, Reports, keeps_pledges, log_summaries, with_tokens_out};
 use crate::outcome::{LossToAccept, names};
 use crate::round::Obstacle;
 use crate::seats::{FEWEST, are_enough};
@@ -422,13 +422,25 @@ impl Machine {
             let attested = choice::lossless(&logs, true).map(|(best, _)| &logs[&best]);
             let has_tokens_out =
                 |best: &LogSummary| !with_tokens_out(reports, &logs, best).is_empty();
+            let is_outrun = |best: &LogSummary| {
+                let is_beyond = |point: &Checkpoint| point.seqno > best.seqno;
+                self.witnessed(is_fenced).iter().any(is_beyond)
+            };
             // To attest would not help, or has not.
             let is_contradicted = |best: &LogSummary| {
-                let is_beyond = |point: &Checkpoint| point.seqno > best.seqno;
-                (plan.attestation.disks_intact && !has_tokens_out(best))
-                    || self.witnessed(is_fenced).iter().any(is_beyond)
+                (plan.attestation.disks_intact && !has_tokens_out(best)) || is_outrun(best)
             };
             way_on = match attested {
+                Some(best) if !is_outrun(best) && !keeps_pledges(reports, &logs, best) => {
+                    lines[0] = "disks were rolled back: their replicas acknowledged entries that \
+                         none of them has now, and those may have held payments."
+                        .into();
+                    lines.retain(|line| !line.is_empty());
+                    format!(
+                        "Bring back another replica or later disks, or reopen from the furthest \
+                         history with {accept}"
+                    )
+                }
                 Some(best) if choice::lossless(&logs, false).is_some() || is_contradicted(best) => {
                     lines = vec![
                         "another source, or the floor, shows payments that the disks lack: \
