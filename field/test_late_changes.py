@@ -206,6 +206,23 @@ def test_a_command_that_finds_nothing_to_do_still_turns_a_late_attempt_back(site
         expect(status == 409, f"{first} to be turned back after {then}", reply)
 
 
+def test_a_late_rotation_does_not_list_a_key_that_the_replaced_one_has_revoked(site):
+    service = site.service()
+    old, new = map(service.new_key, ("old", "new"))
+    service.operate("key", "add", "--operator", old)
+    words = ["key", "rotate", service.office / "old.pem", new]
+    late = request_of(service, words, site.dir / "plan.json", None)
+    status, reply = attempt(service, late, "new")
+    require(status == 409, reply)
+    for kind in "add_operator", "revoke_key":
+        body, header = {"changes": [{kind: {"key": new}}]}, {"Kedge-Precondition": "new"}
+        while (answer := service.ask("/v1/directory", body, "old", LONG, header))[0] == 409:
+            header["Kedge-Precondition"] = answer[1]["error"]["precondition"]
+        require(answer[0] == 200, answer)
+    answer = attempt(service, late, reply["error"]["precondition"])
+    expect(answer[0] == 409, "the rotation to be turned back", answer)
+
+
 HELD_BACK = known_issue("an operator's refused requests hold back an approved rotation")
 
 

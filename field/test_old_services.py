@@ -300,6 +300,7 @@ def test_a_key_that_is_revoked_after_every_disk_went_back_stays_out(site, lost, 
 
     expect(200 not in (first := served()), "the key to stay out", first)
     assert within(LONG, lambda: served() == [403] * 3)
+    assert lost == "a revocation" or "a change of the operators" not in str(service.alarms())
     require((done := service.recover()).ok and service.opens(LONG), done)
     listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
     expect(new in listed and old not in listed, "the rotation to hold", listed)

@@ -19,3 +19,5 @@ pledge was lowered. It is now lowered first. That window was found by reading, a
 **What is left.** The pledge goes back with an image of the whole machine, and release 0.3.0 writes none.
 
 **Tests.** `test_a_recovery_sees_that_every_disk_went_back_by_a_moment` and the one after it, in `field/test_old_services.py`.
+`a_receipt_shows_that_every_disk_was_rolled_back` and `no_node_follows_a_recovery_that_lacks_what_it_saw_committed` needed the false
+verdict for their set-up. They now take the notes beside the keys away too.

@@ -145,7 +145,13 @@ fn no_node_follows_a_recovery_that_lacks_what_it_saw_committed() {
     let [late, mirror] = [late, mirror].map(|node| cluster.node(&node.name));
     mirror.signal(Signal::STOP);
     cluster.replicas().iter().for_each(Node::kill);
-    (images.iter().zip(rolled_back())).for_each(|(image, node)| image.restore(&node.data));
+    for (image, node) in images.iter().zip(rolled_back()) {
+        image.restore(&node.data);
+        // Whole machines go back, or their pledges would show the loss.
+        for note in ["marks", "pledge"] {
+            fs::remove_file(node.data.with_file_name(note)).unwrap();
+        }
+    }
     cluster.start(&rolled_back());
     assert_eq!(recover(&cluster, "")["followed"], true);
 

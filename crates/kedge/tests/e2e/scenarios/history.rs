@@ -1,5 +1,6 @@
 //! Choosing among logs that differ, and among recoveries that compete.
 
+use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -79,6 +80,10 @@ fn a_receipt_shows_that_every_disk_was_rolled_back() {
     cluster.crash();
     for (node, backup) in cluster.replicas().iter().zip(&backups) {
         backup.restore(&node.data);
+        // Whole machines go back, or their pledges would show the loss.
+        for note in ["marks", "pledge"] {
+            fs::remove_file(node.data.with_file_name(note)).unwrap();
+        }
     }
 
     let refusal = cluster
