@@ -61,10 +61,12 @@ def test_a_mirror_lists_what_a_rollback_took_although_the_link_ends_beyond_it(si
     service = mirrored(site)
     service.pay(300)
     roll_back_and_pay_more(site, service)
-    # The mirror then starts from a snapshot, and is fed nothing that its own log contradicts.
     for name in THREE:
         require(within(LONG, lambda name=name: service.status(name).get("snapshot_seqno")), name)
     require((recovery := service.recover_as_advised()).ok, recovery)
+    # From any snapshot before the recovery's own, the mirror finds a fork and asks for --after.
+    has_come = within(LONG, lambda: min(map(service.snapshot_seqno, THREE)) > service.seqno)
+    require(has_come, "no snapshot of the recovery")
     give_the_certificate(service, "mirror1")
     data = service.data("mirror1")
     expect(within(LONG, lambda: lost(data)[1] == 500), "the 500 payments", lost(data))

@@ -16,3 +16,7 @@ A running mirror learns of a rollback at its next read or check, which comes abo
 
 **Tests.** `test_a_restarted_mirror_does_not_pass_a_log_that_it_has_not_compared`, `test_a_list_that_an_open_question_cut_short_says_so`,
 `test_a_recovery_does_not_settle_what_nobody_could_compare` and `test_a_mirror_that_ran_throughout_does_not_pass_what_a_rollback_took`. Each fails without its fix.
+
+**A race in a test's set-up.** `test_a_mirror_lists_what_a_rollback_took_although_the_link_ends_beyond_it` failed once on a busy machine. A mirror that starts before the
+recovery's own snapshot is published takes the one before. It then finds a fork and sets its log aside, and the command exits 1 and asks for `--after`. Started early on
+purpose, it did so in 14 runs of 15. The test now waits for that snapshot.
