@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from operators import CLEAN, add_clean_machines, await_archive, kept, settle
+from outages import WATCH
 from rig import LONG, empty, expect, kedge, known_issue, require, sealed_ends, within
 
 
@@ -86,7 +87,11 @@ def test_rot_before_the_newest_snapshot_fails_no_recovery(site):
     recovered_from_a_sealed_end(site, "rot")
 
 
-def test_a_state_that_does_not_fit_fails_no_recovery(isolated_site):
+RESTART = known_issue("replicas that restart before the next snapshot fill their small disks")
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=RESTART)])
+def test_a_state_that_does_not_fit_fails_no_recovery(isolated_site, restarts):
     archive = isolated_site.dir / "archive"
     service = isolated_site.service(archive=archive, disk_budget="1MB")
     service.pay(2300)
@@ -107,3 +112,7 @@ def test_a_state_that_does_not_fit_fails_no_recovery(isolated_site):
     recovery = service.recover_as_advised()
     expect(recovery.ok, "a recovery", recovery)
     service.pay(1)
+    if restarts:
+        service.kill(*CLEAN)
+        service.start(*CLEAN)
+        expect(service.try_to_pay(1, seconds=WATCH), "a payment", service.log(CLEAN[0])[-300:])

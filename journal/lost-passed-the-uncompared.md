@@ -20,3 +20,16 @@ A running mirror learns of a rollback at its next read or check, which comes abo
 **A race in a test's set-up.** `test_a_mirror_lists_what_a_rollback_took_although_the_link_ends_beyond_it` failed once on a busy machine. A mirror that starts before the
 recovery's own snapshot is published takes the one before. It then finds a fork and sets its log aside, and the command exits 1 and asks for `--after`. Started early on
 purpose, it did so in 14 runs of 15. The test now waits for that snapshot.
+
+## What an attack on this found
+
+**Found by** a model, testing these fixes.
+
+**A regression.** A mirror that restarted on a nearly full disk never trimmed its log. It had to rewrite its note before the log counted as reconciled, a full disk took no note, and
+only a reconciled log is trimmed. Now a refused note is tried again each second, and holds trimming up only if a replica has left a question open, as before.
+`test_a_mirror_that_restarts_on_a_nearly_full_disk_trims_its_log` shows it.
+
+**Two that are open,** with no fix tried. `field/test_mirror_notes.py` has both as expected failures.
+
+- A parent's feed counts as a comparison, though no replica has confirmed it. The note should be cleared only after a barrier.
+- Nothing clears `set-aside/uncompared`, so a mirror that gave up while the archive was away is never passed. That came with this fix, which stays, since a false pass gets a disk wiped.

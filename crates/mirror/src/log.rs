@@ -76,6 +76,8 @@ struct Writing {
     was_ahead: bool,
     /// Whether it [was contradicted](Comparison::is_contradicted) then.
     was_contradicted: bool,
+    /// Whether the disk then refused the note of what is still to compare.
+    was_unnoted: bool,
     /// The cut of the base on the disk.
     base: Option<Seqno>,
     /// As of the last sync.
@@ -431,10 +433,10 @@ impl Log {
         writing.was_ahead || writing.was_contradicted || !writing.uncompared.is_empty()
     }
 
-    /// Whether the feed has since reached what it had not when the log was reconciled.
-    pub fn has_been_fed_since(&self) -> bool {
+    /// Whether the note of what is still to compare was refused, or the feed has since reached that.
+    pub fn has_a_stale_note(&self) -> bool {
         let writing = self.writing.lock();
-        writing.was_ahead && !writing.is_ahead()
+        writing.was_unnoted || (writing.was_ahead && !writing.is_ahead())
     }
 
     pub fn doubts(&self) -> u64 {
@@ -483,7 +485,11 @@ impl Log {
                 true => self.names_under(&identity)?,
                 false => uncompared.clone(),
             };
-            lost::await_answers(&*self.disk, identity, &awaiting)?;
+            // A full disk takes no note until the log is trimmed, and that waits for this.
+            let is_unnoted = match lost::await_answers(&*self.disk, identity, &awaiting) {
+                Err(error) if !uncompared.is_empty() => return Err(error.into()),
+                noted => noted.is_err(),
+            };
             self.close_gaps(links)?;
             let alarms = lost::note_beyond_given(&*self.disk, links, answers)?;
             alarms.iter().for_each(|alarm| tracing::error!("{alarm}"));
@@ -499,6 +505,7 @@ impl Log {
             let writing = &mut *self.writing.lock();
             (writing.settled, writing.uncompared) = (Some(comparison.doubts), uncompared);
             (writing.was_ahead, writing.was_contradicted) = (is_ahead, comparison.is_contradicted);
+            writing.was_unnoted = is_unnoted;
             Ok(())
         };
         self.report(reconcile());

@@ -99,7 +99,7 @@ impl Mirror {
             let replicas = own.replicas().unwrap_or_default();
             is_due = is_due
                 || !home.log.is_reconciled()
-                || home.log.has_been_fed_since()
+                || home.log.has_a_stale_note()
                 || comparison.is_any_answered(&search, &replicas).await;
             if !is_due {
                 offload(move || home.log.review(&own.directory)).await;
