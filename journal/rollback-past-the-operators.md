@@ -18,6 +18,9 @@ A second version let a note count only once it was marked. The recovery still sa
 recovery now [weighs the pledges](last-second-of-a-rollback.md), so a note counts at once. That version also went by the note with the highest seqno alone, which a spare had from a
 lost history, and let a spent approval count again.
 
+The third version stopped marking such a change at once. Its attacker then reopened the service: one of three replicas was down, one went back as a whole image, and one lost its data, 0.2 s after
+the note. So the mark is made at once again. That script then held four times in four. It depends on timing, so it is no test of the project's.
+
 We weighed reopening, and refusing only the revoked key. The ledger would still list it, mirrors would serve it, and its approvals would count.
 
 **What is left.** Images of every replica's whole machine take the notes back too; that test is expected to fail. A change is noted as it is applied, and its answer does not wait for that; if

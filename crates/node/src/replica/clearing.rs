@@ -122,11 +122,17 @@ impl Clearing<'_> {
     }
 
     /// Keeps a recent commit point beside the key. It only ever holds a roll call or a recovery back,
-    /// so payments never wait for it.
+    /// so payments never wait for it. A change of the operators is marked at once.
     async fn mark_progress(&self) {
         let identity = self.identity;
+        let operators = || self.replica.host.operators.noted();
+        let mut noted = operators();
         loop {
-            sleep(MARK_INTERVAL).await;
+            let since = Instant::now();
+            while since.elapsed() < MARK_INTERVAL && operators() == noted {
+                sleep(POLL_INTERVAL).await;
+            }
+            noted = operators();
             let (host, applied) = (
                 self.replica.host.clone(),
                 self.engine.core.applied.borrow().entry,
