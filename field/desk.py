@@ -4,6 +4,7 @@ import json
 import math
 import re
 import shutil
+import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -120,10 +121,12 @@ class Run:
 
 class Trap:
     """A proxy for one run. From its request number `at` on, no reply comes back, and unless the
-    request `arrives` it is held until `release`. A run announces a request before it sends it."""
+    request `arrives` it is held until `release`. A run announces a request before it sends it.
 
-    def __init__(self, port, at, arrives):
-        self.port, self.at, self.arrives = port, at, arrives
+    A run that knows the nodes' own addresses soon goes round the trap, unless that `pauses` it."""
+
+    def __init__(self, port, at, arrives, pauses=False):
+        self.port, self.at, self.arrives, self.pauses = port, at, arrives, pauses
         self.run, self.is_sprung, self.held, self.ends = None, False, [], []
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"https://127.0.0.1:{self.listener.getsockname()[1]}"
@@ -141,6 +144,7 @@ class Trap:
     def open(self):
         """Drops what is held, with its connection, and harms nothing more."""
         self.at, self.held = math.inf, []
+        self.run.process.send_signal(signal.SIGCONT)
         for end in list(self.ends):
             with suppress(OSError):
                 end.shutdown(socket.SHUT_RDWR)
@@ -169,6 +173,8 @@ class Trap:
                     sink.sendall(chunk)
                 elif is_request:
                     self.held.append((sink, chunk))
+                    if self.pauses and not self.is_sprung:
+                        self.run.process.send_signal(signal.SIGSTOP)
                 self.is_sprung |= is_due and is_request
 
 
@@ -193,9 +199,9 @@ class Desk:
     def pay(self, *words):
         return self.start("pay", *words).outcome()
 
-    def trapped(self, *words, at=1, arrives=False):
+    def trapped(self, *words, at=1, arrives=False, pauses=False):
         """Returns once that request is in the trap, or the run has ended without sending it."""
-        trap = Trap(self.service.ports[self.service.leader()], at, arrives)
+        trap = Trap(self.service.ports[self.service.leader()], at, arrives, pauses)
         self.site.callback(trap.close)
         trap.watch(self.start("pay", *words, url=trap.url))
         require(within(LONG, lambda: trap.is_sprung or trap.run.has_ended()), "the run hangs")
@@ -203,7 +209,7 @@ class Desk:
 
     def cut_short(self, *words, at=1, paid=None):
         """Kills a run at that request, which arrives if B is to have `paid`. Gives the advice."""
-        trap = self.trapped(*words, at=at, arrives=paid is not None)
+        trap = self.trapped(*words, at=at, arrives=paid is not None, pauses=True)
         require(trap.is_sprung, f"the run sent too little: {trap.run.err.read_text()}")
         require(paid is None or within(LONG, lambda: self.service.balance() == paid), "not paid")
         return advice(trap.run.kill().text)

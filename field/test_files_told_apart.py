@@ -252,7 +252,7 @@ def test_a_run_is_known_whatever_year_the_ledger_is_in(site):
 
 
 def test_again_goes_on_past_another_file_that_shares_a_row(site, service, desk):
-    trap = desk.trapped(*file(site, "long", [*STANDING, "fee"]), "--again", at=2)
+    trap = desk.trapped(*file(site, "long", [*STANDING, "fee"]), "--again", at=2, pauses=True)
     require(desk.pay(*file(site, "fee", ["fee"]), "--again").ok, "the other file")
     trap.open()
     done = trap.run.outcome()
@@ -262,7 +262,7 @@ def test_again_goes_on_past_another_file_that_shares_a_row(site, service, desk):
 
 def test_a_rerun_of_again_that_is_overtaken_by_its_own_rest(site, service, desk):
     words = (*file(site, "long", [*STANDING, "last"]), "--again")
-    trap = desk.trapped(*words, *desk.cut_short(*words, at=2))
+    trap = desk.trapped(*words, *desk.cut_short(*words, at=2), pauses=True)
     require(Desk(site, service, "other").pay(*file(site, "rest", ["last"])).ok, "its rest")
     trap.open()
     done = trap.run.outcome()

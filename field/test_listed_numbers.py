@@ -25,7 +25,7 @@ def test_another_payment_with_that_number_can_be_made_once(service, desk):
     words = (*ONE, "--channel", "desk")
     require(desk.pay(*words).ok, "an equal payment, as a lane's first")
     with release("0.3.0"):
-        trap = desk.trapped(*words)
+        trap = desk.trapped(*words, pauses=True)
     done = desk.pay(*words, *advice(trap.run.err.read_text()))
     expect(code(done) == "already_sent", "a refusal", done)
     expect(desk.pay(*words, "--sequence", 2).ok, "the advice to work", done)

@@ -116,9 +116,10 @@ def test_a_run_of_again_whose_reply_is_lost(service, desk, file):
 
 def test_a_corrected_file_overtakes_the_first_ones_request(site, service, desk, file):
     trap = desk.trapped(*file(["a", "b"]), "--channel", "one")
+    printed = advice(trap.run.kill().text)
     require(Desk(site, service, "other").pay(*file(["a", "c"], "new.csv")).ok, "the correction")
     trap.release()
-    desk.pay(*file(["a", "b"]), "--channel", "one", *advice(trap.run.kill().text))
+    desk.pay(*file(["a", "b"]), "--channel", "one", *printed)
     expect_paid(service, 2)
 
 
@@ -156,7 +157,7 @@ def test_equal_payments_at_once_under_two_keys_of_one_bank(site, service, desk):
 
 
 def test_an_equal_payment_while_the_key_file_is_replaced(service, desk):
-    trap = desk.trapped(*ONE)
+    trap = desk.trapped(*ONE, pauses=True)
     shutil.copy(desk.dir / "bank.key", desk.dir / "new.key").rename(desk.dir / "bank.key")
     require(desk.pay(*ONE).ok, "the second payment")
     trap.open()

@@ -30,3 +30,9 @@ None of these was seen to fail here.
 Five are back: that a recovery names what a gap hides; a removed replica that is one of four; a crafted run of 500,000
 blanks; a new file beside an archive that never answers; and a copied operator's file with all three replicas running. The
 last one raced, since a reopening outdates a plan, so it now waits for the reopening.
+
+## A run that went round its trap
+
+`test_a_rerun_of_again_that_is_overtaken_by_its_own_rest` failed once in a whole run under load, and 9 times in 23 with sixteen at once on four cores. The request that the proxy held
+settled half a second later all the same, so the client had sent it to a node directly. The product's answers were right. The trap now pauses such a run, and the test passed 72 times in 72 there.
+A test of a corrected file raced in the same way, and now kills its run as soon as the request is held.
