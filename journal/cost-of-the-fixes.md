@@ -107,3 +107,20 @@ The same method, on 519633d, without sites or mirrors. The last column is that b
 | the same, until all are open | 0.70, 0.72, 0.96 | **1.78, 2.08, 2.12** | 1.94, 2.00, 2.08 |
 
 The peak is 26 to 40% below that of 0.3.0, mostly through this change, and a replica takes about a third less memory. The last row does not depend on it.
+
+## Release 0.4.0
+
+The same method, on 26a23e8. The first four rows are with sites, spares, mirrors and an archive.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| p50 at 30,000 a second, ms | 7.3, 7.0, 6.6 | 8.1, 8.6, 7.3 |
+| p99, ms | 20.0, 16.6, 16.3 | 17.3, 22.5, 18.4 |
+| recovery under load, s | 1.59, 1.41, 1.31 | **1.70, 1.56, 1.86** |
+| an old page: p50, ms | 3.2, 3.7, 3.2 | 6.4, 5.7, 5.4 |
+| peak, million a second | 1.07, 1.18, 1.34 | **0.75, 0.77, 0.84** |
+| the largest replica at that peak, MiB | 610, 558, 563 | 354, 376, 396 |
+| cold reopen of 1 GB, worst of three: seconds to the first payment | 0.50, 0.84, 0.44 | 0.79, 0.89, 0.57 |
+| the same, until all are open | 0.70, 0.85, 0.66 | **2.33, 1.82, 2.08** |
+
+The recovery under load is now slower in every pair, by 0.1 to 0.6 s. Which fix costs that was not looked into.
