@@ -85,7 +85,16 @@ impl World {
         let replicas = self.until_whole();
         let mut balances = BTreeMap::new();
         for place in replicas.iter().copied() {
-            let ledger = self.read_ledger(place);
+            // A cut's evidence can be committed, and seen by a bank, after the last page was made.
+            let ledger = loop {
+                let known = self.banks.record.known_committed();
+                let ledger = self.read_ledger(place);
+                assert!(ledger.len() as u64 >= known.0, "P1: it ends before {known}");
+                if known == self.banks.record.known_committed() {
+                    break ledger;
+                }
+                tracing::info!("the ledger grew past {known} while r{place} was read");
+            };
             balances = self.banks.record.check(&ledger);
         }
         self.check_receipts(&replicas);
