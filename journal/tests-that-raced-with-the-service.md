@@ -45,4 +45,4 @@ was judged. Nothing was lost. The audit now requires all that was known before i
 ## A payment behind a flood
 
 `callers_who_never_take_their_replies_hold_bounded_memory` failed once in a whole run, when its payment got no answer in 20 s. The node ran on, under its cap, and the test passed four times in four afterwards.
-Why it took so long was not found; the node was probably still reading the flood. The test is of memory, so it now repeats a call that timed out. It no longer bounds that wait to 20 s.
+Another test suite and a build shared the machine. The cause was not found. Repeating the call was tried, and undone, since a second reader saw that it could hide a flood which starves a bank.

@@ -86,14 +86,17 @@ impl World {
         let mut balances = BTreeMap::new();
         for place in replicas.iter().copied() {
             // A cut's evidence can be committed, and seen by a bank, after the last page was made.
+            let mut earlier = Vec::new();
             let ledger = loop {
                 let known = self.banks.record.known_committed();
                 let ledger = self.read_ledger(place);
                 assert!(ledger.len() as u64 >= known.0, "P1: it ends before {known}");
+                assert!(ledger.starts_with(&earlier), "P1: two reads differ");
                 if known == self.banks.record.known_committed() {
                     break ledger;
                 }
                 tracing::info!("the ledger grew past {known} while r{place} was read");
+                earlier = ledger;
             };
             balances = self.banks.record.check(&ledger);
         }

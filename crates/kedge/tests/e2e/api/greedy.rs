@@ -114,12 +114,8 @@ fn callers_who_never_take_their_replies_hold_bounded_memory() {
     }
     let bank = service.cluster.bank("bank01");
     let body = request("gw", 1, &[payment("a1", "b", 1)]);
-    // On a busy machine the node may still be reading those million requests when a call's time is up.
-    ok(eventually("a definite answer", || {
-        match bank.post(&leader.url, "/v1/payments", &body) {
-            Err(error) if error.is_timeout() => None,
-            reply => Some(reply.unwrap()).filter(|reply| !matches!(reply.status, 503 | 504)),
-        }
+    ok(super::definite(|| {
+        bank.post(&leader.url, "/v1/payments", &body)
     }));
     assert!(leader.is_running());
 }
