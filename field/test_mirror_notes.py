@@ -27,13 +27,35 @@ def failing(service, archive):
     service.signal(signal.SIGCONT, ONE)
 
 
-def test_a_mirror_that_restarts_on_a_nearly_full_disk_trims_its_log(isolated_site):
-    service, archive = with_an_archive(isolated_site, snapshot_every=10000)
+def with_a_small_mirror(isolated_site, **settings):
+    service, archive = with_an_archive(isolated_site, **settings)
     data = service.data("mirror1")
     service.stop("mirror1")
     isolated_site.network.mount(data, "-t", "tmpfs", "-o", "size=16m", "disk")
     service.start("mirror1")
     await_mirror(service)
+    return service, archive, data
+
+
+def restarted_full_after_a_rollback(site):
+    service, archive, data = with_a_small_mirror(site)
+    roll_back = pay_what_is_rolled_back(site, service, archive, 510)
+    require(within(LONG, lambda: lost(data)[0].ok), "the log was not compared")
+    service.stop("mirror1")
+    (data / "other").write_bytes(bytes(shutil.disk_usage(data).free))
+    roll_back()
+    service.start("mirror1")
+    return service, data
+
+
+@known_issue("a full disk takes no note, and a missing one counts as compared")
+def test_a_full_mirror_does_not_pass_what_a_rollback_took(isolated_site):
+    _, data = restarted_full_after_a_rollback(isolated_site)
+    expect(within(WATCH, lambda: not lost(data)[0].ok), "no pass", lost(data)[0])
+
+
+def test_a_mirror_that_restarts_on_a_nearly_full_disk_trims_its_log(isolated_site):
+    service, archive, data = with_a_small_mirror(isolated_site, snapshot_every=10000)
     with failing(service, archive):
         service.pay(10200, os.urandom(100).hex())
         await_mirror(service)

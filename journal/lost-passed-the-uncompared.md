@@ -33,3 +33,6 @@ only a reconciled log is trimmed. Now a refused note is tried again each second,
 
 - A parent's feed counts as a comparison, though no replica has confirmed it. The note should be cleared only after a barrier.
 - Nothing clears `set-aside/uncompared`, so a mirror that gave up while the archive was away is never passed. That came with this fix, which stays, since a false pass gets a disk wiped.
+
+A model that attacked that mend found that it swallowed the refusal, so a full mirror raised no alarm. It is reported again; only that model's script shows this. The same script found that
+a wholly full mirror is passed, since a missing note counts as compared. That is open, with no fix tried, and has an expected failure in the same file.

@@ -486,9 +486,9 @@ impl Log {
                 false => uncompared.clone(),
             };
             // A full disk takes no note until the log is trimmed, and that waits for this.
-            let is_unnoted = match lost::await_answers(&*self.disk, identity, &awaiting) {
+            let noted = match lost::await_answers(&*self.disk, identity, &awaiting) {
                 Err(error) if !uncompared.is_empty() => return Err(error.into()),
-                noted => noted.is_err(),
+                noted => noted,
             };
             self.close_gaps(links)?;
             let alarms = lost::note_beyond_given(&*self.disk, links, answers)?;
@@ -505,8 +505,8 @@ impl Log {
             let writing = &mut *self.writing.lock();
             (writing.settled, writing.uncompared) = (Some(comparison.doubts), uncompared);
             (writing.was_ahead, writing.was_contradicted) = (is_ahead, comparison.is_contradicted);
-            writing.was_unnoted = is_unnoted;
-            Ok(())
+            writing.was_unnoted = noted.is_err();
+            Ok(noted?)
         };
         self.report(reconcile());
         self.lost.review(&*self.disk, links, Some(directory));
