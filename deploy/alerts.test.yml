@@ -102,6 +102,8 @@ tests:
         values: 1+0x60
       - series: kedge_archive_failing{job="kedge", role="replica", instance="r1"}
         values: 1+0x60
+      - series: kedge_below_strength{job="kedge", role="replica", instance="r1"}
+        values: 0+0x60
       - series: kedge_alarms{job="kedge", role="replica", instance="r1"}
         values: 1+0x60
       - series: kedge_unarchived{job="kedge", role="replica", instance="r1"}
@@ -160,3 +162,55 @@ tests:
             value: 1
           - labels: '{alertname="KedgeSpareIsNotWarm"}'
             value: 1
+
+  - name: one keeper down raises nothing, but trouble with two does
+    interval: 1m
+    input_series:
+      - series: kedge_can_commit{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_keepers_needed{job="kedge", role="replica", instance="r1"}
+        values: 3+0x60
+      - series: kedge_keepers_working{job="kedge", role="replica", instance="r1"}
+        values: 4+0x15 3+0x44
+      - series: kedge_keepers_ahead{job="kedge", role="replica", instance="r1"}
+        values: 0+0x15 1+0x44
+      - series: kedge_recovery_due{job="kedge", role="replica", instance="r1"}
+        values: 0+0x15 1+0x44
+      - series: kedge_keeper_fenced{job="kedge", role="keeper", instance="k1"}
+        values: 0+0x15 1+0x44
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 55m
+        exp_samples:
+          - labels: '{alertname="KedgeNoKeeperToSpare"}'
+            value: 1
+          - labels: '{alertname="KedgeKeeperIsFenced"}'
+            value: 1
+          - labels: '{alertname="KedgeKeeperIsAhead"}'
+            value: 1
+          - labels: '{alertname="KedgeRecoveryIsDue"}'
+            value: 1
+
+  - name: a recovery that nobody attended pages once, until the service is whole
+    interval: 1m
+    input_series:
+      - series: kedge_can_commit{job="kedge", role="replica", instance="s1"}
+        values: 1+0x60
+      - series: kedge_archive_failing{job="kedge", role="replica", instance="s1"}
+        values: 0+0x60
+      - series: kedge_below_strength{job="kedge", role="replica", instance="s1"}
+        values: 1+0x29 0+0x30
+      - series: kedge_alarms{job="kedge", role="replica", instance="s1"}
+        values: 1+0x29 0+0x30
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - labels: '{alertname="KedgeBelowFullStrength"}'
+            value: 1
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 32m
+        exp_samples: []

@@ -10,7 +10,16 @@ groups:
           severity: page
         annotations:
           summary: No replica can commit a payment.
-          action: Run `kedge status`. After a recovery, give Prometheus the new service.pem.
+          action: Run `kedge status`. If payments flow, check that `kedge follow` has given Prometheus the newest service.pem.
+
+      - alert: KedgeBelowFullStrength
+        expr: max(kedge_below_strength{job="kedge"}) == 1
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: The service has recovered by itself. It lacks replicas or spares, and may not survive another disaster.
+          action: Run `kedge status`. Start or replace the lost machines, and run `kedge apply`.
 
       - alert: KedgeTooFewDisksToRecover
         # A restart or recovery without an operator's word needs one more than a majority, or all.
@@ -23,6 +32,43 @@ groups:
         annotations:
           summary: Only {{ $value }} replicas are open, so the service could not restart by itself.
           action: Restart or replace the missing replicas.
+
+      - alert: KedgeNoKeeperToSpare
+        # Only the leader gives these.
+        expr: kedge_keepers_working{job="kedge"} <= kedge_keepers_needed{job="kedge"}
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: Only {{ $value }} keepers work, so payments stop if one more fails or restarts.
+          action: Run `kedge status`, and call whoever administers the others. Restart none that works.
+
+      - alert: KedgeKeeperIsFenced
+        expr: kedge_keeper_fenced{job="kedge"} == 1
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: "A recovery has fenced the keeper {{ $labels.instance }}, and has not finished. The fence spreads as keepers restart."
+          action: Find out who began that recovery. Finish it, or run one.
+
+      - alert: KedgeKeeperIsAhead
+        expr: kedge_keepers_ahead{job="kedge"} > 0
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: "{{ $value }} keepers hold transactions that the replicas lack, as after a rollback or a clone."
+          action: Run `kedge status`, then `kedge recover --dry-run`.
+
+      - alert: KedgeRecoveryIsDue
+        expr: max(kedge_recovery_due{job="kedge", role="replica"}) == 1
+        for: 30m
+        labels:
+          severity: ticket
+        annotations:
+          summary: Keys that the certificate still trusts could lead banks away.
+          action: Run `kedge status` for the reason, and recover at a quiet time.
 
       - alert: KedgeNodeNotOpen
         expr: up{job="kedge"} == 0 or kedge_open{job="kedge"} == 0
@@ -103,8 +149,8 @@ groups:
           action: Unless a new archive is being filled or verified, look for a slow link to it.
 
       - alert: KedgeReplicaFoundAFault
-        # A failing archive is an alarm too, and has its own alert.
-        expr: kedge_alarms{job="kedge"} > 0 unless kedge_alarms{job="kedge"} == kedge_archive_failing{job="kedge"}
+        # A failing archive and a want of strength are alarms too, and have their own alerts.
+        expr: kedge_alarms{job="kedge"} > 0 unless kedge_alarms{job="kedge"} == kedge_archive_failing{job="kedge"} + kedge_below_strength{job="kedge"}
         labels:
           severity: ticket
         annotations:

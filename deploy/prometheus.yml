@@ -1,4 +1,4 @@
-# Scrapes a Kedge service. The alert rules tell replicas from mirrors by the label `role`.
+# Scrapes a Kedge service. The alert rules tell the kinds of node apart by the label `role`.
 # List spares among the replicas: a recovery can promote one, so each says itself which it is.
 rule_files:
   - alerts.yml
@@ -7,7 +7,7 @@ scrape_configs:
   - job_name: kedge
     scheme: https
     tls_config:
-      # Replace this file after every disaster recovery.
+      # Every recovery makes a new one. Run `kedge follow` to keep it current: see docs/runbook.md.
       ca_file: service.pem
       cert_file: monitoring.pem
       key_file: monitoring.key
@@ -25,6 +25,14 @@ scrape_configs:
           - spare1.example.com:7400
           - spare2.example.com:7400
           - spare3.example.com:7400
+      - labels:
+          role: keeper
+        targets:
+          - keeper1.example.net:7400
+          - keeper2.example.net:7400
+          - keeper3.example.net:7400
+          - keeper4.example.net:7400
+          - keeper5.example.net:7400
       - labels:
           role: mirror
         targets:

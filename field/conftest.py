@@ -7,9 +7,11 @@ on standard output or standard error.
 import os
 
 import pytest
-from desk import Desk
-from network import private_network
-from rig import Site, program
+
+from rigs.bucket import bucket as bucket
+from rigs.desk import Desk
+from rigs.network import private_network
+from rigs.service import Site, program
 
 
 @pytest.fixture

@@ -29,6 +29,8 @@ def main() -> int:
 
 
 def _run(given: argparse.Namespace) -> int:
+    if given.sites and given.keepers:
+        sys.exit("keepers replace needed sites; give only one of --sites and --keepers")
     if given.sites:
         _require_following()
     no_sandbox = sandbox.enter()
@@ -156,6 +158,9 @@ def _parser() -> argparse.ArgumentParser:
         "--sites",
         action="store_true",
         help="four sites, warm spares and approvals; disasters leave too few replicas to sign",
+    )
+    whole.add_argument(
+        "--keepers", action="store_true", help="five keepers; disasters take every replica's disk"
     )
     whole.set_defaults(act=_run)
 

@@ -60,6 +60,34 @@ def acknowledgement(results: list[Json]) -> Json:
 
 
 @dataclass(slots=True)
+class IdCall:
+    """A worker is about to `pay`, `read` or `cancel` the payment with an id. Or another bank's is
+    to `confirm` it, `refuse` it or `read as payee`."""
+
+    verb: str
+    bank: str
+    id: str
+    payment: Json
+    start: float
+    group: list[str] = field(default_factory=list)
+    """All the ids of an atomic request."""
+
+
+@dataclass(slots=True)
+class IdAnswer:
+    """What it was told, if it lived to hear it."""
+
+    verb: str
+    bank: str
+    id: str
+    payment: Json
+    start: float
+    end: float
+    status: int
+    body: Json
+
+
+@dataclass(slots=True)
 class Opened:
     """An account whose opening was acknowledged."""
 
@@ -233,6 +261,8 @@ class Final:
 Event = (
     Request
     | Attempt
+    | IdCall
+    | IdAnswer
     | Opened
     | Read
     | Fault
@@ -284,7 +314,9 @@ class Record:
         events = []
         for path in sorted(directory.glob("*.events")):
             with path.open(encoding="utf-8") as lines:
-                events += [kinds[name](**values) for name, values in map(json.loads, lines)]
+                # A worker may be killed in the middle of its last line.
+                whole = (line for line in lines if line.endswith("\n"))
+                events += [kinds[name](**values) for name, values in map(json.loads, whole)]
         ledger = directory / LEDGER
         return Record(events, Ledger(ledger.open("rb") if ledger.exists() else io.BytesIO()))
 

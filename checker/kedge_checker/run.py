@@ -12,7 +12,16 @@ from kedge import KedgeError
 from kedge_checker.clients import load
 from kedge_checker.clients.collect import collect
 from kedge_checker.clients.gateway import introduce
-from kedge_checker.faults import episodes, impostors, losses, sites, sleeper, tampering, volumes
+from kedge_checker.faults import (
+    episodes,
+    impostors,
+    keepers,
+    losses,
+    sites,
+    sleeper,
+    unattended,
+    volumes,
+)
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, names
 from kedge_checker.faults.disasters import Disasters
 from kedge_checker.faults.drills import drill
@@ -41,6 +50,7 @@ class Plan:
     follow: bool
     disk_budget: str | None
     sites: bool
+    keepers: bool
 
 
 def run(plan: Plan, no_sandbox: str | None) -> None:
@@ -56,6 +66,7 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
             *(["--archive", home / ARCHIVE] if plan.archive else []),
             *(["--disk-budget", plan.disk_budget] if plan.disk_budget else []),
             *(sites.SHAPE if plan.sites else []),
+            *(keepers.SHAPE if plan.keepers else []),
         )
         cluster = Cluster(program, home, sites.VOTERS + sites.SPARES if plan.sites else "")
         cluster.hand_out_keys()
@@ -72,12 +83,11 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
             _strike_under_load(plan, stage)
             collected = collect(cluster.site, plan.directory, program)
             program.must("cluster", "down", "--dir", home)
-            # Any disk must pass. One that has only just joined has no snapshot to tamper with.
+            # Any disk must pass. One that has just joined has too few snapshots to tamper with.
             for node in rng.sample(cluster.replicas, len(cluster.replicas)):
-                drill(program, node.data, cluster.sources(), record)
-                if tampering.snapshots(node.data):
+                if drill(program, node.data, cluster.sources(), record):
                     break
-            if plan.archive and collected:
+            if plan.archive and collected and not plan.keepers:
                 (losses.strike if plan.sites else lose_every_disk)(stage, collected)
     except (Stalled, KedgeError) as stall:
         record.add(Stall(repr(stall)))
@@ -121,8 +131,12 @@ def _schedule(plan: Plan, stage: Stage) -> list[Blow]:
     if plan.sites:
         spared.append(episodes.kill_in_a_change)  # Its operator acts alone.
         recoveries = sites.SiteDisasters(stage).all()
+    if plan.keepers:
+        recoveries = keepers.KeeperDisasters(stage).all()
     faults: list[Blow] = [(f.__name__, partial(f, stage)) for f in episodes.ALL if f not in spared]
     disasters: list[Blow] = [(each.__name__, each) for each in recoveries]
+    if plan.keepers and plan.replicas > 5:  # A minority must be enough to seat.
+        disasters += [(each.__name__, partial(each, stage)) for each in unattended.DISASTERS]
     blows = []
     for deck, count in ((faults, plan.faults), (disasters, plan.recoveries)):
         dealt = _deal(stage.rng, [blow for blow in deck if blow[0] in plan.only] or deck)
@@ -131,6 +145,8 @@ def _schedule(plan: Plan, stage: Stage) -> list[Blow]:
         always = [episodes.cut_off_leader, sites.lose_a_site]
         always += [impostors.drill_on_the_spares, impostors.lapsed_plan]
         blows += [(each.__name__, partial(each, stage)) for each in always]
+    if plan.keepers:
+        blows += [(each.__name__, partial(each, stage)) for each in keepers.FAULTS * 2]
     stage.rng.shuffle(blows)
     return [*blows, (episodes.delete_a_segment.__name__, partial(episodes.delete_a_segment, stage))]
 
@@ -149,6 +165,7 @@ def _strike(stage: Stage, blow: Blow) -> None:
         stage.skip(name, str(why))
     try:
         cluster.site.wait_until_open()
+        keepers.wait_until_all_count(stage)
     except Stalled as stall:
         dead = names(node for node in cluster.nodes if node not in cluster.pids())
         raise Stalled(f"after {name}, with {dead or 'no node'} dead: {stall}") from None

@@ -13,6 +13,8 @@ from kedge_checker.record import (
     Fault,
     Final,
     Followed,
+    IdAnswer,
+    IdCall,
     LossAcknowledged,
     Opened,
     Read,
@@ -35,6 +37,7 @@ def account(name, bank, credit_limit):
 
 
 NOON = "2027-01-15T12:00:00.000Z"
+DEADLINE = "2027-01-15T12:00:00.001Z"
 AMOUNTS = {"first": 60, "second": 60, "refused": 1, "spent": 5}
 
 
@@ -95,7 +98,7 @@ class Honest:
         )
         self.refusal = Refusal("too_few_ledgers", {"error": {"code": "too_few_ledgers"}})
         self.receipt = Verified(3, True, True, {"transaction": dict(self.ledger[2])})
-        self.final = Final("r", [], dict(balances))
+        self.final = Final("r", [], {"A": -61, "B": 61})
         whole = digests.of_lines(as_lines(self.ledger))
         self.reread = Reread("waves", "r", 1, 4, 3, whole, {"transaction": dict(self.ledger[2])})
         self.admission = Trial("outcasts", "a revoked key", "403", "403")
@@ -118,6 +121,60 @@ class Honest:
             *(self.resend, self.second, self.conflict, self.balance, self.channel, self.page),
             *(self.foreign, self.recovery, self.refusal, self.drill, self.receipt, self.final),
         ]
+        self.use_ids()
+        self.make_deals()
+
+    def use_ids(self):
+        """Later, one id is missed, used, repeated and read. Another's cancel beats its payment."""
+        x, y = (payment("second") | {"id": name} for name in "xy")
+        place = {"seqno": 5, "time": NOON, "id": "x", "status": "rejected"}
+        place["reason"] = "insufficient_funds"
+        cancelled = {"seqno": 6, "time": NOON, "id": "y", "status": "cancelled"}
+        self.ledger += [
+            {"kind": "payment", "bank": "b1", "channel": "", "sequence": 0} | x | place,
+            {"kind": "cancellation", "bank": "b1"} | cancelled,
+        ]
+
+        def told(verb, sent, start, body, status=200):
+            call = verb, "b1", sent["id"], sent, start
+            self.events += [IdCall(*call), IdAnswer(*call, start + 1, status, dict(body))]
+            return self.events[-1]
+
+        self.missed = told("read", x, 20, {}, 404)
+        told("pay", x, 22, place)
+        self.repeat = told("pay", x, 24, place | {"repeated": True})
+        self.by_id = told("read", x, 24, self.ledger[4])
+        conflict = {"id": "x", "status": "refused", "reason": "id_conflict"}
+        self.altered = told("pay", x | {"amount": 1}, 24, conflict)
+        told("cancel", y, 26, cancelled)
+        self.beaten = told("pay", y, 26, cancelled | {"repeated": True})
+
+    def make_deals(self):
+        """Two holds of a group are confirmed, and one is returned. A third hold expires."""
+        start = 30
+
+        def leaf(verb, sent, status, bank="b1", group=(), **more):
+            kind = "payment" if status in ("settled", "rejected") else "hold"
+            place = {"seqno": len(self.ledger) + 1, "time": NOON, "kind": kind, "status": status}
+            self.ledger.append(place | {"bank": bank, "channel": "", "sequence": 0} | sent | more)
+            call = verb, bank, sent["id"], sent, start
+            answer = IdAnswer(*call, start + 1, 200, dict(self.ledger[-1]))
+            self.events += [IdCall(*call, list(group)), answer]
+            return answer
+
+        small = payment("refused")
+        p, q, r = (small | {"id": name, "hold": {"ms": 1}} for name in "pqr")
+        self.held = leaf("pay", p, "held", group="pq", expires=DEADLINE)
+        leaf("pay", q, "held", group="pq", expires=DEADLINE)
+        start = 32
+        self.confirmed = leaf("confirm", p, "settled", held_at=7)
+        leaf("confirm", q, "settled", held_at=8)
+        back = small | {"from": "B", "to": "A", "returns": {"bank": "b1", "id": "p"}}
+        leaf("pay", back | {"id": "back"}, "settled", "b2")
+        leaf("pay", back | {"id": "again"}, "rejected", "b2", reason="already_returned")
+        leaf("pay", r | {"amount": 39}, "held", expires=DEADLINE)
+        leaf("pay", small | {"id": "s"}, "rejected", reason="insufficient_funds")
+        leaf("read as payee", r | {"amount": 39}, "expired", held_at=13, time=DEADLINE)
 
     def verdicts(self):
         checks = judge(record_of(self.events, self.ledger)).checks
@@ -148,7 +205,7 @@ def page_beyond_a_loss(record, status, epoch=1, acknowledged=(11, 12), bank="b2"
 
 
 LIES = [
-    ("survival", lambda r: r.ledger.pop()),
+    ("survival", lambda r: r.ledger.pop(3)),
     ("survival", lambda r: r.ledger[3].update(amount=61)),
     ("survival", lambda r: r.ledger[3].update(channel="another")),
     ("survival", lambda r: r.ledger[3].update(reason="overflow")),
@@ -158,11 +215,40 @@ LIES = [
     ("once", lambda r: r.ledger.append(r.ledger[3] | {"seqno": 5})),
     ("once", lambda r: r.ledger.append(r.ledger[3] | {"seqno": 5, "reference": "ghost/0"})),
     ("resends", lambda r: r.resend.body.update(acknowledgement([r.ledger[3]]))),
+    ("ids", lambda r: r.ledger.append(r.ledger[4] | {"seqno": 7})),
+    ("ids", lambda r: r.ledger.append(r.ledger[4] | {"seqno": 7, "id": "y"})),
+    ("ids", lambda r: r.ledger[4].update(amount=61)),
+    ("id-answers", lambda r: r.ledger.pop(5)),
+    ("id-answers", lambda r: r.repeat.body.update(seqno=7)),
+    ("id-answers", lambda r: r.repeat.body.pop("repeated")),
+    ("id-answers", lambda r: r.by_id.body.update(status="settled")),
+    ("id-answers", lambda r: setattr(r.missed, "start", 24)),
+    ("id-answers", lambda r: setattr(r.altered, "body", r.repeat.body)),
+    ("id-answers", lambda r: r.beaten.body.update(status="settled")),
+    ("id-answers", lambda r: setattr(r.held, "start", 34)),
+    ("id-answers", lambda r: r.confirmed.body.update(status="expired")),
+    ("id-answers", lambda r: setattr(r.confirmed, "body", r.held.body)),
+    ("id-answers", lambda r: r.confirmed.body.update(status="refused", reason="unknown_hold")),
+    ("id-answers", lambda r: r.confirmed.body.update(status="refused", reason="group_failed")),
+    ("holds", lambda r: r.ledger.pop()),
+    ("holds", lambda r: r.ledger.append(r.ledger[8] | {"seqno": 16})),
+    ("holds", lambda r: r.ledger[8].update(kind="hold", status="released")),
+    ("holds", lambda r: r.ledger[12].update(expires=NOON)),
+    ("groups", lambda r: r.ledger.pop(7)),
+    ("groups", lambda r: r.ledger[7].update(status="rejected")),
+    ("groups", lambda r: r.ledger[9].update(status="expired")),
+    ("returns", lambda r: r.ledger[11].update(status="settled")),
+    ("rules", lambda r: r.ledger[13].update(status="settled", reason=None)),
+    ("holds", lambda r: r.ledger[14].update(time=NOON)),
+    ("holds", lambda r: r.ledger[8].update(time=DEADLINE)),
+    ("holds", lambda r: r.events.append(LossAcknowledged("b2", 1, 13, 0, 40, 41))),
+    ("rules", lambda r: r.ledger[8].update(amount=2)),
+    ("replica-reads", lambda r: r.balance.body.update(held=1)),
     ("refusals", lambda r: r.ledger.append(applied(r.refused, {"seqno": 5, "status": "settled"}))),
     ("conflicts", lambda r: setattr(r.conflict, "status", 500)),
     ("rules", lambda r: r.ledger[3].update(status="settled", reason=None)),
     ("rules", lambda r: r.ledger[1].update(seqno=7)),
-    ("agreement", lambda r: r.final.balances.update(B=61)),
+    ("agreement", lambda r: r.final.balances.update(B=62)),
     ("agreement", lambda r: r.final.differs_at.append(1)),
     ("replica-reads", lambda r: r.balance.body.update(as_of=2, balance=0)),
     ("replica-reads", lambda r: r.balance.body.update(balance=0)),
@@ -234,6 +320,17 @@ def test_a_page_beyond_a_loss_is_refused_until_the_bank_acknowledges_it(status, 
     record = Honest()
     page_beyond_a_loss(record, status, acknowledged=acknowledged)
     assert record.verdicts()["replica-reads"] == "held"
+
+
+@pytest.mark.parametrize(
+    ("after", "start", "verdict"),
+    [(13, 32, "held"), (15, 32, "violated"), (13, 5, "violated"), (13, 34, "violated")],
+)
+def test_a_confirmation_is_unreconciled_only_between_a_loss_and_the_ending(after, start, verdict):
+    record, refused = Honest(), {"status": "refused", "reason": "unreconciled"}
+    record.events.append(LossAcknowledged("b2", 1, after, 0, 32, 41))
+    record.events.append(IdAnswer("confirm", "b1", "r", {}, start, start + 1, 200, refused))
+    assert record.verdicts()["id-answers"] == verdict
 
 
 def test_a_request_is_judged_whole_across_batches(monkeypatch):

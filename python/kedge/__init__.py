@@ -1,5 +1,6 @@
 """A bank's client for Kedge."""
 
+from kedge.by_id import new_id
 from kedge.client import Channel, Client
 from kedge.errors import (
     Halted,
@@ -13,11 +14,14 @@ from kedge.errors import (
 from kedge.model import (
     Account,
     AccountChange,
+    Decision,
+    Hold,
     Movement,
     NewAccount,
     Outcome,
     Page,
     Payment,
+    PaymentName,
     Statement,
 )
 
@@ -26,8 +30,10 @@ __all__ = [
     "AccountChange",
     "Channel",
     "Client",
+    "Decision",
     "Halted",
     "HistoryLost",
+    "Hold",
     "KedgeError",
     "Movement",
     "NewAccount",
@@ -35,8 +41,10 @@ __all__ = [
     "OutcomeUnknown",
     "Page",
     "Payment",
+    "PaymentName",
     "Refused",
     "SequenceConflict",
     "Statement",
     "Unavailable",
+    "new_id",
 ]

@@ -10,12 +10,13 @@ import secrets
 import time
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from functools import partial
+from functools import lru_cache, partial
 
 from kedge import liveness, sharing
 from kedge.errors import Halted
 from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
 from kedge.model import Checkpoint, Json
+from kedge.pacing import process
 from kedge.transport import Answered, Broken, Credentials, Link, NotSent, Response, Unverified
 from kedge.trust import Held, Rank, Trust
 from kedge.trust.folder import Ticket, Withheld
@@ -35,6 +36,8 @@ ATTEMPTS = 3
 """A check is overtaken when another adopts the successor first, or a late reply is stored."""
 LONGEST_REFUSAL = 2.0
 """A balancer leaves an open connection where it is, even at a replica that is cut off."""
+ADMISSION_LIFETIME = 1.0
+"""How long a node that is no replica may be believed after its key was revoked."""
 REPLICA_NAMES = {"Kedge replica"}
 """In the subject of the certificate that a holder of the service key issues to itself."""
 
@@ -95,13 +98,18 @@ class Caller:
         """The replicas' own URLs, and the given ones, at which a balancer may lead to them."""
         return list({*self.urls, *(replica["url"] for replica in replicas)})
 
-    def pin_again(self, node: Link) -> None:
-        """Pins the roster and policy that a checked node has now."""
+    def learn_from(self, node: Link) -> None:
+        """Takes what a node's lineage proves: newer pins, or a successor."""
         held = self.trust.held()
         with suppress(NotSent, Broken, Answered, Halted):
             if followed := follower.trace(node.send, _anchor(held.identity), held.pins, True):
                 self.trust.learn(held, followed)
                 self.trust.folder.refresh()
+
+    def admit_again(self, node: Link) -> None:
+        """Has a node that is no replica show again that it is admitted, unless it just has."""
+        if time.monotonic() >= node.admitted_at + ADMISSION_LIFETIME:
+            _check_admitted(node, self.trust.folder.state.anchor)
 
     def prove_again(self, node: Link) -> None:
         """Has a mirror show again that its history holds all that this folder was told.
@@ -174,11 +182,14 @@ class Check:
 
     def _passes(self, held: Held) -> bool:
         trust, identity = self._trust, held.identity
-        is_vouched = self._reach(identity)
+        # A keeper has shown the lineage already, and a node under its end need not show it again.
+        followed = held.successor
+        if followed and not self._reach_under(identity_in(followed.certificate)):
+            followed = None
+        is_vouched = not followed and self._reach(identity)
         if is_vouched and held.stop:
             raise Disqualified(self.url, self._advised(held.stop), is_credible=True, ends=None)
-        followed = None
-        if identity.names_roster:
+        if identity.names_roster and not followed:
             followed = follower.trace(self._ask, _anchor(identity), held.pins, is_vouched)
         if followed:
             trust.learn(held, followed)
@@ -187,7 +198,7 @@ class Check:
         if is_vouched == bool(successor):
             raise NotSent(f"{self.url} is not under the identity that its lineage leads to")
         if successor:
-            self._open(identity)
+            self._keep_or_open(identity)
             if trust.folder.state.anchor != held.identity:
                 return False
         newest = owed = None
@@ -201,6 +212,9 @@ class Check:
             newest, owed = proved.newest, proved.owed
         if successor:
             era = trust.adopt(held, successor, loss_in(successor.halt))
+            # Even if another check has overtaken this one, the node is worth trying.
+            if trust.folder.state.anchor == identity:
+                process.words[self.url].passed()
         else:
             era = trust.stay(held, owed)
         if era is None or not self.link:
@@ -231,11 +245,8 @@ class Check:
 
     def _reach(self, held: Identity) -> bool:
         """Connects, and says whether the node's certificate is under `held`."""
-        is_new = self.link and time.monotonic() < self.link.opened_at + LONGEST_REFUSAL
-        if self.link and is_new and self.link.is_open and self._under == held:
-            return True
         try:
-            self._open(held)
+            self._keep_or_open(held)
         except Unverified as error:
             if not held.names_roster:
                 why = CANNOT_FOLLOW or "the certificate names no roster"
@@ -251,6 +262,17 @@ class Check:
                 "package's dependencies"
             )
         return self._under == held
+
+    def _reach_under(self, successor: Identity) -> bool:
+        with suppress(Unverified):
+            self._keep_or_open(successor)
+            return True
+        return False
+
+    def _keep_or_open(self, identity: Identity) -> None:
+        is_new = self.link and time.monotonic() < self.link.opened_at + LONGEST_REFUSAL
+        if not (self.link and is_new and self.link.is_open and self._under == identity):
+            self._open(identity)
 
     def _open(self, identity: Identity | None) -> None:
         self.close()
@@ -335,7 +357,12 @@ def _may_hide_loss(halted: Halted, held: Held) -> bool:
 
 
 def _anchor(identity: Identity) -> "Anchor":
-    return Anchor.from_pem(identity.pem.encode())
+    return _anchor_in(identity.pem)
+
+
+@lru_cache(maxsize=8)
+def _anchor_in(pem: str) -> "Anchor":
+    return Anchor.from_pem(pem.encode())
 
 
 def _is_named_replica(node: Link) -> bool:
@@ -353,11 +380,12 @@ def _is_under(node: Link, identity: Identity) -> bool:
 def _check_admitted(node: Link, identity: Identity) -> None:
     """A mirror's certificate outlasts its revocation, and its replies are not signed. A thief of
     its key would give a bank any balance, beside a checkpoint that it had copied."""
-    key, challenge = _key_of(node), secrets.token_bytes(32)
+    key, challenge, asked_at = _key_of(node), secrets.token_bytes(32), time.monotonic()
     response = node.send(f"/v1/nodes/{key}?challenge={challenge.hex()}")
     with suppress(ValueError, LookupError, TypeError):
         signed = bytes.fromhex(response.json()["signed"])
         if admits(signed, _anchor(identity), bytes.fromhex(key), challenge):
+            node.admitted_at = asked_at
             return
     unless = "" if identity.names_roster else " (or is not upgraded yet)"
     raise NotSent(

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Literal, Self, Unpack
 from urllib.parse import urlencode
 
+from kedge.by_id import ById
 from kedge.check import Caller, Disqualified
 from kedge.errors import (
     Halted,
@@ -50,6 +51,7 @@ from kedge.trust.folder import Folder
 PAGE = 10_000
 FEED_WAIT = 10
 MOST_PLACES = 512
+ACCOUNT_FIELDS = [field.name for field in fields(Account)]
 # The writes that say what should hold. The others are numbered, or can undo nothing.
 CONDITIONAL = ("/v1/account-changes", "/v1/directory")
 
@@ -65,7 +67,7 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_after_fork)
 
 
-class Client:
+class Client(ById):
     """Talks to whichever of `urls` answers. Use one client in each thread.
 
     It follows a recovery that lost nothing of what it was told, keeps the file `identity` current,
@@ -272,6 +274,14 @@ class Client:
         """Records that this bank has undone what it read of the loss that began `epoch`."""
         self.call(f"/v1/recoveries/{epoch}/acknowledge", {})
 
+    def stop_payments(self) -> None:
+        """Has every new payment of this bank rejected, until the operators lift the stop."""
+        self.call("/v1/controls/stop", {})
+
+    def controls(self) -> Json:
+        """Whether this bank is `stopped`, and its `credit_caps` by currency."""
+        return self.call("/v1/controls").json()
+
     def receipt(self, seqno: int) -> bytes:
         return self.call(f"/v1/transactions/{seqno}/receipt").body
 
@@ -382,10 +392,7 @@ class Channel:
         )
         if not is_its_own or len(results) != len(request):
             raise OutcomeUnknown("the answer is to another request; send this one again")
-        outcomes = [
-            Outcome(each["seqno"], each["status"], each.get("reason"), each.get("time"))
-            for each in results
-        ]
+        outcomes = [Outcome.from_json(result) for result in results]
         # A caller that is interrupted repeats the request, so the doubt must last until it has the
         # outcomes. Nothing is called from here on, and so no signal's handler runs.
         self._in_doubt, self._is_resumed, self.sequence = None, False, self.sequence + 1
@@ -400,7 +407,7 @@ class Channel:
 
 
 def _account(found: Json) -> Account:
-    return Account(**{field.name: found[field.name] for field in fields(Account)})
+    return Account(**{name: found[name] for name in ACCOUNT_FIELDS if name in found})
 
 
 def _path(path: str, **parameters: object) -> str:

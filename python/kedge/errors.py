@@ -1,10 +1,13 @@
 """What can go wrong, sorted by what the caller may conclude about its money."""
 
-from kedge.model import Json
+from kedge.model import Json, Payment
 
 
 class KedgeError(Exception):
     """The base of every error that the client raises."""
+
+    payments: tuple[Payment, ...] = ()
+    """From `Client.pay`: its payments, each with its id, to send again."""
 
 
 class Refused(KedgeError):

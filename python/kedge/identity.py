@@ -28,6 +28,7 @@ class Identity:
     minted_for: tuple[str, int] | None = field(compare=False)
     can_verify: bool = field(default=False, compare=False)
     names_roster: bool = field(default=False, compare=False)
+    keeper_urls: tuple[str, ...] = field(default=(), compare=False)
 
     @property
     def epoch(self) -> int | None:
@@ -44,8 +45,8 @@ def identity_in(text: str) -> Identity:
     if not CANNOT_FOLLOW:
         try:
             anchor = Anchor.from_pem(text.encode("latin-1"))
-            names_roster = bool(anchor.named("roster"))
-            return Identity(anchor.fingerprint, anchor.pem, anchor.minted_for, True, names_roster)
+            names = bool(anchor.named("roster")), tuple(anchor.signed_notes("keeper"))
+            return Identity(anchor.fingerprint, anchor.pem, anchor.minted_for, True, *names)
         except Rejected as why:
             if why.code != "unknown_identity":
                 raise ssl.SSLError(f"cannot use the service's file: {why.message}") from why

@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from kedge import threads
+from kedge.pacing import process
 from kedge.transport import Broken, NotSent
 
 DARK, LONGEST_WAIT = 1.0, 5.0
@@ -25,7 +26,7 @@ class Pulses:
         self._heard_at: dict[str, float] = {}
 
     def beat(self, url: str) -> None:
-        self._heard_at[url] = time.monotonic()
+        self._heard_at[url] = process.words[url].heard_at = time.monotonic()
 
     def silence(self, url: str, since: float) -> float:
         return time.monotonic() - max(since, self._heard_at.get(url, since))

@@ -1,5 +1,6 @@
 """The values that a bank sends and gets. Amounts are integers in minor units."""
 
+import base64
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Literal, TypedDict
@@ -7,6 +8,34 @@ from typing import Any, Literal, TypedDict
 Json = dict[str, Any]
 Checkpoint = tuple[int, str]
 """A committed size, and the root in hex."""
+
+
+@dataclass(frozen=True)
+class Hold:
+    """Sets a payment's amount aside for `ms` milliseconds, until the bank `decider` decides."""
+
+    ms: int
+    decider: str | None = None
+    """The default is the payee's bank."""
+
+
+@dataclass(frozen=True)
+class PaymentName:
+    """Any bank's payment: the bank that sent it, and its id there."""
+
+    bank: str
+    id: str
+
+
+@dataclass(frozen=True)
+class Decision:
+    """Confirms or refuses the hold that `bank` sent with that `id`."""
+
+    bank: str
+    id: str
+    confirm: bool
+    was_settled: bool = False
+    """It was answered `settled` before an accepted loss, and settles again even if overdue."""
 
 
 @dataclass(frozen=True)
@@ -18,15 +47,32 @@ class Payment:
     amount: int
     currency: str
     reference: str = ""
+    id: str | None = None
+    """The bank's name for it, of 1 to 64 bytes. However often it is sent, an id pays once."""
+    hold: Hold | None = None
+    not_after: datetime | None = None
+    """It is rejected if it reaches the ledger later. A time needs its zone."""
+    returns: PaymentName | None = None
+    """The settled payment that it gives back."""
+    attachment: bytes | None = None
+    """Up to 8 KiB, for both banks."""
 
     def to_json(self) -> Json:
+        attached = None if self.attachment is None else base64.b64encode(self.attachment).decode()
+        optional = {
+            "id": self.id,
+            "hold": self.hold and dict(vars(self.hold)),
+            "not_after": self.not_after and self.not_after.isoformat(),
+            "returns": self.returns and dict(vars(self.returns)),
+            "attachment": attached,
+        }
         return {
             "from": self.payer,
             "to": self.payee,
             "amount": self.amount,
             "currency": self.currency,
             "reference": self.reference,
-        }
+        } | {name: value for name, value in optional.items() if value is not None}
 
 
 @dataclass(frozen=True)
@@ -34,10 +80,30 @@ class Outcome:
     """A payment's place in the ledger, and why it was rejected if it was."""
 
     seqno: int
+    """0 if it was refused, and so has no place."""
     status: str
+    """`settled` or `rejected`; for a payment with an id, also `refused` or `cancelled`; for a hold,
+    also `held`, `released` or `expired`."""
     reason: str | None = None
     time: str | None = None
     """When it was recorded, in RFC 3339 and UTC; `None` in format 1."""
+    id: str | None = None
+    repeated: bool = False
+    """Whether the id was used already, perhaps by an earlier attempt of the same call."""
+    expires: str | None = None
+    """While it is `held`: the time from which it can no longer be confirmed."""
+
+    @staticmethod
+    def from_json(result: Json) -> "Outcome":
+        return Outcome(
+            result.get("seqno", 0),
+            result["status"],
+            result.get("reason"),
+            result.get("time"),
+            result.get("id"),
+            result.get("repeated", False),
+            result.get("expires"),
+        )
 
     @property
     def settled(self) -> bool:
@@ -65,6 +131,8 @@ class Account:
     balance: int
     as_of: int
     frozen: bool = False
+    held: int | None = None
+    """What its open holds have set aside. `None` for an account as it stood in the past."""
 
 
 @dataclass(frozen=True)
@@ -92,7 +160,8 @@ class Filter(TypedDict, total=False):
     since: datetime | None
     until: datetime | None
     reference: str
-    kinds: Literal["payments", "settled", "all"]
+    id: str
+    kinds: Literal["payments", "settled", "holds", "all"]
 
 
 @dataclass(frozen=True)

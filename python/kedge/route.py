@@ -1,6 +1,7 @@
 """Which node to call. Nodes are checked side by side, so that a dark address delays nothing.
 
-The roster's replicas and the spares are tried only once none of the given nodes will do.
+The roster's replicas and the spares are tried only once none of the given nodes will do, or a
+successor is known.
 """
 
 import queue
@@ -10,8 +11,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
-from kedge import liveness, threads
+from kedge import liveness, lookout, threads
 from kedge.check import Caller, Check, Disqualified
+from kedge.pacing import FIRST_PAUSE, USUAL_PAUSE, Word, process
 from kedge.transport import Answered, Broken, Link, NotSent, Response, address
 from kedge.trust.folder import Withheld
 
@@ -21,10 +23,7 @@ SILENT = 0.25
 """A node that has taken this long is not waited for, though its answer is still welcome."""
 DARK = 2.0
 """After this long it no longer holds up the verdict that no node passes."""
-FIRST_PAUSE, LONGEST_PAUSE = 0.02, 0.1
 PIN_GAP = 1.0
-LONGEST_PASS = 60.0
-"""How long a node that is no replica may be believed after its key was revoked."""
 GRAVEST_FIRST = [
     "loss_accepted",
     "disks_attested",
@@ -37,6 +36,7 @@ GRAVEST_FIRST = [
 @dataclass
 class Node:
     check: Check
+    word: Word
     is_checking: bool = False
     asked_at: float = 0
     silent_since: float | None = None
@@ -51,10 +51,21 @@ class Node:
     def silence(self, now: float) -> float:
         return 0 if self.silent_since is None else now - self.silent_since
 
+    def is_silent(self, now: float, length: float = SILENT) -> bool:
+        """To this client, or to any other in the process."""
+        return max(self.silence(now), self.word.silence(now)) >= length
+
+    def is_due(self, now: float) -> bool:
+        return self.due_at <= now and not self.is_checking
+
+    def takes_turn(self, now: float) -> bool:
+        """Whether a client that has no connection is to check it again now."""
+        return self.is_due(now) and (self.word.has_passed() or self.word.take_turn(self))
+
     def fail(self, failure: Exception, asked_at: float) -> None:
         self.failure, self.failed_at = failure, asked_at
-        self.due_at = time.monotonic() + random.uniform(self.pause / 2, self.pause)
-        self.pause = min(2 * self.pause, LONGEST_PAUSE)
+        self.due_at = process.after(self.pause)
+        self.pause = min(2 * self.pause, USUAL_PAUSE)
 
 
 class Route:
@@ -62,7 +73,8 @@ class Route:
         for url in urls:
             address(url)
         self._given, self._caller, self._trust = list(urls), caller, caller.trust
-        self._pinned = -1, 0.0  # The policy that was last asked for, and when.
+        self._pinned = (-1, -1), 0.0  # The versions that were last asked for, and when.
+        self._heard_of = self._awaited = ""  # Two identities; see `_take_news`.
         self.after_fork()
 
     def after_fork(self) -> None:
@@ -70,19 +82,22 @@ class Route:
         self._open: Link | None = None
         self._nodes: dict[str, Node] = {}
         self._checked: queue.SimpleQueue[tuple[Node, Link | Exception]] = queue.SimpleQueue()
+        self._lookout = lookout.Lookout(self._caller)
         self._caller.pulses.asked_since.clear()
         self._trust.folder.after_fork()
 
+    @process.waiting()
     def connect(self, began: float, deadline: float) -> Link | None:
         """A checked connection for a call that `began` then. None once no node has passed since,
         and either `deadline` has come or waiting is no use."""
         link = self._open
-        is_current = link and (link.is_replica or time.monotonic() < link.opened_at + LONGEST_PASS)
-        if link and is_current and link.is_open and link.era == self._trust.folder.era:
+        self._lookout.look(lookout.CALM)
+        if link and link.is_open and link.era == self._trust.folder.era:
             return link
         self._drop_open()
         self._collect(0)
         while True:
+            self._take_news()
             now, nodes = time.monotonic(), self._known()
             if link := self._take_ready(began, deadline):
                 self._open = link
@@ -94,15 +109,23 @@ class Route:
             if self._is_settled(began, unheard, now >= deadline):
                 return None
             given = [self._nodes[url] for url in self._given]
-            hopeful = [
-                node for node in given if node.failed_at < began and node.silence(now) < SILENT
-            ]
+            hopeful = [node for node in given if node.failed_at < began and not node.is_silent(now)]
+            if self._trust.successor():
+                hopeful = []
             is_early = now - began < HEAD_START and len(unheard) == len(nodes)
+            # A replica proves one bank's checkpoints in turn, so its threads must not all pick one.
+            random.shuffle(nodes)
+            nodes.sort(key=lambda node: not node.word.has_passed())
             for node in hopeful[:1] if is_early and hopeful else given if hopeful else nodes:
-                if node.failed_at < began or node.due_at <= now < deadline:
+                if now < deadline and self._can_wait(node, now):
+                    continue
+                if node.failed_at < began or (now < deadline and node.takes_turn(now)):
                     self._check(node)
-            self._collect(POLL)
+            if not hopeful:
+                self._lookout.look(lookout.TROUBLED)
+            self._collect(process.poll_gap(POLL))
 
+    @process.waiting()
     def send(
         self,
         on: Link,
@@ -119,15 +142,23 @@ class Route:
         def is_futile() -> bool:
             """Asks the nodes whether there has been a recovery, or only this one has gone dark."""
             self._collect(0)
-            now, nodes = time.monotonic(), self._known()
-            for node in nodes:
-                if node.due_at <= now:
-                    self._check(node)
-            is_dark = self._nodes[on.url].silence(now) > 2 * SILENT
-            return on.era != trust.folder.era or (is_dark and any(node.ready for node in nodes))
+            self._take_news()
+            now, nodes, own = time.monotonic(), self._known(), self._nodes[on.url]
+            is_dark = own.word.silence(now) > 2 * SILENT
+            others = (node.word.has_passed() for node in nodes if node is not own)
+            if on.era != trust.folder.era or (is_dark and any(others)):
+                return True
+            if not own.word.has_passed(now - SILENT):
+                for node in nodes:
+                    if node.is_due(now) and node.word.take_turn(node):
+                        self._check(node)
+                self._lookout.look(lookout.TROUBLED)
+            return False
 
         watch = is_futile if trust.newest().names_roster else None
         response = on.send(path, body, hold, watch, trust.claim() if claims else None, precondition)
+        if body is None and not on.is_replica:
+            self._caller.admit_again(on)
         if response.status != 200:
             # A thief of a mirror's key could say `sequence_conflict` of a payment that has settled.
             if body is not None and not on.is_replica and response.code != "read_only":
@@ -142,10 +173,10 @@ class Route:
         # it while the replicas are down. It says "settled", and no ledger ever saw the payment.
         if body is not None and not on.is_replica:
             raise Broken(f"{on.url} acknowledged a write, but no roster lists it as a replica")
-        is_due = (response.policy, sent_at - PIN_GAP) > self._pinned
-        if watch and is_due and response.policy > trust.policy_version():
-            self._pinned = response.policy, sent_at
-            self._caller.pin_again(on)
+        is_due = response.versions != self._pinned[0] or sent_at > self._pinned[1] + PIN_GAP
+        if watch and is_due and trust.lacks(response.versions):
+            self._pinned = response.versions, sent_at
+            self._caller.learn_from(on)
         checkpoint = response.checkpoint
         if not on.is_replica:
             ticket, checkpoint = (
@@ -159,6 +190,7 @@ class Route:
         except Withheld:
             raise Broken(f"{on.url} answered under an identity that has ended") from None
         self._nodes[on.url].pause = FIRST_PAUSE
+        self._nodes[on.url].word.passed()
         return response
 
     def leave(self, url: str, failure: Exception) -> None:
@@ -192,6 +224,7 @@ class Route:
     def close(self) -> None:
         self._drop_open()
         self._collect(0)
+        self._lookout.close()
         for node in self._nodes.values():
             ready, node.ready = node.ready, None
             if ready:
@@ -204,12 +237,32 @@ class Route:
         if link:
             link.close()
 
+    def _take_news(self) -> None:
+        """Another client may have followed a recovery, or a keeper have told of one."""
+        if self._heard_of != process.identity:
+            self._heard_of = process.identity
+            if self._heard_of != self._trust.folder.state.identity:
+                self._trust.folder.refresh()
+        if (successor := self._trust.successor()) and self._awaited != successor.certificate:
+            self._awaited = successor.certificate
+            process.hurry()
+            for node in self._nodes.values():
+                node.due_at = 0
+
     def _known(self) -> list[Node]:
         listed = [node["url"] for nodes in self._trust.listed().values() for node in nodes]
         urls = dict.fromkeys(self._given + listed)
         for url in urls.keys() - self._nodes.keys():
-            self._nodes[url] = Node(Check(url, self._caller))
+            self._nodes[url] = Node(Check(url, self._caller), process.words[url])
         return [self._nodes[url] for url in urls]
+
+    def _can_wait(self, node: Node, now: float) -> bool:
+        """Whether this client is about to pass elsewhere, or may leave the node to another."""
+        hopes = [it for it in self._nodes.values() if it.is_checking]
+        hopes = [it for it in hopes if it.word.silence(now) < SILENT]
+        if any(it.word.has_passed(it.failed_at) for it in hopes):
+            return True
+        return node.word.is_being_checked(now) and bool(hopes or node.word.silence(now) >= SILENT)
 
     def _is_stuck(self, node: Node) -> bool:
         """Whether its check has outlasted `timeout`, as on a lock that a fork left held."""
@@ -221,7 +274,7 @@ class Route:
         if not failures:
             return False
         is_halt = isinstance(failures[0], Disqualified)
-        if any(node.silence(now) < (DARK if is_halt else SILENT) for node in unheard):
+        if not all(node.is_silent(now, DARK if is_halt else SILENT) for node in unheard):
             return False
         match failures[0]:
             case Disqualified(is_credible=True) | Answered(response=Response(is_definite=True)):
@@ -262,11 +315,17 @@ class Route:
                 outcome = failure
             except Exception as error:  # Whatever a stranger provokes costs only that node.
                 outcome = NotSent(repr(error))
+            if isinstance(outcome, Link):
+                node.word.passed()
+                process.identity = self._trust.folder.state.identity
+            else:
+                node.word.failed(time.thread_time())
             if not isinstance(outcome, Answered):
                 node.check.close()
             if time.monotonic() - node.asked_at < self._caller.timeout:
                 node.silent_since = None
             asked_since.pop(node.check.url, None)
+            node.word.open_checks.remove(now)
             checked.put((node, outcome))
 
         if node.is_checking:
@@ -279,9 +338,11 @@ class Route:
         node.is_checking, node.asked_at = True, now
         asked_since = self._caller.pulses.asked_since
         asked_since[node.check.url] = node.silent_since or now
+        node.word.open_checks.append(now)
         try:
             threads.start(check)
         except RuntimeError as error:
+            node.word.open_checks.remove(now)
             node.silent_since = None
             del asked_since[node.check.url]
             checked.put((node, NotSent(f"{node.check.url} cannot be checked: {error}")))

@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Any, Self
 from urllib.parse import quote, urlsplit
 
-from kedge import threads
+from kedge import names, pacing, threads
 from kedge.model import Checkpoint, Json
 
 SLOW = 0.2
@@ -51,7 +51,8 @@ class Response:
     checkpoint: Checkpoint | None = None
     signed: str | None = None
     """A mirror's: the checkpoint under the service's signature, in base64."""
-    policy: int = -1
+    versions: tuple[int, int] = -1, -1
+    """Those of the newest policy and list of keepers that the node has."""
 
     @property
     def code(self) -> str | None:
@@ -128,7 +129,7 @@ class Link:
         beat: Callable[[], None] = lambda: None,
     ) -> None:
         self.url, self.opened_at, self._beat = url, time.monotonic(), beat
-        self.era = 0
+        self.era, self.admitted_at = 0, 0.0
         self.is_replica = self.offers_checkpoints = False
         self._timeout = timeout
         self._longest = UNTRUSTED_BYTES if context.verify_mode == ssl.CERT_NONE else None
@@ -203,14 +204,10 @@ class Link:
         found = CHECKPOINT.fullmatch(reply.getheader("Kedge-Checkpoint", ""))
         checkpoint = (int(found[1]), found[2]) if found else None
         self.offers_checkpoints |= bool(checkpoint)
-        policy, signed = (
-            reply.getheader("Kedge-Policy", ""),
-            reply.getheader("Kedge-Signed-Checkpoint"),
-        )
-        version = int(policy) if policy.isdecimal() else -1
-        return Response(
-            reply.status, content, reply.getheader("Retry-After"), checkpoint, signed, version
-        )
+        named = (reply.getheader(name, "") for name in ("Kedge-Policy", "Kedge-Keepers"))
+        policy, keepers = (int(version) if version.isdecimal() else -1 for version in named)
+        retry, signed = reply.getheader("Retry-After"), reply.getheader("Kedge-Signed-Checkpoint")
+        return Response(reply.status, content, retry, checkpoint, signed, (policy, keepers))
 
     def close(self) -> None:
         self._http.close()
@@ -223,7 +220,7 @@ class Link:
             while not selector.select(pause):
                 if time.monotonic() >= deadline or is_futile():
                     raise TimeoutError("no answer")
-                pause = WATCH_GAP
+                pause = pacing.process.poll_gap(WATCH_GAP)
 
 
 class Connection:
@@ -248,7 +245,7 @@ class Connection:
 
 def _connect(host: str, port: int, timeout: float) -> socket.socket:
     """Races a name's addresses, since `create_connection` gives a dark one the whole timeout."""
-    untried = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    untried = names.addresses(host, port)
     deadline, failure = time.monotonic() + timeout, errno.ETIMEDOUT
     with selectors.DefaultSelector() as pending, ExitStack() as sockets:
         while (untried or pending.get_map()) and (left := deadline - time.monotonic()) > 0:

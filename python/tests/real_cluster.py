@@ -6,6 +6,7 @@ import re
 import select
 import signal
 import subprocess
+import time
 
 import cbor2
 import cwt
@@ -55,10 +56,18 @@ class Cluster:
         keys = {"certificate": self.home / f"{name}.pem", "key": self.home / f"{name}.key"}
         return Client(self.urls(), identity=self.identity, **keys, **more)
 
-    def curl(self, path, *options):
+    def curl(self, path, *options, node=0):
         bank = ["--cert", self.home / "banks/bank01.pem", "--key", self.home / "banks/bank01.key"]
         command = ["curl", "-fsS", "--retry", "30", "--cacert", self.identity, *bank, *options]
-        return subprocess.check_output([*command, self.urls()[0] + path])
+        return subprocess.check_output([*command, self.urls()[node] + path])
+
+    def await_first_disk(self):
+        """Until replica1 has stored all that was acknowledged."""
+        self.curl("/v1/channels")
+        deadline = time.monotonic() + LONG
+        while json.loads(self.curl("/v1/status"))["unsynced"]:
+            assert time.monotonic() < deadline, "replica1 does not sync"
+            time.sleep(0.05)
 
 
 def check_with_public_libraries(receipt, identity, seqno):

@@ -80,7 +80,7 @@ def pay_by_command(cluster, name):
 def losing(cluster):
     """Loses what is paid in the block, and recovers with two approvals."""
     nodes, image, plan = (cluster.home / name for name in ("nodes", "image", "plan.json"))
-    cluster.curl("/v1/channels")
+    cluster.await_first_disk()
     pid = json.loads((cluster.home / "cluster.json").read_text())["nodes"][0]["pid"]
     os.kill(pid, signal.SIGKILL)
     cluster.do("stop", "replica1")  # Waits until it has ended.

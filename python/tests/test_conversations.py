@@ -16,7 +16,11 @@ def lines(path):
     return [json.loads(line) for line in (CRATES / path).read_text(encoding="utf-8").splitlines()]
 
 
-CASES = {case["name"]: case for case in lines("trust/tests/golden/approvals.jsonl")}
+CASES = {
+    case["name"]: case
+    for name in ("approvals", "keepers")
+    for case in lines(f"trust/tests/golden/{name}.jsonl")
+}
 
 
 def verdict(talk, case):
@@ -37,7 +41,7 @@ def verdict(talk, case):
 
 
 @pytest.mark.parametrize(
-    "talk", lines("follower/tests/conversations.jsonl"), ids=lambda talk: talk["name"]
+    "talk", lines("successor/tests/conversations.jsonl"), ids=lambda talk: talk["name"]
 )
 def test_a_recorded_conversation(talk):
     try:

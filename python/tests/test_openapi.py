@@ -13,10 +13,10 @@ import pytest
 from openapi_schema_validator import OAS31Validator, oas31_format_checker
 from openapi_spec_validator import validate
 
-from kedge import Payment
+from kedge import Hold, Payment
 from kedge.transport import segment
 from kedge.verifier import Anchor, verify_receipt
-from real_cluster import PAYEE, PAYER
+from real_cluster import PAYEE, PAYER, Cluster
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 KEY = "ab" * 32
@@ -33,8 +33,15 @@ BODIES = {
     "/v1/payments": {
         "channel": "gw",
         "sequence": 1,
-        "payments": [Payment(PAYER, to, 1, "EUR").to_json() for to in (PAYEE, "new", "x")],
+        "payments": [
+            *(Payment(PAYER, to, 1, "EUR").to_json() for to in (PAYEE, "new", "x")),
+            Payment(
+                PAYER, PAYEE, 1, "EUR", "", "hold", Hold(86_400_000, "bank01"), attachment=b"x"
+            ).to_json(),
+        ],
     },
+    "/v1/decisions": {"decisions": [{"bank": "bank01", "id": "hold", "confirm": False}]},
+    "/v1/payments/lookup": {"ids": ["paid", "unused"]},
     "/v1/payments/search": {"payments": [Payment(PAYER, PAYEE, 1, "EUR").to_json()]},
 }
 
@@ -47,6 +54,11 @@ def description(program):
 def matches(description, schema, value):
     whole = {**schema, "components": description["components"]}
     OAS31Validator(whole, format_checker=oas31_format_checker).validate(value)
+
+
+def bank_for(route):
+    """The bank that stops itself is not the one that pays."""
+    return "banks/bank02" if route == "/v1/controls/stop" else "banks/bank01"
 
 
 def exchange(cluster, caller, path, body):
@@ -90,7 +102,7 @@ def test_every_real_reply_is_as_described(cluster, description):
                 description, operation["requestBody"]["content"]["application/json"]["schema"], body
             )
         statuses = set()
-        for caller, more in [("operator", ""), ("banks/bank01", ""), ("operator", "&unknown=1")]:
+        for caller, more in [("operator", ""), (bank_for(route), ""), ("operator", "&unknown=1")]:
             path = f"{route}?{query}{more}".format(**values)
             status, content_type, reply = exchange(cluster, caller, path, body)
             statuses.add(status)
@@ -101,7 +113,15 @@ def test_every_real_reply_is_as_described(cluster, description):
                 matches(description, described["content"][content_type]["schema"], value)
                 kinds |= {each["kind"] for each in value.get("transactions", [])}
         assert {"200", "400"} <= statuses, route
-    assert kinds >= {"genesis", "change", "account", "account_change", "payment", "endorsement"}
+    assert kinds >= {
+        "genesis",
+        "change",
+        "account",
+        "account_change",
+        "payment",
+        "hold",
+        "endorsement",
+    }
 
 
 def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path, monkeypatch):
@@ -115,7 +135,13 @@ def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path,
     with cluster.client("banks/bank01") as bank:
         (paid,) = bank.channel("generated").pay([Payment(PAYER, PAYEE, 1, "EUR", "invoice 7")])
         assert [each["seqno"] for each in bank.transactions(reference="invoice 7")] == [paid.seqno]
-    values = {"id": PAYER, "channel": "gw", "seqno": paid.seqno, "epoch": 1, "key": "0" * 64}
+        (named,) = bank.pay([Payment(PAYER, PAYEE, 2, "EUR", id="paid")])
+    values = {"channel": "gw", "seqno": paid.seqno, "epoch": 1, "key": "0" * 64}
+    ids = {
+        "/v1/accounts/{id}": PAYER,
+        "/v1/payments/{id}": "paid",
+        "/v1/payments/{id}/cancel": "withdrawn",
+    }
 
     def call(caller, route, operation):
         context = ssl.create_default_context(cafile=cluster.identity)
@@ -125,6 +151,8 @@ def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path,
         function = importlib.import_module(module).sync_detailed
         takes = inspect.signature(function).parameters
         given = {name: value for name, value in values.items() if name in takes}
+        if "{id}" in route:
+            given["id"] = ids[route]
         if "body" in takes:
             given["body"] = takes["body"].annotation.from_dict(BODIES[route])
         with importlib.import_module("generated").Client(cluster.urls()[0], **settings) as client:
@@ -137,21 +165,37 @@ def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path,
     for route, methods in description["paths"].items():
         for method, operation in methods.items():
             is_banks = operation["tags"] == ["bank"] and route != "/v1/transactions"
-            reply = call("banks/bank01" if is_banks else "operator", route, operation)
+            reply = call(bank_for(route) if is_banks else "operator", route, operation)
             parsed[method, route] = reply.parsed
             if "json" in reply.headers.get("content-type", ""):
                 assert reply.parsed.to_dict().keys() == json.loads(reply.content).keys(), route
     payment = parsed["get", "/v1/transactions/{seqno}"]
     assert (payment.amount, payment.reference, payment.status) == (1, "invoice 7", "settled")
+    assert parsed["get", "/v1/payments/{id}"].seqno == named.seqno
+    found, unused = parsed["post", "/v1/payments/lookup"].payments
+    assert (found.seqno, unused) == (named.seqno, None)
     assert "endorsement" in [each.kind for each in parsed["get", "/v1/transactions"].transactions]
     receipt = parsed["get", "/v1/transactions/{seqno}/receipt"].payload.read()
     anchor = Anchor.from_pem(cluster.identity.read_bytes())
     assert verify_receipt(anchor, receipt).seqno == paid.seqno
 
 
-def test_the_dashboard_and_the_alerts_use_only_metrics_that_exist(cluster):
+@pytest.fixture
+def keepers_metrics(program, tmp_path):
+    """The names of those that only a keeper, or its leader, gives."""
+    cluster = Cluster(program, tmp_path / "cluster")
+    try:
+        cluster.do("up", "--replicas", "1", "--keepers", "3", "--banks", "1")
+        pages = b"".join(cluster.curl("/metrics", node=n) for n in range(len(cluster.urls())))
+    finally:
+        cluster.do("down")
+    return set(re.findall(r"^kedge_keeper\w+", pages.decode(), re.MULTILINE))
+
+
+def test_the_dashboard_and_the_alerts_use_only_metrics_that_exist(cluster, keepers_metrics):
     cluster.curl("/v1/status")
     served = set(re.findall(r"^kedge_\w+", cluster.curl("/metrics").decode(), re.MULTILINE))
+    served |= keepers_metrics
     assert json.loads((DEPLOY / "dashboard.json").read_text())["panels"]
     for name in ("dashboard.json", "alerts.yml"):
         assert set(re.findall(r"kedge_\w+", (DEPLOY / name).read_text())) <= served, name

@@ -57,13 +57,14 @@ def test_a_bank_follows_its_payments_and_draws_up_a_statement(cluster):
             (first,) = channel.pay([Payment(PAYER, "shop", 5, "EUR")])
             assert next(feed).transactions == [payee.transaction(first.seqno)]
             operator.change_accounts([AccountChange("shop", frozen=True)])
-            assert channel.pay([Payment(PAYER, "shop", 6, "EUR")])[0].reason == "account_frozen"
+            (rejected,) = channel.pay([Payment(PAYER, "shop", 6, "EUR")])
+            assert rejected.reason == "account_frozen"
             operator.change_accounts([AccountChange("shop", frozen=False)])
             (last,) = channel.pay([Payment(PAYER, "shop", 7, "EUR", "tea")])
             assert [each["seqno"] for each in next(feed).transactions] == [last.seqno]
 
             assert [account.id for account in payee.accounts()] == [PAYEE, "shop"]
-            assert payee.account("shop", as_of=last.seqno - 2).frozen
+            assert payee.account("shop", as_of=rejected.seqno).frozen
             statement = payee.statement("shop", since=datetime.fromisoformat(last.time))
             assert (statement.opening_balance, statement.closing.balance) == (5, 12)
             assert statement.movements == [Movement(last.seqno, last.time, PAYER, 7, 12, "tea")]

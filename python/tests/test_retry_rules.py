@@ -125,7 +125,7 @@ def test_an_interrupt_while_the_outcomes_are_made_does_not_pay_twice(connect, no
 
     channel = connect(SETTLED, SETTLED)
     with monkeypatch.context() as patched, pytest.raises(KeyboardInterrupt):
-        patched.setattr("kedge.client.Outcome", interrupt)
+        patched.setattr("kedge.model.Outcome", interrupt)
         channel.pay(ONE)
     assert channel.pay(ONE)[0].settled
     assert [request["sequence"] for request in node.seen] == [1, 1]

@@ -34,14 +34,18 @@ def test_a_malformed_reply_is_only_invalid(field, junk):
     assert refusal.value.code == "succession_invalid"
 
 
-APPROVALS = GOLDEN.with_name("approvals.jsonl").read_text(encoding="utf-8").splitlines()
+WITH_PINS = [
+    json.loads(line)
+    for name in ("approvals.jsonl", "keepers.jsonl")
+    for line in GOLDEN.with_name(name).read_text(encoding="utf-8").splitlines()
+]
 
 
-@pytest.mark.parametrize("case", [*map(json.loads, APPROVALS)], ids=lambda case: case["name"])
-def test_golden_approvals(case):
+@pytest.mark.parametrize("case", WITH_PINS, ids=lambda case: case["name"])
+def test_golden_approvals_and_keepers(case):
     try:
         followed = verify(case["lineage"], case["held"], case["pins"])
         outcome = "approved" if followed.halt else "follows", followed.pins
     except Rejected as refusal:
         outcome = refusal.code, None
-    assert outcome == (case["verdict"], case["pinned"])
+    assert outcome == (case["verdict"], case["pinned"] and {"keepers": None} | case["pinned"])

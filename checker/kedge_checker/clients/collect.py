@@ -1,6 +1,7 @@
 """After the load has ended: reads the whole ledger from every node, and verifies receipts."""
 
 import base64
+import contextlib
 import json
 import multiprocessing
 import random
@@ -12,9 +13,10 @@ from pathlib import Path
 
 from kedge import KedgeError
 from kedge.model import Json
-from kedge_checker.clients.site import Site
+from kedge_checker.clients import workload
+from kedge_checker.clients.site import Site, wait_for
 from kedge_checker.ledger import as_lines
-from kedge_checker.program import Program
+from kedge_checker.program import Program, Stalled
 from kedge_checker.record import (
     LEDGER,
     Final,
@@ -40,6 +42,7 @@ def collect(site: Site, directory: Path, program: Program, copies: int | None = 
     """
     writer = Writer(directory, "final")
     try:
+        _outlast_holds(site)
         with readers(3 * READERS if copies else READERS) as pool:
             differences = _save_ledger(site, pool, directory / LEDGER, copies or len(site.nodes))
             record = Record.load(directory)
@@ -57,6 +60,13 @@ def collect(site: Site, directory: Path, program: Program, copies: int | None = 
         writer.add(Stall(f"a node did not serve its ledger, balances or chains: {error!r}"))
         return 0
     return len(record.ledger)
+
+
+def _outlast_holds(site: Site) -> None:
+    """The judge names any that never ends."""
+    accounts = workload.first_accounts(site.banks())
+    with site.operator(site.nodes) as operator, contextlib.suppress(Stalled):
+        wait_for("the holds", lambda: not any(operator.account(it.id).held for it in accounts))
 
 
 def readers(count: int) -> Executor:

@@ -119,8 +119,9 @@ ANSWERED, NO_ANSWER = "answered", "no answer"
 class Teller:
     """A client in a process of its own, which calls only when it is asked to, and can crash."""
 
-    def __init__(self, site: Site, bank: str, folder: Path) -> None:
+    def __init__(self, site: Site, bank: str, folder: Path, patience: float = ONE_CALL) -> None:
         self.bank = bank
+        self._patience = patience
         self.identity = _hand_out(site, folder / bank / "service.pem")
         self._site = site
         self.start()
@@ -128,7 +129,7 @@ class Teller:
     def start(self) -> None:
         spawn = multiprocessing.get_context("spawn")
         self._pipe, theirs = spawn.Pipe()
-        arguments = self._site, self.bank, self.identity, theirs
+        arguments = self._site, self.bank, self.identity, self._patience, theirs
         self._process = spawn.Process(target=_serve, args=arguments, daemon=True)
         self._process.start()
         theirs.close()
@@ -154,9 +155,9 @@ class Teller:
         return told
 
 
-def _serve(site: Site, bank: str, identity: Path, pipe: Connection) -> None:
+def _serve(site: Site, bank: str, identity: Path, patience: float, pipe: Connection) -> None:
     _, payee, payer, *_ = workload.first_accounts([bank])
-    with _client(site, bank, identity) as client:
+    with _client(site, bank, identity, patience) as client:
         while True:
             reference = pipe.recv()
             try:

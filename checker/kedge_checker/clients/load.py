@@ -10,7 +10,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from kedge import NewAccount
-from kedge_checker.clients import workload
+from kedge_checker.clients import workers, workload
 from kedge_checker.clients.gateway import Gateway
 from kedge_checker.clients.payer import Payer
 from kedge_checker.clients.reader import PATIENCE, Reader
@@ -83,6 +83,7 @@ def record(site: Site, directory: Path, load: Load, seconds: float | None) -> No
         *(Reader(session, node, load.seed, TIMEOUT).run for node in site.nodes),
         *(Reader(session, node, load.seed + 1, PATIENCE).run for node in site.mirrors),
         lambda: _keep_opening(session),
+        lambda: workers.keep_killing(session, directory, load.seed),
     ]
     threads = [_start(session, job) for job in jobs]
     deadline = time.monotonic() + (seconds or float("inf"))

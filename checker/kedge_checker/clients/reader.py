@@ -27,6 +27,10 @@ class Reader:
             if self._session.recent:
                 self._read_something()
 
+    def read_account(self, account: str, caller: str) -> bool:
+        """Whether the read was sent."""
+        return self._read("account", account, caller, f"/v1/accounts/{segment(account)}")
+
     def _read_something(self) -> None:
         request, payment, seqno = self._session.recent[-1]
         caller = self._rng.choice([request.bank, OPERATOR])
@@ -34,8 +38,7 @@ class Reader:
             seqno = self._rng.randint(1, seqno)
         draw = self._rng.random()
         if draw < 0.55:
-            account = payment[self._rng.choice(["from", "to"])]
-            self._read("account", account, caller, f"/v1/accounts/{segment(account)}")
+            self.read_account(payment[self._rng.choice(["from", "to"])], caller)
         elif draw < 0.75:
             path = f"/v1/channels/{segment(request.channel)}"
             self._read("channel", request.channel, request.bank, path)
@@ -44,16 +47,17 @@ class Reader:
         else:
             self._read("receipt", str(seqno), caller, f"/v1/transactions/{seqno}/receipt")
 
-    def _read(self, kind: str, target: str, caller: str, path: str) -> None:
+    def _read(self, kind: str, target: str, caller: str, path: str) -> bool:
         sent = self._lines.send(caller, self._node, path)
         if sent is None:
-            return
+            return False
         status = sent.response.status
         body = {} if status in (BROKEN, 503) else _kept(kind, sent)
         mirror = self._node in self._session.site.mirrors
         self._session.record.add(
             Read(kind, target, caller, sent.node, mirror, sent.start, sent.end, status, body)
         )
+        return True
 
 
 def _kept(kind: str, sent: Exchange) -> Json:

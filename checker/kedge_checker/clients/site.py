@@ -129,7 +129,9 @@ class Site:
                 return {"state": str(error)}
         return response.json() if response.status == 200 else {"state": repr(response)}
 
-    def wait_until_open(self, or_refilling: bool = False) -> None:
+    def wait_until_open(
+        self, or_refilling: bool = False, meanwhile: Callable[[], None] = lambda: None
+    ) -> None:
         """Returns once every node is open and has seen a commit made after this call.
 
         One that is refilling serves already, but has yet to verify its history.
@@ -137,6 +139,7 @@ class Site:
         deadline = time.monotonic() + PATIENCE
         first: int | None = None
         while True:
+            meanwhile()
             statuses = {url: self.status(url) for url in self.nodes}
             if all(
                 each["state"] == "open" or (or_refilling and each.get("refilling"))

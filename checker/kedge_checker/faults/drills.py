@@ -11,12 +11,13 @@ from kedge_checker.program import Program, Sources
 from kedge_checker.record import Restore, Writer
 
 
-def drill(program: Program, data: Path, sources: Sources, record: Writer) -> None:
+def drill(program: Program, data: Path, sources: Sources, record: Writer) -> bool:
+    """Returns whether the disk had snapshots enough to put a bad chain beside one."""
     with tempfile.TemporaryDirectory() as scratch:
-        _drill(program, data, sources, record, Path(scratch))
+        return _drill(program, data, sources, record, Path(scratch))
 
 
-def _drill(program: Program, data: Path, sources: Sources, record: Writer, scratch: Path) -> None:
+def _drill(program: Program, data: Path, sources: Sources, record: Writer, scratch: Path) -> bool:
     anchor = signers.of_certificate(sources.identity)
     copy, balances = scratch / "drill", scratch / "balances.csv"
     disk = f"{data.parent.name}/{data.name} at {time.monotonic():.0f}"
@@ -36,13 +37,16 @@ def _drill(program: Program, data: Path, sources: Sources, record: Writer, scrat
     disks.replace(copy, data)
     rehearse("full replay", {}, "--full-replay")
     rehearse("none", {})
+    has_forged = False
     for how in tampering.WAYS if tampering.snapshots(data) else []:
         disks.replace(copy / "snapshots", data / "snapshots")
         program.run("sidecars", "--data", copy, *sources.flags)
         forged = tampering.apply(how, rng, copy)
+        has_forged |= bool(forged)
         rehearse(how, forged)
         for oldest in tampering.snapshots(copy)[:1]:
             rehearse(f"{how}, from the oldest", forged, "--snapshot", oldest)
+    return has_forged
 
 
 def _read(balances: Path) -> dict[str, int] | None:

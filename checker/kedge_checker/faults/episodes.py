@@ -6,17 +6,22 @@ The caller then waits until all nodes are open, so spoilt disks catch up before 
 
 import contextlib
 from collections.abc import Callable
+from functools import partial
 from itertools import combinations
 from pathlib import Path
 
 from kedge_checker.clients.collect import last_seqno
+from kedge_checker.clients.reader import Reader
 from kedge_checker.clients.reread import reread
-from kedge_checker.clients.site import wait_for
+from kedge_checker.clients.session import Session
+from kedge_checker.clients.site import TIMEOUT, wait_for
+from kedge_checker.clients.workload import first_accounts
 from kedge_checker.faults import disks, tampering
 from kedge_checker.faults.cluster import ARCHIVE, Node
 from kedge_checker.faults.network import Cuts, between, one_way
 from kedge_checker.faults.stage import Skipped, Stage
 from kedge_checker.judge.alarms import REPAIRED
+from kedge_checker.record import OPERATOR
 
 
 def kill_minority(stage: Stage) -> None:
@@ -77,10 +82,16 @@ def fill_disks(stage: Stage) -> None:
         with stage.fault("fill disks", victims):
             stage.linger(1.5, 3.0)
     stage.linger(0.5, 1.0)
-    running = stage.cluster.pids()
-    stopped = [node for node in victims if node not in running]
-    stage.crash(stopped)
-    stage.cluster.start(stopped)
+    restarted: list[Node] = []
+
+    def restart_once() -> None:
+        left_alone = [*stage.cluster.pids(), *restarted]
+        if stopped := [node for node in victims if node not in left_alone]:
+            stage.crash(stopped)
+            stage.cluster.start(stopped)
+            restarted.extend(stopped)
+
+    stage.cluster.site.wait_until_open(meanwhile=restart_once)
 
 
 def kill_in_a_change(stage: Stage) -> None:
@@ -288,9 +299,16 @@ def _pause(stage: Stage, name: str, victims: list[Node]) -> None:
 
 
 def _cut_off(stage: Stage, name: str, node: Node) -> None:
-    cuts = between([node], stage.others([node]))
+    """The node's own reader may fail to connect all that time, so one read is sent from here."""
+    cuts, site = between([node], stage.others([node])), stage.cluster.site
+    session = Session(site, stage.record, stage.scratch / "identities of the cuts")
+    session.trust_current_identity()
+    reader, account = Reader(session, node.url, 0, TIMEOUT), first_accounts(site.banks())[0]
+    read = partial(reader.read_account, account.id, OPERATOR)
+    wait_for(f"a connection to {node.name}", read)
     with stage.partition(cuts), stage.fault(name, [node], cut_off=True):
         stage.linger(2.0, 4.0)
+        wait_for(f"a read to reach {node.name}", read)
 
 
 def _restart_after(

@@ -224,9 +224,11 @@ def _opening_is_archived(stage: Stage) -> bool:
     return bool(status.get("opening_archived"))
 
 
-def _commit(stage: Stage, node: Node) -> int:
-    return int(stage.cluster.site.status(node.url).get("commit", 0))
+def _stored(stage: Stage, node: Node) -> int:
+    status = stage.cluster.site.status(node.url)
+    return int(status.get("commit", 0) - status.get("unsynced", 0))
 
 
 def _wait_for_commit(stage: Stage, nodes: list[Node], seqno: int) -> None:
-    wait_for(f"seqno {seqno} everywhere", lambda: all(_commit(stage, n) >= seqno for n in nodes))
+    """Until it is on their disks, since a follower may apply what it has yet to sync."""
+    wait_for(f"seqno {seqno} everywhere", lambda: all(_stored(stage, n) >= seqno for n in nodes))

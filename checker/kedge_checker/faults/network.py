@@ -93,6 +93,8 @@ class _Gate:
         self._cuts = cuts
         self._listeners = {int(node.url.rpartition(":")[2]): node for node in cluster.nodes}
         self._admitted: set[Flow] | None = None
+        self._nodes: dict[int, Node] = {}
+        """Each pid stays, since a dying process loses its command line before its sockets."""
 
     def update(self) -> None:
         admitted = set(self._allowed_flows())
@@ -102,7 +104,8 @@ class _Gate:
 
     def _allowed_flows(self) -> Iterator[Flow]:
         owners = _socket_owners()
-        nodes = {pid: node for node, pid in self._cluster.pids().items()}
+        nodes = self._nodes
+        nodes.update((pid, node) for node, pid in self._cluster.pids().items())
         for columns in _sockets():
             port, server_port = _flow(columns)
             server, pid = self._listeners.get(server_port), owners.get(f"socket:[{columns[9]}]")

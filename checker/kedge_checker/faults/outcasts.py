@@ -48,14 +48,14 @@ class Outcasts:
         self._change({"remove_replica": {"name": node.name}})
 
     def try_revoked_keys(self) -> None:
-        """Every key that was ever revoked reads and writes, on every node."""
+        """Every key that was ever revoked reads and writes, on every node that serves callers."""
         payment = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
         writes: dict[bool, tuple[str, Json]] = {
             True: ("/v1/payments", {"channel": "c", "sequence": 1, "payments": [payment]}),
             False: ("/v1/directory", {"changes": [{"remove_mirror": {"name": "none"}}]}),
         }
         for key in self._revoked:
-            for node in self._cluster.nodes:
+            for node in (node for node in self._cluster.nodes if node.role != "keeper"):
                 calls: list[tuple[str, Json | None]] = [("/v1/transactions?limit=1", None)]
                 calls += [writes[key.name == DEPARTED]] * (node.role == "replica")
                 for path, body in calls:

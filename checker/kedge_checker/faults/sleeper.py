@@ -6,6 +6,7 @@ from kedge_checker.clients.gateway import ANSWERED, Teller
 from kedge_checker.clients.site import Site
 from kedge_checker.faults import signers
 from kedge_checker.faults.stage import Stage
+from kedge_checker.program import PATIENCE
 
 CHECKPOINT = "checkpoint"
 
@@ -39,4 +40,4 @@ def _teller(stage: Stage) -> Teller:
     """It knows the addresses of the service as it was first."""
     site = stage.cluster.first_site
     site = Site(site.keys, site.nodes, [])
-    return Teller(site, site.banks()[0], site.keys / "sleeper")
+    return Teller(site, site.banks()[0], site.keys / "sleeper", PATIENCE)

@@ -14,8 +14,13 @@ from kedge_checker.faults.cluster import ARCHIVE, Cluster, Node, names, urls
 from kedge_checker.faults.followers import Followers
 from kedge_checker.faults.operators import Operators
 from kedge_checker.faults.outcasts import Outcasts
+from kedge_checker.judge.alarms import ARCHIVE_BLINKS
 from kedge_checker.program import Stalled
 from kedge_checker.record import Alarms, Fault, PowerLoss, Trial, TriedCheck, Writer
+
+FADING = ("the keepers call for a recovery", "the service has recovered by itself")
+"""These alarms end by themselves, at a node's next look after the service is whole."""
+FADING_SECONDS = 10
 
 
 class Skipped(Exception):
@@ -69,9 +74,12 @@ class Stage:
         everything = set(self.cluster.replicas) <= set(nodes)
         self.cluster.kill([*nodes, *self.cluster.former * everything])
         if self.rng.random() < power_loss_share and self._volumes and nodes:
-            dark = names(nodes) + [ARCHIVE] * everything
-            for name in self._volumes.keys() & dark:
+            for name in self._volumes.keys() & names(nodes):
                 self._volumes[name].lose_power()
+            if everything and ARCHIVE in self._volumes:
+                running = self.others(nodes)
+                with self.fault(ARCHIVE_BLINKS, running) if running else contextlib.nullcontext():
+                    self._volumes[ARCHIVE].lose_power()
             self.record.add(PowerLoss(names(nodes)))
 
     def some_replicas(self, count: int) -> list[Node]:
@@ -95,9 +103,13 @@ class Stage:
         self.record.add(Fault(fault, [], now, now, skipped=why))
 
     def read_alarms(self, after: str) -> None:
+        deadline = time.monotonic() + FADING_SECONDS
         for node in self.cluster.nodes:
-            if (alarms := self.cluster.site.status(node.url).get("alarms")) is not None:
-                self.record.add(Alarms(node.name, after, time.monotonic(), alarms))
+            while (alarms := self.cluster.site.status(node.url).get("alarms")) is not None:
+                if time.monotonic() > deadline or not any(it.startswith(FADING) for it in alarms):
+                    self.record.add(Alarms(node.name, after, time.monotonic(), alarms))
+                    break
+                time.sleep(0.1)
 
     def must_alarm(self, node: Node, words: str, serves: bool = True) -> None:
         """A node that serves nobody has only its log to say it in."""
@@ -110,9 +122,11 @@ class Stage:
                 alarms = [line for line in log.read_text().splitlines() if "alarm: " in line]
             return any(words in alarm for alarm in alarms)
 
+        raised = False
         with contextlib.suppress(Stalled):
             wait_for("an alarm", is_raised)
-        self.note("alarms", f"{node.name} says {words!r}", is_raised(), True)
+            raised = True
+        self.note("alarms", f"{node.name} says {words!r}", raised, True)
 
     def linger(self, shortest: float = 0.5, longest: float = 3.0) -> None:
         time.sleep(self.rng.uniform(shortest, longest))

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
-from kedge_checker.judge import alarms, reads, restores, writes
+from kedge_checker.judge import alarms, deals, ids, reads, restores, writes
 from kedge_checker.judge.history import History
 from kedge_checker.judge.verdict import Check
 from kedge_checker.record import Fault, PowerLoss, Record, Restore
@@ -16,6 +16,11 @@ CHECKS: dict[str, Callable[[History], Check]] = {
     "order": writes.order_is_real_time,
     "once": writes.applied_once_and_whole,
     "resends": writes.resends_agree,
+    "ids": ids.used_once,
+    "id-answers": ids.answers_agree,
+    "holds": deals.holds_end_once,
+    "groups": deals.groups_are_whole,
+    "returns": deals.returned_once,
     "refusals": writes.refused_never_applied,
     "conflicts": writes.answers_are_allowed,
     "rules": writes.outcomes_follow_the_rules,

@@ -21,6 +21,8 @@ class Cause:
 REPAIRED = "has been repaired"
 SLOW_DISK = "has not finished a write"
 """The machine's own disk may bear this out, whatever the faults."""
+ARCHIVE_BLINKS = "the archive loses power"
+"""It does so with the replicas. This fault's nodes are those that run on, and may find it gone."""
 CAUSES = [
     Cause("No space left", "fill disks"),
     Cause("log is damaged", "damage ledgers"),
@@ -31,6 +33,9 @@ CAUSES = [
     Cause("gets no uploads", "replace disks in waves", anywhere=True),
     Cause("is failing", "replace disks in waves", anywhere=True),
     Cause(REPAIRED, "replace disks in waves", anywhere=True),
+    Cause("gets no uploads", ARCHIVE_BLINKS),
+    Cause("is failing", ARCHIVE_BLINKS),
+    Cause(REPAIRED, ARCHIVE_BLINKS),
 ]
 
 

@@ -11,9 +11,9 @@ from typing import TypeVar
 
 from kedge.model import Json
 from kedge_checker import digests
-from kedge_checker.judge.books import Books
+from kedge_checker.judge.books import Books, Name, name_of
 from kedge_checker.ledger import BATCH, Ledger
-from kedge_checker.record import Attempt, LossAcknowledged, Read, Record, Request
+from kedge_checker.record import Attempt, IdAnswer, IdCall, LossAcknowledged, Read, Record, Request
 
 T = TypeVar("T")
 
@@ -77,6 +77,19 @@ class History:
         self.acknowledged = {each.request: each for each in reversed(self.acknowledgements)}
         """Each request's first 200."""
         self.losses = record.all(LossAcknowledged)
+        self.id_calls: dict[Name, list[IdCall]] = defaultdict(list)
+        self.groups: dict[Name, tuple[Name, ...]] = {}
+        """For each payment that was sent in a group, all its members."""
+        for call in record.all(IdCall):
+            self.id_calls[call.bank, call.id].append(call)
+            if call.verb == "pay" and call.group:
+                self.groups[call.bank, call.id] = tuple((call.bank, each) for each in call.group)
+        self.by_id: dict[Name, list[Json]] = {}
+        """The ledger's payments and cancellations, by their bank and id."""
+        self.endings: dict[Name, list[Json]] = {}
+        """Likewise the transactions that end holds."""
+        self.inherited: dict[int, int] = {}
+        """For each epoch that a recovery opened, the last seqno that it kept."""
         self.books = Books()
         self.unruly: list[tuple[int, Json, str | None]] = []
         """Transactions out of place or with a wrong outcome: the place, and the rules' reason."""
@@ -86,18 +99,54 @@ class History:
             self.applied, self.times = sorted_out()
         acknowledged = [(each.end, each.body["last"]) for each in self.acknowledgements]
         read = [(each.end, self._shown(each)) for each in record.all(Read) if each.status == 200]
-        self.floor = Floor(acknowledged + read)
+        by_id = [(each.end, each.body.get("seqno", 0)) for each in record.all(IdAnswer)]
+        self.floor = Floor(acknowledged + read + by_id)
+
+    def id_first_sent(self, found: Json) -> float:
+        """When a worker first asked for just this payment, cancellation or ending."""
+        if found["status"] == "expired":
+            return float("-inf")
+
+        def asks(call: IdCall) -> bool:
+            if "held_at" in found:
+                return call.verb == ("confirm" if found["status"] == "settled" else "refuse")
+            if found["kind"] == "cancellation":
+                return call.verb == "cancel"
+            return call.verb == "pay" and call.payment.items() <= found.items()
+
+        calls = filter(asks, self.id_calls.get((found["bank"], found["id"]), []))
+        return min((call.start for call in calls), default=float("inf"))
 
     def first_sent(self, request: str) -> float:
         return min((each.start for each in self.attempts.get(request, [])), default=float("inf"))
 
     def _execute(self, first: int, batch: list[Json]) -> None:
         for place, found in enumerate(batch, start=first):
-            reason = self.books.apply(found)
-            due = "rejected" if reason else "settled", reason
-            wrong = found["kind"] == "payment" and (found["status"], found.get("reason")) != due
-            if wrong or found["seqno"] != place:
-                self.unruly.append((place, found, reason))
+            if found["kind"] == "endorsement":
+                self.inherited[found["epoch"]] = found["last"]
+            if found["seqno"] != place:
+                self.unruly.append((place, found, "another place"))
+            if "held_at" in found:
+                self.endings.setdefault(name_of(found), []).append(found)
+                if not self.books.end(found):
+                    self.unruly.append((place, found, "no such ending"))
+                continue
+            if has_id(found):
+                self.by_id.setdefault(name_of(found), []).append(found)
+            if found["kind"] == "account":
+                self.books.open(found)
+            elif has_id(found) and (group := self.groups.get(name_of(found))):
+                if all(name in self.by_id for name in group):
+                    legs = [self.by_id[name][0] for name in group]
+                    for leg, reason in zip(legs, self.books.pay_together(legs), strict=True):
+                        self._compare(leg, reason)
+            elif found["kind"] in ("payment", "hold"):
+                self._compare(found, self.books.pay(found))
+
+    def _compare(self, found: Json, reason: str | None) -> None:
+        due = "rejected" if reason else "held" if "hold" in found else "settled"
+        if (found["status"], found.get("reason")) != (due, reason):
+            self.unruly.append((found["seqno"], found, reason))
 
     def _shown(self, read: Read) -> int:
         """The highest seqno that a successful read showed to be committed."""
@@ -119,7 +168,7 @@ def _by_request(ledger: Ledger) -> tuple[dict[str, Applied], Times]:
     times = Times()
     for batch in ledger.batches():
         times.follow(batch)
-        payments = (each for each in batch if each["kind"] == "payment")
+        payments = (each for each in batch if each["kind"] == "payment" and not has_id(each))
         for (request, bank, channel, sequence), group in groupby(payments, origin):
             run = list(group)
             applied = requests.setdefault(request, Applied(run[0]["seqno"], set()))
@@ -140,6 +189,10 @@ def _beside(work: Callable[[Ledger], T], ledger: Ledger) -> Iterator[Callable[[]
     theirs.close()
     yield ours.recv
     process.join()
+
+
+def has_id(found: Json) -> bool:
+    return "id" in found and found["kind"] in ("payment", "hold", "cancellation")
 
 
 def request_of(payment: Json) -> str:

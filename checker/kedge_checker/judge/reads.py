@@ -7,7 +7,7 @@ some seqno no lower than any that a client had been shown before the read was se
 from bisect import bisect_right
 
 from kedge_checker import digests
-from kedge_checker.judge.history import History, request_of
+from kedge_checker.judge.history import History, has_id, request_of
 from kedge_checker.judge.verdict import Check
 from kedge_checker.record import BROKEN, OPERATOR, Fault, Read
 
@@ -56,11 +56,11 @@ def _account(history: History, read: Read, floor: int) -> bool:
         return read.status == 404
     if read.status != 200:
         return read.status == 404 and opened["seqno"] > floor
-    as_of = read.body["as_of"]
+    as_of, standing = read.body["as_of"], (read.body["balance"], read.body.get("held", 0))
     return (
         floor <= as_of
         and _existed(history, as_of, read)
-        and read.body["balance"] == history.books.balance(read.target, as_of)
+        and standing == history.books.standing(read.target, as_of)
         and all(read.body[name] == opened[name] for name in ("bank", "currency", "credit_limit"))
     )
 
@@ -93,7 +93,7 @@ def _page(history: History, read: Read, floor: int) -> bool:
     seqnos, following = read.body["seqnos"], read.body["next"]
     last = max([floor if following is None else following - 1, *seqnos])
     visible = [
-        each for each in history.ledger.between(first, last) if books.may_read(read.caller, each)
+        each for each in history.ledger.between(first, last) if books.is_on_page(read.caller, each)
     ]
     shown = set(seqnos)
     # The interface does not say whether a bank's page lists the opening of its own accounts.
@@ -122,4 +122,6 @@ def _existed(history: History, seqno: int, read: Read) -> bool:
     found = history.ledger.at(seqno)
     if found is None:
         return False
+    if has_id(found):
+        return history.id_first_sent(found) < read.end
     return found["kind"] != "payment" or history.first_sent(request_of(found)) < read.end

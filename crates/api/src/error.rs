@@ -104,7 +104,8 @@ impl From<TurnedBack> for ApiError {
     fn from(why: TurnedBack) -> Self {
         let (mut error, precondition) = match why {
             TurnedBack::Stale(precondition) => {
-                let message = "send the same request again, with error.precondition as its Kedge-Precondition";
+                let message = "nothing was applied, since a late attempt at this could undo a later change; \
+                    send the same request again, with error.precondition as its Kedge-Precondition";
                 (Self::new(Code::PreconditionNeeded, message), precondition)
             }
             TurnedBack::Overtaken(precondition) => {

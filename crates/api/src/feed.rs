@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use kedge_books::{Directory, Principal, Signer, State};
+use bytes::Bytes;
+use kedge_books::{Directory, FullTerms, Past, Principal, Signer, State};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
-use kedge_store::{Entry, Head, Manifest};
+use kedge_store::{Entry, FileSource, Head, Manifest};
 use kedge_trust::{Checkpoint, Evidence, Fingerprint, Receipt, Seqno};
 
 use crate::query::{Answer, Query};
@@ -48,9 +49,15 @@ pub trait Source: Send + Sync {
     /// key. It needs no leader. Called for every message, so it must be cheap.
     fn replica_status(&self) -> Option<ReplicaStatus>;
 
-    /// The newest snapshot on the replica's disk. May block. Called only when the replica has
-    /// published none lately.
-    fn load_snapshot(&self) -> Option<Snapshot>;
+    /// The accounts' terms that the replica has in memory.
+    async fn terms(&self) -> FullTerms;
+
+    /// The newest snapshot on the replica's disk, which shares those `terms`. May block. Called only
+    /// when the replica has published none lately.
+    fn load_snapshot(&self, terms: &FullTerms) -> Option<Snapshot>;
+
+    /// A piece of balances of one of this replica's snapshots.
+    async fn balances_at(&self, past: Arc<Past>, chunk: u32) -> Option<Bytes>;
 
     /// Some entries of the segment that holds `seqno`, from those that lead up to its block, with
     /// that segment's head. May block. Called only for entries from before the replica started.
@@ -58,6 +65,9 @@ pub trait Source: Send + Sync {
 
     /// The manifest that `evidence` names, once its segment is sealed here. May block.
     fn manifest(&self, evidence: &Evidence) -> Option<Manifest>;
+
+    /// The replica's disk, for its sealed segments.
+    fn files(&self) -> Arc<dyn FileSource>;
 
     /// The newest stretch of the ledger that the archive holds without a gap, which may be empty.
     /// `None` if there is no archive.
@@ -88,5 +98,13 @@ pub struct ReplicaStatus {
 pub struct Snapshot {
     /// Verifies against today's identity with no sidecar.
     pub receipt: Receipt,
-    pub state: State,
+    pub state: SnapshotState,
+}
+
+#[derive(Clone)]
+pub enum SnapshotState {
+    /// Its balances come from [`Source::balances_at`].
+    Past(Arc<Past>),
+    /// With balances of its own, as when it is loaded from the disk.
+    Whole(Box<State>),
 }

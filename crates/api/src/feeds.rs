@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use kedge_books::Principal;
 use kedge_trust::Seqno;
+use kedge_wire::Kinds;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -22,11 +23,21 @@ use super::query::{Answer, HistoryQuery, Interest, News, Query};
 /// The least time between two rounds. Feeds read together, so that they share one confirmation by
 /// a majority, and payments do not wait behind their asking.
 const ROUND_GAP: Duration = Duration::from_millis(15);
+/// The same for feeds of holds, for which a payment is waiting (journal/decisions/reading-holds.md).
+const HOLDS_ROUND_GAP: Duration = Duration::from_millis(5);
 /// On an idle ledger, how often the task looks whether any feed is left.
 const IDLE_GAP: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
-pub(super) struct Feeds(Mutex<Waiting>);
+pub(super) struct Feeds {
+    holds: Arc<Rounds>,
+    others: Arc<Rounds>,
+}
+
+/// The feeds that read at one pace.
+struct Rounds {
+    gap: Duration,
+    waiting: Mutex<Waiting>,
+}
 
 #[derive(Default)]
 struct Waiting {
@@ -38,19 +49,38 @@ struct Waiting {
 
 /// One waiting page. Dropping it signs it off.
 pub(super) struct Feed {
-    api: Arc<Api>,
+    rounds: Arc<Rounds>,
     id: u64,
     wake: Arc<Notify>,
 }
 
-impl Feeds {
+impl Default for Feeds {
+    fn default() -> Self {
+        let [holds, others] = [HOLDS_ROUND_GAP, ROUND_GAP].map(|gap| {
+            let waiting = Mutex::default();
+            Arc::new(Rounds { gap, waiting })
+        });
+        Self { holds, others }
+    }
+}
+
+impl Rounds {
+    /// Wakes the feeds that are `concerned`. Gives whether any feed is left to watch for.
+    fn wake(&self, concerned: impl Fn(&Interest) -> bool) -> bool {
+        let mut waiting = self.waiting.lock();
+        let woken = (waiting.feeds.values()).filter(|(interest, _)| concerned(interest));
+        woken.for_each(|(_, wake)| wake.notify_one());
+        waiting.is_watched = !waiting.feeds.is_empty();
+        waiting.is_watched
+    }
+
     /// Waits for the next round, which after a quiet spell is now.
-    pub(super) async fn next_round(&self) {
+    async fn next(&self) {
         let round = {
-            let (round, now) = (&mut self.0.lock().round, Instant::now());
+            let (round, now) = (&mut self.waiting.lock().round, Instant::now());
             *round.insert(match *round {
                 Some(coming) if coming > now => coming,
-                last => last.map_or(now, |last| now.max(last + ROUND_GAP)),
+                last => last.map_or(now, |last| now.max(last + self.gap)),
             })
         };
         sleep_until(round).await;
@@ -58,8 +88,19 @@ impl Feeds {
 }
 
 impl Feed {
-    pub(super) fn new(api: &Arc<Api>, interest: Interest) -> Self {
-        let (wake, mut waiting) = (Arc::<Notify>::default(), api.feeds.0.lock());
+    /// Signs up, and waits for its first round.
+    pub(super) async fn begin(api: &Arc<Api>, interest: Interest, kinds: Option<Kinds>) -> Self {
+        let rounds = match kinds {
+            Some(Kinds::Holds) => &api.feeds.holds,
+            _ => &api.feeds.others,
+        };
+        let feed = Self::sign_up(api, rounds.clone(), interest);
+        rounds.next().await;
+        feed
+    }
+
+    fn sign_up(api: &Arc<Api>, rounds: Arc<Rounds>, interest: Interest) -> Self {
+        let (wake, mut waiting) = (Arc::<Notify>::default(), rounds.waiting.lock());
         waiting.last_id += 1;
         let (id, was_watched) = (
             waiting.last_id,
@@ -68,10 +109,9 @@ impl Feed {
         waiting.feeds.insert(id, (interest, wake.clone()));
         drop(waiting);
         if !was_watched {
-            tokio::spawn(watch(api.clone()));
+            tokio::spawn(watch(api.clone(), rounds.clone()));
         }
-        let api = api.clone();
-        Self { api, id, wake }
+        Self { rounds, id, wake }
     }
 
     /// Returns once something may have been committed for it, since it signed up or last returned.
@@ -82,31 +122,29 @@ impl Feed {
 
 impl Drop for Feed {
     fn drop(&mut self) {
-        self.api.feeds.0.lock().feeds.remove(&self.id);
+        self.rounds.waiting.lock().feeds.remove(&self.id);
     }
 }
 
-async fn watch(api: Arc<Api>) {
+async fn watch(api: Arc<Api>, rounds: Arc<Rounds>) {
     let mut news = None;
     loop {
         // With no news to go by, every feed asks for itself, and so reads at least this far.
         let seen = news
             .as_ref()
             .map_or_else(|| api.service.status().commit, |news: &News| news.end);
-        if !wake(&api, |interest| {
-            news.as_ref().is_none_or(|news| news.may_concern(interest))
-        }) {
+        if !rounds.wake(|interest| news.as_ref().is_none_or(|news| news.may_concern(interest))) {
             return;
         }
         while timeout(IDLE_GAP, api.service.committed_beyond(seen))
             .await
             .is_err()
         {
-            if !wake(&api, |_| false) {
+            if !rounds.wake(|_| false) {
                 return;
             }
         }
-        api.feeds.next_round().await;
+        rounds.next().await;
         news = news_after(&api, seen).await;
     }
 }
@@ -117,16 +155,4 @@ async fn news_after(api: &Api, seen: Seqno) -> Option<News> {
         Ok(Answer::News(news)) => Some(news),
         _ => None,
     }
-}
-
-/// Wakes the feeds that are `concerned`. Gives whether any feed is left to watch for.
-fn wake(api: &Api, concerned: impl Fn(&Interest) -> bool) -> bool {
-    let mut waiting = api.feeds.0.lock();
-    let woken = waiting
-        .feeds
-        .values()
-        .filter(|(interest, _)| concerned(interest));
-    woken.for_each(|(_, wake)| wake.notify_one());
-    waiting.is_watched = !waiting.feeds.is_empty();
-    waiting.is_watched
 }

@@ -84,7 +84,10 @@ impl Object {
                 known.and_then(Value::as_array_mut),
                 schema["enum"].as_array(),
             ) {
-                (Some(values), Some(more)) => values.extend(more.iter().cloned()),
+                (Some(values), Some(more)) => {
+                    values.retain(|value| !more.contains(value));
+                    values.extend(more.iter().cloned());
+                }
                 _ => drop(self.properties.insert(name, schema)),
             }
         }

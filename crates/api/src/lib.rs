@@ -9,6 +9,7 @@ mod body;
 mod caller;
 mod claims;
 mod connection;
+mod controls;
 mod descriptors;
 mod error;
 pub mod feed;
@@ -18,6 +19,7 @@ mod health;
 mod http1;
 mod http2;
 pub mod https_threads;
+mod ids;
 mod lineages;
 mod listener;
 mod metrics;
@@ -71,6 +73,7 @@ struct Api {
     history_reads: Turns,
     urgent_reads: Turns,
     searches: Turns,
+    id_reads: Turns,
     feeds: Feeds,
     metrics: Metrics,
     lineages: Lineages,
@@ -86,6 +89,7 @@ impl Api {
             history_reads: Turns::default(),
             urgent_reads: Turns::default(),
             searches: Turns::default(),
+            id_reads: Turns::default(),
             feeds: Feeds::default(),
             metrics: Metrics::new(),
             lineages: Lineages::default(),
@@ -94,8 +98,8 @@ impl Api {
 
     /// A mirror passes queries on, and no replica must get one that its release does not know.
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
-        let is_upgraded = || self.service.status().storage_format >= Some(Format::V3.into());
-        if self.read_only && query.came_with_format_3() && !is_upgraded() {
+        let is_later = |format: Format| self.service.status().storage_format < Some(format.into());
+        if self.read_only && query.came_with().is_some_and(is_later) {
             let message =
                 "a mirror answers this only once every replica is upgraded; ask a replica";
             return Err(Refusal::catching_up(message));

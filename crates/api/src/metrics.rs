@@ -90,6 +90,7 @@ pub(super) async fn metrics(State(api): State<Arc<Api>>, _: Observer) -> Respons
 
 fn status_registry(status: &Status, request_bytes: usize) -> Registry {
     let snapshot_seqno = status.snapshot_seqno.map_or(0, |seqno| seqno.0);
+    let ids = status.ids.clone().unwrap_or_default();
     let gauges: &[(&str, &str, u64)] = &[
         (
             "can_commit",
@@ -113,18 +114,6 @@ fn status_registry(status: &Status, request_bytes: usize) -> Registry {
         ),
         ("spare", "1 on a spare", (status.role == Role::Spare).into()),
         (
-            "epoch",
-            "The epoch of the node's identity",
-            status.epoch.map_or(0, |epoch| epoch.0),
-        ),
-        ("term", "The consensus term", status.term),
-        ("voters", "Replicas that vote", status.voters.len() as u64),
-        (
-            "commit_seqno",
-            "The last committed transaction",
-            status.commit.0,
-        ),
-        (
             "history_complete",
             "1 if this node has verified a copy of every sealed segment",
             status.history_complete.into(),
@@ -135,34 +124,40 @@ fn status_registry(status: &Status, request_bytes: usize) -> Registry {
             status.refilling.into(),
         ),
         (
-            "history_copies",
-            "The fewest verified copies of any sealed segment",
-            status.history_copies,
-        ),
-        (
-            "unarchived",
-            "Committed transactions that are not known to be in the archive",
-            status.unarchived,
-        ),
-        (
             "archive_failing",
             "1 if the archive fails, refuses, or is not the known one",
             status.archive_failing.into(),
         ),
+        ("ids", "Payment ids that the ledger has used", ids.count),
         (
-            "snapshot_seqno",
-            "The newest snapshot that verified, or 0",
-            snapshot_seqno,
+            "ids_ready",
+            "1 if this node has the filters of all earlier ids",
+            ids.ready.into(),
         ),
         (
-            "snapshot_bytes",
-            "The size of the newest snapshot",
-            status.snapshot_bytes,
+            "ids_memory_bytes",
+            "Memory that those filters take",
+            ids.memory_bytes,
+        ),
+        (
+            "ids_disk_bytes",
+            "Disk that the runs of ids take",
+            ids.disk_bytes,
         ),
         (
             "scrubbing",
             "1 while a scrub runs",
             status.scrub.is_some().into(),
+        ),
+        (
+            "recovery_due",
+            "1 if the service should be recovered soon",
+            status.recovery_due.is_some().into(),
+        ),
+        (
+            "below_strength",
+            "1 if the service has recovered by itself, and lacks replicas or spares since",
+            status.below_strength.is_some().into(),
         ),
         (
             "alarms",
@@ -175,6 +170,46 @@ fn status_registry(status: &Status, request_bytes: usize) -> Registry {
             request_bytes as u64,
         ),
     ];
+    // Each is left out while it is unknown, since a 0 would be believed.
+    let if_loaded = |value| status.epoch.map(|_| value);
+    let if_known = [
+        (
+            "epoch",
+            "The epoch of the node's identity",
+            status.epoch.map(|epoch| epoch.0),
+        ),
+        ("term", "The consensus term", if_loaded(status.term)),
+        (
+            "voters",
+            "Replicas that vote",
+            if_loaded(status.voters.len() as u64),
+        ),
+        (
+            "commit_seqno",
+            "The last committed transaction",
+            if_loaded(status.commit.0),
+        ),
+        (
+            "history_copies",
+            "The fewest verified copies of any sealed segment",
+            status.history_copies,
+        ),
+        (
+            "unarchived",
+            "Committed transactions that are not known to be in the archive",
+            status.unarchived,
+        ),
+        (
+            "snapshot_seqno",
+            "The newest snapshot that verified, or 0",
+            if_loaded(snapshot_seqno),
+        ),
+        (
+            "snapshot_bytes",
+            "The size of the newest snapshot",
+            if_loaded(status.snapshot_bytes),
+        ),
+    ];
     let counters = [
         ("served_bytes", "Bytes sent to mirrors", status.bytes_served),
         (
@@ -184,11 +219,45 @@ fn status_registry(status: &Status, request_bytes: usize) -> Registry {
         ),
     ];
     let mut registry = Registry::with_prefix("kedge");
-    for &(name, help, value) in gauges {
+    let known = (if_known.into_iter()).filter_map(|(name, help, value)| Some((name, help, value?)));
+    for (name, help, value) in gauges
+        .iter()
+        .copied()
+        .chain(known)
+        .chain(keeper_gauges(status))
+    {
         registry.register(name, help, ConstGauge::new(value));
     }
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }
     registry
+}
+
+/// Only a keeper has the first kind, and only its leader the second.
+fn keeper_gauges(status: &Status) -> Vec<(&'static str, &'static str, u64)> {
+    let own = status.keeper.iter().flat_map(|it| {
+        [
+            ("keeper_counts", "1 if this keeper counts", it.counts.into()),
+            ("keeper_fenced", "1 if it is fenced", it.fenced.into()),
+        ]
+    });
+    let count = |names: &[String]| names.len() as u64;
+    let heard = status.keepers.iter().flat_map(|it| {
+        [
+            ("keepers_listed", "Keepers on the list", count(&it.listed)),
+            (
+                "keepers_needed",
+                "Keepers that a payment needs",
+                it.needed.into(),
+            ),
+            ("keepers_working", "Keepers that work", count(&it.working)),
+            (
+                "keepers_ahead",
+                "Keepers with transactions that the leader lacks",
+                count(&it.ahead),
+            ),
+        ]
+    });
+    own.chain(heard).collect()
 }

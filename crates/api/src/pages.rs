@@ -15,8 +15,8 @@ use super::caller::Caller;
 use super::error::ApiError;
 use super::feeds::Feed;
 use super::query::{
-    Answer, Cursor, Filter, HistoryQuery, Interest, Loss, PageQuery, Place, Query, Start, json,
-    only_bank,
+    Answer, Cursor, Filter, HistoryQuery, IdQuery, Interest, Loss, PageQuery, Place, Query, Start,
+    json, only_bank,
 };
 use super::reads::{JSON, Parameters, Reply, ask, page_size, reply};
 
@@ -37,17 +37,20 @@ pub(super) async fn transactions(
     }
     let place = parameters.cursor.as_deref().map(str::parse::<Place>);
     let mut place = place.transpose().map_err(ApiError::malformed)?;
+    let id = parameters.id;
     let (deadline, mut page) = (Instant::now() + wait, page_query(parameters, place)?);
-    let interest = Interest::of(only_bank(&caller.principal)?, &page, reference.as_deref());
-    let feed = (!wait.is_zero()).then(|| Feed::new(&api, interest));
-    if feed.is_some() {
-        api.feeds.next_round().await;
-    }
+    let bank = only_bank(&caller.principal)?;
+    let interest = Interest::of(bank, &page, reference.as_deref(), id.is_some());
+    let feed = match wait.is_zero() {
+        true => None,
+        false => Some(Feed::begin(&api, interest, page.filter.kinds).await),
+    };
     let (mut passed, mut is_given) = (Vec::new(), true);
     loop {
-        let query = match reference.clone() {
-            Some(text) => HistoryQuery::Referenced(page.clone(), text),
-            None => HistoryQuery::Page(page.clone()),
+        let query = match (id, reference.clone()) {
+            (Some(id), text) => HistoryQuery::ById(IdQuery::Page(page.clone(), id, text).into()),
+            (None, Some(text)) => HistoryQuery::Referenced(page.clone(), text),
+            (None, None) => HistoryQuery::Page(page.clone()),
         };
         let answer = ask(&api, &mut caller, Query::History(query)).await?;
         if let (Answer::HistoryLost(loss), Start::From(_)) = (&answer, page.start) {
@@ -60,11 +63,18 @@ pub(super) async fn transactions(
             }
             // Every disk is rolled back, and the ledger grows past the reader's place again. It would
             // keep payments that no longer exist, and miss those that took their seqnos.
-            (Answer::Checkpointed { checkpoint, .. }, Some(place), true)
-                if place
-                    .checkpoint()
-                    .is_some_and(|seen| Some(seen) != *checkpoint)
-                    && !is_kept(&api, &mut caller, place).await? =>
+            (
+                Answer::Checkpointed {
+                    checkpoint,
+                    holds_seen: false,
+                    ..
+                },
+                Some(place),
+                true,
+            ) if place
+                .checkpoint()
+                .is_some_and(|seen| Some(seen) != *checkpoint)
+                && !is_kept(&api, &mut caller, place).await? =>
             {
                 return Err(place.cursor.diverged().into());
             }
@@ -171,6 +181,7 @@ async fn place_after(
         start: Start::Cursor(reader.moved_after(seqno)),
         limit: 0,
         filter: Filter::default(),
+        seen: None,
     });
     let page: Page = read(&ask(api, caller, Query::History(empty)).await?.into_body()?)?;
     page.cursor.parse().map_err(unreadable)
@@ -220,6 +231,7 @@ fn page_query(parameters: PageParameters, place: Option<Place>) -> Result<PageQu
     Ok(PageQuery {
         start,
         limit: page_size(parameters.limit)?,
+        seen: place.and_then(|place| place.checkpoint()).map(Box::new),
         filter: Filter {
             account: parameters.account,
             since: parameters.since,

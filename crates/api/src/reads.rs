@@ -146,7 +146,12 @@ pub(super) async fn node(
     caller.confirm(&api)?;
     let listed = matches!(
         api.service.principal(&key)?,
-        Some(Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_))
+        Some(
+            Principal::Replica(_)
+                | Principal::Spare(_)
+                | Principal::Keeper(_)
+                | Principal::Mirror(_)
+        )
     );
     Ok(Json(ListedNode { listed, signed }))
 }
@@ -252,7 +257,7 @@ pub(super) fn page_size(limit: Option<usize>) -> Result<usize, ApiError> {
     }
 }
 
-async fn answer(api: &Api, mut caller: Caller, query: Query) -> Reply {
+pub(super) async fn answer(api: &Api, mut caller: Caller, query: Query) -> Reply {
     let content_type = match query {
         Query::History(HistoryQuery::Receipt(_)) => "application/cose",
         Query::History(HistoryQuery::Sidecar(_)) => "application/octet-stream",
@@ -282,7 +287,7 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
         only_bank(&caller.principal)?;
     }
     let items = match &query {
-        Query::History(query) => Some(query.page().map_or(0, |page| page.limit)),
+        Query::History(query) => Some(query.items()),
         Query::State(StateQuery::Accounts { limit, .. }) => Some(*limit),
         Query::State(_) => None,
     };
@@ -292,6 +297,7 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
         let turns = match &query {
             Query::History(query) if query.is_urgent() => &api.urgent_reads,
             Query::History(HistoryQuery::Sent(..)) => &api.searches,
+            Query::History(HistoryQuery::ById(_)) => &api.id_reads,
             _ => &api.history_reads,
         };
         _turn = Some(caller.unless_gone(turns.wait(&caller.principal)).await??);

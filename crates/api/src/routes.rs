@@ -4,13 +4,14 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use axum::extract::{MatchedPath, Request, State};
+use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router, middleware};
+use axum::{Router, middleware};
 use kedge_trust::Code;
-use kedge_wire::{POLICY_HEADER, ProblemBody};
+use kedge_wire::{KEEPERS_HEADER, POLICY_HEADER, ProblemBody};
 use serde_json::{Value, json};
 use tower::ServiceExt;
 use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
@@ -20,9 +21,10 @@ use utoipa::{Modify, OpenApi};
 use super::caller::Inquirer;
 use super::error::ApiError;
 use super::parameters::Described;
-use super::{Api, body, health, metrics, pages, reads, search, writes};
+use super::{Api, body, controls, health, ids, metrics, pages, reads, search, writes};
 
 const PAYMENTS: &str = "/v1/payments";
+const PAYMENT: &str = "/v1/payments/{id}";
 
 /// Takes a request to its handler. The table costs a dozen allocations, so a payment skips it.
 pub(super) async fn route(api: &Arc<Api>, router: &Router, request: Request) -> Response {
@@ -38,7 +40,17 @@ pub(super) async fn route(api: &Arc<Api>, router: &Router, request: Request) -> 
 pub(super) fn router(api: Arc<Api>) -> Router {
     Router::new()
         .route(PAYMENTS, post(writes::pay))
-        .route("/v1/payments/search", post(search::search))
+        .route(
+            "/v1/payments/search",
+            post(search::search).get(ids::payment_named_as_route),
+        )
+        .route(
+            "/v1/payments/lookup",
+            post(ids::lookup).get(ids::payment_named_as_route),
+        )
+        .route("/v1/decisions", post(writes::decide))
+        .route(PAYMENT, get(ids::payment))
+        .route("/v1/payments/{id}/cancel", post(ids::cancel))
         .route(
             "/v1/accounts",
             get(reads::accounts).post(writes::open_accounts),
@@ -47,6 +59,8 @@ pub(super) fn router(api: Arc<Api>) -> Router {
         .route("/v1/accounts/{id}", get(reads::account))
         .route("/v1/channels", get(reads::channels))
         .route("/v1/channels/{channel}", get(reads::channel))
+        .route("/v1/controls", get(controls::controls))
+        .route("/v1/controls/stop", post(controls::stop))
         .route("/v1/transactions", get(pages::transactions))
         .route("/v1/transactions/{seqno}", get(reads::transaction))
         .route("/v1/transactions/{seqno}/receipt", get(reads::receipt))
@@ -82,6 +96,9 @@ async fn check_and_time(
     static PARAMETERS: LazyLock<Described> =
         LazyLock::new(|| Described::of(Description::openapi()));
     let (started, route) = (Instant::now(), route.as_str());
+    // An id may be spelt like the last word of another route.
+    let is_by_id = request.method() == Method::GET && route.starts_with(PAYMENTS);
+    let route = if is_by_id { PAYMENT } else { route };
     let check = |query| PARAMETERS.check(request.method(), route, query);
     let response = match request.uri().query().map_or(Ok(()), check) {
         Ok(()) => next.run(request).await,
@@ -96,6 +113,11 @@ async fn check_and_time(
 fn finish(api: &Api, route: &str, started: Instant, mut response: Response) -> Response {
     if let Some(version) = api.service.policy_version() {
         response.headers_mut().insert(POLICY_HEADER, version.into());
+    }
+    if let Some(version) = api.service.keepers_version() {
+        response
+            .headers_mut()
+            .insert(KEEPERS_HEADER, version.into());
     }
     api.metrics
         .observe(route, response.status(), started.elapsed());
@@ -119,8 +141,10 @@ async fn no_such_path(uri: Uri) -> ApiError {
 
 /// This description.
 #[utoipa::path(get, path = "/v1/openapi.json", tag = "node", responses((status = 200, body = Object)))]
-async fn description(_: Inquirer) -> Json<Value> {
-    Json(openapi())
+async fn description(_: Inquirer) -> impl IntoResponse {
+    // Making it takes milliseconds, on a thread that payments share, and anyone may ask.
+    static TEXT: LazyLock<String> = LazyLock::new(|| openapi().to_string());
+    ([(CONTENT_TYPE, "application/json")], TEXT.as_str())
 }
 
 /// The API's OpenAPI description.
@@ -152,11 +176,17 @@ pub fn openapi() -> Value {
     info(title = "Kedge", description = "A replicated payments ledger. Callers are known by their TLS client keys."),
     paths(
         writes::pay,
+        writes::decide,
+        ids::payment,
+        ids::cancel,
+        ids::lookup,
         search::search,
         writes::open_accounts,
         writes::change_directory,
         writes::change_accounts,
         writes::acknowledge,
+        controls::controls,
+        controls::stop,
         reads::accounts,
         reads::account,
         reads::channels,
@@ -214,5 +244,23 @@ impl Modify for Conventions {
             }
             replies.insert("default".into(), error.clone().into());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::to_bytes;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn every_caller_is_given_the_one_copy_of_the_description() {
+        let ask = async || {
+            let body = description(Inquirer).await.into_response().into_body();
+            to_bytes(body, usize::MAX).await.unwrap()
+        };
+        let (first, second) = (ask().await, ask().await);
+        assert_eq!(serde_json::from_slice::<Value>(&first).unwrap(), openapi());
+        assert_eq!(first.as_ptr(), second.as_ptr());
     }
 }

@@ -37,6 +37,7 @@ pub(super) async fn search(State(api): State<Arc<Api>>, http: extract::Request) 
     let place = asked.cursor.as_deref().map(str::parse::<Place>);
     let place = place.transpose().map_err(ApiError::malformed)?;
     let mut page = PageQuery {
+        seen: None,
         start: place.map_or(Start::From(Seqno(1)), |it| Start::Cursor(it.cursor)),
         limit: page_size(asked.limit)?,
         filter: Filter {

@@ -32,7 +32,7 @@ pub fn no_ancestor(from: Fingerprint, own: Fingerprint) -> Refusal {
 /// The answer of a node whose lineage [may be incomplete](Lineage::lacks_last_succession).
 pub fn no_succession_yet() -> Refusal {
     Refusal::catching_up(
-        "this node has not seen the replicas' signatures on the last recovery; a replica that is \
+        "this node has not seen the signatures on the last recovery; a replica that is \
          open can say whether there are any",
     )
 }
@@ -76,6 +76,11 @@ pub trait Service: Send + Sync + 'static {
 
     /// The version of the newest policy in that lineage, if there is one.
     fn policy_version(&self) -> Option<u64> {
+        None
+    }
+
+    /// The same for the newest list of keepers.
+    fn keepers_version(&self) -> Option<u64> {
         None
     }
 

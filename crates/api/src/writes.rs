@@ -12,14 +12,15 @@ use axum::extract::{self, FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use kedge_books::limits::MAX_CHANNELS;
-use kedge_books::{Batch, Change, Precondition, Principal, Reply, Request};
+use kedge_books::{Batch, Change, Payment, Precondition, Principal, Reply, Request};
 use kedge_peer::tls::host_and_port;
+use kedge_protocol::Refusal;
 use kedge_tasks::offload;
 use kedge_trust::{Code, Epoch, Seqno};
 use kedge_wire::{
     AccountChangeResult, AccountChangesRequest, AccountResult, AccountsRequest, Acknowledged,
-    Applied, ChangesRequest, PaymentResult, PaymentResults, PaymentsRequest, Recoveries, Results,
-    from_json,
+    Applied, ChangesRequest, DecisionsRequest, PaymentResult, PaymentResults, PaymentsRequest,
+    Recoveries, Results, from_json,
 };
 
 use super::caller::Caller;
@@ -31,8 +32,30 @@ use super::{Api, body};
 /// A larger body takes long enough to parse that it would delay other callers' requests.
 const INLINE_BYTES: usize = 32 << 10;
 
-/// Turns a body from this caller into a request.
-type Parser = fn(&Principal, &[u8]) -> Result<Request, ApiError>;
+/// Who may send a body, and how it becomes a request.
+#[derive(Clone, Copy)]
+pub(super) enum Parser {
+    /// It is also given the bank's name.
+    Bank(fn(&str, &[u8]) -> Result<Request, ApiError>),
+    Operator(fn(&[u8]) -> Result<Request, ApiError>),
+}
+
+impl Parser {
+    fn writer(self) -> Writer {
+        match self {
+            Self::Bank(_) => Writer::Bank,
+            Self::Operator(_) => Writer::Operator,
+        }
+    }
+
+    fn parse(self, caller: &Principal, json: &[u8]) -> Result<Request, ApiError> {
+        match (self, caller) {
+            (Self::Bank(parse), Principal::Bank(bank)) => parse(bank, json),
+            (Self::Bank(_), other) => Err(forbidden(other, "banks").into()),
+            (Self::Operator(parse), _) => parse(json),
+        }
+    }
+}
 
 /// What a request's header said.
 #[derive(Clone)]
@@ -46,6 +69,8 @@ pub(super) struct Forced;
 #[derive(Clone, Copy)]
 pub(super) enum Writer {
     Bank,
+    /// A bank whose request has a body but changes nothing, so that a mirror takes it too.
+    ReadingBank,
     Operator,
 }
 
@@ -56,19 +81,45 @@ pub(super) async fn pay(
     State(api): State<Arc<Api>>,
     http: extract::Request,
 ) -> Result<Response, ApiError> {
-    write(&api, http, Writer::Bank, |caller, json| {
-        let Principal::Bank(bank) = caller else {
-            unreachable!("only a bank's body is read");
-        };
+    let parser = Parser::Bank(|bank, json| {
         let PaymentsRequest {
             channel,
             sequence,
             payments,
+            atomic,
         } = from_json(json).map_err(ApiError::malformed)?;
-        let batch = Batch::new(bank, &channel, sequence, &payments);
+        if channel.is_some() != sequence.is_some() {
+            let field = if channel.is_some() {
+                "sequence"
+            } else {
+                "channel"
+            };
+            return Err(ApiError::malformed(format!("missing field `{field}`")));
+        }
+        let turn = channel.as_deref().zip(sequence);
+        let payments = payments.iter().map(Payment::borrowed);
+        let batch = match atomic {
+            true => Batch::atomic(bank, turn, payments),
+            false => Batch::on(bank, turn, payments),
+        };
         batch.map(Request::Payments).map_err(ApiError::malformed)
-    })
-    .await
+    });
+    write(&api, http, parser).await
+}
+
+/// Confirms or refuses holds. Each result says how its hold has ended, which may not be as asked.
+#[utoipa::path(post, path = "/v1/decisions", tag = "bank", request_body = DecisionsRequest,
+    responses((status = 200, body = PaymentResults)))]
+pub(super) async fn decide(
+    State(api): State<Arc<Api>>,
+    http: extract::Request,
+) -> Result<Response, ApiError> {
+    let parser = Parser::Bank(|bank, json| {
+        let DecisionsRequest { decisions, atomic } =
+            from_json(json).map_err(ApiError::malformed)?;
+        Request::decisions(bank, decisions.into_owned(), atomic).map_err(ApiError::malformed)
+    });
+    write(&api, http, parser).await
 }
 
 /// Opens accounts.
@@ -78,11 +129,11 @@ pub(super) async fn open_accounts(
     State(api): State<Arc<Api>>,
     http: extract::Request,
 ) -> Result<Response, ApiError> {
-    write(&api, http, Writer::Operator, |_, json| {
+    let parser = Parser::Operator(|json| {
         let AccountsRequest { accounts } = from_json(json).map_err(ApiError::malformed)?;
         Request::accounts(accounts.into_owned()).map_err(ApiError::malformed)
-    })
-    .await
+    });
+    write(&api, http, parser).await
 }
 
 /// Changes accounts' credit limits, and freezes or unfreezes them.
@@ -93,11 +144,11 @@ pub(super) async fn change_accounts(
     State(api): State<Arc<Api>>,
     http: extract::Request,
 ) -> Result<Response, ApiError> {
-    write(&api, http, Writer::Operator, |_, json| {
+    let parser = Parser::Operator(|json| {
         let AccountChangesRequest { changes } = from_json(json).map_err(ApiError::malformed)?;
         Request::account_changes(changes.into_owned()).map_err(ApiError::malformed)
-    })
-    .await
+    });
+    write(&api, http, parser).await
 }
 
 /// Records that the bank knows what a recovery lost, so that it may page by `from` beyond it.
@@ -138,11 +189,15 @@ pub(super) async fn change_directory(
     State(api): State<Arc<Api>>,
     http: extract::Request,
 ) -> Result<Response, ApiError> {
-    write(&api, http, Writer::Operator, |caller, json| {
+    let parser = Parser::Operator(|json| {
+        let caller = &Principal::Operator;
         let ChangesRequest { changes } = from_json(json).map_err(ApiError::malformed)?;
         for change in changes.iter() {
             match change {
-                Change::AddReplica(node) | Change::AddSpare(node) | Change::AddMirror(node) => {
+                Change::AddReplica(node)
+                | Change::AddSpare(node)
+                | Change::AddKeeper(node)
+                | Change::AddMirror(node) => {
                     host_and_port(&node.url).map_err(ApiError::malformed)?;
                 }
                 Change::AcknowledgeLoss { .. } => return Err(forbidden(caller, "that bank").into()),
@@ -151,31 +206,27 @@ pub(super) async fn change_directory(
             }
         }
         Ok(Request::Changes(changes.into_owned()))
-    })
-    .await
+    });
+    write(&api, http, parser).await
 }
 
-async fn write(
+pub(super) async fn write(
     api: &Arc<Api>,
     http: extract::Request,
-    writer: Writer,
-    parse: Parser,
+    parser: Parser,
 ) -> Result<Response, ApiError> {
     let precondition = http.extensions().get().map(|GivenPrecondition(it)| *it);
     let is_forced = http.extensions().get::<Forced>().is_some();
-    let (caller, json) = receive(api, http, writer).await?;
+    let (caller, json) = receive(api, http, parser.writer()).await?;
     let precondition = precondition.transpose().map_err(ApiError::malformed)?;
     let request = if json.len() <= INLINE_BYTES {
-        parse(&caller.principal, &json)?
+        parser.parse(&caller.principal, &json)?
     } else {
         let principal = caller.principal.clone();
-        offload(move || parse(&principal, &json)).await?
+        offload(move || parser.parse(&principal, &json)).await?
     };
     let items = request.items();
-    let place = match &request {
-        Request::Payments(batch) => Some((batch.channel().to_owned(), batch.sequence())),
-        _ => None,
-    };
+    let asked = request.paying_bank().map(|_| request.clone());
     let done = match request.removes_a_log_holder() && !is_forced {
         true => api
             .service
@@ -184,7 +235,7 @@ async fn write(
     };
     let done = done.await?;
     Ok(with_checkpoint(
-        respond(api, done.reply, items, place)?,
+        respond(api, done.reply, items, asked)?,
         done.checkpoint,
     ))
 }
@@ -209,7 +260,7 @@ async fn admit_and_read(
     body: &mut Body,
     writer: Writer,
 ) -> Result<(Caller, Vec<u8>), ApiError> {
-    if api.read_only {
+    if api.read_only && !matches!(writer, Writer::ReadingBank) {
         return Err(ApiError::new(
             Code::ReadOnly,
             "this node is a mirror; send writes to a replica",
@@ -217,21 +268,38 @@ async fn admit_and_read(
     }
     let mut caller = Caller::from_request_parts(head, api).await?;
     match (writer, &caller.principal) {
-        (Writer::Bank, Principal::Bank(_)) | (Writer::Operator, Principal::Operator) => {}
-        (Writer::Bank, other) => return Err(forbidden(other, "banks").into()),
+        (Writer::Bank | Writer::ReadingBank, Principal::Bank(_))
+        | (Writer::Operator, Principal::Operator) => {}
+        (Writer::Bank | Writer::ReadingBank, other) => return Err(forbidden(other, "banks").into()),
         (Writer::Operator, other) => return Err(forbidden(other, "the operator").into()),
     }
     let json = body::read(body, &mut caller).await?;
     Ok((caller, json))
 }
 
-/// `place` is the channel and sequence of a request of payments.
-fn respond(
+/// `asked` is the request, if it was of payments or decisions.
+pub(super) fn respond(
     api: &Api,
     reply: Reply,
     items: usize,
-    place: Option<(String, u64)>,
+    asked: Option<Request>,
 ) -> Result<Response, ApiError> {
+    let batch = match &asked {
+        Some(Request::Payments(batch)) => Some(batch),
+        _ => None,
+    };
+    let paid = |results| {
+        let turn = batch.filter(|batch| !batch.channel().is_empty());
+        let (channel, sequence) = turn
+            .map(|it| (it.channel().to_owned(), it.sequence()))
+            .unzip();
+        Ok(Json(PaymentResults {
+            channel,
+            sequence,
+            results,
+        })
+        .into_response())
+    };
     match reply {
         Reply::Payments {
             first,
@@ -241,14 +309,19 @@ fn respond(
             api.metrics.payments.inc_by(outcomes.len() as u64);
             let results = (first.0..).map(Seqno).zip(outcomes);
             let results = results.map(|(seqno, outcome)| PaymentResult::new(seqno, time, outcome));
-            let (channel, sequence) = place.unwrap_or_default();
-            Ok(Json(PaymentResults {
-                channel,
-                sequence,
-                results: results.collect(),
-            })
-            .into_response())
+            paid(results.collect())
         }
+        Reply::Fates(fates) => {
+            let result = |(id, fate)| PaymentResult::of_fate(id, fate);
+            if let Some(Request::Decisions(decisions)) = &asked {
+                let ids = decisions.as_slice().iter().map(|it| Some(it.id));
+                return paid(ids.zip(fates).map(result).collect());
+            }
+            api.metrics.payments.inc_by(fates.len() as u64);
+            let ids = batch.into_iter().flat_map(Batch::ids);
+            paid(ids.zip(fates).map(result).collect())
+        }
+        Reply::LookAgain(_) | Reply::AfterExpiries => Err(Refusal::overloaded().into()),
         Reply::Accounts(outcomes) => {
             let results = outcomes.into_iter().map(AccountResult::from).collect();
             Ok(Json(Results { results }).into_response())

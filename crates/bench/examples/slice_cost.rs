@@ -60,7 +60,7 @@ impl Ledger {
                 term: Term(1),
                 index: Index::after(self.sealer.open_part().last_id()),
             },
-            payload: Payload::Block(block),
+            payload: Payload::Block(block.into()),
         };
         let (committed, start) = (self.executor.commit(), Instant::now());
         let Some(cut) = self.sealer.feed(&entry, Some(&committed)) else {

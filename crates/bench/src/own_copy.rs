@@ -6,11 +6,16 @@ use anyhow::Context;
 use kedge_client::{Client, Settings};
 
 /// A client whose certificate is `NAME/service.pem` in `folder`, copied from the one in `settings`.
-pub fn client(mut settings: Settings, folder: &Path, name: &str) -> anyhow::Result<Client> {
+pub fn client(settings: Settings, folder: &Path, name: &str) -> anyhow::Result<Client> {
+    Ok(Client::new(self::settings(settings, folder, name)?)?)
+}
+
+/// The settings of such a client.
+pub fn settings(mut settings: Settings, folder: &Path, name: &str) -> anyhow::Result<Settings> {
     let copy = folder.join(name).join("service.pem");
     std::fs::create_dir_all(folder.join(name))?;
     std::fs::copy(&settings.anchor, &copy)
         .with_context(|| format!("cannot copy {}", settings.anchor.display()))?;
     settings.anchor = copy;
-    Ok(Client::new(settings)?)
+    Ok(settings)
 }

@@ -1,7 +1,7 @@
-//! Times the books alone, with no disk or network: `speed [ACCOUNTS [FORMAT]]`.
+//! Times the books alone, with no disk or network: `speed [ACCOUNTS [FORMAT | held]]`.
 //!
 //! Every line gives wall time and the processor time of all threads. Every path is checked to
-//! reach the same state digest.
+//! reach the same state digest. With `held`, each payment is a hold and its confirmation.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,10 +22,14 @@ fn main() {
     let accounts = std::env::args().nth(1).map_or(10_000_000, |count| {
         count.parse().expect("a number of accounts")
     });
-    let format = std::env::args().nth(2).map_or(Format::NEWEST, |version| {
-        let version: u8 = version.parse().expect("the number of a format");
-        version.try_into().expect("a known format")
-    });
+    let is_held = std::env::args().nth(2).is_some_and(|word| word == "held");
+    let format = std::env::args()
+        .nth(2)
+        .filter(|_| !is_held)
+        .map_or(Format::NEWEST, |version| {
+            let version: u8 = version.parse().expect("the number of a format");
+            version.try_into().expect("a known format")
+        });
     let signer = Signer {
         key: Arc::new(ServiceKey::generate()),
         ledger: LedgerId::generate(),
@@ -44,9 +48,19 @@ fn main() {
         Run {
             accounts,
             is_skewed,
+            is_held,
             block,
         }
         .measure(&state, &signer);
+    }
+    if is_held {
+        Run {
+            accounts,
+            is_skewed: false,
+            is_held,
+            block: 8000,
+        }
+        .measure_outage(state, &signer);
     }
 }
 
@@ -91,6 +105,7 @@ fn open_accounts(accounts: usize, format: Format, signer: &Signer) -> State {
 struct Run {
     accounts: usize,
     is_skewed: bool,
+    is_held: bool,
     block: usize,
 }
 
@@ -113,6 +128,7 @@ impl Run {
         for segment in 0..SEGMENTS {
             let (requests, mut blocks) = (self.requests(segment), Vec::new());
             for request in requests {
+                let request = looked_up(request, &leader);
                 blocks.push(execute.time(|| leader.execute(&[request], signer, Term(1)).0));
                 leader.commit();
             }
@@ -155,6 +171,37 @@ impl Run {
         }
     }
 
+    /// A segment of holds, none of which is decided, and a node that starts after their deadline.
+    fn measure_outage(&self, start: State, signer: &Signer) {
+        let (mut before, mut holds) = (Executor::new(start), self.requests(0));
+        holds.retain(|request| matches!(request, Request::Payments(_)));
+        before.execute(&holds, signer, Term(1));
+        let (state, [mut index, mut expire, mut replay]) =
+            (before.into_state(), [Clock::default(); 3]);
+        let mut follower = Executor::new(state.clone());
+        let mut leader = index.time(|| Executor::new(state));
+        while let Some(time) = leader.next_expiry() {
+            let stamp = Stamp {
+                time,
+                secret: [0; 32],
+            };
+            let (block, _) =
+                expire.time(|| leader.execute_stamped(&[Request::Expire], signer, Term(1), stamp));
+            replay
+                .time(|| follower.replay(&block))
+                .expect("a sound block");
+        }
+        assert_eq!(leader.digest(), follower.digest());
+        println!("{SEGMENT} holds that expire in an outage");
+        for (what, clock) in [
+            ("index, with the accounts", index),
+            ("expire", expire),
+            ("replay", replay),
+        ] {
+            clock.print(&format!("  {what}, a hold"), SEGMENT);
+        }
+    }
+
     fn requests(&self, segment: usize) -> Vec<Request> {
         let mut rng = SmallRng::seed_from_u64(segment as u64);
         let zipf = Zipf::new(self.accounts as f64, 0.99).expect("there are accounts");
@@ -168,7 +215,11 @@ impl Run {
             amount: rng.random_range(1..1_000_000),
             currency: "EUR".into(),
             reference: format!("E2E-{:08x}", rng.random::<u32>()),
+            ..Default::default()
         };
+        if self.is_held {
+            return held_and_confirmed((0..SEGMENT).map(|_| payment()).collect(), self.block);
+        }
         let request = |channel: usize| {
             let payments: Vec<_> = (0..self.block).map(|_| payment()).collect();
             Request::Payments(
@@ -183,6 +234,45 @@ impl Run {
         };
         (0..SEGMENT / self.block).map(request).collect()
     }
+}
+
+/// Each hold is confirmed a second's worth of payments later.
+fn held_and_confirmed(mut payments: Vec<Payment>, block: usize) -> Vec<Request> {
+    const OPEN: usize = 30_000;
+    for payment in &mut payments {
+        payment.id = Some(PaymentId::v4(rand::random()));
+        payment.hold = Some(Hold {
+            ms: 7000,
+            decider: None,
+        });
+    }
+    let (mut requests, mut due) = (Vec::new(), std::collections::VecDeque::new());
+    for holds in payments.chunks(block) {
+        let batch = Batch::on("bank01", None, holds.iter().map(Payment::borrowed));
+        requests.push(Request::Payments(batch.expect("within the limits")));
+        let confirmations = holds.iter().flat_map(|hold| hold.id).map(|id| Decision {
+            bank: "bank01".into(),
+            id,
+            confirm: true,
+            was_settled: false,
+        });
+        due.push_back(
+            Request::decisions("bank01", confirmations.collect(), false)
+                .expect("within the limits"),
+        );
+        requests.extend(due.drain(..due.len().saturating_sub(OPEN / block)));
+    }
+    requests.into_iter().chain(due).collect()
+}
+
+/// `request`, as if a look-up had just found all its ids unused.
+fn looked_up(request: Request, leader: &Executor) -> Request {
+    let through = leader.tip();
+    let lookup = Lookup {
+        through,
+        ..request.lookup()
+    };
+    request.looked_up(Arc::new(lookup))
 }
 
 #[derive(Clone, Copy, Default)]

@@ -35,6 +35,8 @@ pub struct Account {
     pub credit_limit: u64,
     pub frozen: bool,
     pub balance: i64,
+    /// The sum of its open holds, which it cannot spend. They are still part of `balance`.
+    pub held: u64,
 }
 
 /// What became of a [`NewAccount`]. Only `Opened` takes a place in the ledger.
@@ -46,6 +48,8 @@ pub enum AccountOutcome {
     UnknownBank,
     /// An account with that id is open on other terms.
     IdTaken,
+    /// Its limit would take its bank past the cap on credit.
+    OverCap,
 }
 
 impl AccountOutcome {
@@ -54,7 +58,7 @@ impl AccountOutcome {
         match self {
             Self::Opened => "opened",
             Self::Exists => "exists",
-            Self::UnknownBank | Self::IdTaken => "rejected",
+            Self::UnknownBank | Self::IdTaken | Self::OverCap => "rejected",
         }
     }
 
@@ -63,6 +67,7 @@ impl AccountOutcome {
             Self::Opened | Self::Exists => None,
             Self::UnknownBank => Some("unknown_bank"),
             Self::IdTaken => Some("id_taken"),
+            Self::OverCap => Some("over_credit_cap"),
         }
     }
 }
@@ -91,9 +96,11 @@ impl AccountChange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccountChangeOutcome {
     Changed,
-    /// The account was like that already, and nothing was recorded.
+    /// The account was like that already.
     Unchanged,
     UnknownAccount,
+    /// The new limit would take its bank past the cap on credit.
+    OverCap,
 }
 
 /// How an account began, which is what finding its past needs besides its present.

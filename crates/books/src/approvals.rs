@@ -161,36 +161,14 @@ impl Directory {
         (last != Some(&due)).then_some(due)
     }
 
-    /// Whether one operator could spend as a bank, read every payment, or take over the service, by this change.
-    /// The repeat of one that needed no approval needs none.
-    fn guards(&self, change: &Change) -> bool {
-        match change {
-            Change::RevokeKey { key } => {
-                !matches!(self.principal(key), None | Some(Principal::Auditor))
-            }
-            Change::OperatorsNeeded(needed) => *needed != self.threshold().needed,
-            Change::AddBank { .. }
-            | Change::AddOperator { .. }
-            | Change::AddAuditor { .. }
-            | Change::AddMirror(_)
-            | Change::AddReplica(_)
-            | Change::RemoveReplica { .. }
-            | Change::AddSpare(_)
-            | Change::RemoveSpare { .. }
-            | Change::Site { .. }
-            | Change::SitesNeeded(_)
-            | Change::BanksFollow(_)
-            | Change::Approved(_) => true,
-            Change::RemoveMirror { .. }
-            | Change::SnapshotEvery(_)
-            | Change::AcknowledgeLoss { .. }
-            | Change::Roster(_)
-            | Change::Succession(_)
-            | Change::Policy(_)
-            | Change::Plan(_)
-            | Change::Opened(_)
-            | Change::Reopened => false,
-        }
+    /// Whether `change` must come with an approval, even if it would alter nothing: once recorded, it
+    /// must not be undone by an approved plan that is still on its way. But the request that turns
+    /// approvals on may be repeated.
+    pub(crate) fn needs_approval(&self, change: &Change) -> bool {
+        let needed = self.threshold().needed;
+        let is_free = matches!(change, Change::SnapshotEvery(_) | Change::Stop { .. })
+            || *change == Change::OperatorsNeeded(needed);
+        needed > 1 && change.says_what_holds() && !is_free
     }
 
     /// Those of a caller's `changes` that are to be made under `identity`: all, or none if this is
@@ -209,13 +187,15 @@ impl Directory {
             _ if changes.iter().any(is_approval) => {
                 return Err("a request has one approval at most, before its changes".into());
             }
-            _ if threshold.needed > 1 && changes.iter().any(|change| self.guards(change)) => {
+            _ if changes.iter().any(|change| self.needs_approval(change)) => {
                 return Err(threshold.unapproved());
             }
             _ => return Ok(changes),
         };
         let Approval { version, plan, .. } = approval.statement;
-        if (approval.statement.identity, plan) != (identity, Plan::Changes(rest.to_vec()).hash()) {
+        if !self.continues(approval.statement.identity, identity)
+            || plan != Plan::Changes(rest.to_vec()).hash()
+        {
             return Err(format!(
                 "the approval is not of these changes under identity {identity}"
             ));
@@ -228,6 +208,42 @@ impl Directory {
         }
         threshold.check_signers(approval, &self.operators())?;
         Ok(changes)
+    }
+
+    /// The directory after an operator's `changes`, unless it refuses them.
+    pub(crate) fn after(&self, changes: &[Change]) -> Result<Self, String> {
+        let mut after = self.clone();
+        (changes.iter()).try_for_each(|change| after.apply(change).map(drop))?;
+        if changes.iter().any(|change| !change.is_lineage()) {
+            after.check_settings()?;
+        }
+        after.check_keepers(self)?;
+        Ok(after)
+    }
+
+    /// Who is who after a block that records `changes` and opens no epoch. Refuses unless an honest
+    /// leader of `identity` could have made them. It is for a node that does not execute the ledger.
+    pub fn check_recorded(
+        &self,
+        identity: Fingerprint,
+        changes: &[Change],
+    ) -> Result<Self, String> {
+        let asked = Vec::from_iter(changes.iter().filter(|it| !it.is_lineage()).cloned());
+        if self.authorize(identity, &asked)?.len() < asked.len() {
+            return Err("its approval has been used".into());
+        }
+        // An identity's first roster and first list of keepers need no signatures. An intruder records
+        // them for one that he has made up. No true list could follow his, so no keeper could be replaced.
+        let has_roster = !self.lineage().rosters_of(&identity).is_empty();
+        let is_foreign = |change: &Change| match change {
+            Change::Roster(roster) => has_roster && roster.statement.identity != identity,
+            Change::KeeperList(list) => list.statement.identity != identity,
+            _ => false,
+        };
+        if changes.iter().any(is_foreign) {
+            return Err("it lists the nodes of another identity".into());
+        }
+        self.after(changes)
     }
 }
 

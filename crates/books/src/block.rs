@@ -109,11 +109,21 @@ impl Block {
 
     /// The whole leaves from `from` on. Those before it cost next to nothing.
     pub fn leaves_from(&self, from: Seqno) -> impl Iterator<Item = Bytes> + '_ {
-        let skipped = from.0.saturating_sub(self.first.0).min(self.count.into());
-        let mut salter = self.stamp.map(|stamp| stamp.salter(skipped));
-        let records = self.records().enumerate().skip(skipped as usize);
-        records.map(move |(position, record)| match &mut salter {
-            Some(salter) => {
+        self.leaves_where(move |seqno, _| seqno >= from)
+    }
+
+    /// The whole leaves of the records that are `wanted`. The others cost next to nothing.
+    pub fn leaves_where(
+        &self,
+        mut wanted: impl FnMut(Seqno, &[u8]) -> bool,
+    ) -> impl Iterator<Item = Bytes> {
+        let (mut salter, mut salted) = (None, 0);
+        let records = (self.records().enumerate())
+            .filter(move |(position, it)| wanted(Seqno(self.first.0 + *position as u64), it));
+        records.map(move |(position, record)| match self.stamp {
+            Some(stamp) => {
+                let salter = salter.get_or_insert_with(|| stamp.salter(0));
+                salter.skip(position - std::mem::replace(&mut salted, position + 1));
                 let (mut leaf, left) = (Vec::new(), (self.count as usize).saturating_sub(position));
                 salter.complete(record, left, &mut leaf);
                 leaf.into()

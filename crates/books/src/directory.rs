@@ -4,25 +4,27 @@
 //! their numbers for ever; once there is an operator key, there is always one, and as many as
 //! must approve a change.
 
+mod change;
+mod controls;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use kedge_trust::{
-    Approval, ApprovedPlan, BanksFollow, Epoch, Fingerprint, Format, LineageRecords, Opened,
-    Roster, RosterEntry, Signed, Succession,
-};
+use kedge_trust::{Epoch, Fingerprint, Format, LineageRecords, RosterEntry};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::change::Change;
+use self::change::MAX_CHANGE_BYTES;
+use self::controls::Controls;
 use crate::approvals::Threshold;
+use crate::intent::Versions;
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
 use crate::placement::Placement;
 use crate::wire::{self, Malformed};
 
-/// A leaf's length must fit in two bytes.
-const MAX_CHANGE_BYTES: usize = 60_000;
-
-/// A replica, a spare or a mirror.
+/// A replica, a spare, a keeper or a mirror.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
@@ -58,6 +60,14 @@ pub enum Principal {
     Auditor,
     /// Holds the log as a replica does, with no vote and no service key.
     Spare(String),
+    /// Holds each payment before it is acknowledged, with no vote and no service key.
+    Keeper(String),
+}
+
+impl Principal {
+    pub fn is_node(&self) -> bool {
+        !matches!(self, Self::Operator | Self::Bank(_) | Self::Auditor)
+    }
 }
 
 impl std::fmt::Display for Principal {
@@ -68,131 +78,8 @@ impl std::fmt::Display for Principal {
             Self::Bank(name) => write!(f, "the bank {name:?}"),
             Self::Replica(name) => write!(f, "the replica {name:?}"),
             Self::Spare(name) => write!(f, "the spare {name:?}"),
+            Self::Keeper(name) => write!(f, "the keeper {name:?}"),
             Self::Mirror(name) => write!(f, "the mirror {name:?}"),
-        }
-    }
-}
-
-/// One change to the [`Directory`]. Each says what should hold afterwards, so making it twice is
-/// harmless. The order of the variants is part of the ledger's format.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Change {
-    /// Adds a bank, or another key to a bank.
-    AddBank {
-        name: String,
-        #[schema(value_type = String)]
-        key: Fingerprint,
-    },
-    /// Revokes a key of a bank, an auditor or the operator.
-    RevokeKey {
-        #[schema(value_type = String)]
-        key: Fingerprint,
-    },
-    AddOperator {
-        #[schema(value_type = String)]
-        key: Fingerprint,
-    },
-    /// Adds a replica, gives a new URL to the one with that name and key, or promotes that spare.
-    AddReplica(Member),
-    RemoveReplica {
-        name: String,
-    },
-    /// Admits a mirror, or gives a new URL to the one with that name and key.
-    AddMirror(Member),
-    RemoveMirror {
-        name: String,
-    },
-    /// How many transactions a segment holds before it closes.
-    SnapshotEvery(u64),
-    AddAuditor {
-        #[schema(value_type = String)]
-        key: Fingerprint,
-    },
-    /// A bank's word that it knows of the loss accepted at the start of that epoch. Only the bank
-    /// itself can give it, with `POST /v1/recoveries/{epoch}/acknowledge`.
-    AcknowledgeLoss {
-        bank: String,
-        #[schema(value_type = u64)]
-        epoch: Epoch,
-    },
-    /// The replicas that speak for an identity from now on. Only the service itself records one.
-    #[schema(value_type = Object)]
-    Roster(Box<Signed<Roster>>),
-    /// The replicas' word for a recovery. Only the service itself records one.
-    #[schema(value_type = Object)]
-    Succession(Box<Signed<Succession>>),
-    /// How many different operators must approve a recovery, or a change to operators, replicas, a
-    /// bank's keys or this number.
-    OperatorsNeeded(u32),
-    /// The operators' approval of the changes that follow it, or of the recovery whose opening it is in.
-    #[schema(value_type = Object)]
-    Approved(Box<Signed<Approval>>),
-    /// Lists a spare, or gives a new URL to the one with that name and key.
-    AddSpare(Member),
-    RemoveSpare {
-        name: String,
-    },
-    /// Says in which site the node with that name stands.
-    Site {
-        name: String,
-        site: String,
-    },
-    /// How many sites must have a payment before it is acknowledged.
-    SitesNeeded(u32),
-    /// `lossless` or `approved`.
-    #[schema(value_type = String)]
-    BanksFollow(BanksFollow),
-    /// The operators, as banks pin them. Only the service itself records this and the next three.
-    #[schema(value_type = Object)]
-    Policy(Box<Signed<kedge_trust::Policy>>),
-    /// The approved plan of the recovery whose opening it is in.
-    #[schema(value_type = Object)]
-    Plan(Box<ApprovedPlan>),
-    /// The word of that plan's replicas on which identity opened.
-    #[schema(value_type = Object)]
-    Opened(Box<Signed<Opened>>),
-    /// The service has reopened by a roll call, so every approval so far has lapsed.
-    Reopened,
-}
-
-impl Change {
-    /// Whether only the service itself may ask for it.
-    pub fn is_lineage(&self) -> bool {
-        matches!(
-            self,
-            Self::Roster(_)
-                | Self::Succession(_)
-                | Self::Policy(_)
-                | Self::Plan(_)
-                | Self::Opened(_)
-                | Self::Reopened
-        )
-    }
-
-    /// Whether it can let other nodes acknowledge a payment than could before.
-    pub fn moves_sites(&self) -> bool {
-        matches!(
-            self,
-            Self::AddSpare(_) | Self::Site { .. } | Self::SitesNeeded(_)
-        )
-    }
-
-    /// Whether a leaf has room for it.
-    pub fn fits(&self) -> bool {
-        wire::pack(self).len() <= MAX_CHANGE_BYTES
-    }
-
-    /// The first format that can record it.
-    pub(crate) fn format(&self) -> Format {
-        match self {
-            Self::AddAuditor { .. } | Self::AcknowledgeLoss { .. } => Format::V2,
-            Self::Roster(_) | Self::Succession(_) => Format::V2,
-            Self::OperatorsNeeded(_) | Self::Approved(_) => Format::V2,
-            Self::AddSpare(_) | Self::RemoveSpare { .. } | Self::Site { .. } => Format::V3,
-            Self::SitesNeeded(_) | Self::BanksFollow(_) => Format::V3,
-            Self::Policy(_) | Self::Plan(_) | Self::Opened(_) | Self::Reopened => Format::V3,
-            _ => Format::V1,
         }
     }
 }
@@ -217,6 +104,17 @@ pub struct Directory {
     threshold: Threshold,
     #[serde(skip)]
     pub(crate) placement: Placement,
+    #[serde(skip)]
+    pub(crate) keepers: BTreeMap<String, Member>,
+    #[serde(skip)]
+    forget_ids_after: Option<NonZeroU32>,
+    #[serde(skip)]
+    pub(crate) recover_after_ms: Option<NonZeroU32>,
+    #[serde(skip)]
+    controls: Controls,
+    /// Only executing a block moves these.
+    #[serde(skip)]
+    pub(crate) versions: Arc<Versions>,
 }
 
 /// What format 2 adds. It is stored after the rest, and only if it holds anything, so a directory
@@ -234,6 +132,11 @@ enum Section {
     Lineage(LineageRecords),
     Threshold(Threshold),
     Placement(Placement),
+    Keepers(BTreeMap<String, Member>),
+    Versions(Versions),
+    ForgetIdsAfter(NonZeroU32),
+    RecoverAfter(NonZeroU32),
+    Controls(Controls),
 }
 
 impl Default for Directory {
@@ -248,6 +151,11 @@ impl Default for Directory {
             lineage: Arc::default(),
             threshold: Threshold::default(),
             placement: Placement::default(),
+            keepers: BTreeMap::new(),
+            forget_ids_after: None,
+            recover_after_ms: None,
+            controls: Controls::default(),
+            versions: Arc::default(),
         }
     }
 }
@@ -297,15 +205,21 @@ impl Directory {
         self.mirrors.get(name)
     }
 
-    /// The replica, spare or mirror with that name.
+    /// The replica, spare, keeper or mirror with that name.
     pub fn node(&self, name: &str) -> Option<&Member> {
         self.replica(name)
             .or(self.spare(name))
+            .or(self.keeper(name))
             .or(self.mirror(name))
     }
 
     pub fn snapshot_every(&self) -> u64 {
         self.snapshot_every
+    }
+
+    /// In days.
+    pub fn forget_ids_after(&self) -> Option<NonZeroU32> {
+        self.forget_ids_after
     }
 
     pub fn has_acknowledged(&self, bank: &str, epoch: Epoch) -> bool {
@@ -342,6 +256,17 @@ impl Directory {
         if self.placement != Placement::default() {
             sections.push(Section::Placement(self.placement.clone()));
         }
+        if !self.keepers.is_empty() {
+            sections.push(Section::Keepers(self.keepers.clone()));
+        }
+        if *self.versions != Versions::default() {
+            sections.push(Section::Versions((*self.versions).clone()));
+        }
+        sections.extend(self.forget_ids_after.map(Section::ForgetIdsAfter));
+        sections.extend(self.recover_after_ms.map(Section::RecoverAfter));
+        if self.controls != Controls::default() {
+            sections.push(Section::Controls(self.controls.clone()));
+        }
         if sections.is_empty() && self.additions == Additions::default() {
             return Vec::new();
         }
@@ -364,6 +289,11 @@ impl Directory {
                 Section::Lineage(records) => directory.lineage = Arc::new(records),
                 Section::Threshold(threshold) => directory.threshold = threshold,
                 Section::Placement(placement) => directory.placement = placement,
+                Section::Keepers(keepers) => directory.keepers = keepers,
+                Section::ForgetIdsAfter(days) => directory.forget_ids_after = Some(days),
+                Section::RecoverAfter(millis) => directory.recover_after_ms = Some(millis),
+                Section::Controls(controls) => directory.controls = controls,
+                Section::Versions(versions) => directory.versions = Arc::new(versions),
             }
         }
         (directory.encode_additions(true) == rest)
@@ -378,10 +308,10 @@ impl Directory {
             Change::RevokeKey { key } => self.revoke(key),
             Change::AddOperator { key } => self.grant(key, Principal::Operator),
             Change::AddAuditor { key } => self.grant(key, Principal::Auditor),
-            Change::AcknowledgeLoss { bank, epoch } => match self.bank_number(bank.as_bytes()) {
-                Some(_) => Ok(self.additions.acknowledged.insert((bank.clone(), *epoch))),
-                None => Err(format!("there is no bank {bank:?}")),
-            },
+            Change::AcknowledgeLoss { bank, epoch } => {
+                self.known_bank(bank)?;
+                Ok(self.additions.acknowledged.insert((bank.clone(), *epoch)))
+            }
             _ if (change.is_lineage() || matches!(change, Change::Approved(_)))
                 && !change.fits() =>
             {
@@ -405,6 +335,25 @@ impl Directory {
             Change::Policy(policy) => Arc::make_mut(&mut self.lineage).add_policy(policy),
             Change::Plan(approved) => Ok(Arc::make_mut(&mut self.lineage).add_plan(approved)),
             Change::Opened(opened) => Arc::make_mut(&mut self.lineage).add_opened(opened),
+            Change::KeeperList(list) => {
+                let is_new = Arc::make_mut(&mut self.lineage).add_keeper_list(list)?;
+                if is_new {
+                    self.placement.sites_needed = 1;
+                }
+                Ok(is_new)
+            }
+            Change::KeeperSuccession(signed) => {
+                Arc::make_mut(&mut self.lineage).add_keeper_succession(signed)
+            }
+            Change::AddKeeper(member) => {
+                self.grant_node(member, Principal::Keeper(member.name.clone()))?;
+                Ok(insert(&mut self.keepers, member))
+            }
+            Change::RemoveKeeper { name } => {
+                let node = self.keepers.remove(name);
+                self.recover_after_ms.take_if(|_| self.keepers.is_empty());
+                Ok(self.remove_node(node))
+            }
             Change::AddReplica(member) => {
                 self.grant_node(member, Principal::Replica(member.name.clone()))?;
                 Ok(insert(&mut self.replicas, member))
@@ -416,6 +365,15 @@ impl Directory {
             Change::AddSpare(member) => {
                 self.grant_node(member, Principal::Spare(member.name.clone()))?;
                 Ok(insert(&mut self.placement.spares, member))
+            }
+            // A stolen replica's removal is approved. An unattended recovery makes it a spare first.
+            // If the removal then missed it, it would stay listed, and could be seated again.
+            Change::RemoveReplica { name } | Change::RemoveSpare { name } if self.seats_move() => {
+                let node = self
+                    .replicas
+                    .remove(name)
+                    .or(self.placement.spares.remove(name));
+                Ok(self.remove_node(node))
             }
             Change::RemoveReplica { name } => {
                 let node = self.replicas.remove(name);
@@ -440,6 +398,7 @@ impl Directory {
                     .as_ref()
                     != Some(site))
             }
+            Change::TimePassed | Change::Intent(_) | Change::AccountRestated(_) => Ok(true),
             Change::SitesNeeded(0) => Err("sites_needed must be at least 1".to_owned()),
             Change::SitesNeeded(needed) => {
                 Ok(std::mem::replace(&mut self.placement.sites_needed, *needed) != *needed)
@@ -447,6 +406,18 @@ impl Directory {
             Change::BanksFollow(which) => {
                 Ok(std::mem::replace(&mut self.placement.banks_follow, *which) != *which)
             }
+            Change::ForgetIdsAfter(days) => {
+                Ok(std::mem::replace(&mut self.forget_ids_after, *days) != *days)
+            }
+            Change::RecoverAfter(millis) => self.set_recover_after(*millis),
+            Change::Stop { bank } => self.set_stopped(bank, true),
+            Change::LiftStop { bank, .. } => self.set_stopped(bank, false),
+            Change::CreditCap {
+                bank,
+                currency,
+                amount,
+            } => self.set_credit_cap(bank.as_deref(), currency, *amount),
+            Change::ReleaseHolds { epoch } => Ok(self.release_holds(*epoch)),
             Change::SnapshotEvery(0) => Err("snapshot_every must be at least 1".to_owned()),
             Change::SnapshotEvery(every) => {
                 Ok(std::mem::replace(&mut self.snapshot_every, *every) != *every)
@@ -491,6 +462,14 @@ impl Directory {
                 self.placement.spares.remove(&member.name);
                 Ok(self.keys.insert(member.key, role).is_some())
             }
+            Some(_)
+                if self.replica(&member.name).is_some()
+                    && matches!(role, Principal::Spare(_))
+                    && self.seats_move() =>
+            {
+                self.replicas.remove(&member.name);
+                Ok(self.keys.insert(member.key, role).is_some())
+            }
             _ => self.grant(&member.key, role),
         }
     }
@@ -528,11 +507,9 @@ impl Directory {
                     self.threshold.needed
                 ))
             }
-            Some(node @ (Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_))) => {
-                Err(format!(
-                    "the key {key} belongs to {node}; remove that node instead"
-                ))
-            }
+            Some(node) if node.is_node() => Err(format!(
+                "the key {key} belongs to {node}; remove that node instead"
+            )),
             _ => Ok(self.keys.remove(key).is_some()),
         }
     }

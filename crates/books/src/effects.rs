@@ -14,6 +14,7 @@ use crate::limits::MAX_BANKS;
 use crate::state::State;
 use crate::state::accounts::AccountNumber;
 use crate::state::channels::Channel;
+use crate::state::holds::OpenHold;
 use crate::state::limits::Limit;
 
 /// The changes that a block, or a run of blocks, made.
@@ -33,7 +34,10 @@ pub struct Effects {
     pub(crate) balances: Vec<BalanceChange>,
     pub(crate) limits: Vec<LimitChange>,
     pub(crate) channels: Vec<ChannelChange>,
-    /// The banks that sent a payment or received a settled one.
+    pub(crate) holds: Vec<HoldChange>,
+    /// Whether this leader put as many expiries into the block as it may.
+    pub(crate) is_full_of_expiries: bool,
+    /// The banks that left a leaf, or that a hold or a settled payment concerns.
     pub(crate) parties: Bits<{ MAX_BANKS / 64 }>,
     /// Whether any of the service's own records was among the leaves.
     pub(crate) has_records: bool,
@@ -72,6 +76,13 @@ pub(crate) struct ChannelChange {
     pub after: Arc<Channel>,
 }
 
+#[derive(Clone, Debug)]
+pub(crate) struct HoldChange {
+    pub hold: Arc<OpenHold>,
+    /// True if it was placed, and false if it ended.
+    pub is_open: bool,
+}
+
 impl Effects {
     /// An empty journal for changes to `state`, with room for that many payments.
     pub(crate) fn begin(state: &State, payments: usize) -> Self {
@@ -93,6 +104,8 @@ impl Effects {
             balances: Vec::with_capacity(2 * payments),
             limits: Vec::new(),
             channels: Vec::new(),
+            holds: Vec::new(),
+            is_full_of_expiries: false,
             parties: Bits::default(),
             has_records: false,
         }
@@ -108,12 +121,16 @@ impl Effects {
 
     /// Whether a bank or the operator changed anything, as against the service's own records.
     pub(crate) fn has_business(&self) -> bool {
-        !self.channels.is_empty() || !self.opened.is_empty() || self.has_change()
+        self.parties.iter().next().is_some()
+            || !self.opened.is_empty()
+            || !self.limits.is_empty()
+            || self.directory.is_some()
     }
 
-    /// Whether an account's limits or the directory changed.
+    /// Whether an account's limits or the directory changed, other than in their versions.
     pub(crate) fn has_change(&self) -> bool {
-        !self.limits.is_empty() || self.directory.is_some()
+        let differs = |after: &Arc<Directory>| after.differs_from(&self.before.directory);
+        !self.limits.is_empty() || self.directory.as_ref().is_some_and(differs)
     }
 
     /// Takes `state` back to where it was before these changes.
@@ -123,6 +140,9 @@ impl Effects {
         }
         for change in self.limits.iter().rev() {
             state.accounts.set_limit(change.account, change.before);
+        }
+        for change in self.holds.iter().rev() {
+            state.holds.set_open(&change.hold, !change.is_open);
         }
         state.accounts.truncate(self.before.accounts);
         for change in self.channels.into_iter().rev() {

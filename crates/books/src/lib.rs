@@ -11,6 +11,7 @@
 
 mod account;
 mod approvals;
+mod attachment;
 mod batch;
 mod bits;
 mod block;
@@ -18,8 +19,16 @@ mod cache;
 mod directory;
 mod effects;
 mod executor;
+mod hold;
+mod id_check;
+mod id_key;
+mod intent;
+mod keepers;
 pub mod limits;
+mod outcome;
+mod past;
 mod payment;
+mod payment_id;
 mod placement;
 mod precondition;
 mod record;
@@ -34,17 +43,26 @@ pub use account::{
     Account, AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount, Origin,
 };
 pub use approvals::{Plan, Proposal, Threshold, outdated};
+pub use attachment::Attachment;
 pub use batch::Batch;
 pub use block::{Block, HashedBlock, Records, TILE};
 pub use directory::{Change, Directory, Member, Principal};
 pub use effects::Effects;
 pub use executor::{AccountIds, BORDER, Committed, Divergence, Executor, Signer, Tally, View};
+pub use hold::{Decision, Decisions, Hold};
+pub use id_check::{Cancel, Fate, ID_SKEW_MILLIS, IdClaim, IdUse, Lookup, Placed};
+pub use id_key::{IdEntry, IdKey, IdRole};
+pub use intent::{Intent, Version};
 pub use limits::Invalid;
-pub use payment::{Outcome, Payment, PaymentRef, Reason};
+pub use outcome::{Outcome, Reason};
+pub use past::Past;
+pub use payment::{Group, Payment, PaymentName, PaymentRef};
+pub use payment_id::PaymentId;
 pub use placement::check_sites_needed;
-pub use precondition::{Answered, Precondition, TurnedBack};
+pub use precondition::{Precondition, Present, Trial, TurnedBack};
 pub use record::{
-    Mention, Parties, RecordedAccountChange, changes_bank, mention, parties, revokes_mirror,
+    BankId, HoldParties, IdRunRoot, Mention, Parties, RecordedAccountChange, changes_bank,
+    hold_parties, mention, parties, readers, revokes_mirror,
 };
 pub use request::{AccountChanges, NewAccounts, Reply, Request};
 pub use shadow::Shadow;
@@ -54,5 +72,5 @@ pub use state::{
     Delta, FullTerms, List, Outline, Part, Piece, PieceEntry, PieceId, Slice, State, StateError,
     Trace, Unverified,
 };
-pub use transaction::{Detail, RecordedEndorsement, RecordedPayment, Transaction};
+pub use transaction::{Cancelled, Detail, RecordedEndorsement, RecordedPayment, Transaction};
 pub use wire::Malformed;

@@ -20,6 +20,16 @@ pub const MAX_CHANNELS: usize = 4096;
 pub const MAX_BANKS: usize = 1024;
 /// Keys of operators, banks and nodes together.
 pub const MAX_KEYS: usize = 65_536;
+/// Bytes in a payment's attachment.
+pub const MAX_ATTACHMENT_BYTES: usize = 8 << 10;
+/// Milliseconds that a hold lasts.
+pub const MAX_HOLD_MILLIS: u32 = 86_400_000;
+/// Open holds that one bank has sent: more than seven seconds' worth at 30,000 a second.
+pub const MAX_OPEN_HOLDS: usize = 250_000;
+/// Bytes in the leaves that will end those.
+pub const MAX_OPEN_HOLD_BYTES: usize = 48 << 20;
+/// Holds that one [`crate::Request::Expire`] ends.
+pub const MAX_EXPIRIES: usize = 4096;
 
 /// A request that is outside the limits. Nothing of it was applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,8 +55,12 @@ impl Invalid {
         }
     }
 
+    pub(crate) fn twice_in_group() -> Self {
+        Self::field("id", "is in this atomic request twice".into())
+    }
+
     #[cold]
-    fn field(field: &str, problem: String) -> Self {
+    pub(crate) fn field(field: &str, problem: String) -> Self {
         Self::Field {
             field: field.to_owned(),
             problem,

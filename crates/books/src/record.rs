@@ -3,16 +3,22 @@
 //! A payment's leaf stands alone: it names its request, its outcome and both banks, so that a
 //! receipt or a bank's page of history needs no state beside it.
 
+mod mention;
+mod parts;
+mod payments;
+
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Fingerprint, Format, Hash, LedgerId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::mention::{HoldParties, Mention, Parties, hold_parties, mention, parties, readers};
+pub(crate) use self::parts::{PartBytes, Parts};
+pub use self::payments::{BankId, IdRunRoot};
+pub(crate) use self::payments::{EmptyRequestRecord, PaymentRecord};
 use crate::account::AccountChange;
-use crate::batch::{Order, RequestOrigin};
 use crate::directory::Change;
 use crate::limits::MAX_AMOUNT;
-use crate::payment::Outcome;
 use crate::state::limits::Limit;
 use crate::wire::{self, Malformed, Put, Reader};
 
@@ -29,7 +35,7 @@ pub(crate) fn open_leaf(leaf: &[u8]) -> Result<(Kind, &[u8], Option<Time>), Malf
     let mut reader = Reader::new(body);
     let has_trailer = match kind {
         Kind::Payment => {
-            PaymentRecord::read_fields(&mut reader)?;
+            PaymentRecord::read_fields(kind, &mut reader)?;
             !reader.rest().len().is_multiple_of(size_of::<Hash>())
         }
         Kind::Account => AccountRecord::read_fields(&mut reader).map(|_| !reader.is_empty())?,
@@ -44,55 +50,6 @@ pub(crate) fn open_leaf(leaf: &[u8]) -> Result<(Kind, &[u8], Option<Time>), Malf
         Some((kind, body, leaf::time_in(trailer)?.known()))
     };
     split().ok_or(Malformed("a leaf's trailer is unreadable"))
-}
-
-/// The body of a payment's leaf.
-pub(crate) struct PaymentRecord<'a> {
-    pub outcome: Outcome,
-    /// The bank that received the money; empty unless the payment settled.
-    pub payee_bank: &'a [u8],
-    pub origin: RequestOrigin<'a>,
-    pub order: Order<'a>,
-    /// The digest of the whole request, on its last payment only. Format 2 masks it.
-    pub ends_request: Option<&'a [u8; 32]>,
-}
-
-impl<'a> PaymentRecord<'a> {
-    #[inline]
-    pub fn read(body: &'a [u8]) -> Result<Self, Malformed> {
-        let mut reader = Reader::new(body);
-        let mut record = Self::read_fields(&mut reader)?;
-        record.ends_request = (!reader.is_empty()).then(|| reader.array()).transpose()?;
-        reader.finish()?;
-        Ok(record)
-    }
-
-    /// Reads the fields that every payment has.
-    #[inline]
-    fn read_fields(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        Ok(Self {
-            outcome: Outcome::from_code(reader.u8()?)?,
-            payee_bank: reader.short()?,
-            origin: RequestOrigin::read(reader)?,
-            order: Order::read(reader)?,
-            ends_request: None,
-        })
-    }
-
-    #[inline]
-    pub fn put(&self, out: &mut Vec<u8>) {
-        out.push(self.outcome.code());
-        out.put_short(self.payee_bank);
-        self.origin.put(out);
-        self.order.put(out);
-        if let Some(digest) = self.ends_request {
-            out.extend_from_slice(digest);
-        }
-    }
-
-    pub fn request_digest(&self) -> Option<Hash> {
-        self.ends_request.copied().map(Hash)
-    }
 }
 
 /// The body of an account's leaf.
@@ -247,15 +204,22 @@ impl ChangeRecord {
     }
 }
 
-/// Whether `leaf` records a change to one of `bank`'s own keys or accounts.
+/// Whether `leaf` records a change to one of `bank`'s own keys, accounts, ids or channels, and
+/// is no payment.
 pub fn changes_bank(leaf: &[u8], bank: &str) -> bool {
     let concerns = |(kind, body)| match kind {
         Kind::Account => Ok(AccountRecord::read_fields(&mut Reader::new(body))?.bank == bank),
         Kind::AccountChange => Ok(RecordedAccountChange::read(body)?.bank == bank),
+        Kind::Cancellation => Ok(BankId::read(body)?.bank == bank.as_bytes()),
+        Kind::EmptyRequest => Ok(EmptyRequestRecord::read(body)?.origin.bank == bank.as_bytes()),
         Kind::Change => ChangeRecord::read(body).map(|record| match record.change {
-            Change::AddBank { name, .. } | Change::AcknowledgeLoss { bank: name, .. } => {
-                name == bank
-            }
+            Change::AddBank { name, .. }
+            | Change::AcknowledgeLoss { bank: name, .. }
+            | Change::Stop { bank: name }
+            | Change::LiftStop { bank: name, .. }
+            | Change::CreditCap {
+                bank: Some(name), ..
+            } => name == bank,
             _ => record.revoked_from.is_some_and(|name| name == bank),
         }),
         _ => Ok(false),
@@ -269,85 +233,4 @@ pub fn revokes_mirror(leaf: &[u8]) -> bool {
         return false;
     };
     ChangeRecord::read(body).is_ok_and(|it| matches!(it.change, Change::RemoveMirror { .. }))
-}
-
-/// What a leaf says about accounts.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Mention<'a> {
-    /// `moved` is the amount, or 0 if the payment was rejected.
-    Payment {
-        from: &'a [u8],
-        to: &'a [u8],
-        moved: i64,
-        reference: &'a [u8],
-        amount: u64,
-        currency: &'a [u8],
-        /// The bank that sent it, and the one that it paid, which is empty if it was rejected.
-        sender: &'a [u8],
-        payee: &'a [u8],
-        channel: &'a [u8],
-        sequence: u64,
-    },
-    Opening(&'a [u8]),
-    Change(RecordedAccountChange),
-}
-
-/// `None` unless `leaf` is a payment, or opens or changes an account.
-#[inline]
-pub fn mention(leaf: &[u8]) -> Option<Mention<'_>> {
-    match open(leaf).ok()? {
-        (Kind::Payment, body) => {
-            let record = PaymentRecord::read_fields(&mut Reader::new(body)).ok()?;
-            let (outcome, origin, order) = (record.outcome, record.origin, record.order);
-            Some(Mention::Payment {
-                amount: order.amount.unsigned_abs(),
-                currency: order.currency,
-                sender: origin.bank,
-                payee: record.payee_bank,
-                channel: origin.channel,
-                sequence: origin.sequence,
-                from: order.from,
-                to: order.to,
-                reference: order.reference,
-                moved: if outcome == Outcome::Settled {
-                    order.amount
-                } else {
-                    0
-                },
-            })
-        }
-        (Kind::Account, body) => Reader::new(body).short().ok().map(Mention::Opening),
-        (Kind::AccountChange, body) => RecordedAccountChange::read(body).ok().map(Mention::Change),
-        _ => None,
-    }
-}
-
-/// The banks that may read a payment, by name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Parties<'a> {
-    /// The bank that sent it.
-    pub sender: &'a [u8],
-    /// The bank that owns the account paid, if the payment settled. It may be the sender.
-    pub payee: Option<&'a [u8]>,
-}
-
-impl Parties<'_> {
-    pub fn include(&self, bank: &str) -> bool {
-        self.sender == bank.as_bytes() || self.payee == Some(bank.as_bytes())
-    }
-}
-
-/// Who may read `leaf` besides the operator: `None` unless it is a payment. Reads only the first
-/// few bytes.
-#[inline]
-pub fn parties(leaf: &[u8]) -> Option<Parties<'_>> {
-    let (Kind::Payment, [_outcome, rest @ ..]) = open(leaf).ok()? else {
-        return None;
-    };
-    let mut reader = Reader::new(rest);
-    let payee = Some(reader.short().ok()?).filter(|name| !name.is_empty());
-    Some(Parties {
-        sender: reader.short().ok()?,
-        payee,
-    })
 }

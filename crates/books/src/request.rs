@@ -6,9 +6,13 @@ use serde::{Deserialize, Serialize};
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
 use crate::batch::Batch;
 use crate::directory::{Change, Principal};
+use crate::hold::{Decision, Decisions};
+use crate::id_check::{Cancel, Fate};
+use crate::intent::Intent;
 use crate::limits::{self, Invalid};
-use crate::payment::Outcome;
+use crate::outcome::Outcome;
 use crate::precondition::TurnedBack;
+use crate::record::IdRunRoot;
 
 /// A unit of work that lands in one block, whole or not at all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,13 +31,25 @@ pub enum Request {
     /// or if it shares its block with another request. It brings the links of the earlier epochs into
     /// the state, oldest first, since format 1 kept none there.
     Upgrade(Format, Vec<Link>),
-    /// [`Self::Changes`], once the leader has added the key that asked for them.
-    ChangesBy(Fingerprint, Vec<Change>),
+    /// [`Self::Changes`], once the leader has added who asked for them, and how.
+    ChangesBy(Box<(Fingerprint, Intent)>, Vec<Change>),
     /// The same for [`Self::AccountChanges`].
-    AccountChangesBy(Fingerprint, AccountChanges),
+    AccountChangesBy(Box<(Fingerprint, Intent)>, AccountChanges),
+    Cancel(Cancel),
+    /// Only the leader asks for it.
+    IdRuns(Vec<IdRunRoot>),
+    Decisions(Decisions),
+    /// Ends up to [`limits::MAX_EXPIRIES`] holds whose time is up. Only the leader asks for it.
+    Expire,
 }
 
 impl Request {
+    /// A bank's decisions on holds, if they are within the limits. If they are `atomic`, either every
+    /// hold ends as it is asked to, or no decision counts.
+    pub fn decisions(bank: &str, decisions: Vec<Decision>, atomic: bool) -> Result<Self, Invalid> {
+        Decisions::try_from((bank.to_owned(), decisions.into(), atomic)).map(Self::Decisions)
+    }
+
     /// A request to change accounts, if the changes are all within the limits.
     pub fn account_changes(changes: Vec<AccountChange>) -> Result<Self, Invalid> {
         changes.try_into().map(Self::AccountChanges)
@@ -46,22 +62,22 @@ impl Request {
 
     /// This request, so that the ledger says who made a change. The service's own need no name.
     #[must_use]
-    pub fn asked_by(self, key: Option<Fingerprint>) -> Self {
-        match (self, key) {
-            (Self::Changes(changes), Some(key)) if !changes.iter().all(Change::is_lineage) => {
-                Self::ChangesBy(key, changes)
+    pub fn asked_by(self, key: Fingerprint, intent: Intent) -> Self {
+        match self {
+            Self::Changes(changes) if !changes.iter().all(Change::is_lineage) => {
+                Self::ChangesBy((key, intent).into(), changes)
             }
-            (Self::AccountChanges(changes), Some(key)) => Self::AccountChangesBy(key, changes),
-            (request, _) => request,
+            Self::AccountChanges(changes) => Self::AccountChangesBy((key, intent).into(), changes),
+            request => request,
         }
     }
 
-    /// Whether it removes a replica or a spare.
+    /// Whether it removes a replica or a spare, or may make a spare of a replica.
     pub fn removes_a_log_holder(&self) -> bool {
         let is_removal = |change: &Change| {
             matches!(
                 change,
-                Change::RemoveReplica { .. } | Change::RemoveSpare { .. }
+                Change::RemoveReplica { .. } | Change::RemoveSpare { .. } | Change::AddSpare(_)
             )
         };
         matches!(self, Self::Changes(changes) if changes.iter().any(is_removal))
@@ -71,15 +87,28 @@ impl Request {
     pub fn suits(&self, role: &Principal) -> bool {
         let suits = |change: &Change| match (change, role) {
             (Change::AcknowledgeLoss { bank, .. }, _) => *role == Principal::Bank(bank.clone()),
+            (Change::Stop { bank }, Principal::Bank(own)) => bank == own,
             (_, Principal::Replica(_)) => change.is_lineage(),
             (_, Principal::Operator) => !change.is_lineage(),
             _ => false,
         };
         match (self, role) {
-            (Self::Payments(batch), Principal::Bank(bank)) => batch.bank() == bank,
+            (Self::Payments(_) | Self::Cancel(_) | Self::Decisions(_), Principal::Bank(bank)) => {
+                self.paying_bank() == Some(bank)
+            }
             (Self::Accounts(_) | Self::AccountChanges(_), Principal::Operator) => true,
             (Self::Changes(changes), _) => changes.iter().all(suits),
             _ => false,
+        }
+    }
+
+    /// The bank, if this pays, cancels or decides. Any number of such requests can share a block.
+    pub fn paying_bank(&self) -> Option<&str> {
+        match self {
+            Self::Payments(batch) => Some(batch.bank()),
+            Self::Cancel(cancel) => Some(&cancel.bank),
+            Self::Decisions(decisions) => Some(&decisions.decider),
+            _ => None,
         }
     }
 
@@ -90,6 +119,8 @@ impl Request {
             Self::Accounts(accounts) => accounts.0.len(),
             Self::AccountChanges(changes) | Self::AccountChangesBy(_, changes) => changes.0.len(),
             Self::Changes(changes) | Self::ChangesBy(_, changes) => changes.len(),
+            Self::Decisions(decisions) => decisions.keys.len(),
+            Self::Cancel(_) | Self::IdRuns(_) | Self::Expire => 1,
             Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) | Self::Upgrade(..) => {
                 1
             }
@@ -177,4 +208,13 @@ pub enum Reply {
     Recorded,
     /// It came with a precondition that has lapsed, and reached no block.
     TurnedBack(TurnedBack),
+    /// For each payment of a request with ids or other optional parts, for each decision, or for a
+    /// cancellation.
+    Fates(Vec<Fate>),
+    /// Nothing was done, since its ids have not been looked up as far as that seqno. It never leaves
+    /// the leader.
+    LookAgain(Seqno),
+    /// Nothing was done, since it might be rejected for a hold that is overdue. It never leaves the
+    /// leader either.
+    AfterExpiries,
 }

@@ -4,11 +4,15 @@
 //! shadow has its own balances and follows the executor's journal, so at a cut it can stand still
 //! while the executor goes on.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use kedge_trust::{Evidence, Seqno};
 
 use crate::cache::GROUP;
 
 use crate::executor::Committed;
+use crate::past::{Overwritten, Past};
 use crate::state::delta::Changed;
 use crate::state::{Delta, State};
 use crate::wire::Reader;
@@ -18,6 +22,7 @@ use crate::wire::Reader;
 pub struct Shadow {
     state: State,
     changed: Changed,
+    overwritten: Overwritten,
 }
 
 impl Shadow {
@@ -25,6 +30,7 @@ impl Shadow {
     pub fn new(state: State) -> Self {
         Self {
             changed: Changed::since(&state),
+            overwritten: Overwritten::default(),
             state,
         }
     }
@@ -35,7 +41,11 @@ impl Shadow {
     /// If it does not start where the shadow stands.
     pub fn apply(&mut self, committed: &Committed) {
         let effects = &committed.effects;
-        let Self { state, changed } = self;
+        let Self {
+            state,
+            changed,
+            overwritten,
+        } = self;
         assert_eq!(
             effects.before.frontier.size(),
             state.frontier.size(),
@@ -54,8 +64,10 @@ impl Shadow {
                 .accounts
                 .fetch_balances(group.iter().map(|change| change.account));
             for change in group {
+                if changed.note_balance(change.account) {
+                    overwritten.note(change.account, state.accounts.balance(change.account));
+                }
                 state.accounts.set_balance(change.account, change.after);
-                changed.note_balance(change.account);
             }
         }
         for change in &effects.limits {
@@ -64,6 +76,10 @@ impl Shadow {
         for change in &effects.channels {
             state.channels.set(change.bank, change.after.clone());
             changed.note_channel(change.bank, &change.after.name);
+        }
+        for change in &effects.holds {
+            state.holds.set_open(&change.hold, change.is_open);
+            changed.note_hold(change.hold.seqno);
         }
         state.frontier.clone_from(&effects.frontier);
         (state.format, state.time) = (effects.format, effects.time);
@@ -74,6 +90,7 @@ impl Shadow {
     pub fn cut(&mut self) -> (Delta, Evidence) {
         let delta = self.changed.delta(&self.state);
         self.changed = Changed::since(&self.state);
+        self.overwritten.tidy();
         let evidence = Evidence {
             after: delta.after(),
             seqno: delta.seqno(),
@@ -82,6 +99,16 @@ impl Shadow {
             manifest: None,
         };
         (delta, evidence)
+    }
+
+    /// Keeps the cut at which it stands; `None` if it has gone on from its last.
+    pub fn keep(&mut self) -> Option<Arc<Past>> {
+        (self.last_cut() == self.state.seqno()).then(|| self.overwritten.keep(&mut self.state))
+    }
+
+    /// A piece of balances as of `past`; `None` if that has no such piece, or is another shadow's.
+    pub fn balances_at(&self, past: &Arc<Past>, chunk: u32) -> Option<Bytes> {
+        self.overwritten.balances(&self.state, past, chunk as usize)
     }
 
     /// The seqno of the last cut.

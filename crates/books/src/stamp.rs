@@ -1,5 +1,5 @@
 //! What a format 2 block stores once for all of its leaves: their time, and the secret from which
-//! their salts follow. journal/salts-and-times.md has the comparison with storing each salt.
+//! their salts follow. journal/decisions/salts-and-times.md has the comparison with storing each salt.
 //!
 //! Invariant: a bank is sent leaves, never a stamp. One salt says nothing about another.
 
@@ -83,5 +83,13 @@ impl Salter {
         leaf.extend_from_slice(record);
         leaf::put_trailer(leaf, self.time, &self.salts[self.unused.start]);
         self.unused.start += 1;
+    }
+
+    /// Passes over the next `count` records.
+    pub fn skip(&mut self, count: usize) {
+        let derived = count.min(self.unused.len());
+        self.unused.start += derived;
+        let further = ((count - derived) * SALT_LEN) as u64;
+        self.stream.set_position(self.stream.position() + further);
     }
 }

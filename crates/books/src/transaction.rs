@@ -10,10 +10,15 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::account::NewAccount;
+use crate::attachment::Attachment;
 use crate::directory::Change;
-use crate::payment::{Outcome, Payment, Reason};
+use crate::hold::Hold;
+use crate::outcome::{Outcome, Reason};
+use crate::payment::{Group, Payment, PaymentName};
+use crate::payment_id::PaymentId;
 use crate::record::{
-    self, AccountRecord, ChangeRecord, GenesisRecord, PaymentRecord, RecordedAccountChange,
+    self, AccountRecord, BankId, ChangeRecord, EmptyRequestRecord, GenesisRecord, IdRunRoot,
+    PaymentRecord, RecordedAccountChange,
 };
 use crate::wire::{self, Malformed};
 
@@ -33,7 +38,11 @@ pub struct Transaction {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Detail {
+    /// It settled or was rejected. The confirmation of a hold is one too.
     Payment(RecordedPayment),
+    /// A hold, or an ending of one that moved no money. A reader that knows nothing of holds adds up
+    /// every payment that was not rejected, so these have a kind of their own.
+    Hold(RecordedPayment),
     Account(NewAccount),
     AccountChange(RecordedAccountChange),
     Evidence {
@@ -60,12 +69,50 @@ pub enum Detail {
         #[schema(value_type = u8)]
         format: Format,
     },
+    /// No payment of that bank will ever have that id.
+    Cancellation {
+        bank: String,
+        #[schema(value_type = String)]
+        id: PaymentId,
+        #[schema(inline)]
+        status: Cancelled,
+    },
+    /// A request took that turn on its channel, but none of its payments was new.
+    EmptyRequest {
+        bank: String,
+        channel: String,
+        sequence: u64,
+    },
+    /// The hashes of files in which nodes look ids up.
+    IdRuns {
+        runs: Vec<IdRunRoot>,
+    },
 }
 
-/// A payment with the request that it came in, and its outcome.
+impl From<RecordedPayment> for Detail {
+    fn from(payment: RecordedPayment) -> Self {
+        match payment.outcome {
+            Outcome::Settled | Outcome::Rejected(_) => Self::Payment(payment),
+            Outcome::Held | Outcome::Released | Outcome::Expired => Self::Hold(payment),
+        }
+    }
+}
+
+/// The one `status` of a cancellation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Cancelled {
+    Cancelled,
+}
+
+/// A payment with the request that it came in, and its outcome; or the ending of its hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordedPayment {
     pub bank: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub id: Option<PaymentId>,
+    /// Empty, and `sequence` is 0, if the payment came on no channel.
     pub channel: String,
     pub sequence: u64,
     pub from: String,
@@ -73,6 +120,27 @@ pub struct RecordedPayment {
     pub amount: u64,
     pub currency: String,
     pub reference: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold: Option<Hold>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub not_after: Option<Time>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returns: Option<Box<PaymentName>>,
+    /// In base64. The ending of a hold does not repeat it, nor `not_after`, `group` and the channel.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = Byte)]
+    pub attachment: Option<Attachment>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<Group>,
+    /// Its deadline, if it is held.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires: Option<Time>,
+    /// The seqno of the hold that this ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub held_at: Option<Seqno>,
     /// In JSON, `status` and, for a rejection, `reason`.
     #[serde(flatten, with = "Status")]
     #[schema(value_type = Status, inline)]
@@ -83,33 +151,57 @@ impl RecordedPayment {
     /// The payment as its bank sent it.
     pub fn payment(&self) -> Payment {
         Payment {
+            id: self.id,
             from: self.from.clone(),
             to: self.to.clone(),
             amount: self.amount,
             currency: self.currency.clone(),
             reference: self.reference.clone(),
+            hold: self.hold.clone(),
+            not_after: self.not_after,
+            returns: self.returns.clone(),
+            attachment: self.attachment.clone(),
         }
     }
 
-    fn read(body: &[u8]) -> Result<Self, Malformed> {
-        let record = PaymentRecord::read(body)?;
-        let Payment {
-            from,
-            to,
-            amount,
-            currency,
-            reference,
-        } = record.order.as_text()?.to_payment();
+    /// `payment` as it is recorded outside a group, but for its deadline.
+    pub fn new(
+        bank: &str,
+        (channel, sequence): (&str, u64),
+        payment: Payment,
+        outcome: Outcome,
+    ) -> Self {
+        Self {
+            bank: bank.to_owned(),
+            id: payment.id,
+            channel: channel.to_owned(),
+            sequence,
+            from: payment.from,
+            to: payment.to,
+            amount: payment.amount,
+            currency: payment.currency,
+            reference: payment.reference,
+            hold: payment.hold,
+            not_after: payment.not_after,
+            returns: payment.returns,
+            attachment: payment.attachment,
+            group: None,
+            expires: None,
+            held_at: None,
+            outcome,
+        }
+    }
+
+    fn read(kind: Kind, body: &[u8], time: Option<Time>) -> Result<Self, Malformed> {
+        let record = PaymentRecord::read(kind, body)?;
+        let (origin, parts) = (record.origin, record.order.parts.decode());
+        let payment = parts.add_to(record.order.as_text()?.to_payment())?;
+        let turn = (wire::text(origin.channel)?, origin.sequence);
         Ok(Self {
-            bank: wire::text(record.origin.bank)?.to_owned(),
-            channel: wire::text(record.origin.channel)?.to_owned(),
-            sequence: record.origin.sequence,
-            from,
-            to,
-            amount,
-            currency,
-            reference,
-            outcome: record.outcome,
+            group: parts.group,
+            expires: record.order.expires(record.outcome, time),
+            held_at: record.held_at,
+            ..Self::new(wire::text(origin.bank)?, turn, payment, record.outcome)
         })
     }
 }
@@ -124,6 +216,9 @@ impl RecordedPayment {
 enum Status {
     Settled,
     Rejected(Reason),
+    Held,
+    Released,
+    Expired,
 }
 
 /// A recovery: the identity `fingerprint` took over from `previous`, which wrote `first..=last`.
@@ -171,7 +266,28 @@ impl Transaction {
         let seqno = leaf::seqno(leaf).ok_or(Malformed("a leaf has no seqno"))?;
         let (kind, body, time) = record::open_leaf(leaf)?;
         let detail = match kind {
-            Kind::Payment => Detail::Payment(RecordedPayment::read(body)?),
+            Kind::Payment | Kind::ExtendedPayment | Kind::HoldEnding => {
+                RecordedPayment::read(kind, body, time)?.into()
+            }
+            Kind::Cancellation => {
+                let BankId { bank, id } = BankId::read(body)?;
+                Detail::Cancellation {
+                    bank: wire::text(bank)?.to_owned(),
+                    id: PaymentId::from_stored(id)?,
+                    status: Cancelled::Cancelled,
+                }
+            }
+            Kind::EmptyRequest => {
+                let origin = EmptyRequestRecord::read(body)?.origin;
+                Detail::EmptyRequest {
+                    bank: wire::text(origin.bank)?.to_owned(),
+                    channel: wire::text(origin.channel)?.to_owned(),
+                    sequence: origin.sequence,
+                }
+            }
+            Kind::IdRuns => Detail::IdRuns {
+                runs: IdRunRoot::read_all(body)?,
+            },
             Kind::Account => {
                 let record = AccountRecord::read(body)?;
                 Detail::Account(NewAccount {
@@ -212,9 +328,27 @@ impl Transaction {
         })
     }
 
+    /// What has become of an id, given its leaves in order. A hold that has ended has its ending's
+    /// seqno, time and status.
+    pub fn standing(leaves: &[impl AsRef<[u8]>]) -> Result<Option<Self>, Malformed> {
+        let mut decoded = leaves.iter().map(|leaf| Self::decode(leaf.as_ref()));
+        let Some(mut standing) = decoded.next().transpose()? else {
+            return Ok(None);
+        };
+        if let Some(last) = decoded.next().transpose()?
+            && let (Detail::Hold(mut held), Some(ending)) =
+                (standing.detail.clone(), last.payment())
+        {
+            (held.outcome, held.held_at, held.expires) = (ending.outcome, ending.held_at, None);
+            (standing.seqno, standing.time, standing.detail) = (last.seqno, last.time, held.into());
+        }
+        Ok(Some(standing))
+    }
+
+    /// Also that of a hold.
     pub fn payment(&self) -> Option<&RecordedPayment> {
         match &self.detail {
-            Detail::Payment(payment) => Some(payment),
+            Detail::Payment(payment) | Detail::Hold(payment) => Some(payment),
             _ => None,
         }
     }

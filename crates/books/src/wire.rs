@@ -85,6 +85,22 @@ impl<'a> Reader<'a> {
         Err(Malformed("a number is too long"))
     }
 
+    /// [`Self::varint`] where lengths vary, as those of balances do: it takes no branch by the length.
+    #[inline]
+    pub fn uneven_varint(&mut self) -> Result<u64, Malformed> {
+        const GOES_ON: u64 = 0x8080_8080_8080_8080;
+        let word = (self.0.first_chunk()).map_or(GOES_ON, |word| u64::from_le_bytes(*word));
+        let ends = !word & GOES_ON;
+        if ends == 0 {
+            return self.varint();
+        }
+        self.0 = &self.0[ends.trailing_zeros() as usize / 8 + 1..];
+        let word = word & (ends ^ (ends - 1));
+        let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+        let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+        Ok(word & 0x0fff_ffff | word >> 32 << 28)
+    }
+
     /// Bytes after a one-byte length.
     #[inline]
     pub fn short(&mut self) -> Result<&'a [u8], Malformed> {
@@ -175,4 +191,29 @@ pub(crate) fn unpack_first<'a, T: DeserializeOwned>(
 
 pub(crate) fn blake3(bytes: &[u8]) -> Hash {
     Hash(blake3::hash(bytes).into())
+}
+
+#[inline]
+pub(crate) fn short_hash(bytes: &[u8]) -> [u8; 16] {
+    *(blake3::hash(bytes).as_bytes().first_chunk()).expect("a hash is longer")
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn both_readers_of_varints_agree_on_any_bytes() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..100_000 {
+            let length = rng.random_range(0..13);
+            let byte = |_| rng.random::<u8>() | u8::from(rng.random_bool(0.6)) << 7;
+            let bytes = Vec::from_iter((0..length).map(byte));
+            let (mut one, mut other) = (Reader::new(&bytes), Reader::new(&bytes));
+            assert_eq!(one.varint(), other.uneven_varint(), "{bytes:?}");
+            assert_eq!(one.rest(), other.rest());
+        }
+    }
 }

@@ -20,8 +20,8 @@ const CHANNELS: usize = 16;
 /// The least time between two requests.
 const GAP: Duration = Duration::from_millis(2);
 /// So many of the largest payments fit in one request however they are escaped.
-const LARGEST_BATCH: usize = 2048;
-const WAITING: usize = 16 * LARGEST_BATCH;
+const LARGEST_BATCH: usize = 768;
+const WAITING: usize = 32 << 10;
 
 /// Makes single payments exactly once, from any number of tasks. Clones share it.
 ///

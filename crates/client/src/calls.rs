@@ -9,7 +9,7 @@ use kedge_trust::{Epoch, Seqno};
 use kedge_wire::{
     Account, AccountChangeResult, AccountChangesRequest, AccountParameters, AccountResult,
     Accounts, AccountsParameters, AccountsRequest, ChangesRequest, ChannelPosition, Channels,
-    Found, Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult,
+    Controls, Found, Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult,
     Recoveries, Recovery, Results, SearchRequest, Status,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -113,6 +113,18 @@ impl Client {
         self.call_once(url, "/v1/directory", Some(body))
             .await
             .map(drop)
+    }
+
+    /// Has every new payment of this bank rejected, under any of its keys, until the operators lift
+    /// the stop.
+    pub async fn stop_payments(&self) -> Result<(), Error> {
+        let stopped = self.call("/v1/controls/stop", Some(Bytes::new()));
+        stopped.await.map(drop)
+    }
+
+    /// Whether this bank's payments are stopped, and the caps on its credit.
+    pub async fn controls(&self) -> Result<Controls, Error> {
+        self.get("/v1/controls").await
     }
 
     pub async fn directory(&self) -> Result<Listing, Error> {
@@ -246,7 +258,7 @@ impl Client {
 }
 
 /// An id or a channel's name as part of a path.
-fn segment(name: &str) -> Result<String, Error> {
+pub(crate) fn segment(name: &str) -> Result<String, Error> {
     check_name("an id or a channel's name", name)
         .map_err(|why| Error::Settings(why.to_string()))?;
     Ok(utf8_percent_encode(name, NON_ALPHANUMERIC).to_string())

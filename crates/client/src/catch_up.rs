@@ -8,7 +8,7 @@ use kedge_trust::{Anchor, Fingerprint};
 use tokio::time::{sleep, timeout};
 
 use crate::error::unusable;
-use crate::route::{PROBE_GAP, Verdict};
+use crate::route::{NodeShowed, PROBE_GAP};
 use crate::trust::{Trust, is_before};
 use crate::{Client, Error};
 
@@ -35,14 +35,14 @@ impl Client {
             self.route.confirm_all(began);
             sleep(POLL_INTERVAL).await;
             match self.route.verdict(began) {
-                Verdict::Serving { all_heard } => {
+                NodeShowed::Serving { all_heard } => {
                     // A stack that waits for the new addresses must not wait for the dark old ones.
                     let is_settled = all_heard || self.identity() != held;
                     if is_settled || confirmed.get_or_insert_with(Instant::now).elapsed() >= GRACE {
                         break;
                     }
                 }
-                Verdict::Halted(mut halted)
+                NodeShowed::Halted(mut halted)
                     if halted.is_credible
                         || !halted.halt.may_pass() && self.route.have_all_halted(began) =>
                 {
@@ -50,12 +50,12 @@ impl Client {
                     halted.is_credible = true;
                     return Err(Error::Halted(halted));
                 }
-                Verdict::Refused { status, problem } => {
+                NodeShowed::Refused { status, problem } => {
                     return Err(Error::Refused { status, problem });
                 }
                 _ if began.elapsed() < self.patience.max(SHORTEST_WAIT) => {}
-                Verdict::Halted(halted) => return Err(Error::Halted(halted)),
-                Verdict::Unknown { last } => return Err(Error::Unavailable { last }),
+                NodeShowed::Halted(halted) => return Err(Error::Halted(halted)),
+                NodeShowed::Unknown { last } => return Err(Error::Unavailable { last }),
             }
         }
         let trust = &self.route.transport.trust;

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
@@ -15,9 +15,10 @@ use kedge_trust::{
     Anchor, Checkpoint, Fingerprint, certificate_fingerprint, certificate_names_replica,
 };
 use kedge_wire::{
-    CHECKPOINT_HEADER, FORCE_HEADER, Gathered, POLICY_HEADER, PRECONDITION_HEADER, Problem,
-    ProblemBody, SIGNED_CHECKPOINT_HEADER, checkpoint_from_header, checkpoint_to_header,
+    CHECKPOINT_HEADER, FORCE_HEADER, Gathered, KEEPERS_HEADER, POLICY_HEADER, PRECONDITION_HEADER,
+    Problem, ProblemBody, SIGNED_CHECKPOINT_HEADER, checkpoint_from_header, checkpoint_to_header,
 };
+use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -40,6 +41,8 @@ pub(crate) const LONG_BYTES: usize = 32 << 10;
 pub(crate) struct Connection {
     pub(crate) address: Authority,
     pub(crate) pulse: Arc<Pulse>,
+    /// When it was given the last challenge by which it proved that it is admitted.
+    pub(crate) admitted_at: Mutex<Option<Instant>>,
     host: ServerName<'static>,
     certificate: CertificateDer<'static>,
     /// hyper rather than a browser-like client, which would rewrite the path of an account named `..`.
@@ -52,8 +55,14 @@ pub(crate) struct Reply {
     pub(crate) checkpoint: Option<Checkpoint>,
     /// A mirror's: the checkpoint under the service's signature, in base64.
     pub(crate) signed: Option<HeaderValue>,
-    /// The version of the service's policy.
+    pub(crate) versions: Versions,
+}
+
+/// Those of the newest policy and list of keepers that a node has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Versions {
     pub(crate) policy: Option<u64>,
+    pub(crate) keepers: Option<u64>,
 }
 
 /// How an attempt ended, other than with a 200.
@@ -115,6 +124,7 @@ impl Connection {
         Ok(Self {
             address,
             pulse,
+            admitted_at: Mutex::default(),
             host,
             certificate,
             sender,
@@ -189,8 +199,11 @@ impl Connection {
         let checkpoint = response.headers().get(CHECKPOINT_HEADER);
         let checkpoint = checkpoint.and_then(|value| checkpoint_from_header(value.as_bytes()));
         let signed = response.headers().get(SIGNED_CHECKPOINT_HEADER).cloned();
-        let policy = response.headers().get(POLICY_HEADER);
-        let policy = policy.and_then(|version| version.to_str().ok()?.parse().ok());
+        let version = |name| response.headers().get(name)?.to_str().ok()?.parse().ok();
+        let versions = Versions {
+            policy: version(POLICY_HEADER),
+            keepers: version(KEEPERS_HEADER),
+        };
         let mut length = 0;
         let body = response.into_body().map_frame(|frame| {
             length += frame.data_ref().map_or(0, Bytes::len);
@@ -209,7 +222,7 @@ impl Connection {
                 body,
                 checkpoint,
                 signed,
-                policy,
+                versions,
             });
         }
         Err(match serde_json::from_slice::<ProblemBody>(&body) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use kedge_follower::{Lead, Node, Proved, Refused, Seen, Stop, trace};
+use kedge_successor::{Lead, Node, Proved, Refused, Seen, Stop, trace};
 use kedge_trust::{Admission, Anchor, Code, Fingerprint, Followed, Halt, Hash, Lineage, Seqno};
 use kedge_wire::{ListedNode, Problem, SignedCheckpoint, from_json};
 use rustls::CertificateError::{BadSignature, UnknownIssuer};
@@ -29,20 +29,13 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 const ATTEMPTS: usize = 3;
 
 /// How long a node that is no replica may be believed after its key was revoked.
-const LONGEST_PASS: Duration = Duration::from_secs(60);
+const ADMISSION_LIFETIME: Duration = Duration::from_secs(1);
 
 /// A node's pass, which holds for one era.
 #[derive(Clone, Copy)]
 pub(crate) struct Pass {
     pub(crate) era: Era,
     pub(crate) rank: Rank,
-    at: Instant,
-}
-
-impl Pass {
-    pub(crate) fn holds_in(&self, era: Era) -> bool {
-        self.era == era && (self.rank == Rank::Replica || self.at.elapsed() < LONGEST_PASS)
-    }
 }
 
 /// Checks a node, and adopts what it leads to. With `confirm` it must show that it commits, even
@@ -132,20 +125,30 @@ async fn check_once(
     } else {
         ticket
     };
-    Ok(trust.deliver(ticket, first).await.ok().map(|()| Pass {
-        era,
-        rank,
-        at: Instant::now(),
-    }))
+    Ok(trust
+        .deliver(ticket, first)
+        .await
+        .ok()
+        .map(|()| Pass { era, rank }))
 }
 
-/// Pins the roster and policy that a checked node has now.
-pub(crate) async fn pin_again(node: &Connection, trust: &Arc<Trust>) {
+/// Takes what a node's lineage proves: newer pins, or a successor.
+pub(crate) async fn learn_from(node: &Connection, trust: &Arc<Trust>) {
     let held = trust.held().await;
     if let Ok(lead) = trace(&Asked::new(node, trust), &held.anchor, &held.pins).await {
         trust.learn(&held, &lead);
         trust.blocking(Trust::refresh).await;
     }
+}
+
+/// Has a node that is no replica show again that it is admitted, unless it has just done so.
+pub(crate) async fn admit_again(node: &Connection, trust: &Trust) -> Result<(), Failure> {
+    if (*node.admitted_at.lock()).is_some_and(|at| at.elapsed() < ADMISSION_LIFETIME) {
+        return Ok(());
+    }
+    Asked::new(node, trust)
+        .check_admitted(&trust.anchor())
+        .await
 }
 
 /// Has a mirror show again that its history holds all that this folder was told.
@@ -168,7 +171,7 @@ pub(crate) async fn prove_again(node: &Connection, trust: &Arc<Trust>) -> Result
 
 /// Checks that a node which may confirm no read is a replica of an identity that has not ended.
 pub(crate) async fn check_replica(node: &Connection, trust: &Arc<Trust>) -> Result<(), Failure> {
-    pin_again(node, trust).await;
+    learn_from(node, trust).await;
     let held = trust.held().await;
     Asked::new(node, trust).check_not_stopped(&held)?;
     match rank(node, &held.anchor, trust) == Rank::Replica {
@@ -255,7 +258,12 @@ impl<'a> Asked<'a> {
         held: &Held,
         transport: &Arc<Transport>,
     ) -> Result<(Lead, Proved), Failure> {
-        let lead = match trace(self, &held.anchor, &held.pins).await {
+        let lead = match &held.successor {
+            // A keeper has shown the lineage, and a node under its end need not show it again.
+            Some(known) if self.is_under(known.anchor()) => Ok(known.clone()),
+            _ => trace(self, &held.anchor, &held.pins).await,
+        };
+        let lead = match lead {
             Ok(lead) => lead,
             Err(Stop::Later(why)) if why.code() != Some(Code::Recovering) => {
                 return Err(self.unverified(format_args!("{OTHER_IDENTITY}: {why}")));
@@ -303,13 +311,16 @@ impl<'a> Asked<'a> {
     /// Has a node that is no replica show that the service has not revoked it.
     async fn check_admitted(&self, anchor: &Anchor) -> Result<(), Failure> {
         let mirror = self.connection.key().unwrap_or(Fingerprint([0; 32]));
-        let challenge = Hash(rand::random());
+        let (challenge, asked_at) = (Hash(rand::random()), Instant::now());
         let (asked, path) = (
             Admission { mirror, challenge },
             format!("/v1/nodes/{mirror}?challenge={challenge}"),
         );
         let why = match self.get::<ListedNode>(&path).await {
-            Ok(answer) if asked.is_proved_by(&answer.signed, anchor) => return Ok(()),
+            Ok(answer) if asked.is_proved_by(&answer.signed, anchor) => {
+                *self.connection.admitted_at.lock() = Some(asked_at);
+                return Ok(());
+            }
             Ok(_) => "the service did not sign its answer".into(),
             Err(failure) => failure.to_string(),
         };
@@ -335,7 +346,7 @@ impl<'a> Asked<'a> {
             self.connection,
             format!("https://{}", self.connection.address),
         );
-        let kedge_follower::Halted {
+        let kedge_successor::Halted {
             halt,
             claimed,
             why,

@@ -1,27 +1,27 @@
 //! A bank's or operator's client for the Kedge ledger, with the retry rules.
 //!
 //! A [`Client`] repeats each call until a node gives a definite answer or its patience runs
-//! out. That is safe because every write can be repeated: payments carry a channel and a
-//! sequence number, and changes a precondition, so that no late attempt undoes a later change.
+//! out. That is safe because every write can be repeated: payments carry an id, or a channel
+//! and a number, and changes a precondition, so that no late attempt undoes a later change.
 //!
 //! The client starts from the certificate in its anchor file. After a disaster recovery it follows
 //! the service to the next one, and replaces the file. If the recovery may have lost anything that
 //! this client was told, calls fail with [`Error::Halted`] until a person has decided.
 //!
 //! ```no_run
-//! # async fn example(payments: &[kedge_client::Payment]) -> Result<(), kedge_client::Error> {
+//! # async fn example(payments: &mut [kedge_client::Payment]) -> Result<(), kedge_client::Error> {
 //! use kedge_client::{Client, Settings};
 //!
 //! let urls = ["https://kedge1.example:7000", "https://kedge2.example:7000"];
 //! let client = Client::new(Settings::new(urls, "service.pem", "bank.pem", "bank.key"))?;
-//! let mut channel = client.channel("gateway-1").await?;
-//! for result in channel.pay(payments).await? {
+//! for result in client.pay_by_id(payments).await? {
 //!     println!("{} {:?}", result.seqno, result.status);
 //! }
 //! # Ok(()) }
 //! ```
 
 mod batcher;
+mod by_id;
 mod calls;
 mod catch_up;
 mod channel;
@@ -51,11 +51,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 pub use batcher::{Batcher, Paid};
+pub use by_id::new_id;
 pub use catch_up::Current;
 pub use channel::Channel;
 pub use error::{Error, Halted};
 pub use feed::Feed;
-pub use kedge_books::{AccountChange, Change, Member, NewAccount, Payment, Transaction};
+pub use kedge_books::{
+    AccountChange, Attachment, Change, Decision, Hold, Member, NewAccount, Payment, PaymentId,
+    PaymentName, Transaction,
+};
 pub use kedge_trust::{BanksFollow, Halt};
 pub use kedge_wire as wire;
 pub use own_stack::{OwnStack, Supplied};
@@ -82,7 +86,7 @@ pub struct Settings {
     ///
     /// The client then follows an approved recovery even if its own machine crashed in the same
     /// disaster. It is off because it adds a sync to every payment. Turn it on if the bank's machines
-    /// share a site or power with replicas (journal/newest-checkpoint.md).
+    /// share a site or power with replicas (journal/bugs/newest-checkpoint.md).
     pub sync_checkpoints: bool,
     /// For [`Client::catch_up`] on behalf of a program that makes its calls by other means.
     pub own_stack: Option<OwnStack>,
@@ -97,7 +101,7 @@ pub struct Settings {
     ///
     /// At 30,000 single payments a second this more than halves the leader's work. It is off because
     /// it adds a hop, of 2 ms or more, to every payment. Turn it on when the leader's machine is
-    /// short of cores, and a [`Batcher`] is not enough (journal/single-payments.md).
+    /// short of cores, and a [`Batcher`] is not enough (journal/measurements/single-payments.md).
     pub follower: Option<usize>,
 }
 

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use kedge_books::Payment;
-use kedge_wire::{PaymentResult, PaymentsRequest, from_json};
+use kedge_wire::{PaymentResult, PaymentsRequest};
 use serde::Deserialize;
 
 use crate::Error;
+use crate::by_id::answer_in;
 use crate::calls::json;
 
 #[derive(Clone)]
@@ -28,9 +29,10 @@ impl Numbered {
     pub(crate) fn new(channel: &str, sequence: u64, payments: &[Payment]) -> Self {
         Self {
             body: json(&PaymentsRequest {
-                channel: channel.into(),
-                sequence,
+                channel: Some(channel.into()),
+                sequence: Some(sequence),
                 payments: payments.into(),
+                atomic: false,
             }),
             channel: channel.into(),
             sequence,
@@ -39,12 +41,7 @@ impl Numbered {
     }
 
     pub(crate) fn results_in(&self, reply: &[u8]) -> Result<Vec<PaymentResult>, Error> {
-        let last = match from_json::<Reply>(reply) {
-            Ok(reply) if self.is_answered_by(&reply) => return Ok(reply.results),
-            Ok(_) => "the answer is to another request".into(),
-            Err(why) => Error::from(why).to_string(),
-        };
-        Err(Error::OutcomeUnknown { last })
+        Ok(answer_in(reply, |it| self.is_answered_by(it))?.results)
     }
 
     fn is_answered_by(&self, reply: &Reply) -> bool {

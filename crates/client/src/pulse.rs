@@ -39,9 +39,11 @@ impl Pulse {
         streamed_at.is_some_and(|at| at.elapsed() < LONGEST_SILENCE)
     }
 
+    /// No grace is no excuse. Otherwise each request to a dark node would begin its silence anew.
     pub(crate) fn excuse(&self, grace: Duration) {
+        let until = (!grace.is_zero()).then(|| Instant::now() + grace);
         let mut beats = self.0.lock();
-        beats.excused_until = beats.excused_until.max(Some(Instant::now() + grace));
+        beats.excused_until = beats.excused_until.max(until);
     }
 
     /// Notes a question, and gives the time since which the node has been asked without a break.
@@ -77,5 +79,26 @@ impl Pulse {
             done = timeout(longest, work) => done.ok(),
             () = silent => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_long_request_excuses_a_nodes_silence() {
+        let (pulse, since) = (Pulse::default(), Instant::now() - 2 * LONGEST_SILENCE);
+        let limits = (LONGEST_SILENCE, Duration::MAX);
+        let is_dark = || {
+            let waiting = pulse.unless_silent(since, limits, std::future::pending::<()>());
+            waiting.now_or_never().is_some()
+        };
+        pulse.excuse(Duration::ZERO);
+        assert!(is_dark());
+        pulse.excuse(Duration::from_secs(600));
+        assert!(!is_dark());
     }
 }

@@ -17,13 +17,14 @@ use std::time::{Duration, Instant};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
-use kedge_follower::Refused;
+use kedge_successor::Refused;
 use kedge_trust::Code;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::connection::{Failure, LONG_BYTES};
-use crate::route::{self, Node, Verdict};
+use crate::pulse::LONGEST_SILENCE;
+use crate::route::{self, Node, NodeShowed};
 use crate::transport::Checked;
 use crate::write::Write;
 use crate::{Client, Error, Halted};
@@ -49,6 +50,13 @@ struct Request<'a> {
     hold: Duration,
     /// How long it is left alone to cross the link.
     grace: Duration,
+    /// How much longer it stays at a slow node. This doubles with each attempt that is lost, so a
+    /// service that is slow everywhere is not kept busy with repeats.
+    stay: Duration,
+    /// Whether it is a new client's write, whose first attempt goes to any node. That stays as long
+    /// as it would at a silent leader. Otherwise one slow sync has it sent again, to the leader, and
+    /// the caller is told that the account which it has just opened was there before.
+    is_blind: bool,
     /// Whether an attempt has failed, so that the service may be about to be recovered.
     is_repeated: bool,
     /// The nodes that have said that they cannot read what it asks for.
@@ -68,6 +76,16 @@ impl Client {
         body: Option<Bytes>,
         hold: Duration,
     ) -> Result<Bytes, Error> {
+        Ok(self.call_telling_doubt(path, body, hold).await?.0)
+    }
+
+    /// The same, and whether an attempt before the one that was answered may have been applied.
+    pub(crate) async fn call_telling_doubt(
+        &self,
+        path: &str,
+        body: Option<Bytes>,
+        hold: Duration,
+    ) -> Result<(Bytes, bool), Error> {
         let (started, writes) = (Instant::now(), body.is_some());
         let (mut in_doubt, mut pauses) = (false, Pauses::default());
         let mut request = Request {
@@ -75,6 +93,8 @@ impl Client {
             body: body.map(|json| Write::new(path, json, self.is_forced)),
             hold,
             grace: Duration::ZERO,
+            stay: Duration::ZERO,
+            is_blind: writes && self.route.has_yet_to_choose(),
             is_repeated: false,
             unable: Vec::new(),
         };
@@ -89,7 +109,7 @@ impl Client {
             let failure = match outcome {
                 Ok(answer) => {
                     self.route.served(node);
-                    return Ok(answer);
+                    return Ok((answer, in_doubt));
                 }
                 Err(failure) => failure,
             };
@@ -135,7 +155,7 @@ impl Client {
             let pause = pauses.next(started.elapsed(), overloaded);
             let is_over = started.elapsed() + pause >= self.patience.saturating_add(hold);
             let halted = match (self.route.verdict(started), &failure) {
-                (Verdict::Halted(halted), _) if halted.is_credible || is_over => Some(halted),
+                (NodeShowed::Halted(halted), _) if halted.is_credible || is_over => Some(halted),
                 (_, Failure::Halted(halted)) if is_over => Some(halted.clone()),
                 _ => None,
             };
@@ -145,14 +165,17 @@ impl Client {
             if is_over || halted.is_some() {
                 return Err(given_up(halted.map_or(failure, Failure::Halted), in_doubt));
             }
-            request.is_repeated = true;
+            (request.is_blind, request.is_repeated) = (false, true);
             let is_unread = matches!(failure.code(), Some(Code::CatchingUp | Code::HistoryUnread));
             if is_unread && !writes && !request.unable.contains(&node) {
                 request.unable.push(node);
             }
             let length = request.body.as_ref().map_or(0, |body| body.json.len());
-            if length > LONG_BYTES && matches!(failure, Failure::Lost(_)) && began.elapsed() > SLOW
-            {
+            let was_slow = matches!(failure, Failure::Lost(_)) && began.elapsed() > SLOW;
+            if was_slow {
+                request.stay = (2 * request.stay).clamp(SLOW, LONGEST_ATTEMPT);
+            }
+            if was_slow && length > LONG_BYTES {
                 let least = Duration::from_secs_f64(length as f64 / SLOW_LINK as f64);
                 request.grace = least.max(2 * request.grace).min(LONGEST_ATTEMPT);
             }
@@ -198,6 +221,7 @@ impl Client {
         body: Option<Bytes>,
     ) -> Result<Bytes, Error> {
         let (transport, address) = (&self.route.transport, route::parse(url)?);
+        kedge_wire::tcp::look_up([address.host().trim_matches(['[', ']'])]).await;
         let (writes, mut is_sent) = (body.is_some(), false);
         let limit = match writes {
             true => self.patience.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT),
@@ -266,9 +290,12 @@ impl Client {
             body,
             hold,
             grace,
+            stay,
+            is_blind,
             is_repeated,
             unable,
         } = request.clone();
+        let stay = if is_blind { LONGEST_SILENCE } else { stay };
         let (transport, writes) = (&self.route.transport, body.is_some());
         let began = Instant::now();
         let outdated = async {
@@ -280,9 +307,10 @@ impl Client {
             sleep(SLOW).await;
             let moved = async {
                 on.pulse().excuse(grace.min(limit));
-                sleep(hold + grace.min(limit)).await;
+                let undisturbed = grace.max(stay).min(limit);
+                sleep(hold + undisturbed).await;
                 let _ = timeout(
-                    limit.saturating_sub(grace),
+                    limit - undisturbed,
                     self.route.moved_from(node, writes, &unable),
                 )
                 .await;

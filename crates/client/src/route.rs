@@ -3,6 +3,7 @@
 //!
 //! Any replica takes any request, so a wrong choice costs a hop or a retry, never a wrong answer.
 
+mod lookout;
 mod nodes;
 
 use std::sync::Arc;
@@ -14,8 +15,9 @@ use kedge_wire::Status;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
+use self::lookout::Lookout;
 use self::nodes::{Heard, Nodes};
-pub(crate) use self::nodes::{Node, Verdict};
+pub(crate) use self::nodes::{Node, NodeShowed};
 use crate::connection::Failure;
 use crate::pulse::LONGEST_SILENCE;
 use crate::transport::Transport;
@@ -32,6 +34,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct Route {
     pub(crate) transport: Arc<Transport>,
     nodes: Mutex<Nodes>,
+    lookout: Arc<Lookout>,
 }
 
 impl Route {
@@ -43,6 +46,7 @@ impl Route {
         Ok(Self {
             transport: Arc::new(transport),
             nodes,
+            lookout: Arc::default(),
         })
     }
 
@@ -60,6 +64,10 @@ impl Route {
 
     pub(crate) fn preferred(self: &Arc<Self>, writes: bool) -> Node {
         self.survey_if_older_than(SURVEY_LIFETIME, writes)
+    }
+
+    pub(crate) fn has_yet_to_choose(&self) -> bool {
+        self.nodes.lock().has_yet_to_choose()
     }
 
     /// Turns away from a node that could not serve a call.
@@ -80,17 +88,12 @@ impl Route {
         self.nodes.lock().served(node);
     }
 
-    /// Keeps asking who leads, and returns once another node is preferred to this one. One that is
-    /// `unable` counts only when this one has failed.
-    ///
-    /// The leader has lost its archive, and a follower takes a while to read it. Each attempt there
-    /// would be given up for the leader, which refuses again.
+    /// Keeps asking who leads, and returns once this node is worth leaving.
     pub(crate) async fn moved_from(self: &Arc<Self>, node: Node, writes: bool, unable: &[Node]) {
         loop {
             sleep(POLL_INTERVAL).await;
             let preferred = self.survey_if_older_than(PROBE_GAP, writes);
-            let is_better = !unable.contains(&preferred) || self.nodes.lock().has_failed(node);
-            if preferred != node && is_better {
+            if (self.nodes.lock()).is_worth_leaving(node, preferred, unable, Instant::now()) {
                 return;
             }
         }
@@ -112,7 +115,7 @@ impl Route {
     }
 
     /// What the nodes have said since `since`.
-    pub(crate) fn verdict(&self, since: Instant) -> Verdict {
+    pub(crate) fn verdict(&self, since: Instant) -> NodeShowed {
         self.nodes().verdict(since)
     }
 
@@ -131,13 +134,15 @@ impl Route {
         for node in self.nodes().begin_confirming(since, PROBE_GAP) {
             tokio::spawn(self.clone().probe(node, true));
         }
+        self.lookout.look(&self.transport, PROBE_GAP);
     }
 
     /// The nodes, with the newest roster's and the spares among them.
     fn nodes(&self) -> MutexGuard<'_, Nodes> {
         let mut nodes = self.nodes.lock();
-        if let Some((identity, urls)) = self.transport.trust.listed(&mut nodes.listing) {
-            nodes.enlist(identity, &urls);
+        if let Some(listed) = self.transport.trust.listed(&mut nodes.listing) {
+            nodes.enlist(listed.identity, &listed.nodes);
+            self.lookout.enlist(&listed.keepers);
         }
         nodes
     }
@@ -149,6 +154,7 @@ impl Route {
         for node in nodes.begin_survey(age, age == PROBE_GAP, writes) {
             tokio::spawn(self.clone().probe(node, false));
         }
+        self.lookout.look(&self.transport, age);
         nodes.choose(writes)
     }
 
@@ -161,7 +167,12 @@ impl Route {
                     .await
                     .map(|_| Heard::Confirmed);
             }
+            let held = transport.trust.anchor();
             let checked = transport.checked(&address).await?;
+            if transport.trust.anchor() != held {
+                // It has just proved a successor, so the calls that wait need not wait for its status.
+                self.nodes().hear(node, Heard::Followed);
+            }
             let status = transport.send(&checked, "/v1/status", None, true).await?;
             let status = serde_json::from_slice::<Status>(&status);
             let status = status.map_err(|why| Failure::NotSent(why.to_string()))?;

@@ -1,6 +1,6 @@
 //! An account's statement: its opening balance, each movement, and its closing balance.
 
-use kedge_books::{Outcome, Transaction};
+use kedge_books::{Outcome, PaymentId, Transaction};
 use kedge_trust::{Code, Seqno, Time};
 use kedge_wire::{Account, AccountParameters, Kinds, MAX_PAGE, PageParameters};
 use serde::Serialize;
@@ -31,6 +31,11 @@ pub struct Movement {
     /// The balance afterwards.
     pub balance: i64,
     pub reference: String,
+    #[serde(skip)]
+    pub id: Option<PaymentId>,
+    /// The id of the payment that it gives back.
+    #[serde(skip)]
+    pub returns: Option<PaymentId>,
 }
 
 impl Client {
@@ -124,6 +129,8 @@ impl Statement {
             amount,
             balance: self.balance,
             reference: payment.reference.clone(),
+            id: payment.id,
+            returns: payment.returns.as_ref().map(|it| it.id),
         })
     }
 }

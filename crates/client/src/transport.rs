@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use hyper::http::uri::Authority;
-use kedge_follower::Refused;
+use kedge_successor::Refused;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Followed};
 use kedge_wire::{SignedCheckpoint, from_json};
 use parking_lot::Mutex;
 use tokio_rustls::TlsConnector;
 
 use crate::coalesce::Coalescer;
-use crate::connection::{Connection, Failure, Reply};
+use crate::connection::{Connection, Failure, Reply, Versions};
 use crate::flight::Flight;
 use crate::follow::Pass;
 use crate::pulse::Pulse;
@@ -23,7 +23,7 @@ use crate::trust::{Era, Rank, Trust};
 use crate::write::Write;
 use crate::{Error, Settings, follow, tls};
 
-/// A node that names a policy which it cannot give is asked no more often than this.
+/// A node that names a version which it cannot give is asked no more often than this.
 const PIN_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Transport {
@@ -42,8 +42,8 @@ pub(crate) struct Link {
     /// The identity that its certificate was found to be under.
     issuer: OnceLock<Anchor>,
     checked: Flight<Pass, Era>,
-    /// The policy that it was last asked for, and when.
-    pinned: Mutex<Option<(Option<u64>, Instant)>>,
+    /// The versions that it was last asked for, and when.
+    pinned: Mutex<Option<(Versions, Instant)>>,
 }
 
 /// A connection to a node of the service, whose history holds all that this caller has seen.
@@ -102,6 +102,10 @@ impl Transport {
         let reply = node.request(path, body, claim, usize::MAX).await;
         if let Ok(_) | Err(Failure::Answered { .. }) = reply {
             self.coalescer.lock().note_latency(left.elapsed());
+            if !writes && on.pass.rank != Rank::Replica {
+                let admitted = follow::admit_again(node, &self.trust).await;
+                admitted.inspect_err(|_| on.doubt())?;
+            }
         }
         if let Err(failure) = &reply
             && matches!(failure.code(), Some(Code::Recovering | Code::CatchingUp))
@@ -144,8 +148,8 @@ impl Transport {
                 node.address
             )));
         }
-        if reply.policy > self.trust.policy_version() && on.link.may_pin(reply.policy) {
-            follow::pin_again(node, &self.trust).await;
+        if self.trust.lacks(reply.versions) && on.link.may_pin(reply.versions) {
+            follow::learn_from(node, &self.trust).await;
         }
         let (ticket, checkpoint) = match on.pass.rank {
             Rank::Replica => (ticket, reply.checkpoint),
@@ -277,18 +281,18 @@ impl Transport {
             let (link, transport) = (link.clone(), self.clone());
             async move { follow::check(&link.connection, &transport, confirm).await }
         };
-        let holds = |pass: &Pass| pass.holds_in(self.trust.era());
+        let holds = |pass: &Pass| pass.era == self.trust.era();
         let pass = link.checked.get(self.trust.era(), holds, check).await?;
         Ok(Checked { link, pass })
     }
 }
 
 impl Link {
-    fn may_pin(&self, version: Option<u64>) -> bool {
+    fn may_pin(&self, versions: Versions) -> bool {
         let mut last = self.pinned.lock();
-        let is_due = last.is_none_or(|(asked, at)| asked < version || at.elapsed() >= PIN_GAP);
+        let is_due = last.is_none_or(|(asked, at)| asked != versions || at.elapsed() >= PIN_GAP);
         if is_due {
-            *last = Some((version, Instant::now()));
+            *last = Some((versions, Instant::now()));
         }
         is_due
     }

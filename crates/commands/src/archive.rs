@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Context, bail};
-use kedge_store::{Archive, Error, Marker};
+use kedge_restore::{PutBack, put_back};
+use kedge_store::{Archive, Error, FileSource, Marker};
 use kedge_trust::Code;
 use serde_json::json;
 
@@ -17,19 +18,66 @@ pub enum Command {
     ///
     /// Replicas mark an archive themselves at its first use. Run this only when they refuse one
     /// that is really meant: it was lost and is now empty, or was put back from an older copy.
-    Init {
-        /// The archive: a directory, or s3://bucket/prefix
-        #[arg(long, value_name = "PLACE")]
-        archive: String,
-        /// Any certificate of the ledger
-        #[arg(long, value_name = "PEM")]
-        identity: PathBuf,
-    },
+    Init(Place),
+    /// Put back the files that were deleted or overwritten in a bucket that keeps versions
+    ///
+    /// For each such file, the newest version that verifies becomes the current one again. Nothing
+    /// is removed, so it is safe to interrupt this and to run it again.
+    Restore(Place),
+}
+
+#[derive(clap::Args)]
+pub struct Place {
+    /// The archive: a directory, or s3://bucket/prefix
+    #[arg(long, value_name = "PLACE")]
+    archive: String,
+    /// The service's newest certificate
+    #[arg(long, value_name = "PEM")]
+    identity: PathBuf,
 }
 
 impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
-        let Self::Init {
+        match self {
+            Self::Init(place) => place.init(out),
+            Self::Restore(place) => place.restore(out),
+        }
+    }
+}
+
+impl Place {
+    fn restore(self, out: Output) -> anyhow::Result<()> {
+        let (place, anchor) = (self.archive, folder::anchor_in(&self.identity)?);
+        let archive =
+            Archive::open(&place).with_context(|| format!("cannot use the archive {place}"))?;
+        if !archive.is_object_store() {
+            let message = format!(
+                "{place} is a directory, which keeps no versions; put it back from a backup"
+            );
+            bail!(Refusal::new(Code::BadSettings, message));
+        }
+        let PutBack {
+            restored,
+            unverified,
+        } = put_back(&archive, &anchor)
+            .map_err(|error| Refusal::new(error.code(), error.to_string()))?;
+        let mut text =
+            format!("Files put back in {place} from their earlier versions: {restored}.");
+        if let Some(first) = unverified.first() {
+            text += &format!(
+                "\nFiles left as they are, since no version verifies under this certificate: {}, such as {first}.",
+                unverified.len()
+            );
+        }
+        text += "\n`kedge rehearse` shows how far the archive now leads.";
+        out.print(
+            &json!({"archive": place, "restored": restored, "unverified": unverified}),
+            text,
+        )
+    }
+
+    fn init(self, out: Output) -> anyhow::Result<()> {
+        let Self {
             archive: place,
             identity,
         } = self;

@@ -13,7 +13,7 @@ use kedge_restore::{Options, Sources, audit, inspect, own_log, restore};
 use kedge_store::{Hole, MemoryDisk, ReplicaId, Sealed, SegmentName, Tail, write_atomic};
 use kedge_trust::{Format, Seqno};
 
-use crate::sample::{Sample, both};
+use crate::sample::{Sample, samples};
 use crate::{pick, picking};
 
 // The frame of docs/formats/segments.md.
@@ -27,7 +27,7 @@ struct Frame {
 }
 
 /// Of each sample. One byte could not pick among them all.
-static FRAMES: LazyLock<Vec<Vec<Frame>>> = LazyLock::new(|| both().map(frames_of).collect());
+static FRAMES: LazyLock<Vec<Vec<Frame>>> = LazyLock::new(|| samples().map(frames_of).collect());
 
 /// Every frame but most entries, which are alike and would crowd the rest out.
 fn frames_of(sample: &'static Sample) -> Vec<Frame> {
@@ -174,6 +174,7 @@ fn serves_only_the_true_history(sample: &Sample, disk: Arc<MemoryDisk>) {
     }
     let settings = Settings {
         is_first_epoch: true,
+        only_reads_archive: false,
         id: ReplicaId(0),
         disk_budget: None,
         counts: true,
@@ -202,7 +203,7 @@ fn forge(frame: &Frame, body: &[u8]) -> Vec<u8> {
         let length = (file.len() - start) as u64;
         match summary.head.format {
             Format::V1 => put_frame(&mut file, &original[end..], &length.to_be_bytes()),
-            Format::V2 | Format::V3 => file.extend_from_slice(&original[end..]),
+            _ => file.extend_from_slice(&original[end..]),
         }
     } else if (start as u64) < at.summary {
         let moved_end = file.len() as u64;

@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::Path;
 
-use kedge_books::{AccountChange, NewAccount, Payment, Plan, Proposal};
+use kedge_books::{AccountChange, NewAccount, Plan, Proposal};
 use kedge_commands::admin::node_lists::{self, List};
 use kedge_commands::admin::{approve, folder};
-use kedge_commands::client::rows::{self, Row};
+use kedge_commands::client::rows::{self, Order, Row};
 use kedge_node::config::{ClusterConfig, NodeConfig, OperatorConfig};
 use kedge_rules::consent::Consent;
 use kedge_trust::{Fingerprint, RecoveryPlan, Seqno};
@@ -18,8 +18,8 @@ use crate::{in_folder, pick, picking};
 type Reader = fn(&Path);
 
 const FILES: [(&str, Reader); 13] = [
-    ("payments.csv", list::<Payment>),
-    ("payments.json", list::<Payment>),
+    ("payments.csv", list::<Order>),
+    ("payments.json", list::<Order>),
     ("accounts.csv", list::<NewAccount>),
     ("changes.csv", list::<AccountChange>),
     ("cluster.toml", cluster),
@@ -121,9 +121,9 @@ fn consents(path: &Path) {
 
 /// Nothing in a plan can steer the terminal on which an operator reads it before signing.
 fn plan(path: &Path) {
-    if let Ok(proposal) = approve::read(path) {
-        let words = approve::in_words(&proposal);
+    if let Ok(file) = approve::read(path) {
+        let words = file.in_words();
         assert!(!words.contains(|c: char| c.is_control() && c != '\n'));
-        proposal.approval();
+        file.proposal.approval();
     }
 }

@@ -9,8 +9,11 @@ use serde_json::json;
 use crate::messages::{self, replicas_agree_on};
 use crate::{pick, picking};
 
-const READERS: [fn(&[u8]); 20] = [
+const READERS: [fn(&[u8]); 23] = [
     payments,
+    payments,
+    payments,
+    decisions,
     accounts,
     account_changes,
     changes,
@@ -54,6 +57,14 @@ pub fn seeds() -> Vec<Vec<u8>> {
     ];
     let bodies = [
         json!({"channel": "c", "sequence": 1, "payments": [payment]}),
+        json!({"payments": [{"id": "é", "from": from, "to": to, "amount": 5, "currency": "EUR"}]}),
+        json!({"atomic": true, "payments": [
+            {"id": "a", "from": from, "to": to, "amount": 5, "currency": "EUR",
+                "hold": {"ms": 9, "decider": "bank01"}},
+            {"id": "b", "from": to, "to": from, "amount": 5, "currency": "EUR",
+                "returns": {"bank": "bank01", "id": "a"}}]}),
+        json!({"atomic": true,
+            "decisions": [{"bank": "bank01", "id": "a", "confirm": true, "was_settled": true}]}),
         json!({"accounts": [account]}),
         json!({"changes": [{"id": from, "credit_limit": 3, "frozen": true}]}),
         json!({"changes": messages::changes()}),
@@ -90,9 +101,18 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
 fn payments(body: &[u8]) {
     if let Ok(sent) = from_json::<wire::PaymentsRequest>(body)
-        && let Ok(batch) = Batch::new("bank01", &sent.channel, sent.sequence, &sent.payments)
+        && let turn = sent.channel.as_deref().zip(sent.sequence)
+        && let Ok(batch) = Batch::on("bank01", turn, sent.payments.iter().map(|it| it.borrowed()))
     {
-        replicas_agree_on(&[Request::Payments(batch)]);
+        replicas_agree_on(&[Request::Payments(batch).with_ids_unchecked()]);
+    }
+}
+
+fn decisions(body: &[u8]) {
+    if let Ok(sent) = from_json::<wire::DecisionsRequest>(body)
+        && let Ok(request) = Request::decisions("bank01", sent.decisions.into_owned(), sent.atomic)
+    {
+        replicas_agree_on(&[request.with_ids_unchecked()]);
     }
 }
 

@@ -7,6 +7,9 @@ mod client;
 mod directory;
 mod files;
 mod https;
+mod ids;
+mod iso20022;
+mod keepers;
 mod lineage;
 mod messages;
 mod notes;
@@ -26,7 +29,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub const TARGETS: [Target; 20] = [
+pub const TARGETS: [Target; 24] = [
     Target {
         name: "receipt",
         seeds: signed::receipts,
@@ -88,6 +91,11 @@ pub const TARGETS: [Target; 20] = [
         run: slices::range_file,
     },
     Target {
+        name: "ids",
+        seeds: ids::seeds,
+        run: ids::run,
+    },
+    Target {
         name: "message",
         seeds: messages::seeds,
         run: messages::run,
@@ -101,6 +109,16 @@ pub const TARGETS: [Target; 20] = [
         name: "directory-3",
         seeds: directory::seeds::<1>,
         run: directory::run::<1>,
+    },
+    Target {
+        name: "directory-4",
+        seeds: directory::seeds::<2>,
+        run: directory::run::<2>,
+    },
+    Target {
+        name: "keeper",
+        seeds: keepers::seeds,
+        run: keepers::run,
     },
     Target {
         name: "search",
@@ -126,6 +144,11 @@ pub const TARGETS: [Target; 20] = [
         name: "client",
         seeds: client::seeds,
         run: client::run,
+    },
+    Target {
+        name: "iso20022",
+        seeds: iso20022::seeds,
+        run: iso20022::run,
     },
 ];
 

@@ -16,10 +16,11 @@ pub struct Case {
     pub lineage: Lineage,
 }
 
-/// The golden cases that a caller follows.
+/// The golden cases that a caller follows. The last has a policy.
 pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     let signed = include_str!("../../trust/tests/golden/successions.jsonl").lines();
-    let lines = signed.chain(include_str!("../../trust/tests/golden/approvals.jsonl").lines());
+    let lines = signed.chain(include_str!("../../trust/tests/golden/keepers.jsonl").lines());
+    let lines = lines.chain(include_str!("../../trust/tests/golden/approvals.jsonl").lines());
     let cases = lines.map(|line| serde_json::from_str::<Case>(line).unwrap());
     cases
         .filter(|case| matches!(&*case.verdict, "follows" | "approved"))
@@ -31,7 +32,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     picking((CASES.iter()).map(|case| postcard::to_stdvec(&case.lineage).unwrap()))
 }
 
-/// No input leads to a roster or a policy that the true replicas did not sign for.
+/// No input leads to a roster, a policy or keepers that the true nodes did not sign for.
 pub fn run(input: &[u8]) {
     let Some((case, bytes)) = pick(&CASES, input) else {
         return;
@@ -41,6 +42,8 @@ pub fn run(input: &[u8]) {
     else {
         return;
     };
+    let packed = postcard::to_stdvec(&lineage).unwrap();
+    assert_eq!(postcard::from_bytes(&packed).as_ref(), Ok(&lineage));
     let held = Anchor::from_pem(case.held.as_bytes()).unwrap();
     if let Ok(route) = lineage.verify(&held, &case.pins) {
         let followed = match route {
@@ -53,6 +56,11 @@ pub fn run(input: &[u8]) {
         );
         let mut true_ones = CASES.iter().flat_map(|case| &case.lineage.rosters);
         assert!(true_ones.any(|one| one.statement == *followed.roster()));
+        let mut true_ones = CASES.iter().flat_map(|case| &case.lineage.keeper_lists);
+        match followed.keepers() {
+            Some(list) => assert!(true_ones.any(|one| one.statement == *list)),
+            None => assert_eq!(followed.anchor().keepers(), None),
+        }
         assert_eq!(followed.roster().identity, followed.anchor().fingerprint());
     }
     let _ = (lineage.accept(&held), lineage.since(held.fingerprint()));

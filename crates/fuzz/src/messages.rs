@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_api::query::{HistoryQuery, Query};
-use kedge_books::{Batch, Change, Member, NewAccount, Payment, Principal, Request, Signer};
+use kedge_books::{
+    Attachment, Batch, Change, Decision, Hold, IdRunRoot, Member, NewAccount, Payment, PaymentId,
+    PaymentName, Principal, Request, Signer,
+};
 use kedge_mirror::wire;
 use kedge_peer as peer;
 use kedge_protocol::{self as protocol, Append, Call, ServiceCall, Submit, Vote, steps};
@@ -18,6 +21,7 @@ use serde::de::DeserializeOwned;
 
 use crate::pick;
 use crate::sample::SAMPLE;
+use crate::stamped::STAMPED;
 
 /// The layout of what a run of the mirrors' feed says besides its blocks.
 type Preface = (
@@ -48,7 +52,7 @@ const DECODERS: [fn(&[u8]); 32] = [
     plain::<steps::Settings>,
     plain::<steps::Prepared>,
     plain::<steps::Vitals>,
-    plain::<steps::Verdict>,
+    plain::<steps::SignatureOrDoubt>,
     plain::<(protocol::Appended, protocol::Reading)>,
     plain::<<protocol::Compare as protocol::Request>::Reply>,
     plain::<<protocol::Submit as protocol::Request>::Reply>,
@@ -93,13 +97,15 @@ pub fn signer() -> Signer {
 
 /// Whatever requests a leader takes, every replica can replay the block that it makes.
 pub fn replicas_agree_on(requests: &[Request]) {
-    let (before, _) = &SAMPLE.blocks[SAMPLE.blocks.len() - 1];
-    let (mut leader, mut follower) = (before.clone(), before.clone());
-    let (block, _) = leader.execute(requests, &signer(), Term(1));
-    follower.replay(&block).unwrap();
-    follower.commit();
-    leader.commit();
-    assert_eq!(follower.digest(), leader.digest());
+    for blocks in [&SAMPLE.blocks, &STAMPED.blocks] {
+        let (before, _) = &blocks[blocks.len() - 1];
+        let (mut leader, mut follower) = (before.clone(), before.clone());
+        let (block, _) = leader.execute(requests, &signer(), Term(1));
+        follower.replay(&block).unwrap();
+        follower.commit();
+        leader.commit();
+        assert_eq!(follower.digest(), leader.digest());
+    }
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -114,24 +120,20 @@ pub fn seeds() -> Vec<Vec<u8>> {
         },
         won: true,
     };
-    let append = Append {
+    let packed = entries.iter().map(|it| Some(protocol::pack(it)));
+    let packed = protocol::Entries::new(entries.clone(), packed.collect());
+    let appends = [entries.clone().into(), packed].map(|entries| Append {
         leader,
         previous: None,
-        entries: entries.clone(),
+        entries,
         commit: None,
-        floor: protocol::Trailing(None),
-    };
-    let service = requests().into_iter().map(|request| {
-        Submit(
-            key,
-            vec![request],
-            protocol::Trailing(None),
-            protocol::Trailing(None),
-        )
-        .into()
+        floor: None,
     });
+    let service = requests()
+        .into_iter()
+        .map(|request| Submit(key, vec![request], None, None).into());
     let calls = service
-        .chain([ServiceCall::Append(append)])
+        .chain(appends.map(ServiceCall::Append))
         .map(|call| Call::Service(key, call));
     let look = Call::Recovery(
         key,
@@ -211,8 +213,19 @@ pub fn requests() -> Vec<Request> {
         amount: 5,
         currency: "EUR".into(),
         reference: "é".into(),
+        ..Default::default()
     };
     let payments: Vec<_> = (0..4).map(payment).collect();
+    let with_ids = |turn| {
+        let named = payments
+            .iter()
+            .zip(0..4)
+            .map(|(payment, number)| kedge_books::PaymentRef {
+                id: Some(PaymentId::v4([number; 16])),
+                ..payment.borrowed()
+            });
+        Request::Payments(Batch::on("bank01", turn, named).unwrap()).with_ids_unchecked()
+    };
     let account = NewAccount {
         id: "new".into(),
         bank: "bank01".into(),
@@ -220,8 +233,16 @@ pub fn requests() -> Vec<Request> {
         credit_limit: 9,
     };
     let key = Fingerprint([3; 32]);
-    vec![
+    let mut requests = vec![
         Request::Payments(Batch::new("bank01", "fuzz", 1, &payments).unwrap()),
+        with_ids(None),
+        with_ids(Some(("fuzz", 2))),
+        Request::cancel("bank01", PaymentId::v4([9; 16])).with_ids_unchecked(),
+        Request::IdRuns(vec![IdRunRoot {
+            level: 1,
+            last: 8,
+            root: kedge_trust::Hash([4; 32]),
+        }]),
         Request::accounts(vec![account]).unwrap(),
         Request::Changes(vec![
             Change::AddBank {
@@ -232,5 +253,45 @@ pub fn requests() -> Vec<Request> {
         ]),
         Request::Changes(vec![Change::AddMirror(member()), Change::SnapshotEvery(3)]),
         Request::Endorsement(SAMPLE.chain.links()[0].clone()),
+    ];
+    requests.extend(holds(&payments[1].to));
+    requests
+}
+
+/// From the account `new`: a hold that expires, one that is confirmed, and one that stays open.
+fn holds(to: &str) -> [Request; 3] {
+    let (bank, id) = (
+        || String::from("bank01"),
+        |number| PaymentId::v4([number; 16]),
+    );
+    let held = [(21, 1), (22, 9000), (23, 9000)].map(|(number, ms)| Payment {
+        id: Some(id(number)),
+        from: "new".into(),
+        to: to.into(),
+        amount: 1,
+        currency: "EUR".into(),
+        reference: "é".into(),
+        hold: Some(Hold {
+            ms,
+            decider: Some(bank()),
+        }),
+        not_after: Some(kedge_trust::Time::MAX),
+        returns: Some(Box::new(PaymentName {
+            bank: bank(),
+            id: id(number - 20),
+        })),
+        attachment: Some(Attachment(vec![0xff])),
+    });
+    let batch = Batch::atomic("bank01", None, held.iter().map(Payment::borrowed));
+    let confirmation = Decision {
+        bank: bank(),
+        id: id(22),
+        confirm: true,
+        was_settled: false,
+    };
+    [
+        Request::Payments(batch.unwrap()).with_ids_unchecked(),
+        Request::decisions("bank01", vec![confirmation], true).unwrap(),
+        Request::Expire,
     ]
 }

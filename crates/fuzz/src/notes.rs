@@ -95,7 +95,7 @@ fn standing(body: &[u8]) {
 fn parent(body: &[u8]) {
     let disk = MemoryDisk::new(0);
     write_doubled_note(&disk, "parent", body).unwrap();
-    kedge_follow::read_parent(&disk, KEY);
+    kedge_node_follow::read_parent(&disk, KEY);
 }
 
 fn a_run() -> Unsealed {

@@ -3,6 +3,7 @@
 //! `sample/` goes from format 1 to 2. It is release 0.2.0's output of
 //! `kedge synth --size 30KB --recoveries 2 --crashed 1 --accounts 28 --snapshot-every 20 --format-1 6KB`.
 //! `sample-3/` goes from format 1 to 3, and is 0.3.0's output of the same with one recovery.
+//! `sample-4/` is all of format 4: 0.5.0's output with one recovery, `--size 38KB` and `--ids random`.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -19,9 +20,10 @@ use kedge_trust::{Anchor, Chain, Hash, ProvenEvidence, Seqno, Sidecar};
 
 pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| Sample::read("sample"));
 pub static SAMPLE_3: LazyLock<Sample> = LazyLock::new(|| Sample::read("sample-3"));
+pub static SAMPLE_4: LazyLock<Sample> = LazyLock::new(|| Sample::read("sample-4"));
 
-pub fn both() -> impl Iterator<Item = &'static Sample> {
-    [&*SAMPLE, &*SAMPLE_3].into_iter()
+pub fn samples() -> impl Iterator<Item = &'static Sample> {
+    [&*SAMPLE, &*SAMPLE_3, &*SAMPLE_4].into_iter()
 }
 
 pub struct Sample {

@@ -13,7 +13,7 @@ use kedge_trust::{Format, ProvenEvidence, Term};
 
 use crate::directory::HEADER;
 use crate::messages::signer;
-use crate::sample::{SAMPLE_3, Sample, both};
+use crate::sample::{SAMPLE_3, Sample, samples};
 use crate::{pick, picking};
 
 /// A segment in format 2 or 3, between the state at its start and its delta.
@@ -29,7 +29,7 @@ struct Segment {
 
 static SEGMENTS: LazyLock<Vec<Segment>> = LazyLock::new(|| {
     let mut segments = Vec::new();
-    for sample in both() {
+    for sample in samples() {
         let mut first = None;
         for (before, sealed, delta) in &sample.segments {
             if !sealed.head().earlier.is_empty() {

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use kedge_books::{Block, Executor, Request, Shadow, Stamp, State, Transaction, parties};
+use kedge_books::{Block, Executor, PieceId, Request, Shadow, Stamp, State, Transaction, parties};
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Term, Time};
 
@@ -12,11 +12,15 @@ use crate::sample::SAMPLE;
 
 pub static STAMPED: LazyLock<Stamped> = LazyLock::new(Stamped::make);
 
+pub const PILE: PieceId = PieceId::Holds(0);
+
 pub struct Stamped {
     /// Each block, after the executor that is about to replay it.
     pub blocks: Vec<(Executor, Block)>,
     /// The state before them, the tree after them, and the delta between.
     pub delta: (State, Frontier, Bytes),
+    /// The piece with the hold that is still open after them.
+    pub pile: Bytes,
 }
 
 impl Stamped {
@@ -39,6 +43,7 @@ impl Stamped {
         let end = executor.state().frontier().clone();
         Self {
             blocks,
+            pile: executor.state().piece(PILE).unwrap(),
             delta: (before, end, shadow.cut().0.bytes().clone()),
         }
     }
@@ -55,6 +60,11 @@ pub fn leaves() -> Vec<Vec<u8>> {
 /// Whatever a leaf is read as can be shown.
 pub fn leaf(input: &[u8]) {
     parties(input);
+    kedge_books::IdUse::in_leaf(input);
+    kedge_books::BankId::in_leaf(input).and_then(|id| id.date());
+    kedge_books::IdEntry::in_leaf(input).for_each(|entry| _ = entry.key());
+    kedge_books::hold_parties(input);
+    kedge_books::mention(input);
     if let Ok(transaction) = Transaction::decode(input) {
         assert_eq!(Some(transaction.seqno), kedge_trust::leaf::seqno(input));
         let shown = transaction

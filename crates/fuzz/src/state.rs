@@ -10,8 +10,8 @@ use kedge_store::Sealed;
 use kedge_trust::ProvenEvidence;
 use kedge_trust::merkle::Frontier;
 
-use crate::sample::{SAMPLE, Sample, both};
-use crate::stamped::STAMPED;
+use crate::sample::{SAMPLE, Sample, samples};
+use crate::stamped::{PILE, STAMPED};
 use crate::{pick, picking};
 
 pub static BLOCKS: LazyLock<Vec<(Executor, Block)>> =
@@ -19,7 +19,7 @@ pub static BLOCKS: LazyLock<Vec<(Executor, Block)>> =
 
 /// Each delta, after the state that it applies to and the tree that it leads to.
 static DELTAS: LazyLock<Vec<(State, Frontier, Bytes)>> = LazyLock::new(|| {
-    let segments = both().flat_map(|sample| sample.segments.iter().cloned());
+    let segments = samples().flat_map(|sample| sample.segments.iter().cloned());
     let deltas = segments.map(|(before, sealed, delta)| (before, sealed.end().clone(), delta));
     deltas.chain([STAMPED.delta.clone()]).collect()
 });
@@ -65,6 +65,9 @@ pub fn delta(input: &[u8]) {
     let _ = delta.trace(1);
     if state.apply_all(&[delta], end.clone()).is_ok() {
         state.digest();
+        if state.piece(PILE).is_some() {
+            Executor::new(state).next_expiry();
+        }
     }
 }
 
@@ -78,7 +81,7 @@ struct Base {
 }
 
 /// A snapshot's file is not signed, so any base may be offered with any deltas on top.
-static BASES: LazyLock<Vec<Base>> = LazyLock::new(|| both().map(Base::of).collect());
+static BASES: LazyLock<Vec<Base>> = LazyLock::new(|| samples().map(Base::of).collect());
 
 impl Base {
     fn of(sample: &'static Sample) -> Self {
@@ -103,7 +106,11 @@ static PIECES: LazyLock<Vec<(&Base, &(PieceEntry, Bytes))>> = LazyLock::new(|| {
 
 pub fn pieces() -> Vec<Vec<u8>> {
     let outlines = BASES.iter().map(|base| base.outline.encode().into());
-    picking((PIECES.iter().map(|(_, (_, bytes))| bytes.clone())).chain(outlines))
+    picking(
+        (PIECES.iter().map(|(_, (_, bytes))| bytes.clone()))
+            .chain(outlines)
+            .chain([STAMPED.pile.clone()]),
+    )
 }
 
 pub fn piece(input: &[u8]) {
@@ -113,6 +120,7 @@ pub fn piece(input: &[u8]) {
     if let Ok(outline) = Outline::decode(bytes) {
         outline.digest();
     }
+    let _ = Piece::decode(PILE, Bytes::copy_from_slice(bytes));
     let decode = |(entry, own): &(PieceEntry, Bytes)| match entry == replaced {
         true => Piece::decode(entry.id, Bytes::copy_from_slice(bytes)),
         false => Piece::decode(entry.id, own.clone()),

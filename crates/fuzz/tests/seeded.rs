@@ -67,6 +67,7 @@ fn no_input_panics_takes_much_memory_or_is_accepted_when_false() {
         seeds.iter().for_each(|input| (target.run)(input));
         let runs = match target.name {
             "directory-2" | "directory-3" | "client" | "search" | "terms" => 600,
+            "directory-4" => 100,
             "file" | "note" | "tally" => 5_000,
             _ => 20_000,
         };

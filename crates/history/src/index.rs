@@ -16,12 +16,13 @@ mod file;
 mod memo;
 mod search;
 mod sought;
+mod spill;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use kedge_books::{Mention, TILE, mention};
 use kedge_store::Disk;
@@ -32,6 +33,7 @@ use xxhash_rust::xxh3::xxh3_64_with_secret;
 
 pub(crate) use search::Search;
 pub use sought::{FILE_CHANNELS, Sought, compared};
+pub(crate) use spill::Upload;
 
 use self::sought::Name;
 use crate::Worker;
@@ -89,6 +91,8 @@ struct Shared {
     /// Whether a reader did without the index before that.
     was_missed: AtomicBool,
     is_complete: AtomicBool,
+    /// The size of its files on the disk. It is counted only under a budget.
+    bytes: Arc<AtomicU64>,
 }
 
 /// The run that is not yet whole.
@@ -153,6 +157,7 @@ impl AccountIndex {
             is_verified: AtomicBool::new(false),
             was_missed: AtomicBool::new(false),
             is_complete: AtomicBool::new(false),
+            bytes: Arc::default(),
         }))
     }
 
@@ -183,7 +188,26 @@ impl AccountIndex {
     /// The worker that writes the index to `disk`. Under a budget it keeps the files of only the
     /// newest runs, which are most of its bytes.
     pub fn worker(&self, disk: Arc<dyn Disk>, disk_budget: Option<u64>) -> Box<dyn Worker> {
-        Box::new(build::Builder::new(self.0.clone(), disk, disk_budget))
+        self.worker_with(disk, disk_budget, None)
+    }
+
+    /// The same, which also moves other old files to the archive.
+    pub(crate) fn worker_with(
+        &self,
+        disk: Arc<dyn Disk>,
+        disk_budget: Option<u64>,
+        upload: Option<Upload>,
+    ) -> Box<dyn Worker> {
+        Box::new(build::Builder::new(
+            self.0.clone(),
+            disk,
+            disk_budget,
+            upload,
+        ))
+    }
+
+    pub(crate) fn bytes(&self) -> Arc<AtomicU64> {
+        self.0.bytes.clone()
     }
 
     pub(crate) fn account(&self, id: &str, topics: &[Topic]) -> Vec<Wanted> {
@@ -235,17 +259,23 @@ impl Shared {
                     reference,
                     sender,
                     payee,
+                    decider,
                     ..
                 },
             ) => {
                 for name in Name::senders(payment) {
                     found(self.key(Topic::Texts, name.bytes(sender, scratch)));
                 }
-                if !reference.is_empty() && !payee.is_empty() && payee != sender {
-                    found(self.key(
-                        Topic::Texts,
-                        Name::Reference(reference).bytes(payee, scratch),
-                    ));
+                for bank in [payee]
+                    .into_iter()
+                    .chain((decider != payee).then_some(decider))
+                {
+                    if !reference.is_empty() && !bank.is_empty() && bank != sender {
+                        found(self.key(
+                            Topic::Texts,
+                            Name::Reference(reference).bytes(bank, scratch),
+                        ));
+                    }
                 }
                 found(self.key(Topic::Payments, from));
                 found(self.key(Topic::Payments, to));

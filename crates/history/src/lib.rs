@@ -10,10 +10,10 @@ mod seqnos;
 mod view;
 
 pub use index::{AccountIndex, FILE_CHANNELS, Shape, Sought, compared};
-pub use kedge_ledger::Error;
+pub use kedge_reader::Error;
 pub use maintenance::{
-    Arrival, Coverage, FORMER_ARCHIVE, Holdings, Maintenance, MaintenanceStatus, Pace, Peer,
-    Settings, Worker,
+    ArchiveTurn, Arrival, ClosedStatus, ClosedUpload, Coverage, FORMER_ARCHIVE, Holdings,
+    Maintenance, MaintenanceStatus, Pace, Peer, Settings, Worker,
 };
 pub use seqnos::Seqnos;
 pub use view::{Consistency, History, Page, Past, Present, Subject, Vetted};

@@ -5,7 +5,7 @@
 //! | [`disk`] | verifies, fetches, repairs and scrubs the disk's copies |
 //! | [`upload`] | keeps the archive level with the committed log |
 //! | [`archive`] | fills, verifies, repairs and scrubs the rest of the archive, and drops local copies |
-//! | [`ranges`] | copies the Merkle ranges out of segments in formats 1 and 2 |
+//! | [`ranges`] | copies the Merkle ranges out of the segments |
 //!
 //! Invariants:
 //! - A copy counts only once it has been read and verified. A name in a listing is no copy.
@@ -21,6 +21,8 @@ mod archive;
 mod backlog;
 mod census;
 mod check;
+mod closed;
+mod derived;
 mod disk;
 mod former;
 mod inventory;
@@ -40,15 +42,18 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_store::{FileSource, ReplicaId, write_note};
+use kedge_store::{Archive, FileSource, ReplicaId, write_note};
 use kedge_trust::{Evidence, Seqno, Time};
 use parking_lot::Mutex;
 
+pub use self::derived::ArchiveTurn;
 pub(crate) use backlog::{Wanted, with_evidence};
+pub use closed::{ClosedStatus, ClosedUpload};
 pub use former::FORMER_ARCHIVE;
 pub use inventory::{Arrival, Holdings};
 pub use status::{Coverage, MaintenanceStatus};
 
+use crate::index::Upload;
 use crate::{AccountIndex, History, Seqnos};
 use inventory::{Inventory, NOTE};
 use released::Releasable;
@@ -64,6 +69,8 @@ pub struct Settings {
     pub counts: bool,
     /// Whether the ledger has had no recovery, so that a disk which counts has seen all of it.
     pub is_first_epoch: bool,
+    /// For a keeper: it writes nothing to the archive, and takes no peer's word for what is there.
+    pub only_reads_archive: bool,
 }
 
 /// Another replica.
@@ -108,6 +115,8 @@ pub enum Pace {
 pub struct Maintenance {
     state: Arc<Mutex<State>>,
     disk: Arc<Releasable>,
+    /// `None` for a drill too, which writes nothing there.
+    archive: Option<Arc<Archive>>,
     /// What the note holds. Held while it is written, so that notes land in order.
     saved: Arc<Mutex<Option<Inventory>>>,
 }
@@ -118,13 +127,17 @@ impl Maintenance {
         Self {
             state: Arc::new(Mutex::new(State::new(history, settings))),
             disk: Arc::new(Releasable::new(history.disk().clone())),
+            archive: history
+                .archive()
+                .filter(|_| !history.chain().is_drill())
+                .cloned(),
             saved: Arc::default(),
         }
     }
 
     /// The workers, each of which must be stepped on its own.
     pub fn workers(&self, history: &History) -> Vec<Box<dyn Worker>> {
-        let mut workers: Vec<Box<dyn Worker>> = vec![Box::new(disk::DiskWorker::new(self))];
+        let mut workers = vec![self.disk_worker()];
         if let Some(archive) = history.archive() {
             let guarded = recognise::GuardedArchive::new(self, archive);
             if !history.chain().is_drill() {
@@ -138,18 +151,30 @@ impl Maintenance {
         workers
     }
 
-    /// A worker that only uploads the end of the log, for when the others have stopped.
-    pub fn last_uploader(&self, history: &History) -> Option<Box<dyn Worker>> {
-        let archive = history.archive().filter(|_| !history.chain().is_drill())?;
-        let guarded = recognise::GuardedArchive::new(self, archive);
-        Some(Box::new(upload::LastUploader(upload::Uploader::new(
-            guarded,
-        ))))
+    /// The one of those that keeps the disk's segments.
+    pub fn disk_worker(&self) -> Box<dyn Worker> {
+        Box::new(disk::DiskWorker::new(self))
+    }
+
+    /// For a node that holds only part of the history: `seqnos` are neither fetched, scrubbed nor
+    /// missed, so it may delete their files.
+    pub fn forgo(&self, seqnos: Seqnos) {
+        let mut state = self.state.lock();
+        seqnos.runs().for_each(|run| state.remove_local(run, 0));
+        state.disk.damaged -= &seqnos;
+        state.forgone = seqnos;
     }
 
     /// The worker that makes `index`. It lets go of the disk with the others.
     pub fn indexer(&self, index: &AccountIndex, disk_budget: Option<u64>) -> Box<dyn Worker> {
-        index.worker(self.disk.clone(), disk_budget)
+        self.state.lock().index_bytes = index.bytes();
+        let archive = (self.archive.as_ref()).map(|it| recognise::GuardedArchive::new(self, it));
+        let upload = archive
+            .filter(|it| it.may_write())
+            .map(|archive| -> Upload {
+                Box::new(move |name, bytes| archive.put(name, bytes).map_err(std::io::Error::other))
+            });
+        index.worker_with(self.disk.clone(), disk_budget, upload)
     }
 
     /// Takes in the peers' latest answers. Reads of `history` may then ask those peers.
@@ -176,6 +201,12 @@ impl Maintenance {
     /// Notes that a majority, asked at `asked_at`, confirmed that nothing after `seqno` was committed.
     pub fn confirm(&self, asked_at: Duration, seqno: Seqno) {
         self.state.lock().confirmed = Some((asked_at, seqno));
+    }
+
+    /// Notes whether this node waits to be listed. While no archive can stand in, it then fetches
+    /// its peers' segments even past its budget, as they keep them past theirs.
+    pub fn note_newcomer(&self, is_newcomer: bool) {
+        self.state.lock().is_newcomer = is_newcomer;
     }
 
     /// Notes what this machine's clock says.

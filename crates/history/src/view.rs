@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::{Signer, TILE, Trace};
-use kedge_ledger::{Reader, Tree};
+use kedge_reader::{Reader, Tree};
 use kedge_store::{Archive, Disk, FileSource, OpenPart};
 use kedge_trust::merkle::{self, CompactRange, Frontier, Nodes};
 use kedge_trust::{Chain, Hash, Link, Receipt, Seqno, Sidecar, Time};
@@ -40,6 +40,8 @@ use self::impatient::Impatient;
 use crate::Error;
 
 const TRACES_KEPT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+/// Several seconds' worth under any load.
+const ROOTS_KEPT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 const TIMES_KEPT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 /// The committed ledger up to one seqno. Cheap to clone; its reads block.
@@ -73,6 +75,8 @@ struct Files {
     vetted: Vetted,
     /// The times of the sealed transactions that searches have lately met.
     times: Mutex<LruCache<Seqno, Option<Time>>>,
+    /// The checkpoints that views have lately given.
+    roots: Mutex<LruCache<Seqno, Hash>>,
     /// What proved deltas said of accounts lately, by cut and account number. A statement's two
     /// balances and its pages all ask the same ones.
     traces: Mutex<LruCache<(Seqno, usize), Trace>>,
@@ -106,6 +110,7 @@ impl History {
             chain,
             vetted,
             times: Mutex::new(LruCache::new(TIMES_KEPT)),
+            roots: Mutex::new(LruCache::new(ROOTS_KEPT)),
             traces: Mutex::new(LruCache::new(TRACES_KEPT)),
         };
         let history = History {
@@ -159,6 +164,12 @@ impl History {
             reach: Reach::Answering,
             ..self.clone()
         }
+    }
+
+    /// Whether `name` is proved to be one of this history's sealed segments.
+    pub fn has_sealed(&self, name: kedge_store::SegmentName) -> bool {
+        let own = self.reader().segment(&self.sealed_top(), name.first());
+        own.is_ok_and(|own| own.name() == name)
     }
 
     /// The last transaction in this view.
@@ -254,7 +265,12 @@ impl History {
         }
     }
 
-    pub(crate) fn disk(&self) -> &Arc<dyn Disk> {
+    /// The archive and the peers, best first.
+    pub fn other_sources(&self) -> Vec<Arc<dyn FileSource>> {
+        self.reader().sources().skip(1).cloned().collect()
+    }
+
+    pub fn disk(&self) -> &Arc<dyn Disk> {
         &self.files.disk
     }
 
@@ -270,7 +286,7 @@ impl History {
         &self.files.vetted
     }
 
-    pub(crate) fn open(&self) -> &OpenPart {
+    pub fn open(&self) -> &OpenPart {
         &self.open
     }
 

@@ -66,14 +66,7 @@ enum Command {
 fn main() {
     let status = match Arguments::try_parse() {
         Ok(arguments) => {
-            if matches!(arguments.command, Command::Admin(admin::Command::Node(_)))
-                && let Err(error) = allocator::free_at_once()
-            {
-                let _ = writeln!(
-                    std::io::stderr(),
-                    "freed memory is kept for a second: {error}"
-                );
-            }
+            kedge_reader::FREED.give_back_by(allocator::give_back);
             let out = Output::new(arguments.json);
             output::log_to_stderr(arguments.command.logs());
             out.finish(arguments.command.run(out))

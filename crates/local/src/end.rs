@@ -90,7 +90,7 @@ impl LocalLedger {
         first.entries.retain(|entry| entry.id <= last);
         let disk = self.disk.clone();
         // If it fails, the installation writes the whole copy, and reports what is wrong.
-        let write = move || Draft::write(disk, first.head, first.entries).ok();
+        let write = move || Draft::write(disk, first.head, first.entries.into()).ok();
         Some(tokio::spawn(offload(write)))
     }
 
@@ -134,7 +134,7 @@ impl LocalLedger {
                 check_new(&open, &goal.anchor, rest.clone(), *own).await?;
             }
             // If they are of no use, they make room for the restore.
-            let books = open.take_books().await;
+            let books = (open.take_books().await).and_then(|books| back_to(books, log.last_id()));
             if let Some((books, (rest, _))) = books.zip(rest) {
                 match offload(move || finish(books, &open, &rest)).await {
                     Ok(finished) => return Ok(finished),
@@ -186,7 +186,7 @@ fn last_committed(log: &Tail) -> Option<EntryId> {
 }
 
 /// The entries of `log` after the commit point of `open`, and how many of them `open` has too.
-/// `None` unless the two are the same log up to that point.
+/// `None` unless the two are the same log up to that point, or to the last transaction before it.
 fn rest_of(open: &OpenLedger, log: &Tail) -> Option<(Vec<Entry>, usize)> {
     let (own, applied) = (open.tail()?, open.applied.borrow().entry);
     let mut log = log.clone();
@@ -196,8 +196,22 @@ fn rest_of(open: &OpenLedger, log: &Tail) -> Option<(Vec<Entry>, usize)> {
     let pairs = own.entries().zip(log.entries());
     let same = pairs.take_while(|(own, other)| own == other).count() as u64;
     let committed = Index::after(applied).0 - Index::after(own.head().previous).0;
+    if same < committed && same == log.entries().count() as u64 {
+        return (log.last_seqno() == open.applied.borrow().seqno).then_some((Vec::new(), 0));
+    }
     let shared = same.checked_sub(committed)?;
     Some((entries_after(&log, applied)?, shared as usize))
+}
+
+/// `books` without any entries after `last`, none of which has a transaction. A keeper's log ends with its
+/// last transaction, and a replica has nearly always applied some such entries beyond that.
+fn back_to(mut books: Books, last: Option<EntryId>) -> Option<Books> {
+    books.backlog.retain(|(entry, _)| Some(entry.id) <= last);
+    if books.sealer.open_part().last_id() <= last {
+        return Some(books);
+    }
+    books.sealer.drop_idle_entries();
+    (books.sealer.open_part().last_id() == last).then_some(books)
 }
 
 /// Checks that the anchor signed all of `rest` but the `own` first entries, which are known.

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use arc_swap::ArcSwapOption;
 use kedge_books::Directory;
+use kedge_ids::{Ids, Shelf};
 use kedge_protocol::{FetchEntries, Refusal};
 use kedge_restore::verify_blocks;
 use kedge_rules::discard;
@@ -27,6 +28,7 @@ pub struct LocalLedger {
     /// A log that was read from files, with the lengths that they had.
     read: Mutex<Option<(FileLengths, Tail)>>,
     verifies_reads: AtomicBool,
+    id_runs: Arc<Shelf>,
 }
 
 /// Where a log ends, and who it says the replicas are.
@@ -49,6 +51,7 @@ impl LocalLedger {
             owner,
             loaded: ArcSwapOption::empty(),
             read: Mutex::default(),
+            id_runs: Arc::default(),
             verifies_reads: AtomicBool::new(false),
         }
     }
@@ -59,7 +62,11 @@ impl LocalLedger {
         let disk = self.disk.clone();
         let (log, loaded) =
             offload(move || (OpenLedger::open_log(disk, &loaded.tail), loaded)).await;
-        let around = (self.disk.clone(), self.owner.clone());
+        let around = (
+            self.disk.clone(),
+            self.owner.clone(),
+            Ids::new(self.id_runs.clone()),
+        );
         let open = Arc::new(OpenLedger::start(around, loaded, log?));
         self.loaded.store(Some(open.clone()));
         Ok(open)

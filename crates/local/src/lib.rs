@@ -9,15 +9,18 @@
 //! A [`LocalLedger`] belongs to the process and needs no key. Consensus borrows it as an
 //! [`OpenLedger`], and a fence only takes the loan back, so a recovery finds the state in memory.
 
+mod append_only;
 mod changes;
 mod end;
 mod ledger;
+mod log_reader;
 pub mod lost;
 pub mod machine;
 mod open;
 mod own_segment;
 mod sealer_task;
 mod supply;
+mod upkeep;
 mod window;
 mod writer;
 
@@ -26,14 +29,17 @@ use kedge_protocol::Refusal;
 use kedge_store::EntryId;
 use kedge_trust::{Chain, Fingerprint, Seqno};
 
+pub use append_only::{AppendOnly, Reach};
 pub use changes::changes_in;
 pub use end::Goal;
 pub use ledger::{LocalLedger, Summary};
+pub use log_reader::LogReader;
 pub use open::{Applied, Loaded, OpenLedger};
 pub use own_segment::OwnSegment;
 pub use sealer_task::SealProgress;
 pub use supply::Supply;
-pub use window::Window;
+pub use upkeep::Upkeep;
+pub use window::{Window, end_of};
 pub use writer::{Write, Writer};
 
 /// The node that a ledger belongs to.
@@ -58,4 +64,9 @@ pub trait Owner: Send + Sync {
 
     /// Refuses a chain that omits an identity which this node saw open.
     fn check_descent(&self, chain: &Chain) -> Result<(), Refusal>;
+
+    /// Whether it wants a copy of the state with each snapshot, if the ledger lists mirrors.
+    fn seeds_mirrors(&self) -> bool {
+        true
+    }
 }

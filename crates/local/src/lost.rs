@@ -18,7 +18,7 @@ use kedge_store::{
 use kedge_trust::{Checkpoint, Epoch, Fingerprint, Link, Seqno};
 
 pub use self::alarms::Alarms;
-pub use self::awaiting::{await_answers, await_comparison, give_up_comparing};
+pub use self::awaiting::{await_comparison, is_compared, note_all_compared, note_uncompared};
 pub use self::listing::{Kept, Listing, Log, goes_on_from};
 use self::listing::{known_on, line_from};
 
@@ -250,7 +250,8 @@ impl EndedLog {
 /// Whether the ledger that went on holds each of some checkpoints.
 pub type Answers = Vec<(Checkpoint, bool)>;
 
-fn answer(answers: &[(Checkpoint, bool)], own: Checkpoint) -> Option<bool> {
+/// What `answers` say of `own`.
+pub fn answer(answers: &[(Checkpoint, bool)], own: Checkpoint) -> Option<bool> {
     let found = answers.iter().find(|(asked, _)| *asked == own);
     found.map(|(_, is_held)| *is_held)
 }

@@ -16,7 +16,7 @@ use kedge_trust::Seqno;
 use tokio::sync::{RwLock, oneshot};
 
 /// Below this many bytes, executing takes less time than handing the work to another thread.
-const INLINE_BYTES: usize = 64 << 10;
+pub(crate) const INLINE_BYTES: usize = 64 << 10;
 
 /// Where a request's reply goes once its entry is committed. Dropping it leaves the outcome unknown.
 pub type Responder = oneshot::Sender<Result<(Acknowledgement, EntryId), Refusal>>;
@@ -134,7 +134,7 @@ impl Machine {
             .execute_stamped(requests, signer, id.term, stamp);
         let entry = Entry {
             id,
-            payload: Payload::Block(block),
+            payload: Payload::Block(block.into()),
         };
         let replies = responders.into_iter().zip(replies).collect();
         self.executed.push_back(Executed {

@@ -8,13 +8,18 @@
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use kedge_books::{Committed, Directory, Executor, State};
+use bytes::Bytes;
+use kedge_books::{Committed, Directory, Executor, Past, State};
 use kedge_history::History;
+use kedge_ids::Ids;
 use kedge_protocol::{Checkpoint, Refusal};
-use kedge_restore::{Installed, Report};
-use kedge_store::{Cut, Disk, Entry, EntryId, Head, HighWaterMark, Index, Log, Sealer, Tail};
+use kedge_restore::{Installed, Report, Restored};
+use kedge_store::snapshot::SnapshotFile;
+use kedge_store::{
+    Cut, Disk, Entry, EntryId, FileSource, Head, HighWaterMark, Index, Log, Sealer, Tail,
+};
 use kedge_tasks::{in_background, watch};
-use kedge_trust::{Chain, Evidence, Fingerprint, Format, Receipt, Seqno};
+use kedge_trust::{Chain, Evidence, Fingerprint, Format, Receipt, Seqno, leaf};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::task::JoinHandle;
@@ -22,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::machine::{self, Machine};
 use crate::sealer_task::{Feed, SealProgress, SealerTask, Surroundings};
-use crate::{Owner, Window, Write, Writer, lost};
+use crate::{LogReader, Owner, Window, Write, Writer, lost};
 
 /// A verified state, and the node's own log from there on.
 pub struct Loaded {
@@ -39,6 +44,28 @@ pub struct Loaded {
 }
 
 impl Loaded {
+    /// The state at the start of `tail`. `near` has the snapshot that it came from. Blocks.
+    pub fn restored(restored: Restored, tail: Tail, near: &[Arc<dyn FileSource>]) -> Self {
+        let describe = |file: &SnapshotFile| {
+            let sources = Vec::from_iter(near.iter().map(|source| &**source));
+            let outline = file.packing.read_outline(&sources).ok()?;
+            let bytes = file.packing.files(&outline).map(|piece| piece.size()).sum();
+            Some((
+                Evidence::decode(leaf::body(file.receipt.leaf())).ok()?,
+                bytes,
+            ))
+        };
+        Self {
+            snapshot: restored.snapshot().and_then(describe),
+            executor: restored.executor,
+            sealer: restored.sealer,
+            chain: restored.chain,
+            tail,
+            cut: None,
+            report: Some(restored.report),
+        }
+    }
+
     /// The start of the epoch that a recovery has installed, whose log is `opening`.
     pub fn installed(installed: Installed, opening: Tail) -> Self {
         Self {
@@ -59,6 +86,8 @@ pub struct Applied {
     pub entry: Option<EntryId>,
     pub seqno: Seqno,
     pub format: Format,
+    /// The holds that an accepted loss keeps from expiring.
+    pub waiting_holds: usize,
 }
 
 pub struct OpenLedger {
@@ -72,10 +101,12 @@ pub struct OpenLedger {
     pub machine: Arc<RwLock<Machine>>,
     pub window: Arc<parking_lot::RwLock<Window>>,
     pub writer: Writer,
+    /// It answers while its borrower's upkeep runs it.
+    pub ids: Ids,
     pub seal_progress: watch::Receiver<SealProgress>,
     /// Says how the state differs from the one that the ledger records, once it does.
     pub diverged: watch::Receiver<Option<String>>,
-    disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<dyn Disk>,
     feed: Feed,
     resting: CancellationToken,
     sealer_task: Mutex<Option<JoinHandle<Option<SealerTask>>>>,
@@ -110,11 +141,11 @@ impl OpenLedger {
     }
 
     pub(crate) fn start(
-        (disk, owner): (Arc<dyn Disk>, Arc<dyn Owner>),
+        (disk, owner, ids): (Arc<dyn Disk>, Arc<dyn Owner>, Ids),
         loaded: Loaded,
         log: Log,
     ) -> Self {
-        let (head, executor) = (loaded.tail.head().clone(), loaded.executor);
+        let (head, mut executor) = (loaded.tail.head().clone(), loaded.executor);
         let (identity, chain) = (head.key.fingerprint(), Arc::new(loaded.chain));
         let mut window = Window::new(&head);
         (loaded.tail.entries()).for_each(|entry| window.push(entry.clone()));
@@ -137,6 +168,7 @@ impl OpenLedger {
                 entry: head.previous,
                 seqno: head.start.seqno(),
                 format: executor.committed().format(),
+                waiting_holds: executor.waiting_holds(),
             }),
             machine: Arc::new(RwLock::new(Machine::new(executor, head.previous))),
             sealer_task: Mutex::new(Some(tokio::spawn(task.run(loaded.cut)))),
@@ -148,6 +180,7 @@ impl OpenLedger {
             chain,
             window,
             writer,
+            ids,
             seal_progress,
             diverged,
             disk,
@@ -176,12 +209,14 @@ impl OpenLedger {
                     format!("a committed block does not match this replica's state: {divergence}");
                 Refusal::new(kedge_trust::Code::LedgerDamaged, message)
             })?;
+            let waiting_holds = machine.executor.waiting_holds();
             let view = machine.executor.committed();
             this.directory.store(view.directory());
             this.applied.send_replace(Applied {
                 entry: Some(entry.id),
                 seqno: view.seqno(),
                 format: view.format(),
+                waiting_holds,
             });
             this.feed.send(entry, committed, room);
             Ok(())
@@ -191,8 +226,14 @@ impl OpenLedger {
 
     /// Publishes the snapshot that waits for this verified receipt: see
     /// [`SealProgress::unpublished`]. Gives its state, if there are mirrors to seed.
-    pub async fn publish(&self, receipt: Receipt) -> Option<State> {
+    pub async fn publish(&self, receipt: Receipt) -> Option<Arc<Past>> {
         self.feed.ask(move |task| task.publish(&receipt)).await?
+    }
+
+    /// A piece of balances of a snapshot that this ledger published.
+    pub async fn balances_at(&self, past: Arc<Past>, chunk: u32) -> Option<Bytes> {
+        let errand = move |task: &mut SealerTask| task.sealer().balances_at(&past, chunk);
+        self.feed.ask(errand).await?
     }
 
     /// Compares what the disk holds of earlier identities with `history`, this ledger's own, and sets
@@ -262,6 +303,10 @@ impl OpenLedger {
         let joins = previous == window.base() || (previous.is_some() && previous == found);
         (joins && window.evicted(first).is_none())
             .then(|| window.range(first.0..u64::MAX).cloned().collect())
+    }
+
+    pub fn reader(&self) -> LogReader {
+        LogReader::new(self.window.clone(), self.disk.clone())
     }
 
     /// The part of the log that is not sealed.

@@ -8,7 +8,8 @@
 
 use std::io;
 
-use kedge_store::{Entry, FileSource, Index, Payload, Sealed, SegmentFile};
+use kedge_store::{Entry, FileSource, Index, Sealed, SegmentFile, outline};
+use kedge_trust::Hash;
 
 /// A segment that was sealed since the ledger was opened.
 #[derive(Clone, Copy)]
@@ -16,7 +17,7 @@ pub struct OwnSegment {
     pub file: SegmentFile,
     /// Its last entry.
     pub last: Index,
-    outline: blake3::Hash,
+    outline: Hash,
 }
 
 impl OwnSegment {
@@ -40,24 +41,6 @@ impl OwnSegment {
         }
         Ok(entries)
     }
-}
-
-/// A hash of everything in `entries` but the transactions, which the signatures fix.
-fn outline<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> blake3::Hash {
-    let (mut hasher, mut bytes) = (blake3::Hasher::new(), Vec::new());
-    for entry in entries {
-        let members = match &entry.payload {
-            Payload::Members(members) => Some(members),
-            Payload::Blank | Payload::Block(_) => None,
-        };
-        let block = (entry.block())
-            .map(|block| (&block.signature, block.first, block.count, &block.closes));
-        bytes.clear();
-        bytes = postcard::to_extend(&(entry.id, members, block), bytes)
-            .expect("entries have a postcard form");
-        hasher.update(&bytes);
-    }
-    hasher.finalize()
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_books::{Committed, State};
+use kedge_books::{Committed, Past};
 use kedge_history::Vetted;
 use kedge_protocol::{Checkpoint, Inclusion, Refusal};
 use kedge_store::snapshot::Staged;
@@ -40,12 +40,17 @@ pub struct SealProgress {
     pub seqno: Seqno,
     /// Everything after the sealed segments, up to `seqno`.
     pub open: OpenPart,
+    /// The same, or while the task waits for its disk, a copy that goes further, even past a cut. A
+    /// payee has seconds to see a hold, so feeds must not wait for a seal or a snapshot.
+    pub ahead: OpenPart,
     /// What this replica computed for the cuts that have no evidence yet, oldest first.
     pub unattested: Vec<Evidence>,
     /// The evidence of the oldest snapshot that lacks only a receipt, which takes the service key.
     pub unpublished: Option<Inclusion>,
     /// The newest snapshot that it published or started from, and its size.
     pub snapshot: Option<(Evidence, u64)>,
+    /// That snapshot's state, for mirrors, if the task has stood at its cut.
+    pub past: Option<Arc<Past>>,
     /// Learns of each segment before `open` moves past it.
     pub vetted: Vetted,
     /// The furthest that any reader has waited for.
@@ -57,6 +62,13 @@ impl SealProgress {
     fn show(&mut self, open: &OpenPart) {
         if open.seqno() >= self.seqno {
             (self.seqno, self.open) = (open.seqno(), open.clone());
+        }
+        self.show_to_feeds(open);
+    }
+
+    fn show_to_feeds(&mut self, ahead: &OpenPart) {
+        if ahead.seqno() >= self.ahead.seqno() {
+            self.ahead = ahead.clone();
         }
     }
 
@@ -128,8 +140,7 @@ struct Waiting {
     recorded: Option<Inclusion>,
     /// `None` if the disk had no room for its pieces.
     staged: Option<Staged>,
-    /// Kept only while there are mirrors to seed.
-    state: Option<State>,
+    past: Option<Arc<Past>>,
 }
 
 /// The rest of the ledger, as its sealer task sees it.
@@ -141,6 +152,12 @@ pub struct Surroundings {
     pub writer: Writer,
     pub resting: CancellationToken,
     pub divergence: watch::Sender<Option<String>>,
+}
+
+impl Surroundings {
+    fn keep(&self, sealer: &mut Sealer) -> Option<Arc<Past>> {
+        self.owner.seeds_mirrors().then(|| sealer.keep())?
+    }
 }
 
 pub struct SealerTask {
@@ -159,7 +176,7 @@ pub struct SealerTask {
 impl SealerTask {
     pub fn new(
         around: Surroundings,
-        sealer: Sealer,
+        mut sealer: Sealer,
         snapshot: Option<(Evidence, u64)>,
     ) -> (Self, Feed, watch::Receiver<SealProgress>) {
         let (entry_sender, entries) = mpsc::unbounded_channel();
@@ -167,10 +184,12 @@ impl SealerTask {
         let open = sealer.open_part().clone();
         let (seal_progress, watched) = watch::channel(SealProgress {
             seqno: open.seqno(),
+            ahead: open.clone(),
             open,
             unattested: Vec::new(),
             unpublished: None,
             snapshot,
+            past: snapshot.and_then(|_| around.keep(&mut sealer)),
             vetted: Vetted::default(),
             wanted: watch::Sender::default(),
         });
@@ -198,38 +217,49 @@ impl SealerTask {
         let resting = self.around.resting.clone();
         let mut batch = Vec::new();
         if let Some(cut) = first {
-            (self, batch) = self.stage_first(cut).await;
+            // On an empty disk that writes the whole state, and every bank needs a checkpoint to pay.
+            let ahead = (self.ahead_by(&[]), true);
+            (self, ()) = (self.slowly(ahead, &mut batch, move |task| task.stage(&cut))).await;
         }
         let mut wanted = self.seal_progress.borrow().wanted.subscribe();
         loop {
             tokio::select! {
                 biased;
                 () = resting.cancelled() => break,
-                () = ready(()), if !batch.is_empty() => {}
                 Some(errand) = self.errands.recv() => {
-                    (self, ()) = self.blocking(errand).await;
+                    let ahead = (self.ahead_by(&batch), false);
+                    (self, ()) = self.slowly(ahead, &mut batch, errand).await;
                     continue;
                 }
+                () = ready(()), if !batch.is_empty() => {}
                 taken = self.entries.recv_many(&mut batch, ENTRIES_PER_ROUND) => if taken == 0 { break },
             }
             let next_round = (batch.len() < ENTRIES_PER_ROUND).then(|| Instant::now() + ROUND);
-            // A majority can commit a closing block before this replica has written it.
-            if batch.iter().any(|fed| fed.entry.closes()) {
-                self.around.writer.write(Write::Flush).await.ok()?;
-            }
             let (fed, result);
             fed = std::mem::take(&mut batch);
-            (self, result) = self.blocking(move |task| task.follow(fed)).await;
+            (self, result) = if fed.iter().any(|fed| fed.entry.closes()) {
+                // A majority can commit a closing block before this replica has written it.
+                self.around.writer.write(Write::Flush).await.ok()?;
+                let ahead = (self.ahead_by(&fed), false);
+                (self.slowly(ahead, &mut batch, move |task| task.follow(fed))).await
+            } else {
+                self.blocking(move |task| task.follow(fed)).await
+            };
             if let Err(refusal) = result {
                 self.around.owner.fail(refusal);
                 return None;
+            }
+            if self.sealer.needs_tending() {
+                let ahead = (self.ahead_by(&batch), false);
+                (self, ()) = self.slowly(ahead, &mut batch, Self::tend).await;
             }
             if let Some(next_round) = next_round {
                 let reached = self.sealer.open_part().seqno();
                 tokio::select! {
                     biased;
                     () = resting.cancelled() => break,
-                    _ = wanted.wait_for(|wanted| *wanted > reached) => {}
+                    () = async { drop(wanted.wait_for(|wanted| *wanted > reached).await) } => {}
+                    Some(errand) = self.errands.recv() => (self, ()) = self.blocking(errand).await,
                     () = sleep_until(next_round) => {}
                 }
             }
@@ -238,35 +268,47 @@ impl SealerTask {
         Some(self)
     }
 
-    /// Stages the epoch's first snapshot, and gives the entries that were committed meanwhile.
-    ///
-    /// On an empty disk that writes the whole state, and the sealer can be fed nothing until it is
-    /// done. But every bank needs a checkpoint before it pays, so readers are shown those entries
-    /// on a copy of the open part, as far as the next cut.
-    async fn stage_first(mut self, cut: Cut) -> (Self, Vec<QueuedEntry>) {
+    /// A copy of the open part, which goes on through `unfed`.
+    fn ahead_by(&self, unfed: &[QueuedEntry]) -> OpenPart {
+        let mut ahead = self.sealer.open_part().clone();
+        (self.unfed.iter().chain(unfed))
+            .for_each(|it| ahead.push(&it.entry, it.committed.as_ref()));
+        ahead
+    }
+
+    /// Does `work` that waits for the disk. What is committed meanwhile goes to `taken`, and is shown
+    /// to feeds on `ahead`. While that `is_open`, which ends at a cut, every reader is shown it.
+    async fn slowly<T: Send + 'static>(
+        mut self,
+        (mut ahead, mut is_open): (OpenPart, bool),
+        taken: &mut Vec<QueuedEntry>,
+        work: impl FnOnce(&mut Self) -> T + Send + 'static,
+    ) -> (Self, T) {
         let mut entries = std::mem::replace(&mut self.entries, mpsc::unbounded_channel().1);
-        let (mut open, progress) = (self.sealer.open_part().clone(), self.seal_progress.clone());
-        let mut taken = Vec::new();
+        let progress = self.seal_progress.clone();
         let showing = async {
-            while let Some(queued) = entries.recv().await {
-                let QueuedEntry {
-                    entry, committed, ..
-                } = taken.push_mut(queued);
-                if entry.closes() {
-                    break;
+            loop {
+                if is_open {
+                    progress.send_modify(|progress| progress.show(&ahead));
+                } else if entries.is_empty() {
+                    progress.send_modify(|progress| progress.show_to_feeds(&ahead));
                 }
-                open.push(entry, committed.as_ref());
-                progress.send_modify(|progress| progress.show(&open));
+                let Some(queued) = entries.recv().await else {
+                    return pending().await;
+                };
+                ahead.push(&queued.entry, queued.committed.as_ref());
+                is_open &= !queued.entry.closes();
+                taken.push(queued);
             }
-            pending().await
         };
-        (self, ()) = tokio::select! {
+        let result;
+        (self, result) = tokio::select! {
             biased;
-            staged = self.blocking(move |task| task.stage(&cut)) => staged,
+            done = self.blocking(work) => done,
             never = showing => never,
         };
         self.entries = entries;
-        (self, taken)
+        (self, result)
     }
 
     /// The sealer, and all that was committed but not fed to it. The feed must be closed.
@@ -319,8 +361,11 @@ impl SealerTask {
         }
         self.unfed.extend(batch);
         self.report();
-        write_snapshot(&self.around, |disk| self.sealer.tend(disk));
         Ok(())
+    }
+
+    fn tend(&mut self) {
+        write_snapshot(&self.around, |disk| self.sealer.tend(disk));
     }
 
     /// Keeps what the ledger lacks of these logs, and takes on clearing them away.
@@ -377,13 +422,11 @@ impl SealerTask {
 
     fn stage(&mut self, cut: &Cut) {
         let staged = write_snapshot(&self.around, |disk| self.sealer.stage(disk, cut));
-        let state = self.sealer.state();
-        let state = (state.directory().mirrors().len() > 0).then(|| state.clone());
         self.waiting.push_back(Waiting {
             evidence: cut.evidence,
             recorded: None,
             staged,
-            state,
+            past: self.around.keep(&mut self.sealer),
         });
         if self.waiting.len() > WAITING_CUTS {
             self.waiting.pop_front();
@@ -407,7 +450,7 @@ impl SealerTask {
         Ok(())
     }
 
-    pub fn publish(&mut self, receipt: &Receipt) -> Option<State> {
+    pub fn publish(&mut self, receipt: &Receipt) -> Option<Arc<Past>> {
         let is_for = |cut: &Waiting| {
             (cut.recorded.as_ref()).is_some_and(|recorded| recorded.leaf == receipt.leaf())
         };
@@ -419,10 +462,16 @@ impl SealerTask {
         });
         if published.is_some() {
             let snapshot = Some((cut.evidence, self.sealer.snapshot_bytes()));
-            (self.seal_progress).send_modify(|progress| progress.snapshot = snapshot);
+            (self.seal_progress)
+                .send_modify(|it| (it.snapshot, it.past) = (snapshot, cut.past.clone()));
         }
         self.report();
-        cut.state
+        let has_mirrors = self.sealer.state().directory().mirrors().len() > 0;
+        cut.past.filter(|_| has_mirrors)
+    }
+
+    pub fn sealer(&self) -> &Sealer {
+        &self.sealer
     }
 
     fn report(&self) {

@@ -1,21 +1,17 @@
 //! Restoring a log from wherever its files are: the disk, other replicas and the archive.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kedge_protocol::Refusal;
-use kedge_restore::{Error, Finished, Options, Progress, Restored, Sources, restore};
+use kedge_restore::{
+    Error, Finished, Options, Restored, Sources, lacks_files, restore, verify_blocks,
+};
 use kedge_rules::discard;
-use kedge_store::{Disk, FileSource, LEDGER, Tail};
-use kedge_trust::{Anchor, Code, Seqno};
+use kedge_store::{Disk, FileSource, Tail};
+use kedge_trust::Anchor;
 use parking_lot::Mutex;
 
 use crate::{Goal, Owner};
-
-/// A recovery copies a ledger that it had to replay in full from the archive only up to so many segments.
-const MOST_REPLAYED_KEPT: u64 = 4;
-/// No longer one is replayed just for that.
-const LONGEST_REPLAYED: Seqno = Seqno(1_000_000);
 
 /// Where a restore may read.
 #[derive(Clone)]
@@ -77,14 +73,15 @@ impl Supply {
             .collect();
         let earlier = self.restored.lock().take();
         let restored = match earlier.filter(|it| it.sealer.open_part().head() == tail.head()) {
-            Some(restored) => restored,
+            // The log may have grown since that restore verified it.
+            Some(restored) => verify_blocks(anchor, tail).map(|()| restored)?,
             None => restore(&Sources { sources }, anchor, tail, options)?,
         };
         owner.check_descent(&restored.chain)?;
         Ok(restored)
     }
 
-    /// [`Self::restore`] for a recovery, whose opening nearly always puts a snapshot on every disk.
+    /// [`Self::restore`] for a recovery, whose opening puts a snapshot on every disk.
     fn restore_parent(
         &self,
         owner: &dyn Owner,
@@ -98,64 +95,9 @@ impl Supply {
         restored.keep_segments(&*self.keep_on, archive.as_slice())?;
         // An imported folder stays where it is, and the opening's snapshot is written within seconds.
         // Until then the archive alone would do, by a full replay, so payments need not wait for a copy.
-        let ends_in_a_cut = tail.last_seqno() > tail.head().start.seqno();
-        let lasting = match archive.is_some() && ends_in_a_cut {
-            true => self.near(),
-            false => Vec::from_iter(archive.clone()),
-        };
+        let lasting = archive.as_ref().map_or_else(Vec::new, |_| self.near());
         restored.keep_snapshot(&*self.keep_on, &lasting)?;
-        // No dry run has read those files, so damage to them must not fail the recovery.
-        if !ends_in_a_cut && let Err(why) = self.keep_state(owner, goal, tail, &restored) {
-            tracing::warn!("until the next snapshot, this disk lacks the current state: {why}");
-        }
         Ok(restored)
-    }
-
-    /// Copies what the next start will need, for a recovery whose `tail` holds no transaction.
-    ///
-    /// The archive ends on a sealed segment, so the epoch ends with no further cut, and no snapshot.
-    /// Under a disk budget no replica would hold the balances, which are then lost with the archive.
-    fn keep_state(
-        &self,
-        owner: &dyn Owner,
-        goal: &Goal,
-        tail: &Tail,
-        restored: &Restored,
-    ) -> Result<(), Refusal> {
-        // That start will not go the operator's way, and the successor endorses no evidence that is lost.
-        let is_chosen = goal.options.full_replay || goal.options.snapshot.is_some();
-        let options = Options {
-            needs_sealed_evidence: true,
-            progress: match tail.last_seqno() > LONGEST_REPLAYED {
-                true => Arc::new(Progress::short_of_a_full_replay()),
-                false => goal.options.progress.clone(),
-            },
-            ..Options::default()
-        };
-        let again = (is_chosen || !restored.has_sealed_evidence())
-            .then(|| self.read(owner, &goal.anchor, tail, &options))
-            .transpose()?;
-        let kept = again.as_ref().unwrap_or(restored);
-        if kept.report.segments_executed > MOST_REPLAYED_KEPT {
-            let why = "no snapshot is sound, and the whole ledger may not fit";
-            return Err(Refusal::new(Code::SnapshotDamaged, why));
-        }
-        let disk = &*self.keep_on;
-        let before = disk.list(LEDGER)?;
-        let copied = kept.keep(disk, &[]);
-        // A part restores nothing, and may have left no room for the opening.
-        if copied.is_err() {
-            let is_archived =
-                |name: &str| self.archive.iter().any(|it| it.read_end(name, 0).is_ok());
-            let before = BTreeMap::from_iter(before);
-            for (name, _) in disk.list(LEDGER)? {
-                if !before.contains_key(&name) && (name.ends_with(".partial") || is_archived(&name))
-                {
-                    disk.remove(&name)?;
-                }
-            }
-        }
-        Ok(copied?)
     }
 
     /// Restores the state at the end of the chosen log, for a recovery. Blocks.
@@ -170,7 +112,7 @@ impl Supply {
     ) -> Result<Finished, Refusal> {
         let (anchor, holder) = (&goal.anchor, &goal.holder);
         let restored = match self.restore_parent(owner, goal, &tail) {
-            Err(error) if error.is(Code::LedgerDamaged) && self.extend_back(&mut tail, anchor) => {
+            Err(error) if lacks_files(error.code) && self.extend_back(&mut tail, anchor) => {
                 self.restore_parent(owner, goal, &tail)?
             }
             restored => restored?,

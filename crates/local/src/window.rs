@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use kedge_protocol::Checkpoint;
 use kedge_rules::discard;
+use kedge_rules::keepers::End;
 use kedge_rules::quorum::Quorum;
 use kedge_store::bounds::Fill;
 use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
@@ -98,6 +99,18 @@ impl Window {
         })
     }
 
+    /// The last block with transactions up to the entry `index`, if memory shows that.
+    pub fn end_by(&self, index: Index) -> Option<End> {
+        let mut earlier = (0..=index.0).rev().map(Index);
+        let (stop, found) = earlier.find_map(|index| match self.get(index) {
+            Some(entry) => Some((index, Some(end_of(entry)?))),
+            None => Some((index, None)),
+        })?;
+        let (seqno, root) = (self.start, self.start_root);
+        let base = self.base.filter(|base| base.index == stop);
+        found.or(base.map(|entry| End { seqno, entry, root }))
+    }
+
     /// The last seqno before the first entry that differs from a leader's, if any does.
     pub fn kept_by(&self, previous: Option<EntryId>, entries: &[Entry]) -> Option<Seqno> {
         let differs = |id: EntryId, entry: Option<&Entry>| match self.get(id.index) {
@@ -170,7 +183,7 @@ impl Window {
 
     pub fn push(&mut self, entry: Entry) {
         if let Payload::Members(members) = &entry.payload {
-            self.memberships.push((entry.id, members.clone()));
+            self.memberships.push((entry.id, members.decode()));
         }
         if self
             .terms
@@ -213,6 +226,16 @@ impl Window {
         self.sealed.push((last.index, segment));
         self.sealed_end = Some((last, seqno));
     }
+}
+
+/// Where a log ends whose last entry this is, if it is a block with transactions.
+pub fn end_of(entry: &Entry) -> Option<End> {
+    let block = entry.block().filter(|block| block.count > 0)?;
+    Some(End {
+        seqno: block.last(),
+        entry: entry.id,
+        root: BlockHeader::peek(&block.signature).ok()?.root,
+    })
 }
 
 fn signature(entry: &Entry) -> Option<&[u8]> {

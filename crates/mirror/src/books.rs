@@ -14,14 +14,14 @@ use kedge_books::{Block, Directory, Executor, Member, State, View};
 use kedge_rules::rights::OwnDirectory;
 use kedge_tasks::{offload, watch};
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::merkle::{CompactRange, Frontier};
-use kedge_trust::{Anchor, BlockHeader, Checkpoint, Epoch, Format, Lineage, Link, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Epoch, Format, Lineage, Link, Seqno};
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::Mirror;
 use super::known::{NOTED_STEPS, is_whole};
+use super::ledger::Keeping;
 use super::pieces::{HeldSnapshot, Stock, proven_evidence};
-use super::relay::{Logged, Preface, RUN_BYTES, Run, Span};
+use super::relay::{Logged, RUN_BYTES, Run, Span};
 use super::roots::Roots;
 use super::rounds::Setback;
 
@@ -116,6 +116,7 @@ impl Mirror {
     pub(super) async fn keep_books(
         self: &Arc<Self>,
         executor: Arc<RwLock<Executor>>,
+        keeping: &Arc<Keeping>,
         mut epoch: Option<Epoch>,
     ) -> Result<Infallible, Setback> {
         let mut relay = self.follower.relay.subscribe();
@@ -147,8 +148,14 @@ impl Mirror {
             // A snapshot can wait until the mirror has caught up.
             let live = Span::last(last) == end
                 || self.swarm.stock.oldest().is_none() && self.is_rejoining();
-            let (mirror, books) = (self.clone(), executor.clone());
-            let executed = offload(move || mirror.execute(&books, &runs, live, own)).await?;
+            let (mirror, books, kept) = (self.clone(), executor.clone(), keeping.clone());
+            let execute = move || mirror.execute((&books, &kept), &runs, live, own);
+            let executed = offload(execute).await?;
+            let (tip, directory) = {
+                let books = executor.read();
+                (books.tip(), books.state().directory().clone())
+            };
+            keeping.until_kept(tip, &directory).await;
             cuts.extend(executed.cuts);
             cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
             if own.is_none() && executed.own.is_some() {
@@ -158,10 +165,10 @@ impl Mirror {
         }
     }
 
-    /// Logs and executes the blocks of `runs` that are new. Takes no cuts unless `is_live`.
+    /// Executes the blocks of `runs` that are new. Takes no cuts unless `is_live`.
     fn execute(
         &self,
-        executor: &RwLock<Executor>,
+        (executor, keeping): (&RwLock<Executor>, &Keeping),
         runs: &[Run],
         is_live: bool,
         own: Option<OwnDirectory>,
@@ -176,41 +183,28 @@ impl Mirror {
             if self.stopped.is_cancelled() {
                 break;
             }
-            let blocks = run.blocks().map_err(Setback::diverged)?;
+            let opened = run.open().map_err(Setback::diverged)?;
             // Replicas divide the ledger into different runs, so those of a new parent can overlap.
-            let tip = executor.read().tip();
-            let (old, new) = blocks.split_at(blocks.partition_point(|block| block.first <= tip));
+            let (tip, blocks) = (executor.read().tip(), &opened.blocks);
+            let (old, new) = blocks.split_at(blocks.partition_point(|it| it.first() <= tip));
             if old.last().is_some_and(|block| block.last() > tip) {
                 let why = format!("no block of the service's ends at seqno {tip}");
                 return Err(Setback::diverged(why));
             }
-            if let Some(first) = new.first() {
-                check_follows(executor.read().committed().frontier().clone(), first)?;
-            }
-            let preface = run.preface().map_err(Setback::diverged)?;
-            self.mirror_status.lock().checkpoint = preface.as_ref().map(|it| it.checkpoint.clone());
-            match preface {
-                Some(Preface {
-                    places,
-                    checkpoint,
-                    archived,
-                }) => {
-                    let places = places.into_iter().skip(old.len()).zip(new.iter().cloned());
-                    let logged =
-                        Vec::from_iter(places.map(|(place, block)| Logged { place, block }));
-                    home.log.append(&logged, &checkpoint.1, archived);
-                }
-                None => home.log.interrupt(),
-            }
+            self.mirror_status.lock().checkpoint = Some(opened.checkpoint);
             let stock = is_live.then_some(&self.swarm.stock);
-            for block in new {
+            for Logged { place, block } in new {
+                let start = (place.head.as_ref())
+                    .and_then(|head| keeping.start_at(head, executor.read().state()));
                 replay(executor, block, stock, &mut executed.cuts)?;
                 self.note_root(&executor.read());
+                // Only now is it known that the run is of the books' own history.
+                keeping.pass(start, opened.archived.clone());
             }
             if executed.own.is_none() {
                 executed.own = new
                     .last()
-                    .and_then(|last| OwnDirectory::after(last, anchor));
+                    .and_then(|last| OwnDirectory::after(&last.block, anchor));
             }
         }
         Ok(executed)
@@ -301,20 +295,6 @@ impl Mirror {
             .send_modify(|relayed| relayed.trim(oldest));
         Ok(())
     }
-}
-
-/// Comes before `block` is logged, which is before it is executed.
-///
-/// Every disk is rolled back, and pays as much again. Its next block fits the end of this mirror's
-/// log in all but its root. Written there, it would pass the lost payments for the service's history.
-fn check_follows(mut tree: Frontier, block: &Block) -> Result<(), Setback> {
-    let (tip, header) = (tree.seqno(), BlockHeader::peek(&block.signature));
-    let range = CompactRange::of_leaves(block.first.index(), &block.leaf_hashes());
-    if tree.append(&range).is_ok() && header.is_ok_and(|header| header.root == tree.root()) {
-        return Ok(());
-    }
-    let why = format!("the service's next block does not follow from its root at seqno {tip}");
-    Err(Setback::diverged(why))
 }
 
 /// Executes `block`. If there is a `stock` to put them in, adds the states at its cuts.

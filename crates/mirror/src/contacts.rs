@@ -38,6 +38,8 @@ pub struct Contacts {
     folders: [Arc<dyn Disk>; 2],
     is_written: AtomicBool,
     configured: Vec<Member>,
+    /// The replicas that the service has last called to tell of.
+    announced: Mutex<Vec<Member>>,
     noted: Mutex<Note>,
 }
 
@@ -57,6 +59,7 @@ impl Contacts {
                     .unwrap_or_default(),
             ),
             is_written: false.into(),
+            announced: Mutex::default(),
             folders,
             configured,
         }
@@ -75,7 +78,8 @@ impl Contacts {
                 .unwrap_or(member)
         });
         let mut seen = BTreeSet::new();
-        let all = configured.chain(noted());
+        let announced = self.announced.lock();
+        let all = announced.iter().chain(configured).chain(noted());
         all.filter(|member| seen.insert(member.key))
             .cloned()
             .collect()
@@ -86,7 +90,13 @@ impl Contacts {
         let Note { replicas, mirrors } = self.noted.lock().clone();
         let is_new = |member: &&Member| !replicas.iter().any(|known| known.url == member.url);
         let configured = self.configured.iter().filter(is_new);
-        (mirrors, configured.chain(&replicas).cloned().collect())
+        let announced = self.announced.lock();
+        let others = announced.iter().chain(configured).chain(&replicas);
+        (mirrors, others.cloned().collect())
+    }
+
+    pub fn hear_of(&self, replicas: Vec<Member>) {
+        *self.announced.lock() = replicas;
     }
 
     pub fn replicas(&self) -> Vec<Member> {

@@ -7,11 +7,12 @@ use kedge_api::Claims;
 use kedge_books::{Executor, Member};
 use kedge_tasks::{offload, watch};
 use parking_lot::{Mutex, RwLock};
+use tokio_util::sync::CancellationToken;
 
 use super::Setup;
 use super::contacts::Contacts;
 use super::known::Known;
-use super::log::Log;
+use super::ledger::Store;
 use super::wire::Meter;
 
 /// Machines remembered from recoveries' calls.
@@ -23,9 +24,11 @@ pub(super) struct Home {
     pub known: watch::Sender<Known>,
     /// From when a state is loaded until it is too old or wrong, or the ledger has lost part of it.
     pub books: Mutex<Option<Arc<RwLock<Executor>>>>,
-    /// Held while a run is logged and executed, so that an identity ends between two runs.
+    /// Held while a run is executed, so that an identity ends between two runs.
     pub executing: Mutex<()>,
-    pub log: Log,
+    pub store: Store,
+    /// Cancelled when the process stops.
+    pub stopping: CancellationToken,
     pub claims: Claims,
     /// The machines that recoveries of this identity have named, newest first.
     pub named: Mutex<VecDeque<Member>>,
@@ -45,7 +48,8 @@ impl Home {
             known: watch::Sender::new(Known::read(&**disk)),
             books: Mutex::default(),
             executing: Mutex::default(),
-            log: Log::new(disk.clone()),
+            store: Store::new(disk.clone()),
+            stopping: CancellationToken::new(),
             claims: Claims::default(),
             named: Mutex::default(),
             news: watch::Sender::default(),

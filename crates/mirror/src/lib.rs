@@ -3,8 +3,8 @@
 //! A mirror lives in [`rounds`]: it is introduced to the fleet, fetches a snapshot from the swarm
 //! ([`pieces`]), and follows the ledger from there through the relay tree ([`relay`]). Meanwhile it
 //! serves both to its peers ([`host`]) and answers reads ([`reads`]). [`MirrorNode`] starts it again
-//! under each new identity, in the same [`home`]: it keeps its books, and the [`log`] and [`base`]
-//! that it gives to a recovery ([`source`]). The replicas' side is the [`Seeder`].
+//! under each new identity, in the same [`home`]: it keeps its books and, unless the service has
+//! keepers, the [`ledger`] that it gives to a recovery ([`source`]). The replicas' side is the [`Seeder`].
 //!
 //! Invariants:
 //! - State comes only from pieces under evidence that the anchor signed, and from blocks that the
@@ -14,27 +14,26 @@
 
 mod anchor_file;
 mod backoff;
-mod base;
 mod books;
 mod chance;
 mod contacts;
 mod home;
 mod host;
 mod known;
-mod log;
+mod ledger;
 mod lookout;
 mod node;
 mod packing;
 mod pieces;
 mod position;
 mod reads;
-mod reconcile;
 mod rejoin;
 mod relay;
 mod roots;
 mod rounds;
 mod seeder;
 mod seen;
+mod segments;
 mod slots;
 mod source;
 #[cfg(test)]
@@ -42,7 +41,7 @@ mod tests;
 mod uplink;
 pub mod wire;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -58,12 +57,14 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub use chance::seed_thread;
+pub use ledger::DEFAULT_DISK_BUDGET;
 pub use node::MirrorNode;
 pub use seeder::Seeder;
 
 use self::books::MirrorState;
 use self::home::Home;
 use self::host::Fleet;
+use self::ledger::Keeping;
 use self::pieces::{Cache, Stock, Swarm};
 use self::relay::{Follower, Relay};
 use self::roots::{Point, Roots};
@@ -80,6 +81,8 @@ pub struct Setup {
     pub network: Arc<dyn Network>,
     /// The data directory.
     pub disk: Arc<dyn Disk>,
+    /// The most bytes of sealed segments to keep there.
+    pub disk_budget: u64,
     /// The folder of its key, which outlasts an emptied data directory.
     pub key_folder: Arc<dyn Disk>,
     /// Whom to ask for an introduction: replicas, and perhaps some mirrors.
@@ -97,6 +100,12 @@ struct Mirror {
     swarm: Swarm,
     follower: Follower,
     books: MirrorState,
+    /// This round's work on the disk's ledger.
+    keeping: Mutex<Weak<Keeping>>,
+    /// Whether the certificate names keepers.
+    began_with_keepers: bool,
+    /// Ends the round, since the service's history lacks what the books hold.
+    contradicted: Notify,
     /// Set if the mirror came to this identity by following a recovery.
     rejoining: Option<Rejoining>,
     uplink: Uplink,
@@ -108,6 +117,7 @@ struct Mirror {
     feed_slots: StreamSlots,
     piece_slots: StreamSlots,
     call_slots: StreamSlots,
+    donor: segments::Donor,
     mirror_status: Mutex<MirrorStatus>,
     stopped: CancellationToken,
 }
@@ -132,8 +142,6 @@ struct MirrorStatus {
     /// Why it is not current.
     message: Option<String>,
     alarms: Vec<String>,
-    /// Why a recovery could not use its log.
-    baseless: Option<String>,
     /// When it may next ask for a commit point.
     next_confirmation: Option<Instant>,
 }
@@ -173,7 +181,7 @@ impl Mirror {
             ..MirrorStatus::default()
         });
         let stopped = CancellationToken::new();
-        let mirror = Arc::new_cyclic(|mirror: &std::sync::Weak<Self>| {
+        let mirror = Arc::new_cyclic(|mirror: &Weak<Self>| {
             let mirror = mirror.clone();
             let (confirmation, confirming) = Batched::new(move || reads::confirm(mirror.upgrade()));
             tokio::spawn(confirming);
@@ -189,7 +197,10 @@ impl Mirror {
                     parted: home.news.clone(),
                     hurries_until: rejoining.as_ref().map(Rejoining::until),
                     awaited: 0.into(),
+                    parent: Mutex::default(),
+                    receipts: Mutex::default(),
                 },
+                began_with_keepers: !anchor.keeper_urls().is_empty(),
                 swarm: Swarm {
                     network,
                     anchor,
@@ -197,6 +208,9 @@ impl Mirror {
                     cache: Cache::new(disk),
                 },
                 books: MirrorState::default(),
+                keeping: Mutex::default(),
+                contradicted: Notify::new(),
+                donor: Default::default(),
                 rejoining,
                 home,
                 confirmation,

@@ -7,7 +7,7 @@ use futures::future::select_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
-use kedge_follow::{AFTER_SLEEP, CANVASS, Proof, Search, Successor};
+use kedge_node_follow::{AFTER_SLEEP, CANVASS, Proof, Search, Successor};
 use kedge_trust::{Anchor, Checkpoint, Parent, Pins};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
@@ -15,10 +15,13 @@ use tokio::time::sleep;
 use super::Mirror;
 use super::backoff::{Backoff, jittered};
 use super::chance;
+use super::position::GATEWAYS;
 use super::seen::Seen;
 
-/// During an outage, 500 mirrors then cost each of seven replicas 70 handshakes a second.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A fleet that loses the service all at once looks about this often a second, however large it is.
+/// Keepers and spares are busy recovering just then, and whoever finds the successor tells the tree.
+const LOOKS_A_FLEET: usize = 32;
 /// A successor's replicas may need a moment to sign that it has opened.
 const LOOKS_AFTER_NEWS: usize = 5;
 /// Looks under way at once, whatever news comes.
@@ -59,8 +62,13 @@ impl Lookout<'_> {
     /// slowness tells a gateway how long to wait for the offer that the whole fleet takes.
     async fn while_in_trouble(&self, nodes: impl Fn() -> Vec<Member>) -> Found {
         loop {
-            sleep(jittered(LOOK_EVERY)).await;
             let mirror = self.mirror;
+            let was_current = mirror.mirror_status.lock().open_since.is_some();
+            let position = mirror
+                .position()
+                .filter(|it| was_current && it.place >= GATEWAYS);
+            let turns = position.map_or(1, |it| it.fleet.div_ceil(LOOKS_A_FLEET));
+            sleep(jittered(LOOK_EVERY * turns as u32)).await;
             let has_trouble = mirror.mirror_status.lock().has_trouble;
             let is_stalled = mirror.is_rejoining() && !mirror.mirror_status.lock().current;
             if (has_trouble || is_stalled)
@@ -157,6 +165,7 @@ impl Lookout<'_> {
         Pins {
             roster: rosters.max_by_key(|roster| roster.version),
             policy: own.policy,
+            keepers: own.keepers,
             parent: self.parent.clone(),
         }
     }

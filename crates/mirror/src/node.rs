@@ -9,18 +9,18 @@ use bytes::Bytes;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
 use kedge_books::{Precondition, Principal, Request};
-use kedge_follow::{Search, unless_inquiry};
+use kedge_node_follow::{Search, unless_announcement, unless_inquiry};
 use kedge_peer::Stream;
 use kedge_protocol::{AnchorFile, Call, FileCall, Refusal, Reply};
-use kedge_tasks::{offload, watch};
+use kedge_tasks::watch;
 use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
 use super::anchor_file::Watched;
 use super::home::Home;
 use super::host::EARLY;
+use super::ledger::Keeping;
 use super::{Mirror, Setup, wire};
 
 const LAST_SYNC_WITHIN: Duration = Duration::from_secs(10);
@@ -32,7 +32,6 @@ pub struct MirrorNode {
     pub(super) mirror: watch::Sender<Arc<Mirror>>,
     /// For the successor of that identity.
     pub(super) search: Mutex<Option<Arc<Search>>>,
-    stopped: CancellationToken,
 }
 
 impl MirrorNode {
@@ -45,31 +44,26 @@ impl MirrorNode {
             mirror: watch::Sender::new(Mirror::start(home.clone(), anchor, None)),
             home,
             search: Mutex::default(),
-            stopped: CancellationToken::new(),
         });
         let running = node.clone();
         tokio::spawn(async move {
             let rejoining = running.keep_rejoining(Watched { file, holds });
             let living = async { tokio::join!(rejoining, running.home.keep_noting()) };
-            running.stopped.run_until_cancelled(living).await;
+            running.home.stopping.run_until_cancelled(living).await;
         });
         Ok(node)
     }
 
     /// Ends the mirror's tasks and streams. Its disk needs no clean stop.
     pub fn stop(&self) {
-        self.stopped.cancel();
+        self.home.stopping.cancel();
         self.mirror().stop();
     }
 
     /// [`Self::stop`], and then syncs its log, unless the disk hangs.
     pub async fn shut_down(&self) {
         self.stop();
-        let home = self.home.clone();
-        let sync = offload(move || {
-            let _turn = home.executing.lock();
-            home.log.sync();
-        });
+        let sync = Keeping::until_closed(&self.home.store);
         if timeout(LAST_SYNC_WITHIN, sync).await.is_err() {
             tracing::warn!("stopping before the log is synced, since the disk is slow");
         }
@@ -82,6 +76,17 @@ impl MirrorNode {
 
     pub(super) fn mirror(&self) -> Arc<Mirror> {
         self.mirror.borrow().clone()
+    }
+
+    /// Takes a replica's word of where the service is, if that is what `stream` brings.
+    async fn unless_announcement(&self, stream: Stream) -> Option<Stream> {
+        let mirror = self.mirror();
+        let is_astray = mirror.mirror_status.lock().has_trouble;
+        let hear = |replicas: Vec<_>| {
+            self.home.contacts.hear_of(replicas.clone());
+            self.home.news.send_replace(replicas);
+        };
+        unless_announcement(stream, (&mirror.swarm.anchor, is_astray), hear).await
     }
 
     async fn serve(&self, key: Fingerprint, mut stream: Stream) -> io::Result<()> {
@@ -150,6 +155,12 @@ impl Service for MirrorNode {
         (directory.lineage().policies().last()).map(|last| last.statement.version)
     }
 
+    fn keepers_version(&self) -> Option<u64> {
+        let directory = self.mirror().books.applied()?.directory;
+        let identity = directory.lineage().last_roster()?.identity;
+        Some(directory.keeper_list(&identity)?.version)
+    }
+
     async fn submit_with(
         &self,
         _: Fingerprint,
@@ -201,6 +212,7 @@ impl Service for MirrorNode {
     async fn serve_peer(&self, key: Fingerprint, stream: Stream) {
         if let Some(node) = self.this.upgrade()
             && let Some(stream) = unless_inquiry(node, key, stream).await
+            && let Some(stream) = self.unless_announcement(stream).await
             && let Err(error) = self.serve(key, stream).await
         {
             tracing::debug!("a stream from {key} ended: {error}");

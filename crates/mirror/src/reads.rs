@@ -1,6 +1,6 @@
 //! Answering callers: linearizable reads, and how the mirror stands.
 //!
-//! Accounts and channels are read from the mirror's own books. It keeps no ledger and cannot sign,
+//! Accounts and channels are read from the mirror's own books. It keeps little history and cannot sign,
 //! so it passes reads of history to a replica.
 
 use std::future::ready;
@@ -16,11 +16,11 @@ use kedge_protocol::Refusal;
 use kedge_trust::{Admission, Anchor, Fingerprint, Lineage, Seqno, links_between};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Mirror;
 use super::backoff::{Backoff, jittered};
 use super::books::Applied;
 use super::known::is_whole;
 use super::roots::Point;
-use super::{Mirror, MirrorStatus};
 
 /// How long a read waits for a commit point, and for the feed to bring it.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,15 +36,9 @@ const CONFIRMATION_GAP: Duration = Duration::from_micros(20);
 /// A failed confirmation may have cost the replicas several handshakes.
 const AFTER_REFUSAL: Duration = Duration::from_millis(250);
 
-const ROLLED_BACK: &str = "the service lacks committed transactions that this mirror executed, so its \
-    disks were rolled back. The mirror answers no read from them. Keep its data directory, and have \
-    every bank reconcile";
-
-impl MirrorStatus {
-    pub(super) fn has_seen_a_rollback(&self) -> bool {
-        self.alarms.iter().any(|alarm| alarm == ROLLED_BACK)
-    }
-}
+pub(super) const ROLLED_BACK: &str = "the service lacks committed transactions that this mirror \
+    executed, so its disks were rolled back. The mirror answers no read from those transactions. Keep \
+    its data directory, and have every bank reconcile";
 
 /// One confirmation, for every read that was waiting when it began.
 pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Point, Refusal> {
@@ -153,15 +147,11 @@ impl Mirror {
         }
     }
 
-    /// Raises the alarm. The log stays as it is, since a recovery may need it.
+    /// Raises the alarm, and has the books fetched again. The log stays, since a recovery may need it.
     fn has_lost_history(&self) -> Refusal {
-        let mut status = self.mirror_status.lock();
-        if !status.has_seen_a_rollback() {
-            tracing::error!("alarm: {ROLLED_BACK}");
-            status.alarms.push(ROLLED_BACK.into());
-            self.home.log.compare_again();
-        }
-        status.current = false;
+        self.home.store.alarm(ROLLED_BACK.into());
+        self.mirror_status.lock().current = false;
+        self.contradicted.notify_waiters();
         Refusal::catching_up(ROLLED_BACK)
     }
 
@@ -243,6 +233,9 @@ impl Mirror {
             }
             None => {}
         }
+        let keeping = self.keeping.lock().upgrade();
+        status.unsynced = (keeping.as_ref()).map_or(0, |it| it.unsynced_through(status.commit));
+        status.history_complete = keeping.is_some_and(|it| it.is_whole());
         let served = self.home.meter.served();
         (status.snapshot_bytes_served, status.bytes_served) = (served.snapshot_bytes, served.bytes);
         let mirror_status = self.mirror_status.lock();
@@ -253,15 +246,9 @@ impl Mirror {
             .open_since
             .and_then(|since| since.duration_since(UNIX_EPOCH).ok());
         status.open_since = since.map(|since| since.as_secs_f64());
-        let baseless = Vec::from_iter(mirror_status.baseless.clone());
         Status {
             message: mirror_status.message.clone(),
-            alarms: [
-                mirror_status.alarms.clone(),
-                self.home.log.alarms(),
-                baseless,
-            ]
-            .concat(),
+            alarms: [mirror_status.alarms.clone(), self.home.store.alarms()].concat(),
             ..status
         }
     }

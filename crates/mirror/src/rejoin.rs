@@ -11,7 +11,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_follow::{Proof, Search, members, read_parent, write_parent};
+use kedge_node_follow::{Proof, Search, members, read_parent, write_parent};
 use kedge_tasks::offload;
 use kedge_trust::Checkpoint;
 use tokio::time::{Instant, sleep, timeout};
@@ -64,7 +64,7 @@ impl MirrorNode {
                 }
                 Err(chosen) => {
                     mirror.stop();
-                    home.drop_books(false).await;
+                    home.drop_books().await;
                     // The recovery may have left none of the noted replicas.
                     let mut machines = Vec::from(home.named.lock().clone());
                     let noted = home.contacts.replicas();
@@ -110,11 +110,7 @@ impl MirrorNode {
         let is_within =
             |checkpoint: Option<Checkpoint>| checkpoint.is_some_and(|it| it.seqno <= end);
         if proof == Proof::Lacks || executed != seen && !is_within(executed) {
-            home.drop_books(proof == Proof::Lacks && is_within(seen))
-                .await;
-        } else if executed != seen || !home.log.is_level() {
-            let home = home.clone();
-            offload(move || home.log.doubt(false)).await;
+            home.drop_books().await;
         }
         let disk = home.setup.disk.clone();
         let roster = Some(followed.roster().clone());
@@ -149,12 +145,11 @@ impl Home {
         books.read().committed().checkpoint()
     }
 
-    async fn drop_books(self: &Arc<Self>, has_forked: bool) {
+    async fn drop_books(self: &Arc<Self>) {
         let home = self.clone();
         offload(move || {
             let _turn = home.executing.lock();
             *home.books.lock() = None;
-            home.log.doubt(has_forked);
         })
         .await;
     }

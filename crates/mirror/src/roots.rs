@@ -10,7 +10,7 @@ use kedge_trust::{Checkpoint, Hash, Seqno};
 /// Far more blocks than are executed while one commit point is on its way.
 const KEPT: usize = 1 << 14;
 
-/// A commit point. A replica of release 0.3.0 or before gives no root.
+/// A place to reach, with the root there if the replicas have confirmed one.
 #[derive(Clone, Copy)]
 pub(super) struct Point {
     pub seqno: Seqno,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Executor, Member, State};
+use kedge_books::{Directory, Executor, Member, State};
 use kedge_protocol::Refusal;
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Receipt, Seqno};
@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Mirror;
 use super::backoff::Backoff;
 use super::host::Fleet;
+use super::ledger::Keeping;
 use super::pieces::{Fetched, HeldSnapshot, Unavailable};
 use super::position::Position;
 use super::relay::{Backlog, Gone};
@@ -24,7 +25,9 @@ use super::wire::Introduction;
 
 const LONGEST_GRACE: Duration = Duration::from_secs(8);
 const ALARMS_KEPT: usize = 16;
-const SYNC_EVERY: Duration = Duration::from_secs(1);
+/// How often a mirror that keeps no ledger saves its newest snapshot.
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// How far before a recovery's end a mirror's feed begins, unless its books end sooner. Mirrors stop
 /// at slightly different seqnos, and with a common start each can feed any other.
 const MARGIN: u64 = 1 << 14;
@@ -59,6 +62,8 @@ pub(super) enum Setback {
     Behind,
     #[error("this mirror's state is wrong, and is being fetched again: {0}")]
     Diverged(String),
+    #[error("the service's history lacks what this mirror executed, so it is starting again")]
+    RolledBack,
 }
 
 impl Setback {
@@ -79,8 +84,6 @@ impl Mirror {
             self.go_round(),
             self.keep_checking(),
             self.keep_saving(),
-            self.keep_syncing(),
-            self.keep_reconciling(),
             self.get_certified_soon(),
             self.keep_noting_contacts()
         );
@@ -107,6 +110,10 @@ impl Mirror {
                 .relay
                 .send_modify(|relayed| relayed.backlog = None);
             self.note(&setback);
+            if matches!(setback, Setback::RolledBack) {
+                self.swarm.stock.clear();
+                (self.follower.relay).send_modify(|relayed| relayed.published = None);
+            }
             if matches!(setback, Setback::Unavailable(_)) {
                 // The introduction may be to blame.
                 self.uplink.move_on();
@@ -140,7 +147,6 @@ impl Mirror {
                 let (executor, following) = self.start_afresh(first, least).await?;
                 let books = Arc::new(RwLock::new(executor));
                 *self.home.books.lock() = Some(books.clone());
-                self.home.log.begin_afresh();
                 (books, following)
             }
         };
@@ -149,9 +155,11 @@ impl Mirror {
             .stock
             .newest()
             .and_then(|newest| Receipt::from_bytes(&newest.offer().receipt).ok());
+        let (keeping, _until_the_round_ends) = Keeping::spawn(self);
         tokio::select! {
-            ended = self.keep_books(books, receipt.map(|receipt| receipt.epoch())) => ended,
+            ended = self.keep_books(books, &keeping, receipt.map(|receipt| receipt.epoch())) => ended,
             _gone = following => Err(Setback::Behind),
+            () = self.contradicted.notified() => Err(Setback::RolledBack),
         }
     }
 
@@ -295,11 +303,29 @@ impl Mirror {
         }))
     }
 
-    async fn keep_syncing(&self) {
+    /// Spares a restart the fetch, where no ledger saves snapshots.
+    async fn keep_saving(&self) {
+        let mut saved = None;
         loop {
-            sleep(SYNC_EVERY).await;
-            let home = self.home.clone();
-            offload(move || home.log.sync()).await;
+            sleep(LOOK_EVERY).await;
+            let is_cache = (self.books.applied()).is_some_and(|it| self.has_keepers(&it.directory));
+            let newest = self
+                .swarm
+                .stock
+                .newest()
+                .filter(|it| is_cache && it.is_complete());
+            if let Some(newest) = newest.filter(|it| Some(it.digest()) != saved) {
+                let digest = newest.digest();
+                if self.swarm.cache.save(newest).await {
+                    saved = Some(digest);
+                    sleep(SAVE_EVERY).await;
+                }
+            }
         }
+    }
+
+    pub(super) fn has_keepers(&self, directory: &Directory) -> bool {
+        let identity = self.swarm.anchor.fingerprint();
+        self.began_with_keepers || directory.keeper_list(&identity).is_some()
     }
 }

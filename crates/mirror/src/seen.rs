@@ -4,13 +4,13 @@
 
 use std::sync::Arc;
 
-use kedge_store::{COMMIT, Disk, read_note, write_note};
+use kedge_store::{Disk, read_note, write_note};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::Mirror;
-use super::log::LONGEST_CHECKPOINT;
+use super::ledger::signed_commit;
 
 const NOTE: &str = "seen";
 
@@ -33,7 +33,8 @@ impl Seen {
             .flatten();
         let noted = noted.filter(|(under, _)| *under == anchor.fingerprint());
         let mut seen = noted.map(|(_, seen)| seen).unwrap_or_default();
-        let logged = disk.read(COMMIT, 0..LONGEST_CHECKPOINT).ok();
+        let logged = signed_commit(disk).inspect_err(|error| tracing::warn!("{error}"));
+        let logged = logged.ok().flatten();
         let logged = logged.and_then(|signed| Checkpoint::verify(&signed, anchor).ok());
         seen.checkpoint = seen.checkpoint.max(logged);
         seen

@@ -8,16 +8,14 @@ use std::sync::Arc;
 
 use kedge_books::Principal;
 use kedge_peer::{self as peer, Limits, Stream};
-use kedge_protocol::{
-    AskSource, Call, FetchEntries, FileCall, Refusal, ReplicaCall, Reply, Request, SourceReport,
-    Trailing, files,
-};
+use kedge_protocol::{AskSource, Call, FileCall, Refusal, Reply, Request, SourceReport, files};
 use kedge_rules::rights::{self, FileReader};
-use kedge_store::COMMIT;
+use kedge_store::LEDGER;
 use kedge_tasks::offload;
 use kedge_trust::{Checkpoint, Code, Fingerprint};
 
 use super::Mirror;
+use super::ledger::Offered;
 
 /// Room for the names and addresses of a recovery's machines.
 const LIMITS: Limits = Limits {
@@ -61,7 +59,7 @@ impl Mirror {
     /// tell a recovery that it may hold payments, and know the operator's key to be revoked.
     pub(super) async fn say_if_blank(&self, stream: Stream) {
         let home = self.home.clone();
-        if offload(move || home.log.is_blank()).await {
+        if offload(move || home.setup.disk.list(LEDGER).is_ok_and(|it| it.is_empty())).await {
             let message = format!("{} holds nothing, and knows no keys", self.home.setup.name);
             let refusal = Refusal::new(Code::UnknownIdentity, message);
             peer::turn_away(stream, &Reply::Err(refusal)).await;
@@ -81,20 +79,13 @@ impl Mirror {
         match call {
             Call::Files(FileCall::Source(asked)) => {
                 let is_operator = self.may_recover(&key);
-                AskSource::reply(is_operator.then(|| self.report(asked)).ok_or_else(refused))
+                AskSource::reply(if is_operator {
+                    self.report(asked)
+                } else {
+                    Err(refused())
+                })
             }
-            Call::Files(call) => {
-                if matches!(&call, FileCall::Read(read) if read.name == COMMIT) {
-                    let _older_will_do = home.log.note_commit();
-                }
-                files::answer(reader, &*home.setup.disk, call)
-            }
-            Call::Replica(identity, ReplicaCall::Entries(wanted)) => {
-                let entries = home.log.entries_after(&identity, wanted.previous);
-                FetchEntries::reply(Ok(
-                    entries.and_then(|all| Some(wanted.lacking(&all)?.to_vec()))
-                ))
-            }
+            Call::Files(call) => files::answer(reader, &Offered(&home.store), call),
             _ => Err(refused()),
         }
     }
@@ -106,13 +97,13 @@ impl Mirror {
         self.home.claims.note(under, (bank, claimed), is_current);
     }
 
-    fn report(&self, asked: AskSource) -> SourceReport {
+    fn report(&self, asked: AskSource) -> Result<SourceReport, Refusal> {
         let (home, identity) = (&self.home, asked.identity);
         home.name(&asked.replicas);
         if asked.has_opened && identity == self.swarm.anchor.fingerprint() {
             home.news.send_replace(asked.replicas);
         }
-        let (header, checkpoint) = home.log.end(&identity);
+        let (header, checkpoint) = home.store.end_of(&identity)?;
         let directory = self.books.applied().map(|applied| applied.directory);
         let current_at = self.mirror_status.lock().current_at;
         let was_current_within = |span| current_at.is_some_and(|at| at.elapsed() < span);
@@ -120,13 +111,13 @@ impl Mirror {
             header,
             checkpoint,
             claims: home.claims.highest(&identity, directory.as_deref()),
-            late_claimants: Trailing(Some(home.claims.late(was_current_within))),
+            late_claimants: Some(home.claims.late(was_current_within)),
             ..SourceReport::default()
         };
         if asked.with_mirrors {
             report.mirrors = home.known.borrow().mirrors.clone();
             report.lineage = self.lineage_from(identity).ok();
         }
-        report
+        Ok(report)
     }
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
 use kedge_peer::{CallError, Dialer, Network, Race, Stream};
-use kedge_protocol::{Refusal, Trailing};
+use kedge_protocol::Refusal;
 use kedge_trust::{Code, Evidence, Fingerprint, Hash};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -148,10 +148,7 @@ impl Uplink {
             .call(replicas, ATTEMPTS, &Call::Confirm, CONFIRM_WITHIN)
             .await?
         {
-            (_, Reply::Confirmed(seqno, root)) => Ok(Point {
-                seqno,
-                root: root.0,
-            }),
+            (_, Reply::Confirmed(seqno, root @ Some(_))) => Ok(Point { seqno, root }),
             _ => Err(unexpected()),
         }
     }
@@ -183,7 +180,7 @@ impl Uplink {
         evidence: &Evidence,
     ) -> Result<Bytes, Refusal> {
         let call = Call::Manifest(evidence.encode());
-        match self.call_upgraded(replicas, &call).await? {
+        match self.call(replicas, 1, &call, ANSWER_WITHIN).await?.1 {
             Reply::Manifest(manifest) => Ok(manifest),
             _ => Err(unexpected()),
         }
@@ -191,24 +188,11 @@ impl Uplink {
 
     /// The service's signed word that this mirror is admitted now.
     pub async fn admission(&self, replicas: &[Member], challenge: Hash) -> Result<Bytes, Refusal> {
-        match self
-            .call_upgraded(replicas, &Call::Admission(challenge))
-            .await?
-        {
+        let call = Call::Admission(challenge);
+        match self.call(replicas, 1, &call, ANSWER_WITHIN).await?.1 {
             Reply::Admission(signed) => Ok(signed),
             _ => Err(unexpected()),
         }
-    }
-
-    /// A replica of release 0.3.0 gives no root, and would hang up on the reads that are under way.
-    async fn call_upgraded(&self, replicas: &[Member], call: &Call) -> Result<Reply, Refusal> {
-        let confirmed = self.call(replicas, 1, &Call::Confirm, CONFIRM_WITHIN).await;
-        if matches!(confirmed, Ok((_, Reply::Confirmed(_, Trailing(None))))) {
-            return Err(Refusal::catching_up(
-                "this mirror's replica has yet to be upgraded; ask a replica",
-            ));
-        }
-        Ok(self.call(replicas, 1, call, ANSWER_WITHIN).await?.1)
     }
 
     /// Makes the next call go to another node.

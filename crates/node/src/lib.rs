@@ -1,6 +1,7 @@
-//! A Kedge replica: its consensus, its restarts and its part in a recovery.
+//! Kedge's replicas and keepers: consensus, restarts, and their parts in a recovery.
 
 pub mod config;
 mod engine;
 pub mod host;
+pub mod keeper;
 pub mod replica;

@@ -10,7 +10,7 @@ use kedge_books::Threshold;
 use kedge_node::host::{KeyFolder, Vault};
 use kedge_rules::notice::Served;
 use kedge_store::{LocalDisk, encode_note, read_note};
-use kedge_trust::Fingerprint;
+use kedge_trust::{DrillPass, Fingerprint, Signed};
 use serde_json::{json, to_value};
 
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v3");
@@ -56,4 +56,15 @@ fn the_golden_notice_still_ends_its_identity() {
     };
     let ended: Fingerprint = IDENTITY.parse().unwrap();
     assert!(notices[0].ends(&ended, (&operators, &threshold)));
+}
+
+/// Release 0.5.0 wrote it, for a drill on two spares.
+#[test]
+fn the_golden_drill_pass_still_verifies() {
+    let name = "../v4/drill-pass";
+    let folder = LocalDisk::new(format!("{GOLDEN}/../v4"));
+    let pass: Signed<DrillPass> = read_note(&folder, "drill-pass").unwrap().unwrap();
+    assert_eq!(encode_note(&pass), golden(name));
+    assert_eq!(pass.statement.hosts.len(), 2);
+    assert!(pass.signatures[0].signer(&pass.statement).is_some());
 }

@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::frames::{
     self, LARGEST_FRAME, OPEN_CALLS, STILL_RECEIVING, decode, encode, pump, split,
 };
-use super::{Network, Stream};
+use super::{Network, Stream, Version};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -52,6 +52,7 @@ struct Connection {
     outbox: mpsc::Sender<Bytes>,
     inbox: Arc<Mutex<Inbox>>,
     next_number: AtomicU64,
+    version: Version,
     /// How long it took to make: about two round trips, which every call is allowed on top.
     handshake: Duration,
     _driver: AbortOnDropHandle<()>,
@@ -59,6 +60,7 @@ struct Connection {
 
 impl Connection {
     fn open(stream: Stream, handshake: Duration) -> Self {
+        let version = stream.version();
         let (from, to) = tokio::io::split(stream);
         let (outbox, frames) = mpsc::channel(OPEN_CALLS);
         let inbox = Arc::new(Mutex::new(Inbox {
@@ -78,6 +80,7 @@ impl Connection {
             outbox,
             inbox,
             next_number: 0.into(),
+            version,
             handshake,
             _driver: AbortOnDropHandle::new(driver),
         }
@@ -133,6 +136,11 @@ impl<C: Serialize + Sync, R: DeserializeOwned> Dialer<C, R> {
 
     pub fn peer(&self) -> &Member {
         &self.peer
+    }
+
+    /// What the peer speaks, once there is a connection.
+    pub async fn version(&self) -> Result<Version, CallError> {
+        Ok(self.connect().await.map_err(CallError::NotSent)?.version)
     }
 
     /// Sends a call and waits for its reply, until nothing has moved for `idle_timeout`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_peer::{CallError, Dialer, Network};
+use kedge_peer::{CallError, Dialer, Network, Version};
 use kedge_store::ReplicaId;
 use kedge_trust::Code;
 use parking_lot::Mutex;
@@ -29,6 +29,11 @@ impl Connection {
 
     pub fn id(&self) -> ReplicaId {
         ReplicaId::of(&self.peer().key)
+    }
+
+    /// What the peer speaks, once there is a connection.
+    pub async fn version(&self) -> Result<Version, Refusal> {
+        received(&self.peer().name, self.0.version().await.map(Ok))
     }
 
     /// Begins to connect, so that the first call need not wait.
@@ -68,7 +73,7 @@ impl Connection {
     }
 }
 
-fn received(name: &str, reply: Result<Reply, CallError>) -> Reply {
+fn received<T>(name: &str, reply: Result<Result<T, Refusal>, CallError>) -> Result<T, Refusal> {
     reply.map_err(|error| {
         let code = if matches!(error, CallError::NotSent(_)) {
             Code::Unreachable

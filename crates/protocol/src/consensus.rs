@@ -1,11 +1,11 @@
 //! Raft's messages, in a form of our own so that the wire does not change with the library.
 
 use kedge_rules::clearance::Candidacy;
-use kedge_store::{Entry, EntryId};
+use kedge_store::EntryId;
 use kedge_trust::Time;
 use serde::{Deserialize, Serialize};
 
-use super::Trailing;
+use crate::Entries;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
@@ -18,12 +18,19 @@ pub struct Append {
     pub leader: Vote,
     pub previous: Option<EntryId>,
     pub commit: Option<EntryId>,
-    /// Each is a checksummed frame, as on disk. Any field after them would make the encoder grow
-    /// its buffer, and copy them once more.
-    pub entries: Vec<Entry>,
+    /// Any field after them would make the encoder grow its buffer, and copy them once more.
+    pub entries: Entries,
     /// The leader's floor of time, only while the follower has yet to store it.
-    #[serde(skip_serializing_if = "Trailing::is_none")]
-    pub floor: Trailing<Time>,
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "unless_ended"
+    )]
+    pub floor: Option<Time>,
+}
+
+/// An [`Append`] without a floor ends with its entries.
+fn unless_ended<'de, D: serde::Deserializer<'de>>(rest: D) -> Result<Option<Time>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,7 +54,7 @@ pub struct Reading {
     /// The newest format that it can write, which may be one that this program does not know.
     pub newest_format: u8,
     /// The time before which it has durably agreed that nothing more is dated.
-    pub floor: Trailing<Time>,
+    pub floor: Option<Time>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,4 +1,6 @@
-//! Answering calls for a node's files.
+//! Answering calls for a node's files, and making them.
+
+mod peer;
 
 use std::io;
 use std::ops::Range;
@@ -10,6 +12,7 @@ use kedge_store::{
 };
 use kedge_trust::Code;
 
+pub use self::peer::PeerFiles;
 use crate::{
     AskReplay, FileCall, ListFiles, ListPage, ListUnsealed, ReadArchive, ReadEnd, ReadFile,
     ReadTally, Refusal, Reply, Request,
@@ -21,7 +24,15 @@ pub const CHUNK: u64 = 4 << 20;
 pub const PAGE: usize = 16 << 10;
 
 fn check_folder(folder: &str) -> Result<(), Refusal> {
-    let is_shared = [LEDGER, SNAPSHOTS, PIECES, UNSEALED, RANGES].contains(&folder);
+    let is_shared = [
+        LEDGER,
+        SNAPSHOTS,
+        PIECES,
+        UNSEALED,
+        RANGES,
+        kedge_store::ids::IDS,
+    ]
+    .contains(&folder);
     is_shared
         .then_some(())
         .ok_or_else(|| Refusal::new(Code::NotFound, format!("{folder} is not shared")))

@@ -6,13 +6,14 @@ mod anchor_file;
 mod connection;
 mod consensus;
 pub mod files;
+pub mod keeper;
+mod packing;
 mod refusal;
 mod request;
 mod service;
 mod source;
 pub mod statements;
 pub mod steps;
-mod trailing;
 
 use std::time::Duration;
 
@@ -29,12 +30,12 @@ use serde::{Deserialize, Serialize};
 pub use anchor_file::{AnchorFile, AnchorPath};
 pub use connection::{Connection, Connections};
 pub use consensus::{Append, Appended, Reading, Vote, VoteAsked, VoteGiven};
+pub use packing::{Entries, pack};
 pub use refusal::Refusal;
 pub use request::{Request, TypedCall};
 pub use service::*;
 pub use source::{AskSource, SourceReport};
 pub use steps::{Choices, DiskReport, FetchEntries, Minted, Prepare, RecoveryStep, Successor};
-pub use trailing::Trailing;
 
 use self::request::requests;
 
@@ -52,8 +53,16 @@ pub enum Call {
     /// For the replica's process, about this identity.
     Replica(Fingerprint, ReplicaCall),
     Files(FileCall),
-    /// From the operator only.
+    /// From an operator, or from a listed node that recovers the service unattended.
     Recovery(Fingerprint, Box<RecoveryStep>),
+    /// For a keeper, from a node under this identity.
+    Keeper(Fingerprint, keeper::KeeperCall),
+}
+
+impl From<(Fingerprint, keeper::KeeperCall)> for Call {
+    fn from((identity, call): (Fingerprint, keeper::KeeperCall)) -> Self {
+        Self::Keeper(identity, call)
+    }
 }
 
 impl From<(Fingerprint, ServiceCall)> for Call {
@@ -79,13 +88,19 @@ requests! {
         Roll(CallRoll) -> Roll,
         Key(FetchKey) -> String,
         Entries(FetchEntries) -> Option<Vec<kedge_store::Entry>>,
-        Operators(AskOperators) -> (Option<OperatorsView>, Trailing<Revoked>),
+        Operators(AskOperators) -> (Option<OperatorsView>, Option<Revoked>),
         Loss(ReportLoss) -> (),
         Holdings(AskHoldings) -> kedge_history::Holdings,
         Checked(AskChecked) -> kedge_history::Seqnos,
         Found(steps::FetchFound) -> Option<(kedge_store::Head, Vec<kedge_store::Entry>)>,
+        NoNotice(ConfirmNoNotice) -> (),
     }
 }
+
+/// Refused unless the replica now reads in its archive that no recovery has ended the identity.
+/// From version 3 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ConfirmNoNotice;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CallRoll;
@@ -213,10 +228,10 @@ pub struct Roll {
     /// Where it would look for the replicas that it knows of.
     pub members: Vec<Member>,
     /// An entry that it has known to be committed, whatever its disk holds now.
-    pub reached: Trailing<EntryId>,
-    pub pledge: Trailing<Pledge>,
+    pub reached: Option<EntryId>,
+    pub pledge: Option<Pledge>,
     /// The operators that it last noted under this identity, whatever its disk holds now.
-    pub operators_noted: Trailing<kedge_rules::admission::OperatorsAt>,
+    pub operators_noted: Option<kedge_rules::admission::OperatorsAt>,
 }
 
 impl Roll {

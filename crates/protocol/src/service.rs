@@ -9,7 +9,7 @@ use kedge_trust::{Evidence, Fingerprint, Roster, Seqno, Signature, Signed, Term,
 use serde::{Deserialize, Serialize};
 
 use super::request::requests;
-use super::{Append, Appended, Reading, Start, Trailing, Vote, VoteAsked, VoteGiven};
+use super::{Append, Appended, Reading, Start, Vote, VoteAsked, VoteGiven};
 
 requests! {
     pub enum ServiceCall {
@@ -25,7 +25,7 @@ requests! {
         LeaveToken(LeaveToken) -> (),
         Redeem(Redeem) -> EntryId,
         Submit(Submit) -> Vec<Result<Acknowledgement, crate::Refusal>>,
-        Confirm(Confirm) -> (EntryId, Trailing<Horizon>),
+        Confirm(Confirm) -> (EntryId, Option<Horizon>),
         Evidence(OwnEvidence) -> Option<Evidence>,
         SignRoster(SignRoster) -> Signature,
         Dismiss(Dismiss) -> (),
@@ -35,8 +35,14 @@ requests! {
         SignEvidence(Inclusion) -> Vec<u8>,
         Ping(Ping) -> (),
         CommitTime(CommitTime) -> std::time::Duration,
+        SignFirstList(SignFirstList) -> Signature,
+        MayBeVouchedFor(MayBeVouchedFor) -> bool,
     }
 }
+
+/// Asks whether the replica holds the signatures on its identity's recovery, or is gathering them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MayBeVouchedFor;
 
 /// Asks how the replica would vote. The answer binds nobody.
 #[derive(Debug, Serialize, Deserialize)]
@@ -100,8 +106,8 @@ pub struct Redeem {
 pub struct Submit(
     pub Fingerprint,
     pub Vec<kedge_books::Request>,
-    pub Trailing<kedge_books::Precondition>,
-    pub Trailing<Removals>,
+    pub Option<kedge_books::Precondition>,
+    pub Option<Removals>,
 );
 
 /// Whether the leader is to judge that a removal leaves enough replicas and sites at work.
@@ -122,7 +128,7 @@ pub struct Acknowledgement {
 /// Asks for a commit point that covers everything acknowledged before this call; and, with a time,
 /// everything that will ever be dated before that.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Confirm(pub Trailing<Time>);
+pub struct Confirm(pub Option<Time>);
 
 /// Where the ledger stands in time, at a commit point.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +147,10 @@ pub struct Dismiss(pub Vec<Signed<Roster>>);
 /// Asks the replica to sign the next roster with its own key.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SignRoster(pub Roster);
+
+/// The same for the first list of keepers of an identity that began with none. From format 4 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SignFirstList(pub kedge_trust::KeeperList);
 
 /// Asks the replica to sign the policy that its committed directory calls for.
 #[derive(Debug, Serialize, Deserialize)]
@@ -184,6 +194,7 @@ impl ServiceCall {
                 | Self::Redeem(_)
                 | Self::Confirm(_)
                 | Self::Certify(_)
+                | Self::MayBeVouchedFor(_)
                 | Self::SignEvidence(_)
         )
     }

@@ -5,8 +5,6 @@ use kedge_books::Member;
 use kedge_trust::{Checkpoint, Fingerprint, Lineage};
 use serde::{Deserialize, Serialize};
 
-use crate::Trailing;
-
 /// Asks how far a mirror's log of `identity` goes. From an operator only.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AskSource {
@@ -32,5 +30,5 @@ pub struct SourceReport {
     /// Given with the mirrors: the identity's rosters and policies.
     pub lineage: Option<Lineage>,
     /// The banks that have made a claim since it was last current.
-    pub late_claimants: Trailing<Vec<String>>,
+    pub late_claimants: Option<Vec<String>>,
 }

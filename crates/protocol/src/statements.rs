@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use ciborium::Value;
 use kedge_rules::fence::Ballot;
+use kedge_rules::keepers::End;
 use kedge_rules::succession::FenceReport;
 use kedge_store::{EntryId, Tail};
 use kedge_trust::{Fingerprint, Hash, Link, Roster, Seqno, Signed, Statement, Succession};
@@ -77,7 +78,7 @@ impl Statement for Installation {
     }
 }
 
-fn packed(statement: &impl Serialize) -> Vec<Value> {
+pub(crate) fn packed(statement: &impl Serialize) -> Vec<Value> {
     let bytes = postcard::to_stdvec(statement).expect("our types have a postcard form");
     vec![Value::Bytes(bytes)]
 }
@@ -87,6 +88,12 @@ fn packed(statement: &impl Serialize) -> Vec<Value> {
 pub enum LogEnd {
     /// By its last entry and last transaction.
     Entry(Option<EntryId>, Seqno),
+}
+
+impl From<End> for LogEnd {
+    fn from(end: End) -> Self {
+        Self::Entry(Some(end.entry), end.seqno)
+    }
 }
 
 impl LogEnd {

@@ -1,5 +1,7 @@
 //! The steps of a disaster recovery, in the order in which the command sends them.
 
+mod keepers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
@@ -14,17 +16,18 @@ use kedge_rules::marks::Pledge;
 use kedge_rules::notice::Served;
 use kedge_store::{Disowned, Entry, EntryId, ReplicaId};
 use kedge_trust::{
-    Anchor, Checkpoint, Completeness, Fingerprint, Hash, Lineage, Pins, Policy, Route, Seqno,
-    Signature, Signed, Term, Time,
+    Anchor, Checkpoint, Completeness, DrillPass, Fingerprint, Hash, Lineage, Link, Pins, Policy,
+    Route, Seqno, Signature, Signed, Term, Time,
 };
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
 
+pub use self::keepers::*;
 use super::Start;
 use super::request::requests;
 pub use super::statements::LogEnd;
 use super::statements::{FencedDisk, Grounds, Installation};
-use crate::{Refusal, Trailing};
+use crate::Refusal;
 
 /// How many recoveries back a new replica can answer for before it has restored its state. They are
 /// written again with each of its votes.
@@ -44,7 +47,7 @@ requests! {
         Watch(Watch) -> Vitals,
         Mint(Mint) -> Minted,
         Install(Install) -> Option<Signature>,
-        Record(Record) -> Verdict,
+        Record(Record) -> SignatureOrDoubt,
         Deliver(Deliver) -> (),
         Open(Open) -> (),
         AwaitOpen(AwaitOpen) -> (),
@@ -52,6 +55,15 @@ requests! {
         AwaitLineage(AwaitLineage) -> Lineage,
         EndDrill(EndDrill) -> bool,
         KeepFile(KeepFile) -> (),
+        Reach(Reach) -> Result<(), String>,
+        KeeperLook(KeeperLook) -> KeeperReport,
+        KeeperFence(KeeperFence) -> KeeperReport,
+        KeeperPrepare(KeeperPrepare) -> (),
+        KeeperRecord(KeeperRecord) -> KeeperRecorded,
+        KeeperWithdraw(KeeperWithdraw) -> bool,
+        MandatedFence(MandatedFence) -> DiskReport,
+        Stage(Stage) -> (),
+        WatchStaging(WatchStaging) -> Option<Progress>,
     }
 }
 
@@ -60,6 +72,10 @@ requests! {
 pub struct Look {
     pub anchor: String,
 }
+
+/// Has a machine shake hands with another node, and say why if it cannot. Changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Reach(pub Member);
 
 /// Looks for the furthest history that the anchor signed, in the archive and on the disk. Changes
 /// nothing durable.
@@ -76,8 +92,8 @@ pub struct Search {
     pub reads_archive: bool,
     pub merge: Option<Merge>,
     /// The first seqno of a gap that no restore can cross. What begins beyond it is left out.
-    pub gap: Trailing<Seqno>,
-    pub terms: Trailing<SearchTerms>,
+    pub gap: Option<Seqno>,
+    pub terms: Option<SearchTerms>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -88,7 +104,7 @@ pub struct SearchTerms {
     pub is_patient: bool,
     /// Enough disks count, so a later epoch matters only if it descends from the identity.
     pub has_disks: bool,
-    /// The mirrors are also read for early history that the other sources lack.
+    /// For a machine of 0.4.0, which fills gaps from the mirrors as it searches, not as it rehearses.
     pub fills_gaps: bool,
 }
 
@@ -111,7 +127,7 @@ pub struct Searched {
     pub archived: Option<Result<Seqno, String>>,
     pub cost: Cost,
     /// The rival in the archive that an operator has seen to, if there is one.
-    pub disowned: Trailing<Disowned>,
+    pub disowned: Option<Disowned>,
 }
 
 /// What a search took. Requests and bytes are those to the archive, mirrors and other machines.
@@ -167,6 +183,22 @@ pub struct Prefetch {
     pub restorers: Vec<Member>,
 }
 
+/// Has a machine with no log read a keeper's, and restore the state at its start, while operators
+/// approve. Answered once that is in its memory. Changes nothing durable.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Stage {
+    pub anchor: String,
+    /// In the order in which they are asked.
+    pub keepers: Vec<Member>,
+    /// All that do so, and share their reads of the archive.
+    pub restorers: Vec<Member>,
+    pub choices: Choices,
+}
+
+/// Asks how far the restore of a [`Stage`] has come. Changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WatchStaging;
+
 /// Restores a log beside whatever the replica is doing. Changes nothing, but may add missing segments.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Rehearse {
@@ -177,18 +209,18 @@ pub struct Rehearse {
     /// Set if it is no replica's own log, but one that this replica has found.
     pub found: Option<Checkpoint>,
     /// The machines that could supply files to the restore.
-    pub sources: Trailing<Vec<Member>>,
-    /// The mirrors whose logs may replace a segment, and the certificate before the anchor.
-    pub mirrors: Trailing<(Vec<Member>, Option<String>)>,
+    pub sources: Option<Vec<Member>>,
+    /// The mirrors that may have a missing segment, and the certificate before the anchor.
+    pub mirrors: Option<(Vec<Member>, Option<String>)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Rehearsed {
     pub settings: Settings,
     /// With a gap, the settings say nothing.
-    pub outlook: Trailing<Result<Outlook, Gap>>,
+    pub outlook: Option<Result<Outlook, Gap>>,
     /// What no source has of a backup or a history that was found in files, although it restores.
-    pub hole: Trailing<Warning>,
+    pub hole: Option<Warning>,
 }
 
 /// Transactions that no source has, and without which a history cannot be restored.
@@ -209,6 +241,21 @@ pub struct Outlook {
     pub rostered: BTreeSet<Fingerprint>,
     /// Every key that is in force.
     pub roles: BTreeMap<Fingerprint, Principal>,
+}
+
+impl Outlook {
+    /// `link` is the identity's own.
+    pub fn of(directory: &Directory, link: Option<&Link>) -> Self {
+        Self {
+            inherited: link.map_or(Seqno(0), |link| link.claims().last),
+            spares: directory.spares().cloned().collect(),
+            mirrors: directory.mirrors().cloned().collect(),
+            roles: (directory.keys().map(|(key, role)| (*key, role.clone()))).collect(),
+            rostered: (directory.lineage().rosters().iter())
+                .flat_map(|it| it.statement.keys())
+                .collect(),
+        }
+    }
 }
 
 /// What a plan must know of the directory.
@@ -251,7 +298,15 @@ pub struct RaiseFence {
     pub verify: bool,
     pub approval: Option<Proposal>,
     /// The identities that the recovery passes over, which are fenced with it.
-    pub abandons: Trailing<BTreeSet<Fingerprint>>,
+    pub abandons: Option<BTreeSet<Fingerprint>>,
+}
+
+/// The same from a listed replica or spare, whose authority is that the keepers are fenced for it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MandatedFence {
+    pub anchor: String,
+    pub ballot: Ballot,
+    pub words: Vec<Signed<KeepersWord>>,
 }
 
 /// Asks how far the restore has come. Changes nothing.
@@ -278,7 +333,7 @@ pub struct Mint {
     pub replace_keys: bool,
     /// What the fenced replicas have noted, which the ledger may lack.
     pub lineages: Vec<Lineage>,
-    pub witnessed: Trailing<Witnessed>,
+    pub witnessed: Option<Witnessed>,
 }
 
 /// What the command has seen, and the ledger cannot know.
@@ -306,7 +361,7 @@ pub struct Install {
     pub minted: Minted,
     pub minter: Member,
     /// No transaction of the new identity may be dated before this.
-    pub time_floor: Trailing<Time>,
+    pub time_floor: Option<Time>,
 }
 
 /// Answered once the successor is durable, on a replica that has not restarted since its fence.
@@ -322,7 +377,7 @@ pub struct Record {
 }
 
 /// A replica's signature on the succession, or why it gives none.
-pub type Verdict = Result<Signature, String>;
+pub type SignatureOrDoubt = Result<Signature, String>;
 
 /// Hands over the lineage of a successor that is final. Answered once it is durable.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -338,7 +393,8 @@ pub struct Open {
     pub lineage: Option<Lineage>,
     /// This recovery's and those before it. They are for the archive, where replicas that those did not
     /// reach will find them.
-    pub notices: Trailing<Vec<Served>>,
+    pub notices: Option<Vec<Served>>,
+    pub drill_pass: Option<Signed<DrillPass>>,
 }
 
 /// Answered once the replica has applied a committed entry of this identity. Changes nothing.
@@ -370,7 +426,7 @@ pub struct KeepFile {
 }
 
 /// The operator's say in how the state is restored.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Choices {
     /// The only snapshot to try, as a path on the replicas' machines.
     pub snapshot: Option<PathBuf>,
@@ -441,10 +497,11 @@ pub struct DiskReport {
     pub claims: Vec<(String, Checkpoint)>,
     /// What is wrong with this disk, or with this identity.
     pub trouble: Option<Refusal>,
-    /// Behind a fence only: the replica's word on all this, and what it has noted of the lineage.
+    /// Behind a fence only: the replica's word on all this.
     pub signed: Option<Signed<FencedDisk>>,
+    /// Behind a fence, what it has noted of the lineage. Before, the lists of keepers if it knows any.
     pub lineage: Option<Lineage>,
-    pub details: Trailing<DiskDetails>,
+    pub details: Option<DiskDetails>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -480,11 +537,23 @@ pub struct DiskDetails {
     pub late_claimants: Vec<String>,
     /// Its pledge, if its log ends before that entry and it has not been cleared since it started.
     pub broken_pledge: Option<Pledge>,
+    /// What it knows of its links to the listed nodes, if a service with keepers has stopped.
+    pub links: BTreeMap<ReplicaId, Contact>,
+}
+
+/// What became of one node's latest call to another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contact {
+    Works,
+    /// It failed, as it does at once if no process listens.
+    Fails,
+    /// Its answer is overdue.
+    Silent,
 }
 
 impl DiskReport {
     pub fn details(&self) -> Option<&DiskDetails> {
-        self.details.0.as_ref()
+        self.details.as_ref()
     }
 
     /// Its loaded log, as a history to recover.
@@ -595,17 +664,26 @@ impl RecoveryStep {
     pub fn ballot(&self) -> Option<Ballot> {
         match self {
             Self::Fence(RaiseFence { ballot, .. })
+            | Self::MandatedFence(MandatedFence { ballot, .. })
             | Self::Prepare(Prepare { ballot, .. })
             | Self::Mint(Mint { ballot, .. })
             | Self::Install(Install { ballot, .. })
+            | Self::KeeperFence(KeeperFence { ballot, .. })
             | Self::Record(Record { ballot, .. }) => Some(*ballot),
+            Self::KeeperPrepare(KeeperPrepare(grounds))
+            | Self::KeeperRecord(KeeperRecord { grounds, .. }) => Some(grounds.ballot),
             Self::Look(_)
             | Self::Search(_)
             | Self::Compare(_)
             | Self::Prefetch(_)
+            | Self::Stage(_)
+            | Self::WatchStaging(_)
             | Self::AwaitLineage(_)
             | Self::EndDrill(_)
             | Self::KeepFile(_)
+            | Self::Reach(_)
+            | Self::KeeperLook(_)
+            | Self::KeeperWithdraw(_)
             | Self::Rehearse(_)
             | Self::Watch(_)
             | Self::Deliver(_)
@@ -620,6 +698,7 @@ impl RecoveryStep {
         use RecoveryStep::{Install, Open, Prepare, Rehearse, Search};
         let reads_mirrors = |merge: &Merge| !merge.mirrors.is_empty();
         matches!(self, Rehearse(_) | Prepare(_) | Install(_) | Open(_))
+            || matches!(self, Self::KeeperPrepare(_) | Self::KeeperRecord(_))
             || matches!(self, Search(step) if step.merge.as_ref().is_some_and(reads_mirrors))
     }
 }

@@ -1,24 +1,37 @@
 //! A recovery's plan on its way through the operators' hands.
 
+use std::collections::BTreeMap;
+
 use kedge_books::Plan::{Drill, Recovery};
 use kedge_books::{Member, Principal, Proposal};
 use kedge_trust::{BanksFollow, RecoveryPlan};
 
-use crate::{Attestation, Plan, Preview};
+use crate::{Attestation, Plan, Preview, id_of};
 
 impl Plan {
     /// What the operators are to approve, so that this does what `preview` says.
     pub fn proposal(&self, preview: &Preview) -> Proposal {
         let accept_loss_after = (preview.accepts_loss_after).or(self.attestation.accept_loss_after);
+        // Each spare that stays is placed, so that the run cannot remove one that the operators kept.
+        let recorded = BTreeMap::from_iter(preview.settings.sites.clone());
+        let place = |spare: &Member| {
+            let site = recorded.get(&id_of(spare)).or(self.sites.get(&spare.name));
+            (spare.name.clone(), site.unwrap_or(&spare.name).clone())
+        };
+        let spares = preview.kept_spares.iter().map(place);
+        let replaced = (self.unreported.iter()).filter(|_| preview.subject != preview.identity);
         let planned = RecoveryPlan {
             onto: preview.onto.iter().map(Into::into).collect(),
-            sites: preview.sites.clone(),
+            sites: spares.chain(preview.sites.clone()).collect(),
             sites_needed: preview.sites_needed,
             floor: preview.floor,
             disks_intact: self.attestation.disks_intact,
             accept_loss_after,
             without_archive: self.without_archive,
-            supersedes: &self.supersedes | &preview.abandons,
+            supersedes: (self.supersedes.union(&preview.abandons).copied())
+                .chain(self.without_keepers.then_some(RecoveryPlan::KEEPERS))
+                .chain(replaced.flat_map(|it| it.plans.clone()))
+                .collect(),
             banks_follow: match preview.settings.follows_approved {
                 true => BanksFollow::Approved,
                 false => BanksFollow::Lossless,
@@ -32,7 +45,7 @@ impl Plan {
         let operators = (preview.settings.operators.iter()).filter(|_| self.import.is_none());
         Proposal {
             holders: operators.map(|key| (*key, Principal::Operator)).collect(),
-            ..Proposal::new(preview.identity, preview.version, planned)
+            ..Proposal::new(preview.subject, preview.version, planned)
         }
     }
 
@@ -52,6 +65,7 @@ impl Plan {
             (self.sites_needed, self.floor) = (approved.sites_needed, approved.floor);
             (self.without_archive, self.supersedes) =
                 (approved.without_archive, approved.supersedes);
+            self.without_keepers = self.supersedes.remove(&RecoveryPlan::KEEPERS);
         }
         self.approval = Some(proposal);
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use kedge_protocol::Start;
 use kedge_store::ReplicaId;
 
+use crate::Ids;
 use crate::timers::{DARK_FACTOR, GONE_AFTER};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -29,6 +30,7 @@ pub struct Detector {
     /// The longest that a machine took to its first sign of life.
     slowest: Option<Duration>,
     machines: BTreeMap<ReplicaId, Signs>,
+    presumed_dark: Ids,
 }
 
 #[derive(Default)]
@@ -49,7 +51,13 @@ impl Detector {
             quiet_after,
             slowest: None,
             machines: BTreeMap::new(),
+            presumed_dark: Ids::new(),
         }
+    }
+
+    /// These are dark from their first call on, until they answer.
+    pub fn presume_dark(&mut self, ids: Ids) {
+        self.presumed_dark = ids;
     }
 
     /// Returns whether `id` is new.
@@ -57,6 +65,7 @@ impl Detector {
         let is_new = !self.machines.contains_key(&id);
         self.machines.entry(id).or_insert_with(|| Signs {
             first_called: now,
+            has_failed: self.presumed_dark.contains(&id),
             ..Signs::default()
         });
         is_new

@@ -9,9 +9,9 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
-use kedge_peer::{Network, Stream};
+use kedge_peer::{Network, Stream, Version};
 use kedge_protocol::steps::{EndDrill, KeepFile, Vitals, Watch};
-use kedge_protocol::{AnchorFile, Call, Connection, Connections, Refusal, Request};
+use kedge_protocol::{AnchorFile, Call, Connection, Connections, RecoveryStep, Refusal, Request};
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Fingerprint};
 use kedge_wire::Progress;
@@ -22,7 +22,8 @@ use crate::detector::Detector;
 use crate::round::Obstacle;
 use crate::timers::*;
 use crate::{
-    Action, Ending, Event, Machine, Milestone, Outcome, Plan, Preview, Refused, StepTime, id_of,
+    Action, Ending, Event, Ids, Machine, Milestone, Outcome, Plan, Preview, Refused, StepTime,
+    id_of,
 };
 
 /// Recovers the service, and returns once it takes writes under a new identity.
@@ -33,7 +34,22 @@ pub async fn recover(
     network: Arc<dyn Network>,
     published: &dyn AnchorFile,
 ) -> Result<Outcome, Refused> {
-    match drive(plan, network, Some(published)).await {
+    opened(drive(plan, network, Run::ByHand(published)).await)
+}
+
+/// The same for a listed replica or spare, whose own key `network` presents. It begins on `connections`,
+/// and fences nothing unless the recovery `is_due` still.
+pub async fn recover_unattended(
+    plan: Plan,
+    network: Arc<dyn Network>,
+    connections: Arc<Connections>,
+    is_due: &(dyn Fn() -> bool + Sync),
+) -> Result<Outcome, Refused> {
+    opened(drive(plan, network, Run::Unattended(connections, is_due)).await)
+}
+
+fn opened(ending: Ending) -> Result<Outcome, Refused> {
+    match ending {
         Ending::Opened(outcome) => Ok(*outcome),
         Ending::Refused(why) => Err(why),
         Ending::Previewed(_) => unreachable!("only a dry run ends so"),
@@ -42,7 +58,7 @@ pub async fn recover(
 
 /// Says what [`recover`] would do, or refuses as it would before its first change.
 pub async fn dry_run(plan: Plan, network: Arc<dyn Network>) -> Result<Preview, Refused> {
-    match drive(plan, network, None).await {
+    match drive(plan, network, Run::Dry).await {
         Ending::Previewed(preview) => Ok(*preview),
         Ending::Refused(why) => Err(why),
         Ending::Opened(_) => unreachable!("a dry run opens nothing"),
@@ -65,7 +81,7 @@ pub async fn end_drill(
 /// Hands `files` to the first machine of `plan` that takes them all, and gives the connection to it. An
 /// unused drill keeps them only while that stands.
 ///
-/// It gives none if a machine has no use for them, or none knows the step. If all that could have taken
+/// It gives none if a machine has no use for them. If all that could have taken
 /// them fail, it refuses: to go on would name a loss of payments that the files hold.
 pub async fn hand_in(
     plan: &Plan,
@@ -83,14 +99,12 @@ pub async fn hand_in(
     'machines: while let Some(answer) = live.next().await {
         let Ok(connection) = answer else { continue };
         let name = connection.peer().name.clone();
-        for (taken, file) in files.iter().enumerate() {
+        for file in files {
             let call = file.clone().under(identity);
             let Err(why) = connection.ask(&call, STEP_LIMIT).await else {
                 continue;
             };
             match Obstacle::of(&why) {
-                // Release 0.3.0 hangs up.
-                Obstacle::Silent if taken == 0 => {}
                 Obstacle::Silent | Obstacle::Interrupted | Obstacle::Storage => {
                     failures.push(format!("{name}: {why}"));
                 }
@@ -111,23 +125,45 @@ pub async fn hand_in(
     Err(Refusal::new(Code::StorageFailed, message))
 }
 
-async fn drive(
-    plan: Plan,
-    network: Arc<dyn Network>,
-    published: Option<&dyn AnchorFile>,
-) -> Ending {
-    let is_planned = published.is_none() || plan.approval.is_some();
+enum Run<'a> {
+    Dry,
+    ByHand(&'a dyn AnchorFile),
+    Unattended(Arc<Connections>, &'a (dyn Fn() -> bool + Sync)),
+}
+
+impl Run<'_> {
+    fn check(&self) -> Result<(), Refusal> {
+        match self {
+            Self::ByHand(published) => published.check_replaceable(),
+            Self::Unattended(_, is_due) if is_due() => Ok(()),
+            _ => Err(Refusal::new(
+                Code::Interrupted,
+                "no recovery is due any more",
+            )),
+        }
+    }
+}
+
+async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
+    let is_dry = matches!(run, Run::Dry);
+    let is_planned = is_dry || plan.approval.is_some();
     let dark_after = if is_planned {
         DARK_AFTER
     } else {
         DARK_AFTER_UNPLANNED
     };
     let (passed, keep, began) = (plan.passed.clone(), plan.keep.clone(), Instant::now());
+    let dark = Ids::from_iter(plan.unattended.iter().flat_map(|it| it.dark.clone()));
     let new_attempt = |setbacks: u32| {
         let detector = Detector::new(dark_after, QUIET_AFTER * (1 << setbacks));
-        Attempt::new(network.clone(), detector, began)
+        let mut attempt = Attempt::new(network.clone(), detector, began);
+        if let (Run::Unattended(connections, _), 0) = (&run, setbacks) {
+            attempt.connections = connections.clone();
+            attempt.detector.presume_dark(dark.clone());
+        }
+        attempt
     };
-    let (mut machine, mut attempt) = (Machine::new(plan, published.is_none()), new_attempt(0));
+    let (mut machine, mut attempt) = (Machine::new(plan, is_dry), new_attempt(0));
     let (mut steps, mut lap_began) = (Vec::new(), began);
     let mut lap = |name| {
         let seconds = std::mem::replace(&mut lap_began, Instant::now())
@@ -135,19 +171,20 @@ async fn drive(
             .as_secs_f64();
         StepTime { name, seconds }
     };
-    let file = || published.expect("a dry run saves nothing");
     loop {
         let event = match machine.poll() {
             None => attempt.next_event().await,
-            Some(Action::CheckCertificate) => Event::Saved(file().check_replaceable()),
+            Some(Action::CheckCertificate) => Event::Saved(run.check()),
             Some(Action::Publish {
                 parent,
                 successor,
                 note,
-            }) => {
-                let kept = keep(successor.fingerprint(), &note);
-                Event::Saved(kept.and_then(|()| file().replace(&[parent], &successor)))
-            }
+            }) => Event::Saved(match run {
+                Run::ByHand(published) => keep(successor.fingerprint(), &note)
+                    .and_then(|()| published.replace(&[parent], &successor)),
+                // The keepers hold the certificate, and the operator's commands fetch it there.
+                _ => Ok(()),
+            }),
             Some(Action::End(mut ending)) => {
                 if let Ending::Opened(outcome) = &mut ending {
                     outcome.steps = steps;
@@ -193,7 +230,7 @@ fn name_of(milestone: Milestone) -> &'static str {
 /// One attempt's connections, calls and timers.
 struct Attempt {
     network: Arc<dyn Network>,
-    connections: Connections,
+    connections: Arc<Connections>,
     handshakes: mpsc::UnboundedReceiver<ReplicaId>,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
     detector: Detector,
@@ -219,7 +256,7 @@ impl Attempt {
             handshaken,
         });
         Self {
-            connections: Connections::new(network.clone()),
+            connections: Connections::new(network.clone()).into(),
             network,
             handshakes,
             work: FuturesUnordered::new(),
@@ -255,7 +292,7 @@ impl Attempt {
             }
         };
         self.work.push(Box::pin(async move {
-            let reply = connection.ask_encoded(&call, limit).await;
+            let reply = ask(&connection, &call, limit).await;
             let is_silent = reply.as_ref().is_err_and(|why| Obstacle::Silent.is(why));
             Done::Call(id, !is_silent, event(reply))
         }));
@@ -323,11 +360,45 @@ impl Attempt {
     fn tell(&mut self, name: &str, progress: &Progress) {
         if self.told.elapsed() >= TELL_EVERY {
             self.told = Instant::now();
-            let left = (progress.seconds_left).map(|left| format!(", about {left:.0} s left"));
-            let phase = progress.phase.replace('_', " ");
-            let percent = progress.done * 100 / progress.total.max(1);
-            tracing::info!("{name}: {phase}, {percent}%{}", left.unwrap_or_default());
+            tell_progress(name, progress);
         }
+    }
+}
+
+pub(crate) fn tell_progress(name: &str, progress: &Progress) {
+    let left = (progress.seconds_left).map(|left| format!(", about {left:.0} s left"));
+    let phase = progress.phase.replace('_', " ");
+    let percent = progress.done * 100 / progress.total.max(1);
+    tracing::info!("{name}: {phase}, {percent}%{}", left.unwrap_or_default());
+}
+
+async fn ask(connection: &Connection, call: &Call, limit: Duration) -> kedge_protocol::Reply {
+    let step = match call {
+        Call::Recovery(_, step) => Some(&**step),
+        _ => None,
+    };
+    if let Some(why) = step.and_then(beyond_0_4_0)
+        && connection.version().await? < Version::V3
+    {
+        let message = format!("{} runs 0.4.0, which {why}", connection.peer().name);
+        return Err(Refusal::new(Code::BadRequest, message));
+    }
+    let reply = connection.ask_encoded(call, limit).await?;
+    Ok(match step {
+        // A report of 0.4.0 ends before the count of its links. A whole one is not read that far.
+        Some(RecoveryStep::Look(_) | RecoveryStep::Fence(_)) => [&reply[..], &[0]].concat().into(),
+        _ => reply,
+    })
+}
+
+fn beyond_0_4_0(step: &RecoveryStep) -> Option<&'static str> {
+    match step {
+        RecoveryStep::Reach(_) => Some("has no such step"),
+        // It would pass over an upgraded mirror's sealed segments, and offer to lose what they hold.
+        RecoveryStep::Search(search) if search.merge.iter().any(|it| !it.mirrors.is_empty()) => {
+            Some("cannot read every mirror. Start it with this program, and run the command again")
+        }
+        _ => None,
     }
 }
 

@@ -1,4 +1,4 @@
-//! Disaster recovery, as the operator's command drives it.
+//! Disaster recovery, as the operator's command drives it, or a node that nobody attends.
 //!
 //! The command holds no state and no service key. It can be killed at any point, or run twice at
 //! once. [`Machine`] takes every decision, and does no I/O: replies and timers go in, and calls come
@@ -7,13 +7,16 @@
 mod approval;
 mod detector;
 mod driver;
+mod grounds;
 mod machine;
 mod outcome;
 mod publication;
 mod round;
 mod seats;
+mod staging;
 mod succession;
 mod timers;
+mod withdrawal;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,16 +25,19 @@ use kedge_books::{Change, Member, Proposal};
 use kedge_protocol::Refusal;
 use kedge_rules::notice::Served;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link, OwnKey};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, Lineage, Link, OwnKey};
 
 pub use detector::Health;
-pub use driver::{dry_run, end_drill, hand_in, recover};
+pub use driver::{dry_run, end_drill, hand_in, recover, recover_unattended};
+pub use grounds::Grounds;
 pub use kedge_protocol::Choices;
 pub use kedge_rules::disks::Attestation;
-pub use machine::{Action, Ending, Event, Machine, Ticket};
+pub use machine::{Action, Ending, Event, Machine, Ticket, Unattended};
 pub use outcome::{Findings, Following, Outcome, Preview, Refused, ReplicaWork, StepTime};
 pub use publication::{Opening, Publication, Unreported, ancestry};
+pub use staging::{Staged, stage};
 pub use timers::Timer;
+pub use withdrawal::{Withdrawal, withdraw};
 
 /// What the operator asks for.
 #[derive(Clone)]
@@ -43,6 +49,8 @@ pub struct Plan {
     pub spares: Vec<Member>,
     /// Asked for what they hold, and told where the service has gone.
     pub mirrors: Vec<Member>,
+    /// Those of the operator's file. Any other that a list names is asked too.
+    pub keepers: Vec<Member>,
     /// The nodes that the operator's file has as removed or lost.
     pub removed: Vec<Member>,
     /// The key that runs the command.
@@ -51,6 +59,8 @@ pub struct Plan {
     pub own_key: Option<Arc<OwnKey>>,
     /// The notices of the recoveries that led to the identity.
     pub notices: Vec<Served>,
+    /// The keepers' word for the identity, if a recovery through them published it to the operator.
+    pub succession: Option<Lineage>,
     /// The successors of the identity that were published to the operator, each with its link if
     /// that was kept.
     pub published: BTreeMap<Fingerprint, Option<Link>>,
@@ -88,6 +98,8 @@ pub struct Plan {
     pub floor: Option<Checkpoint>,
     /// Go on although a configured archive cannot be read.
     pub without_archive: bool,
+    /// Go on although too few keepers are left, record a possible loss, and open with none.
+    pub without_keepers: bool,
     /// Earlier successors of the identity that are abandoned.
     pub supersedes: BTreeSet<Fingerprint>,
     /// Make a practice copy on `replicas`, and call no other node.
@@ -95,6 +107,8 @@ pub struct Plan {
     /// Recover the one-member history that the replicas were given with `--from`. Its operator and
     /// bank keys are revoked, and these changes take their place.
     pub import: Option<Vec<Change>>,
+    /// Set if a listed replica or spare runs it, and no operator.
+    pub unattended: Option<Unattended>,
     /// Unique to this run: a random number.
     pub attempt: u64,
     /// Called after each step.
@@ -128,6 +142,9 @@ impl Plan {
             spares: Vec::new(),
             mirrors: Vec::new(),
             removed: Vec::new(),
+            keepers: Vec::new(),
+            succession: None,
+            without_keepers: false,
             operator: None,
             own_key: None,
             notices: Vec::new(),
@@ -153,9 +170,17 @@ impl Plan {
             supersedes: BTreeSet::new(),
             drill: false,
             import: None,
+            unattended: None,
             attempt,
             passed: Arc::new(drop),
         }
+    }
+
+    /// Makes it the recovery of a later identity, of which the operator's folder knows nothing.
+    pub fn move_to(&mut self, successor: Anchor) {
+        (self.anchor, self.parent, self.succession) = (successor, None, None);
+        (self.published, self.opening, self.has_opening) = Default::default();
+        self.unfinished.clear();
     }
 
     /// The machines that may be asked to change anything, in the order of the operator's file.
@@ -169,12 +194,21 @@ impl Plan {
         self.machines().find(|member| id_of(member) == *id)
     }
 
+    /// A node from which the new replicas may read.
+    fn source(&self, id: &ReplicaId) -> Option<&Member> {
+        self.machine(id).or(self.keeper(id))
+    }
+
+    fn keeper(&self, id: &ReplicaId) -> Option<&Member> {
+        self.keepers.iter().find(|keeper| id_of(keeper) == *id)
+    }
+
     fn is_spare(&self, id: &ReplicaId) -> bool {
         self.spares.iter().any(|spare| id_of(spare) == *id)
     }
 
     fn name(&self, id: &ReplicaId) -> &str {
-        let mut nodes = self.machines().chain(&self.mirrors);
+        let mut nodes = self.machines().chain(&self.keepers).chain(&self.mirrors);
         (nodes.find(|member| id_of(member) == *id)).map_or("an unlisted node", |one| &one.name)
     }
 

@@ -13,6 +13,8 @@
 //! 6. Have the new replicas store those signatures, and publish the certificate to the operator.
 //! 7. Open.
 //!
+//! Where the identity has keepers, they take the old disks' place in steps 2 and 5: see [`keepers`].
+//!
 //! No step waits for more nodes than it needs. If one that it needs falls silent while others could
 //! stand in, the machine begins a new attempt, exactly as a second run would.
 
@@ -20,6 +22,8 @@ mod archives;
 mod choose;
 mod conclude;
 mod directory;
+mod keepers;
+mod links;
 mod look;
 mod mirrors;
 mod refusals;
@@ -28,6 +32,7 @@ mod report;
 mod search;
 mod searchers;
 mod successors;
+mod unattended;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -35,15 +40,19 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::SourceReport;
-use kedge_protocol::steps::{Gap, Prepared, Rehearsed, Searched, Verdict, Vitals};
+use kedge_protocol::steps::{
+    Gap, KeeperRecorded, KeeperReport, KeptSuccessor, LogEnd, Prepared, Rehearsed, Searched,
+    SignatureOrDoubt, Vitals,
+};
 use kedge_protocol::{Call, DiskReport, Minted, RecoveryStep, Refusal, Reply, Request};
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code, Fingerprint, Lineage, Signature};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Signature};
 
 use self::conclude::Concluding;
 use self::directory::Recovered;
 pub use self::replace::Fenced;
 use self::search::Sources;
+pub use self::unattended::Unattended;
 use self::witnesses::Witnesses;
 use crate::round::{Obstacle, Replies, Round};
 use crate::seats::{Seating, are_enough};
@@ -73,7 +82,8 @@ pub enum Action {
     },
     Call(Ticket, Member, Arc<Call>),
     Start(Timer),
-    /// Find out whether the operator's certificate can be replaced.
+    /// The last question before the fence: whether the operator's certificate can be replaced, or
+    /// whether an unattended recovery is still due.
     CheckCertificate,
     Publish {
         parent: Fingerprint,
@@ -104,6 +114,8 @@ enum Topic {
     Look,
     /// A look at other nodes or under another identity, before or behind the fence.
     Enquire(Fingerprint, bool),
+    /// Whether the node can connect to this one.
+    Reach(ReplicaId),
     Mirror,
     Search,
     Compare,
@@ -123,12 +135,19 @@ enum Topic {
     Archived,
     Lineage,
     Announce,
+    KeeperLook,
+    KeeperCompare,
+    KeeperFence,
+    KeeperPrepare,
+    KeeperRecord,
 }
 
 #[derive(Clone, Default)]
 struct Rounds {
     looks: Round<DiskReport>,
     enquiries: BTreeMap<(Fingerprint, bool), Round<DiskReport>>,
+    /// By the node that is to be reached.
+    probes: BTreeMap<ReplicaId, Round<Result<(), String>>>,
     mirrors: Round<SourceReport>,
     searches: Round<Searched>,
     comparisons: Round<Vec<Option<bool>>>,
@@ -141,19 +160,26 @@ struct Rounds {
     confirmations: Round<Vitals>,
     mints: Round<Minted>,
     installs: Round<Option<Signature>>,
-    records: Round<Verdict>,
+    records: Round<SignatureOrDoubt>,
     deliveries: Round<()>,
     handovers: Round<()>,
     openings: Round<()>,
     archivings: Round<()>,
     lineages: Round<Lineage>,
     announcements: Round<()>,
+    keeper_looks: Round<KeeperReport>,
+    keeper_comparisons: Round<KeeperReport>,
+    keeper_fences: Round<KeeperReport>,
+    keeper_restores: Round<()>,
+    keeper_records: Round<KeeperRecorded>,
 }
 
 #[derive(Clone)]
 enum Phase {
     Look,
     Check,
+    /// The keepers are being fenced, ahead of the other nodes.
+    Mandate,
     Fence,
     Restore(Arc<Fenced>),
     /// With the replica that is to mint.
@@ -162,10 +188,12 @@ enum Phase {
     Install(Arc<Fenced>, ReplicaId),
     Confirm(Arc<Concluding>),
     Record(Arc<Concluding>),
+    KeeperRecord(Arc<Concluding>, Arc<KeptSuccessor>),
     Deliver(Arc<Concluding>),
     Publish(Arc<Concluding>),
     Open(Arc<Concluding>),
     Aftermath(Arc<Concluding>),
+    HandOn,
     Over,
 }
 
@@ -206,6 +234,12 @@ pub struct Machine {
     unopened: BTreeSet<Fingerprint>,
     /// The other identities that the fence ends too.
     abandons: BTreeSet<Fingerprint>,
+    /// Whether any source has shown a list of the identity's keepers.
+    has_keepers: bool,
+    /// What each keeper was last asked to compare its log with, before the fence and behind it.
+    compared_points: BTreeMap<(ReplicaId, bool), BTreeSet<Checkpoint>>,
+    /// Whether machines that the others cannot reach are taken for dark at once.
+    heeds_hearsay: bool,
     has_countersigned: bool,
     has_announced: bool,
     phase: Phase,
@@ -214,8 +248,14 @@ pub struct Machine {
     calls: BTreeSet<Ticket>,
     sources: Sources,
     seating: Seating,
+    /// The new replicas that are known to reach all that the identity needs.
+    hubs: Ids,
+    /// The nodes that an unattended run does not seat, since their links or their disks fail.
+    passed_over: Ids,
     health: BTreeMap<ReplicaId, Health>,
     restoring: Ids,
+    /// The end to which an unattended run has had its seats restore, without waiting for their fences.
+    restoring_to: Option<LogEnd>,
     /// Each timer that was started, and whether it has elapsed.
     timers: BTreeMap<Timer, bool>,
     saved: Option<Result<(), Refusal>>,
@@ -275,6 +315,9 @@ impl Machine {
             is_dry_run,
             setbacks: 0,
             distrusts_logs: false,
+            has_keepers: false,
+            compared_points: BTreeMap::new(),
+            heeds_hearsay: true,
             has_countersigned: false,
             has_announced: false,
             phase: Phase::Look,
@@ -282,8 +325,11 @@ impl Machine {
             calls: BTreeSet::new(),
             sources: Sources::default(),
             seating: Seating::default(),
+            hubs: Ids::new(),
+            passed_over: Ids::new(),
             health: BTreeMap::new(),
             restoring: Ids::new(),
+            restoring_to: None,
             timers: BTreeMap::new(),
             saved: None,
             outbox: Outbox::default(),
@@ -293,8 +339,10 @@ impl Machine {
     fn advance(&mut self) {
         loop {
             let next = match self.phase.clone() {
+                Phase::Look if self.is_unattended() => self.look_unattended(),
                 Phase::Look => self.look(),
                 Phase::Check => self.check(),
+                Phase::Mandate => self.await_mandate(),
                 Phase::Fence => self.fence(),
                 Phase::Restore(fenced) => self.restore(&fenced),
                 Phase::Recheck(fenced, minter) => self.recheck(&fenced, minter),
@@ -302,13 +350,17 @@ impl Machine {
                 Phase::Install(fenced, minter) => self.install(fenced, minter),
                 Phase::Confirm(concluding) => self.confirm(concluding),
                 Phase::Record(concluding) => self.record(concluding),
+                Phase::KeeperRecord(concluding, successor) => {
+                    self.record_on_keepers(concluding, &successor)
+                }
                 Phase::Deliver(concluding) => self.deliver(concluding),
                 Phase::Publish(concluding) => self.publish(concluding),
                 Phase::Open(concluding) => self.open(concluding),
                 Phase::Aftermath(concluding) => self.aftermath(&concluding),
+                Phase::HandOn => self.hand_on(),
                 Phase::Over => return,
             };
-            self.phase = match next {
+            self.phase = match next.map_err(|stop| self.unless_a_seat_fails(stop)) {
                 Ok(phase) => phase,
                 Err(Stop::Wait) => return,
                 Err(Stop::Again(why)) if self.setbacks < MOST_SETBACKS => {
@@ -327,6 +379,8 @@ impl Machine {
             held: self.held.clone(),
             setbacks: self.setbacks,
             gap: self.gap,
+            passed_over: std::mem::take(&mut self.passed_over),
+            has_keepers: self.has_keepers,
             misplaced: std::mem::take(&mut self.misplaced),
             unreported: self.unreported.take(),
             distrusts_logs: self.distrusts_logs,
@@ -353,6 +407,7 @@ impl Machine {
             Topic::Enquire(identity, is_fenced) => {
                 rounds.enquiries.entry((identity, is_fenced)).or_default()
             }
+            Topic::Reach(to) => rounds.probes.entry(to).or_default(),
             Topic::Mirror => &mut rounds.mirrors,
             Topic::Search => &mut rounds.searches,
             Topic::Compare => &mut rounds.comparisons,
@@ -372,6 +427,11 @@ impl Machine {
             Topic::Archived => &mut rounds.archivings,
             Topic::Lineage => &mut rounds.lineages,
             Topic::Announce => &mut rounds.announcements,
+            Topic::KeeperLook => &mut rounds.keeper_looks,
+            Topic::KeeperCompare => &mut rounds.keeper_comparisons,
+            Topic::KeeperFence => &mut rounds.keeper_fences,
+            Topic::KeeperPrepare => &mut rounds.keeper_restores,
+            Topic::KeeperRecord => &mut rounds.keeper_records,
         }
     }
 
@@ -433,7 +493,10 @@ impl Machine {
     }
 
     fn health_of(&self, id: &ReplicaId) -> Health {
-        self.health.get(id).copied().unwrap_or_default()
+        match self.health.get(id).copied().unwrap_or_default() {
+            Health::Unheard if self.is_said_to_be_dark(id) => Health::Dark,
+            health => health,
+        }
     }
 
     fn is_live(&self, id: &ReplicaId) -> bool {
@@ -496,6 +559,10 @@ impl Machine {
 
     fn could_begin_again(&self, fenced: &Fenced) -> bool {
         let is_live = |id: &ReplicaId| self.is_live(id);
+        // It seats whoever answers then.
+        if self.is_unattended() {
+            return true;
+        }
         let has_the_history = match fenced.choice.is_lossy() {
             true => fenced.choice.holders.iter().any(is_live),
             false => fenced.choice.log.quorum.outlasts_a_rollback(is_live),

@@ -5,10 +5,12 @@ use std::fmt;
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::{Cost, Settings};
+use kedge_protocol::steps::{Cost, Settings, Stage};
 use kedge_restore::{Path, Report, Warning};
-use kedge_trust::{Checkpoint, Completeness, Fingerprint, Seqno};
+use kedge_trust::{Checkpoint, Fingerprint, Seqno};
 use serde::Serialize;
+
+use crate::{Grounds, Staged};
 
 /// A recovery that has opened.
 #[derive(Debug, Clone, Serialize)]
@@ -17,7 +19,8 @@ pub struct Outcome {
     #[serde(flatten)]
     pub report: Report,
     /// The grounds for going ahead, as the new identity signed them; or a killed run's, if weaker.
-    pub completeness: Completeness,
+    #[serde(flatten)]
+    pub grounds: Grounds,
     /// Whether a caller that holds the certificate which the command began with follows by itself.
     pub followed: bool,
     #[serde(flatten)]
@@ -33,7 +36,7 @@ pub struct Outcome {
     pub sites: BTreeMap<String, String>,
     /// The parent's replicas that did not answer and are not among those, and the spares that go too.
     pub lost: Vec<String>,
-    /// Whether an archive holds the opening.
+    /// Whether an archive or the keepers hold the opening.
     #[serde(skip)]
     pub is_archived: bool,
     /// Where the time went, in order, up to the first commit.
@@ -49,7 +52,8 @@ pub struct Preview {
     pub seqno: Seqno,
     /// The machine that has that log.
     pub holder: String,
-    pub completeness: Completeness,
+    #[serde(flatten)]
+    pub grounds: Grounds,
     /// The loss that a plan must accept. Too few disks may be left to finish even a lossless attempt.
     #[serde(skip)]
     pub accepts_loss_after: Option<Seqno>,
@@ -64,13 +68,24 @@ pub struct Preview {
     /// The replicas of the new identity, and the site of each that names one.
     pub onto: Vec<Member>,
     pub sites: BTreeMap<String, String>,
+    /// The spares that stay listed.
+    #[serde(skip)]
+    pub kept_spares: Vec<Member>,
     /// The new number, if it changes.
     pub sites_needed: Option<u32>,
     /// How many operators must approve it, and the version of the directory that they would sign for.
     pub operators_needed: u32,
     pub version: u64,
+    /// The identity that they would sign for, which is the one that the banks hold.
+    #[serde(skip)]
+    pub subject: Fingerprint,
     #[serde(skip)]
     pub settings: Settings,
+    /// What [`crate::stage`] asks of the new replicas that have no ledger, and what came of that.
+    #[serde(skip)]
+    pub to_stage: Option<Stage>,
+    #[serde(flatten)]
+    pub staged: Staged,
     pub warnings: Vec<Warning>,
 }
 
@@ -119,6 +134,8 @@ pub struct SearchCost {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Following {
+    /// The keepers sign it.
+    Keepers,
     /// The old replicas sign it.
     Replicas,
     /// The operators' approvals vouch for it, and each bank checks for its own payments.
@@ -136,6 +153,7 @@ pub struct Source {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SourceKind {
+    Keeper,
     Replica,
     Spare,
     Mirror,
@@ -186,26 +204,6 @@ impl fmt::Display for Refused {
 
 impl std::error::Error for Refused {}
 
-fn grounds(completeness: Completeness) -> String {
-    match completeness {
-        Completeness::Quorum { disks, of } => {
-            format!("{disks} of {of} disks count: nothing is lost")
-        }
-        Completeness::MajorityRunning { disks, of } => {
-            format!("{disks} of {of} disks count, and all kept running: nothing is lost")
-        }
-        Completeness::MajorityAttested { disks, of } => {
-            format!("{disks} of {of} disks count: nothing is lost if they are intact, as attested")
-        }
-        Completeness::LossAccepted { disks, of, after } => {
-            format!("{disks} of {of} disks count: LOSS ACCEPTED after seqno {after}")
-        }
-        Completeness::Drill { after, .. } => {
-            format!("This is a DRILL, on a copy up to seqno {after}")
-        }
-    }
-}
-
 pub fn names<'a>(members: impl IntoIterator<Item = &'a Member>) -> String {
     Vec::from_iter(members.into_iter().map(|member| member.name.as_str())).join(", ")
 }
@@ -223,6 +221,7 @@ impl fmt::Display for Findings {
                 SourceKind::Replica => {
                     writeln!(f, "Replicas: {count}; {name} reaches seqno {last}.")
                 }
+                SourceKind::Keeper => writeln!(f, "Keepers: {count}; {name} reaches seqno {last}."),
                 SourceKind::Spare => writeln!(f, "Spares: {count}; {name} reaches seqno {last}."),
                 SourceKind::Mirror => writeln!(f, "Mirrors: {count}; {name} reaches seqno {last}."),
             }?;
@@ -264,7 +263,7 @@ impl fmt::Display for Findings {
             )?;
         }
         f.write_str(match self.following {
-            Following::Replicas => "Banks and mirrors follow by themselves.",
+            Following::Keepers | Following::Replicas => "Banks and mirrors follow by themselves.",
             Following::Approved => {
                 "Mirrors follow by themselves, and so does each bank whose payments are all found."
             }
@@ -277,8 +276,8 @@ impl fmt::Display for Findings {
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}\n{}.", self.report, grounds(self.completeness))?;
-        if !self.completeness.is_drill() {
+        writeln!(f, "{}\n{}.", self.report, self.grounds)?;
+        if !self.grounds.completeness.is_drill() {
             writeln!(f, "{}", self.findings)?;
         }
         if !self.lost.is_empty() {
@@ -296,7 +295,7 @@ impl fmt::Display for Preview {
         for Warning { code, message } in &self.warnings {
             writeln!(f, "Warning ({code}): {message}")?;
         }
-        if !self.completeness.is_drill() {
+        if !self.grounds.completeness.is_drill() {
             writeln!(f, "It would stop {}.", self.stops.join(", "))?;
         }
         writeln!(
@@ -304,8 +303,8 @@ impl fmt::Display for Preview {
             "It would restore the ledger of identity {} up to seqno {}, as {} has found it.",
             self.identity, self.seqno, self.holder
         )?;
-        writeln!(f, "{}.", grounds(self.completeness))?;
-        if !self.completeness.is_drill() {
+        writeln!(f, "{}.", self.grounds)?;
+        if !self.grounds.completeness.is_drill() {
             writeln!(f, "{}", self.findings)?;
         }
         for identity in &self.abandons {

@@ -2,7 +2,7 @@
 //!
 //! The machines that knew it may all be gone by the time that it is needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use kedge_books::Member;
@@ -16,6 +16,10 @@ use serde::{Deserialize, Serialize};
 pub struct Publication {
     /// Where the identity left its parent's history.
     pub link: Option<Link>,
+    /// The keepers' word for it. They go on under the identity only once it is published, so a rerun may
+    /// have to tell them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub succession: Option<Lineage>,
     /// Kept until a command has told the operator, and brought the files up to date.
     pub unreported: Option<Unreported>,
     /// Likewise, if the run minted it.
@@ -51,6 +55,12 @@ pub struct Minting {
 pub struct Unreported {
     /// That identity's certificate, which the banks hold.
     pub origin: String,
+    /// The version of its directory, as the first approved plan had it.
+    #[serde(default)]
+    pub version: Option<u64>,
+    /// The hashes of the plans so far, and all that they superseded. A new plan supersedes these.
+    #[serde(default)]
+    pub plans: BTreeSet<Fingerprint>,
     pub loss: Option<Completeness>,
     /// The grounds of a step that had only a bare majority of the disks.
     #[serde(default)]

@@ -1,7 +1,6 @@
 //! Which machines vote under the new identity.
 
 use kedge_books::Member;
-use kedge_protocol::DiskReport;
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::Fingerprint;
@@ -23,32 +22,27 @@ pub struct Seating {
     /// Those that could take a seat, each with whether it has the state loaded.
     pub ready: Vec<(Member, bool)>,
     pub dead: Ids,
-    /// The operator attests that the dead never return with their data.
-    pub is_lossy: bool,
+    /// The dead are not expected to return with their data.
+    pub are_gone: bool,
     /// Those whose disks hold the chosen history, if no other source does.
     pub sole_holders: Ids,
+    /// The new replicas, as the look foresaw them.
+    pub planned: Vec<Member>,
     /// The spares that the new identity will list, once the seats are given out.
     pub kept_spares: Vec<Member>,
     /// Those that are dead or removed, where a replica that is so loses its seat.
     pub lost_spares: Vec<Fingerprint>,
-    /// The same, if they stay listed all the same.
-    pub unremoved_spares: Vec<Fingerprint>,
 }
 
 impl Seating {
-    /// Release 0.3.0 passes over the lost spares when it mints. Were they reported as removed, nobody
-    /// would remove them, and a thief would go on reading the ledger with their keys.
-    pub fn allow_for_minter(&mut self, report: Option<&DiskReport>) {
-        if report.is_some_and(|it| it.details().is_none()) {
-            self.unremoved_spares.append(&mut self.lost_spares);
-        }
-    }
-
     /// The new identity's replicas, if the directory lists `recovered`.
     ///
     /// Live replicas stay, and spares take the seats of dead ones. A dead one keeps its seat only if
     /// the others are enough without it; and with a loss, only if no other machine is there at all.
     pub fn seat(&self, plan: &Plan, recovered: &[Member]) -> Vec<Member> {
+        if plan.unattended.is_some() {
+            return self.planned.clone();
+        }
         let listed = kedge_rules::admission::replicas_after(plan.replicas.as_deref(), recovered);
         let listed = Vec::from_iter(listed.iter().map(|member| plan.corrected(member)));
         if plan.replicas.is_some() {
@@ -56,7 +50,7 @@ impl Seating {
         }
         let is_dead = |member: &Member| {
             let is_unlisted = plan.machine(&id_of(member)).is_none();
-            self.dead.contains(&id_of(member)) || (self.is_lossy && is_unlisted)
+            self.dead.contains(&id_of(member)) || (self.are_gone && is_unlisted)
         };
         // The ledger may have lost the removal of a stolen replica, which the operator's file has.
         let is_kept = |member: &&Member| {
@@ -69,7 +63,7 @@ impl Seating {
         let waited_for = dead.iter().take(listed.len() - seated.len());
         let whole = Vec::from_iter(seated.iter().chain(waited_for).cloned());
         let is_standing_by = |(one, _): &(Member, bool)| listed.iter().all(|it| it.key != one.key);
-        let may_wait = !self.is_lossy || !self.ready.iter().any(is_standing_by);
+        let may_wait = !self.are_gone || !self.ready.iter().any(is_standing_by);
         if may_wait && are_enough(&whole, |id| dead.iter().all(|one| id_of(one) != *id)) {
             return whole;
         }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_protocol::statements::{FencedDisk, Grounds};
-use kedge_protocol::steps::Verdict;
+use kedge_protocol::steps::SignatureOrDoubt;
 use kedge_protocol::{Minted, Successor};
 use kedge_rules::disks::LogSummaries;
 use kedge_rules::succession::{is_mid_change, meets_every_record};
@@ -40,7 +40,7 @@ pub fn grounds(fenced: &Fenced, minted: &Minted, attested: Vec<Signature>) -> Op
 pub fn signed(
     fenced: &Fenced,
     successor: &Successor,
-    verdicts: &BTreeMap<ReplicaId, Verdict>,
+    verdicts: &BTreeMap<ReplicaId, SignatureOrDoubt>,
 ) -> Option<Lineage> {
     let grounds = (successor.grounds.as_ref()).filter(|_| is_settled(successor, verdicts))?;
     let mut lineage = successor.lineage.clone()?;
@@ -57,12 +57,15 @@ pub fn signed_reports(fenced: &Fenced) -> Vec<Signed<FencedDisk>> {
 }
 
 /// Whether `verdicts` hold enough signatures for `successor`, or more of them could not help.
-pub fn is_settled(successor: &Successor, verdicts: &BTreeMap<ReplicaId, Verdict>) -> bool {
+pub fn is_settled(successor: &Successor, verdicts: &BTreeMap<ReplicaId, SignatureOrDoubt>) -> bool {
     are_enough(successor, |id| matches!(verdicts.get(id), Some(Ok(_))))
 }
 
 /// Whether there would be enough if the replicas that gave no verdict were to sign.
-pub fn may_yet_settle(successor: &Successor, verdicts: &BTreeMap<ReplicaId, Verdict>) -> bool {
+pub fn may_yet_settle(
+    successor: &Successor,
+    verdicts: &BTreeMap<ReplicaId, SignatureOrDoubt>,
+) -> bool {
     are_enough(successor, |id| !matches!(verdicts.get(id), Some(Err(_))))
 }
 

@@ -43,6 +43,10 @@ pub enum Timer {
     Opening,
     /// With enough fences, for the machines that were looked at.
     SlowFences,
+    /// With enough keepers, for the others: before the fence, or behind it.
+    SlowKeepers(bool),
+    /// Before an unattended run gives a seat to another node: for its fence, or once it has restored.
+    SlowSeats(bool),
     /// With the record final, for the signatures that banks need.
     Signatures,
     /// Before a replica that missed its new certificate is handed it again. This one repeats.
@@ -55,7 +59,8 @@ pub enum Timer {
     Archive,
     /// For other nodes to hear where the service is.
     Aftermath,
-    /// For the new replicas' word that the identity has opened.
+    /// For the new replicas' word that the identity has opened. Payments flow meanwhile, and
+    /// without it the report says that every bank stops.
     Lineage,
 }
 
@@ -65,9 +70,12 @@ impl Timer {
         match self {
             Self::Disks => millis(30),
             Self::Unheard => (run / 2).min(millis(250)),
-            Self::SlowLooks | Self::SlowFences | Self::Aftermath => millis(250),
-            Self::Signatures | Self::Lineage => millis(2_000),
-            Self::Archive | Self::ArchiveRead => millis(5_000),
+            Self::SlowLooks | Self::SlowFences | Self::SlowKeepers(_) | Self::Aftermath => {
+                millis(250)
+            }
+            Self::Signatures => millis(2_000),
+            Self::Lineage => GONE_AFTER,
+            Self::Archive | Self::ArchiveRead | Self::SlowSeats(_) => millis(5_000),
             Self::Opening | Self::Growth => millis(1_000),
             Self::HandOver => QUIET_AFTER,
             Self::SlowOpenings => (run / 8).clamp(millis(250), millis(1_000)),

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use std::thread;
 
 use kedge_books::State;
-use kedge_ledger::{ProvenSegment, Reader, Tree, Walk};
+use kedge_reader::{ProvenSegment, Reader, Tree, Walk};
 use kedge_store::{Manifest, Prefix, SegmentName, Tail};
 use kedge_trust::{
     Anchor, Chain, Epoch, Evidence, Format, LedgerId, Link, ProvenEvidence, Seqno, Sidecar, merkle,

@@ -4,6 +4,7 @@
 //! copy of anything is bad, so no source makes up for another here.
 
 mod files;
+mod ids;
 mod ranges;
 mod segments;
 
@@ -97,6 +98,7 @@ fn check_all(
     let start = start_before(new_from, ledger, sources, progress)?;
     let first = start.state.seqno().next();
     let (replayed, audited) = ranges::check(ledger, start, tail.head(), progress, &mut found)?;
+    ids::check(ledger, replayed.manifest.as_ref(), tail, &mut found)?;
     let truth = Truth {
         ledger: ledger.id,
         chain: &ledger.chain,

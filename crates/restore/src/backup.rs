@@ -2,12 +2,13 @@
 //!
 //! The log is read at one moment, after the snapshots were listed and before the sealed segments
 //! are listed for the last time. So the copy holds everything below its log, and no snapshot beyond
-//! it. Files appear whole, and in this order: sealed segments, pieces, snapshots, open segments,
+//! it. Files appear whole, and in this order: sealed segments, ids, pieces, snapshots, open segments,
 //! the `reach` note. A log beyond a gap hides the old one, so its snapshot must be there first. Only
 //! then is anything removed, and never a sealed segment. [`guard`] says what else is never destroyed.
 
 mod copies;
 mod guard;
+mod ids;
 mod opening;
 mod recheck;
 mod snapshots;
@@ -16,7 +17,7 @@ mod unbroken;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
-use kedge_ledger::{Window, place, prefetch};
+use kedge_reader::{Window, place, prefetch};
 use kedge_store::{
     Disk, FileSource, HighWaterMark, InFile, LEDGER, Sealed, SegmentFile, SegmentName, Tail,
     Unsealed, remove_partial_files, write_atomic,
@@ -72,6 +73,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         set_aside: Vec::new(),
     };
     copy.sealed_segments(Seqno(u64::MAX), progress)?;
+    let runs = copy.id_runs()?;
     let mut attempts = 0;
     let (snapshots, tail, unbroken) = loop {
         let (snapshots, tail) = (copy.pieces()?, read_log()?);
@@ -95,6 +97,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         }
     };
     copy.snapshots(&snapshots)?;
+    copy.bridge_gaps(unbroken)?;
     copy.open_segments(&tail)?;
     let mark = HighWaterMark {
         identity: tail.head().key.fingerprint(),
@@ -104,6 +107,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         .map_err(|error| Error::storage(to, error))?;
     copy.thin_snapshots(&snapshots, unbroken)?;
     copy.remove_outdated(&tail)?;
+    copy.remove_merged(&runs)?;
     let (bytes_rechecked, bytes_kept) = copy.recheck(progress)?;
     if let Some((_, damage)) = copy.damaged.pop_first() {
         return Err(damage);
@@ -234,7 +238,7 @@ impl Copier<'_> {
             }
         }
         tail.segments.iter().try_for_each(|segment| {
-            let (head, entries) = (segment.head.clone(), segment.entries.clone());
+            let (head, entries) = (segment.head.clone(), segment.entries.to_vec());
             let (name, bytes) = (head.open_name(), Unsealed { head, entries }.encode());
             self.give_up(name, &bytes, tail)?;
             self.write_if_new(&name.to_string(), &bytes)

@@ -7,11 +7,10 @@
 use std::collections::BTreeMap;
 use std::iter::successors;
 
-use kedge_ledger::Reader;
-use kedge_rules::histories;
+use kedge_reader::Reader;
+use kedge_rules::histories::{self, Sighting};
 use kedge_rules::quorum::Quorum;
-use kedge_store::{Entry, FileSource, HighWaterMark, Tail};
-use kedge_trust::leaf::{self, Kind};
+use kedge_store::{FileSource, HighWaterMark, Tail};
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link};
 
 use crate::Fork;
@@ -102,21 +101,23 @@ impl Trunk<'_> {
         };
         let place = later.file(source);
         let voters = (self.tail.membership()).map(|(_, all)| Quorum::of(&all).voters().len());
-        // The operators may have imported it themselves, and gone on from there.
-        let is_payment = |leaf: &[u8]| leaf::kind(leaf) == Some(Kind::Payment);
-        let is_unused = || {
-            later.is_in_open_segment()
-                && log.head().start.seqno() == endorsed.seqno
-                && !(log.entries().filter_map(Entry::block)).any(|it| it.records().any(is_payment))
+        let parting = || match trunk.holds(endorsed) {
+            Ok(true) => endorsed.seqno,
+            _ => trunk.shared_with(&branch),
         };
+        let sighting = Sighting {
+            voters: voters.unwrap_or_default(),
+            has_disks: self.only_descendants,
+            was_copied_in: later.is_in_open_segment(),
+        };
+        // One that has paid may be where the operators themselves went on.
         if own.is_none()
-            && histories::is_import(theirs.completeness, voters.unwrap_or_default())
-            && is_unused()
-            && trunk.holds(endorsed).is_ok_and(|it| it)
+            && histories::may_be_a_copys(theirs, sighting)
+            && later.is_idle_after(source, parting())
         {
             let message = format!(
-                "{place} belongs to identity {}, which took over a copy of this ledger with \
-                 --import and shows no payment. So it is passed over; find out who put it there",
+                "{place} belongs to identity {}, which took over a copy of this ledger and shows no \
+                 payment. So it is passed over; find out who put it there",
                 later.fingerprint()
             );
             return Some(Abandoned {
@@ -130,10 +131,7 @@ impl Trunk<'_> {
         if !(is_superseded || (is_abandoned && self.tail.has_opened())) {
             return None;
         }
-        let after = match trunk.holds(endorsed) {
-            Ok(true) => endorsed.seqno,
-            _ => trunk.shared_with(&branch),
-        };
+        let after = parting();
         let message = format!(
             "{place} belongs to identity {} (epoch {}), on a branch that parts from this history \
              after seqno {after} and was left behind; its transactions are not in this ledger",

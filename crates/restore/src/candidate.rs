@@ -4,9 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kedge_books::State;
-use kedge_ledger::{Meter, place, read_all};
+use kedge_reader::{Meter, place, read_all};
 use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{FileSource, LocalDisk, Manifest};
+use kedge_store::{FileSource, LocalDisk, Manifest, Miss};
 use kedge_trust::{
     Anchor, Code, Evidence, ProvenEvidence, ProvenLeaf, Receipt, Seqno, Sidecar, leaf,
 };
@@ -58,20 +58,25 @@ impl Candidate {
     /// The snapshots of all sources, newest first. A source that cannot be listed has none.
     pub fn list(sources: &Sources) -> Vec<Candidate> {
         let listings = read_all(&sources.sources, |source| {
-            snapshot::list(&**source).unwrap_or_default()
+            Self::on(source).unwrap_or_default()
         });
-        let on = |(source, listing): (&Arc<dyn FileSource>, Vec<snapshot::Listed>)| {
-            let source = source.clone();
-            listing.into_iter().map(move |listed| Candidate {
-                source: source.clone(),
-                name: listed.name,
-                named_for: Some(listed.seqno),
-                home: source.clone(),
-            })
-        };
-        let mut all: Vec<_> = sources.sources.iter().zip(listings).flat_map(on).collect();
+        let mut all = listings.concat();
         all.sort_by_key(|candidate| std::cmp::Reverse(candidate.named_for));
         all
+    }
+
+    /// The snapshots on one source, oldest first.
+    pub(crate) fn on(source: &Arc<dyn FileSource>) -> kedge_store::Result<Vec<Candidate>> {
+        let candidate = |listed: snapshot::Listed| Candidate {
+            source: source.clone(),
+            name: listed.name,
+            named_for: Some(listed.seqno),
+            home: source.clone(),
+        };
+        Ok(snapshot::list(&**source)?
+            .into_iter()
+            .map(candidate)
+            .collect())
     }
 
     /// The file at `path`, whose pieces may lie in a subfolder beside it.
@@ -118,7 +123,7 @@ impl Candidate {
     pub(crate) fn is_gone(&self) -> bool {
         self.source
             .read(&self.name, 0..1)
-            .is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
+            .is_err_and(|error| Miss::of(&error) == Miss::Absent)
     }
 
     /// Its name on its source.
@@ -147,14 +152,14 @@ impl Candidate {
         let proven = verify_receipt(&file.receipt, anchor, sidecar.or_else(|| self.sidecar()));
         let evidence = self.evidence(proven)?;
         let state = snapshot::load(&[&*self.home], &file.packing, &evidence)
-            .map_err(|error| self.reject(Code::SnapshotDamaged, error))?;
+            .map_err(|error| self.failed(error))?;
         Ok((file.receipt, evidence, state))
     }
 
     /// Reads the file, and the cut that its receipt claims.
     pub(crate) fn read(&self) -> Result<(SnapshotFile, Seqno), Rejected> {
-        let file = SnapshotFile::read(&*self.source, &self.name)
-            .map_err(|error| self.reject(Code::SnapshotDamaged, error))?;
+        let file =
+            SnapshotFile::read(&*self.source, &self.name).map_err(|error| self.failed(error))?;
         let claimed = Evidence::decode(leaf::body(file.receipt.leaf()));
         let cut = claimed.map_err(|_| self.not_for_evidence())?.seqno;
         // A name that is no number, as an operator gives to keep a snapshot, claims nothing.
@@ -303,6 +308,14 @@ impl Candidate {
             Code::ReceiptInvalid,
             "its receipt is not for an evidence record",
         )
+    }
+
+    /// Passes over the snapshot, because one of its files failed a read.
+    pub(crate) fn failed(&self, error: kedge_store::Error) -> Rejected {
+        match error.miss() {
+            Miss::Unread => self.reject(Code::CopyUnreadable, error),
+            Miss::Absent | Miss::Damaged => self.reject(Code::SnapshotDamaged, error),
+        }
     }
 
     pub(crate) fn reject(&self, code: Code, message: impl ToString) -> Rejected {

@@ -1,5 +1,6 @@
 //! Why a restore refuses. Each message says what was found, what was expected and what to do.
 
+use kedge_books::IdRole;
 use kedge_store::{FileSource, Head};
 use kedge_trust::{Anchor, Checkpoint, Code, Epoch, Fingerprint, Seqno};
 
@@ -41,7 +42,7 @@ pub enum Error {
 
     /// Part of the ledger is damaged, missing or out of reach.
     #[error(transparent)]
-    Ledger(#[from] kedge_ledger::Error),
+    Ledger(#[from] kedge_reader::Error),
 
     #[error(
         "the ledger in {place} stops at seqno {last}, without the open segment of identity \
@@ -80,6 +81,19 @@ pub enum Error {
     Diverged { seqno: Seqno, problem: String },
 
     #[error(
+        "the ledger is authentic, but the id {id:?} of {bank} is {} a second time at seqno {}, after \
+         seqno {}. A leader was faulty or broken into; tell that bank, which may have paid twice",
+        match role { IdRole::Payment => "used", IdRole::Ending => "decided", IdRole::Return => "returned" },
+        seqnos[1], seqnos[0]
+    )]
+    IdUsedTwice {
+        bank: String,
+        id: String,
+        role: IdRole,
+        seqnos: [Seqno; 2],
+    },
+
+    #[error(
         "{cause}. No snapshot could stand in for it: {count} rejected, the newest being {newest}"
     )]
     NoSnapshot {
@@ -87,6 +101,12 @@ pub enum Error {
         count: usize,
         newest: Rejected,
     },
+
+    #[error(
+        "{} could not be read ({}), and may be sound; put that right and try again. To do without \
+         snapshots, which takes far longer, add --full-replay", .0.file, .0.message
+    )]
+    SnapshotUnread(Rejected),
 
     #[error(
         "{cause}. The files up to seqno {kept} do restore, so a recovery would keep those payments. \
@@ -102,7 +122,7 @@ pub enum Error {
     #[error("{file} rests on a segment that did not reach the archive: {cause}{way_back}")]
     Adrift {
         file: String,
-        cause: kedge_ledger::Error,
+        cause: kedge_reader::Error,
         way_back: String,
     },
 
@@ -135,6 +155,14 @@ pub enum Error {
     Cancelled,
 }
 
+/// [`Error::lacks_files`], by the refusal's code.
+pub fn lacks_files(code: Code) -> bool {
+    matches!(
+        code,
+        Code::LedgerDamaged | Code::StorageFailed | Code::ArchiveUnread
+    )
+}
+
 impl Error {
     /// The refusal's code, for scripts.
     pub fn code(&self) -> Code {
@@ -142,10 +170,11 @@ impl Error {
             Error::UnknownIdentity { .. } => Code::UnknownIdentity,
             Error::StaleIdentity { .. } => Code::StaleIdentity,
             Error::ArchiveUnread { .. } => Code::ArchiveUnread,
+            Error::SnapshotUnread(_) => Code::StorageFailed,
             Error::NotReached(_) => Code::LedgerDamaged,
             Error::Ledger(error) => error.code(),
             Error::NoLog { .. } | Error::CutShort { .. } => Code::LedgerDamaged,
-            Error::Diverged { .. } => Code::LedgerDamaged,
+            Error::Diverged { .. } | Error::IdUsedTwice { .. } => Code::LedgerDamaged,
             Error::NoSnapshot { cause, .. } | Error::BeyondGap { cause, .. } => cause.code(),
             Error::ReceiptNotInLedger { .. } => Code::ReceiptNotInLedger,
             Error::ReceiptInvalid { .. } => Code::ReceiptInvalid,
@@ -159,10 +188,15 @@ impl Error {
         }
     }
 
+    /// Whether files from a further source might help, be those at hand absent, damaged or unread.
+    pub fn lacks_files(&self) -> bool {
+        lacks_files(self.code())
+    }
+
     /// A seqno in the segment of which no copy is sound, if that is what it is.
     pub(crate) fn damaged_at(&self) -> Option<Seqno> {
         match self {
-            Error::Ledger(kedge_ledger::Error::Damaged { seqno, .. }) => Some(*seqno),
+            Error::Ledger(kedge_reader::Error::Damaged { seqno, .. }) => Some(*seqno),
             Error::NoSnapshot { cause, .. } => cause.damaged_at(),
             _ => None,
         }
@@ -184,7 +218,7 @@ impl Error {
     }
 
     /// `file` is an archive's run of the segment that begins with `head`.
-    pub(crate) fn adrift(file: &str, head: &Head, cause: kedge_ledger::Error) -> Error {
+    pub(crate) fn adrift(file: &str, head: &Head, cause: kedge_reader::Error) -> Error {
         let opening = head.link.as_ref().filter(|_| head.previous.is_none());
         let way_back = opening.map_or_else(String::new, |link| {
             format!(
@@ -233,7 +267,7 @@ impl Error {
     }
 
     pub(crate) fn damaged(file: impl ToString, seqno: Seqno, problem: impl ToString) -> Error {
-        kedge_ledger::Error::damaged(file, seqno, problem).into()
+        kedge_reader::Error::damaged(file, seqno, problem).into()
     }
 
     pub(crate) fn diverged(seqno: Seqno, problem: impl ToString) -> Error {
@@ -246,6 +280,7 @@ impl Error {
     /// Adds what became of the snapshots, which a refusal has no report to list.
     pub(crate) fn after_rejecting(self, rejected: &[Rejected]) -> Error {
         match rejected.first() {
+            _ if matches!(self, Error::SnapshotUnread(_)) => self,
             Some(newest) => Error::NoSnapshot {
                 cause: Box::new(self),
                 count: rejected.len(),
@@ -261,10 +296,10 @@ impl Error {
         seqno: Seqno,
         cause: kedge_store::Error,
     ) -> Error {
-        kedge_ledger::Error::reading(source, seqno, cause).into()
+        kedge_reader::Error::reading(source, seqno, cause).into()
     }
 
     pub(crate) fn storage(source: &dyn FileSource, cause: kedge_store::Error) -> Error {
-        kedge_ledger::Error::storage(source, cause).into()
+        kedge_reader::Error::storage(source, cause).into()
     }
 }

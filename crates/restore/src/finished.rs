@@ -61,7 +61,11 @@ impl Finished {
         cuts.extend(sealer.end_epoch());
         executor.begin_epoch();
 
-        let unrecorded = unrecorded(&cuts, backlog.iter().map(|(entry, _)| entry).chain(rest))?;
+        let mut unrecorded = unrecorded(&cuts, backlog.iter().map(|(entry, _)| entry).chain(rest))?;
+        // The archive ends on a sealed segment, so the epoch ends with no further cut. With no snapshot
+        // of that one, replicas under a disk budget would leave the balances to the archive alone.
+        let standing = sealer.unrecorded_cut().filter(|_| cuts.is_empty());
+        unrecorded.extend(standing.map(|cut| cut.evidence));
         report.seqno = executor.tip();
         report.state_digest = match cuts.last() {
             Some(cut) => cut.evidence.state,
@@ -169,6 +173,7 @@ impl Finished {
             first_cut: self
                 .cuts
                 .pop()
+                .or_else(|| self.sealer.unrecorded_cut())
                 .filter(|cut| evidence_in(opening).any(|evidence| evidence == cut.evidence)),
             executor: self.executor,
             sealer: self.sealer,
@@ -229,7 +234,14 @@ impl Finished {
     /// Replicas with the same log may have sealed more or less of it, so the minter can have
     /// computed cuts that lie before this replica's tail, and skipped some within it.
     fn admits(&self, evidence: &Evidence) -> bool {
-        evidence.seqno <= self.head.start.seqno() || self.unrecorded.contains(evidence)
+        match self
+            .unrecorded
+            .iter()
+            .find(|own| own.seqno == evidence.seqno)
+        {
+            Some(own) => own == evidence,
+            None => evidence.seqno <= self.head.start.seqno(),
+        }
     }
 }
 

@@ -12,19 +12,18 @@ mod ahead;
 mod choose;
 mod disputed;
 mod known;
-mod logged;
+mod lacking;
 mod mirror;
 mod mirror_snapshot;
 mod runs;
 mod scan;
 mod unread;
 
-use std::cell::LazyCell;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use kedge_ledger::{Meter, Reader, place, read_all};
+use kedge_reader::{Meter, Reader, place, read_all};
 use kedge_rules::histories::SignedEnd;
 use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{FileSource, Index, Tail};
@@ -36,16 +35,16 @@ pub use self::choose::signed_end;
 use self::choose::{Chosen, choose, logs_in};
 pub use self::disputed::Disputed;
 use self::known::Known;
-pub use self::logged::{rotted_segments, seal_logged};
-use self::mirror::Mirrored;
+pub use self::lacking::Lacking;
 pub use self::mirror_snapshot::MirrorSnapshot;
 use self::scan::Scan;
 pub use self::unread::Unread;
 use self::unread::Watched;
+pub(crate) use self::unread::is_overwritten;
 use crate::branches::Trunk;
-use crate::missing::{gaps_to_fill, last_gap, unlinked_history};
+use crate::missing::{last_gap, unlinked_history};
 use crate::own_log::without_a_log;
-use crate::{Error, Finished, Options, Sources, Warning, missing_history, restore};
+use crate::{Backup, Error, Finished, Options, Sources, Warning, missing_history, restore};
 
 /// The end of a ledger, to be given to [`crate::restore`] with the same sources.
 #[derive(Debug)]
@@ -98,8 +97,6 @@ pub struct Search {
     pub only_descendants: bool,
     /// The first seqno of a gap that no restore can cross. What begins beyond it is left out.
     pub gap: Option<Seqno>,
-    /// The disks may lack early history, which a mirror is then asked for.
-    pub fills_gaps: bool,
     /// Logs of the anchor's that this process has verified. They are no sources, and only spare reads.
     pub known: Vec<Tail>,
     /// Likewise the disk that holds the sealed segments before them.
@@ -161,7 +158,11 @@ pub fn furthest_with(
     }
     let Some(mut chosen) = best else {
         let reason = nothing_signed(scans, anchor, search.floor);
-        let unread = watched.unread(anchor.minted_for().map(|(ledger, _)| ledger));
+        let unread = watched.unsearched(
+            anchor,
+            anchor.minted_for().map(|(ledger, _)| ledger),
+            &mut Vec::new(),
+        );
         return Err(Unread::refusal(&unread).map_or(reason, Ok)?);
     };
     let trunk = Trunk {
@@ -190,12 +191,10 @@ pub fn furthest_with(
             faults.push((error, !cure.is_met_by(&chosen.tail)));
         }
     }
-    let unread = watched.unread(Some(chosen.tail.head().ledger));
+    let unread = watched.unsearched(anchor, Some(chosen.tail.head().ledger), &mut warnings);
     warnings.extend(unread.iter().filter_map(Unread::warning));
     if chosen.snapshot.is_some() {
         warnings.extend(missing_history(sources, chosen.tail.head()));
-    } else if let Some(whole) = without_gaps(&chosen.tail, sources, (anchor, &known), search) {
-        chosen.tail = whole;
     }
     Ok(Furthest {
         lacks_open_segment: chosen.lacks_open_segment,
@@ -210,36 +209,6 @@ pub fn furthest_with(
         faults,
         is_noted,
     })
-}
-
-/// `tail`, from before the oldest gap in the sealed ledger that a mirror's log reaches back to.
-///
-/// The archive returns from an outage, is sent the newest segments first, and the replicas are lost. The
-/// mirror's log follows the last of those. Read no further, the backlog that only it holds would be lost.
-fn without_gaps(
-    tail: &Tail,
-    sources: &Sources,
-    trusted: (&Anchor, &Known),
-    search: &Search,
-) -> Option<Tail> {
-    // Nothing is listed unless some mirror has older files.
-    let firsts = LazyCell::new(|| gaps_to_fill(sources, tail.head()));
-    let wanted = |oldest| firsts.iter().copied().find(|first| *first >= oldest);
-    let mirrors = search.mirrors.sources.iter().filter(|_| search.fills_gaps);
-    // It needs an earlier state than `tail` does, and a fault on the way there must not stop the recovery.
-    let restores = |log: &Tail| {
-        let restored = restore(sources, trusted.0, log, &Options::default());
-        restored.is_ok_and(|it| it.check_keepable().is_ok() && it.finish(log).is_ok())
-    };
-    let mut longest: Option<Tail> = None;
-    for mirror in mirrors {
-        let log = longest.as_ref().unwrap_or(tail).clone();
-        let reached = log.head().first();
-        let wanted = |oldest| wanted(oldest).filter(|first| *first < reached);
-        let longer = Mirrored::reach_back(&**mirror, trusted, log, wanted);
-        longest = longer.filter(restores).or(longest);
-    }
-    longest
 }
 
 impl Fork {
@@ -269,7 +238,9 @@ impl Furthest {
         if let Some(place) = self.faults.iter().position(|(_, is_loss)| *is_loss) {
             return Err(self.faults.swap_remove(place).0);
         }
-        if self.lacks_open_segment && data.is_some_and(|data| data.label() == self.place) {
+        if let Some(data) = data.filter(|data| data.label() == self.place)
+            && (self.lacks_open_segment || Backup::lacks_next_segment(data, &self.tail))
+        {
             return Err(Error::NoLog {
                 identity: self.tail.head().key.fingerprint(),
                 place: self.place,

@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use kedge_books::Block;
-use kedge_ledger::{Reader, Tree};
+use kedge_reader::{Reader, Tree};
 use kedge_store::{Entry, Tail};
 use kedge_trust::{BlockHeader, Checkpoint, Hash, Seqno, Time};
 

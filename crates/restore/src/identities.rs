@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{place, read_all};
+use kedge_reader::{place, read_all};
 use kedge_store::{
-    FileSource, Head, Sealed, SegmentFile, SegmentName, Tail, Unsealed, UnsealedName,
+    Entry, FileSource, Head, Sealed, SegmentFile, SegmentName, Tail, UNSEALED, Unsealed,
+    UnsealedName,
 };
+use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Epoch, Fingerprint, LedgerId, Link, PublicKey, Seqno};
 
 use crate::Error;
 use crate::signed::holds_own_link;
+
+/// An identity with more files than this is taken to have been used.
+const MOST_IDLE_FILES: usize = 256;
 
 /// What a segment's head claims about the identity that wrote it.
 #[derive(Clone, Debug)]
@@ -84,6 +89,35 @@ impl Identity {
         }
     }
 
+    /// Whether `source` has its history from seqno `after` on, and no payment is in that.
+    pub(crate) fn is_idle_after(&self, source: &dyn FileSource, after: Seqno) -> bool {
+        let check = || {
+            let log = self.log(source)?;
+            has_no_payment(log.entries())?;
+            if let Some(newest) = &self.run {
+                let start = UnsealedName::before(newest.epoch, newest.identity);
+                let names = source.list_after(UNSEALED, &start, MOST_IDLE_FILES).ok()?;
+                let runs = names.iter().filter_map(|name| UnsealedName::parse(name));
+                let runs = Vec::from_iter(runs.filter(|run| run.identity == newest.identity));
+                (runs.len() < MOST_IDLE_FILES).then_some(())?;
+                for run in &runs {
+                    has_no_payment(&Unsealed::read(source, run).ok()?.entries)?;
+                }
+            }
+            let mut head = log.head().clone();
+            for _ in 0..MOST_IDLE_FILES {
+                if head.start.seqno() <= after {
+                    return Some(());
+                }
+                let sealed = Sealed::open_end(source, &head.earlier.last()?.to_string()).ok()?;
+                has_no_payment(&sealed.entries(source).ok()?)?;
+                head = sealed.head().clone();
+            }
+            None
+        };
+        check().is_some()
+    }
+
     /// A service uploads none, so one in an archive was copied there.
     pub(crate) fn is_in_open_segment(&self) -> bool {
         self.run.is_none() && matches!(self.witness, SegmentName::Open { .. })
@@ -123,6 +157,15 @@ impl Identity {
     }
 }
 
+fn has_no_payment<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<()> {
+    use Kind::{Change, Endorsement, Evidence};
+    let is_upkeep = |leaf: &[u8]| matches!(leaf::kind(leaf), Some(Endorsement | Change | Evidence));
+    let mut blocks = entries.into_iter().filter_map(Entry::block);
+    blocks
+        .all(|block| block.records().all(is_upkeep))
+        .then_some(())
+}
+
 /// The tree of identities on a source, dangling branches included, in the order of their epochs.
 /// It costs one small read an identity.
 pub fn identities(source: &dyn FileSource) -> Result<Vec<Identity>, Error> {
@@ -153,7 +196,18 @@ pub(crate) fn identities_with(
             .map(Link::claims)
             .filter(|claims| !found.contains_key(&claims.previous.fingerprint()));
         let file = unseen.and_then(|claims| by_end.get(&(claims.last, (&claims.root).into())));
-        if let Some(parent) = file.and_then(|file| Identity::read(source, *file))
+        // Its last segment may have been lost before it was uploaded. Its runs have its link too.
+        let by_run = || {
+            let claims = unseen.filter(|_| other.is_some())?;
+            let epoch = Epoch(claims.epoch.0.checked_sub(1)?);
+            let start = UnsealedName::before(epoch, (&claims.previous.fingerprint()).into());
+            let newest = source.list_after(UNSEALED, &start, 1).ok()?.pop()?;
+            Identity::of_run(source, &UnsealedName::parse(&newest)?)
+                .filter(|it| it.key == claims.previous)
+        };
+        if let Some(parent) = file
+            .and_then(|file| Identity::read(source, *file))
+            .or_else(by_run)
             && found.insert(parent.fingerprint(), parent.clone()).is_none()
         {
             pending.push(parent);

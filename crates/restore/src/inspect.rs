@@ -54,12 +54,12 @@ pub struct SnapshotVerdict {
     /// What its receipt claims, if that can be read.
     pub epoch: Option<Epoch>,
     #[serde(flatten)]
-    pub verdict: Verdict,
+    pub verdict: Usability,
 }
 
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "verdict", rename_all = "snake_case")]
-pub enum Verdict {
+pub enum Usability {
     /// Its receipt, chain and every byte of its state verify.
     Verified {
         chain_links: u64,
@@ -137,7 +137,7 @@ fn judge_all(
     let mut verdicts = Vec::new();
     for candidate in candidates {
         let verdict = match ledger {
-            _ if verdicts.len() >= newest => Verdict::NotChecked,
+            _ if verdicts.len() >= newest => Usability::NotChecked,
             Some(ledger) => judge(&candidate, ledger, &mut pieces),
             None => judge_alone(&candidate, anchor),
         };
@@ -155,15 +155,15 @@ fn judge_all(
     Ok(verdicts)
 }
 
-fn judge(candidate: &Candidate, ledger: &AnchoredLedger, pieces: &mut Pieces) -> Verdict {
+fn judge(candidate: &Candidate, ledger: &AnchoredLedger, pieces: &mut Pieces) -> Usability {
     match candidate.load(ledger, pieces, Sidecars::Use, &Progress::default()) {
-        Ok(loaded) => Verdict::Verified {
+        Ok(loaded) => Usability::Verified {
             chain_links: loaded.used.chain_links,
             chain_from: loaded.used.chain_from,
         },
         Err(Unused::Rejected(rejected) | Unused::BadSidecar(rejected)) => rejected.into(),
-        Err(Unused::Ahead) => Verdict::Ahead,
-        Err(Unused::Ledger(error)) => Verdict::Rejected(Reason {
+        Err(Unused::Ahead) => Usability::Ahead,
+        Err(Unused::Ledger(error)) => Usability::Rejected(Reason {
             message: format!("the ledger after it cannot be proved: {error}"),
             ..Reason::from(&error)
         }),
@@ -171,7 +171,7 @@ fn judge(candidate: &Candidate, ledger: &AnchoredLedger, pieces: &mut Pieces) ->
 }
 
 /// With no log of the anchor's to go by, only a snapshot's own sidecar can speak for it.
-fn judge_alone(candidate: &Candidate, anchor: &Anchor) -> Verdict {
+fn judge_alone(candidate: &Candidate, anchor: &Anchor) -> Usability {
     match candidate.verify(anchor, None) {
         Ok((receipt, ..)) => {
             let sidecar = candidate
@@ -185,7 +185,7 @@ fn judge_alone(candidate: &Candidate, anchor: &Anchor) -> Verdict {
             let chain_links = own.map_or(0, |link| {
                 link.claims().epoch.0.saturating_sub(receipt.epoch().0)
             });
-            Verdict::Verified {
+            Usability::Verified {
                 chain_links,
                 chain_from: ChainFrom::Sidecar,
             }
@@ -202,8 +202,8 @@ impl SnapshotVerdict {
             let is_crossed = used.is_some_and(|used| used < gap.first);
             gap.is_sealed && gap.first > self.seqno && !is_crossed
         };
-        if let (Verdict::Verified { .. }, Some(gap)) = (&self.verdict, gaps.iter().find(blocks)) {
-            self.verdict = Verdict::Rejected(Reason {
+        if let (Usability::Verified { .. }, Some(gap)) = (&self.verdict, gaps.iter().find(blocks)) {
+            self.verdict = Usability::Rejected(Reason {
                 code: Code::LedgerDamaged,
                 message: format!("the ledger after it has a gap: {}", gap.message),
             });
@@ -211,9 +211,9 @@ impl SnapshotVerdict {
     }
 }
 
-impl From<Rejected> for Verdict {
+impl From<Rejected> for Usability {
     fn from(Rejected { code, message, .. }: Rejected) -> Self {
-        Verdict::Rejected(Reason { code, message })
+        Usability::Rejected(Reason { code, message })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_ledger::{ProvenSegment, Reader, read_all};
+use kedge_reader::{ProvenSegment, Reader, read_all};
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Disk, FileSource, SegmentName, write_atomic};
 
@@ -21,12 +21,6 @@ impl Restored {
     pub fn keep(&self, disk: &dyn Disk, durable: &[Arc<dyn FileSource>]) -> Result<(), Error> {
         self.keep_segments(disk, durable)?;
         self.keep_snapshot(disk, durable)
-    }
-
-    /// Whether the evidence of the snapshot that was used, if any, is in the sealed ledger.
-    pub fn has_sealed_evidence(&self) -> bool {
-        let top = self.origin.ledger.top.seqno();
-        (self.origin.snapshot.iter()).all(|it| it.file.receipt.seqno() <= top)
     }
 
     /// [`Self::keep`] for the segments alone.
@@ -90,25 +84,6 @@ impl Restored {
             copy(&segments)
         })?;
         progress.begin(Phase::Done, 0);
-        Ok(())
-    }
-
-    /// Reads whole each segment that [`Self::keep`] would copy to an empty disk. The restore itself may
-    /// have read only a part.
-    pub(crate) fn check_keepable(&self) -> Result<(), Error> {
-        let StateOrigin {
-            ledger,
-            jump,
-            crossed_from,
-            ..
-        } = &self.origin;
-        let reader = &ledger.reader;
-        let locate = |name: &SegmentName| reader.segment(&ledger.top, name.first()).ok();
-        let mut jumped = jump.segments.values().filter_map(locate);
-        jumped.try_for_each(|segment| best_file(reader, &segment).map(drop))?;
-        for next in ledger.segments_after(*crossed_from) {
-            best_file(reader, &next?.segment)?;
-        }
         Ok(())
     }
 

@@ -21,7 +21,9 @@ mod divided;
 mod error;
 mod finished;
 mod furthest;
+mod hidden;
 mod history;
+mod huge_pages;
 mod identities;
 mod inspect;
 mod keep;
@@ -51,15 +53,16 @@ pub use audit::{Audit, audit};
 pub use backup::{Backup, back_up, keep_opening};
 pub use candidate::{Candidate, verify_receipt};
 pub use divided::{ReplayStatus, Threads, Workers};
-pub use error::Error;
+pub use error::{Error, lacks_files};
 pub use finished::{Finished, Installed};
 pub use furthest::{
-    Disputed, Expected, Fork, Furthest, MirrorSnapshot, ReadAhead, Search, Unread, drill, furthest,
-    furthest_with, rotted_segments, seal_logged, signed_end,
+    Disputed, Expected, Fork, Furthest, Lacking, MirrorSnapshot, ReadAhead, Search, Unread, drill,
+    furthest, furthest_with, signed_end,
 };
+pub use hidden::{PutBack, put_back};
 pub use history::holds;
 pub use identities::{Identity, identities};
-pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Verdict, inspect};
+pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Usability, inspect};
 pub use loss::Loss;
 pub use missing::{last_gap, last_gap_after, missing_history};
 #[cfg(feature = "faults")]

@@ -1,39 +1,66 @@
 //! Which sealed segments no source has.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
-use kedge_ledger::{Reader, Tree, read_all, segment_names};
-use kedge_store::{FileSource, Head, SegmentName, Tail};
+use kedge_reader::{Meter, Reader, Tree, read_all, segment_names};
+use kedge_store::{FileSource, Head, SegmentName, Tail, if_sound};
 use kedge_trust::{Code, Seqno};
 
-use crate::candidate::Candidate;
+use crate::furthest::is_overwritten;
 use crate::{Error, Sources, Warning, inspect};
 
 /// A warning names this many gaps.
 const GAPS_NAMED: usize = 8;
 
 /// Warns of the transactions before `head` that are in no segment on any source, by their names
-/// alone, which is all that a recovery has time for. It also names what a gap hides.
+/// alone, which is all that a recovery has time for, unless the archive was overwritten. It also
+/// names what a gap hides.
 pub fn missing_history(sources: &Sources, head: &Head) -> Option<Warning> {
+    let (names, unlisted) = names_on(sources);
+    warning(sources, head, &gaps(names, head), unlisted)
+}
+
+/// The segments of all sources, and why one of those could not be listed.
+fn names_on(sources: &Sources) -> (Vec<SegmentName>, Option<String>) {
     let list = |source: &Arc<dyn FileSource>| {
-        Vec::from_iter(segment_names(&**source, Seqno(0)).map_while(Result::ok))
+        let names: io::Result<Vec<_>> = segment_names(&**source, Seqno(0)).collect();
+        let names =
+            names.map_err(|error| format!("{} could not be listed ({error})", source.label()))?;
+        if !is_overwritten(&**source) {
+            return Ok::<_, String>(names);
+        }
+        let keep = |name: &SegmentName| {
+            let head = if_sound(Head::read(&**source, &name.to_string()));
+            (!matches!(head, Ok(None))).then_some(*name)
+        };
+        Ok(read_all(&names, keep).into_iter().flatten().collect())
     };
-    let gaps = gaps(read_all(&sources.sources, list).concat(), head);
-    warning(sources, head, &gaps)
+    let listed = read_all(&sources.sources, list);
+    let unlisted = listed
+        .iter()
+        .find_map(|names| names.as_ref().err().cloned());
+    (listed.into_iter().flatten().flatten().collect(), unlisted)
 }
 
 /// The same for a drill, whose restore skips most segments. It reads each one's head, since a lost
 /// branch's file can have the very seqnos of one that is missing.
 pub(crate) fn unlinked_history(sources: &Sources, tail: &Tail) -> Option<Warning> {
-    let (_, gaps) = inspect::gaps::find(None, sources, Some(tail));
+    let meter = Meter::default();
+    let (_, gaps) = inspect::gaps::find(None, &sources.metered(&meter), Some(tail));
     let sealed = gaps.iter().filter(|gap| gap.is_sealed);
     let gaps = Vec::from_iter(sealed.filter_map(|gap| Some((gap.first, gap.last?))));
-    warning(sources, tail.head(), &gaps)
+    let unread = (meter.failure()).map(|why| format!("a source could not be read ({why})"));
+    warning(sources, tail.head(), &gaps, unread)
 }
 
-fn warning(sources: &Sources, head: &Head, gaps: &[(Seqno, Seqno)]) -> Option<Warning> {
+fn warning(
+    sources: &Sources,
+    head: &Head,
+    gaps: &[(Seqno, Seqno)],
+    unread: Option<String>,
+) -> Option<Warning> {
     if gaps.is_empty() {
         return None;
     }
@@ -42,6 +69,13 @@ fn warning(sources: &Sources, head: &Head, gaps: &[(Seqno, Seqno)]) -> Option<Wa
         let each = (stretches.iter()).map(|(first, last)| format!("{first} to {last}"));
         Vec::from_iter(each).join(", ") + if others.is_empty() { "" } else { ", …" }
     };
+    if let Some(unread) = unread {
+        let message = format!(
+            "{unread}, so it is not known whether seqnos {} are in any segment",
+            listed(named)
+        );
+        return Some(Warning::new(Code::SourceUnread, message));
+    }
     let places = Vec::from_iter(sources.sources.iter().map(|source| source.label()));
     let mut message = format!(
         "seqnos {} are in no segment in {}, so they could not be read after a recovery; put \
@@ -81,26 +115,9 @@ pub fn last_gap_after(failure: &Error, sources: &Sources, head: &Head) -> Option
     known_gaps(sources, head, failure.damaged_at().as_slice()).pop()
 }
 
-/// The first seqno of each such gap before which a state can be restored: from genesis, or from a
-/// snapshot that follows the gap before it.
-pub(crate) fn gaps_to_fill(sources: &Sources, head: &Head) -> Vec<Seqno> {
-    let gaps = known_gaps(sources, head, &[]);
-    let cuts = LazyCell::new(|| Candidate::list(sources));
-    let has_state = |pair: &&[(Seqno, Seqno)]| {
-        let mut cuts = cuts.iter().filter_map(Candidate::named_for);
-        cuts.any(|cut| (pair[0].1..pair[1].0).contains(&cut))
-    };
-    let later = gaps.windows(2).filter(has_state).map(|pair| pair[1].0);
-    (gaps.first().map(|gap| gap.0).into_iter())
-        .chain(later)
-        .collect()
-}
-
 /// Oldest first. No segment counts that holds one of the seqnos `damaged`.
 pub(crate) fn known_gaps(sources: &Sources, head: &Head, damaged: &[Seqno]) -> Vec<(Seqno, Seqno)> {
-    let list = |source: &Arc<dyn FileSource>| segment_names(&**source, Seqno(0)).collect();
-    let names: Result<Vec<Vec<_>>, _> = read_all(&sources.sources, list).into_iter().collect();
-    let Ok(mut names) = names.map(|names| names.concat()) else {
+    let (mut names, None) = names_on(sources) else {
         return Vec::new();
     };
     names.retain(|name| match name {

@@ -9,19 +9,21 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kedge_store::FileSource;
-use kedge_trust::{Format, Seqno};
+use kedge_reader::place;
+use kedge_store::{FileSource, SNAPSHOTS};
+use kedge_trust::{Code, Format, Seqno};
 
-use crate::Sources;
 use crate::anchored::AnchoredLedger;
 use crate::candidate::Candidate;
+use crate::{Rejected, Sources};
 
 /// How long a silent source is waited for, if there is another way to the state.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A ledger this short is replayed in about that time.
-const SHORT_LEDGER: Seqno = Seqno(1_000_000);
+pub(crate) const SHORT_LEDGER: Seqno = Seqno(1_000_000);
 
-type Answer = mpsc::Receiver<Vec<Candidate>>;
+type Listing = Result<Vec<Candidate>, Rejected>;
+type Answer = mpsc::Receiver<Listing>;
 
 /// The snapshots of the sources that have answered, newest first; then those of the others.
 pub(crate) struct Offered<'a> {
@@ -32,6 +34,8 @@ pub(crate) struct Offered<'a> {
     unheard: Vec<(Arc<dyn FileSource>, Option<Answer>)>,
     /// Oldest first.
     ready: Vec<Candidate>,
+    /// An archive whose snapshots could not be listed.
+    unlisted: Option<Rejected>,
     /// Set when the others are first asked.
     deadline: Option<Instant>,
 }
@@ -44,6 +48,7 @@ impl<'a> Offered<'a> {
             heard: own.to_vec(),
             unheard: others.iter().map(|other| (other.clone(), None)).collect(),
             ready: Vec::new(),
+            unlisted: None,
             deadline: None,
         };
         own.iter().for_each(|own| offered.add(list(own)));
@@ -52,7 +57,10 @@ impl<'a> Offered<'a> {
     }
 
     /// Among snapshots of one cut, those of the earlier source stay first in line.
-    fn add(&mut self, more: Vec<Candidate>) {
+    fn add(&mut self, more: Listing) {
+        let more = more
+            .map_err(|why| self.unlisted = Some(why))
+            .unwrap_or_default();
         self.ready.reverse();
         self.ready.extend(more);
         self.ready
@@ -101,7 +109,8 @@ impl<'a> Offered<'a> {
     pub fn insist(&mut self) -> bool {
         let before = self.ready.len();
         for (source, answer) in std::mem::take(&mut self.unheard) {
-            let found = answer.map_or_else(|| list(&source), |it| it.recv().unwrap_or_default());
+            let found =
+                answer.map_or_else(|| list(&source), |it| it.recv().expect("a listing returns"));
             self.add(found);
         }
         self.ready.len() > before
@@ -109,21 +118,29 @@ impl<'a> Offered<'a> {
 }
 
 impl Iterator for Offered<'_> {
-    type Item = Candidate;
+    type Item = Result<Candidate, Rejected>;
 
-    fn next(&mut self) -> Option<Candidate> {
+    fn next(&mut self) -> Option<Self::Item> {
         if self.ready.is_empty() {
             self.hear_more();
         }
         if self.ready.is_empty() && self.ledger.top.seqno() > SHORT_LEDGER {
             self.insist();
         }
-        self.ready.pop()
+        (self.ready.pop().map(Ok)).or_else(|| self.unlisted.take().map(Err))
     }
 }
 
-fn list(source: &Arc<dyn FileSource>) -> Vec<Candidate> {
-    Candidate::list(&Sources::one(source.clone()))
+/// A node that is down offers nothing, and may never return. The archive is meant to.
+fn list(source: &Arc<dyn FileSource>) -> Listing {
+    match Candidate::on(source) {
+        Err(error) if source.is_archive() => Err(Rejected {
+            file: place(&**source, SNAPSHOTS),
+            code: Code::CopyUnreadable,
+            message: error.to_string(),
+        }),
+        listed => Ok(listed.unwrap_or_default()),
+    }
 }
 
 /// On a thread that is left behind if the source hangs.

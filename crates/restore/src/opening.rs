@@ -122,7 +122,7 @@ impl FirstSegment {
         };
         second
             .block()
-            .filter(|block| self.entries == entries(membership.clone(), (*block).clone()))
+            .filter(|block| self.entries == entries(membership.decode(), (*block).clone()))
     }
 
     /// Durably writes the epoch's first open file, whole or not at all. It replaces any file of
@@ -164,7 +164,10 @@ fn entries(membership: Membership, block: Block) -> Vec<Entry> {
         payload,
     };
     (0..)
-        .zip([Payload::Members(membership), Payload::Block(block)])
+        .zip([
+            Payload::Members(membership.into()),
+            Payload::Block(block.into()),
+        ])
         .map(entry)
         .collect()
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::iter::successors;
 
-use kedge_ledger::{Reader, place};
+use kedge_reader::{Reader, place};
 use kedge_store::{FileSource, Head, HighWaterMark, SegmentName, Tail};
 use kedge_trust::{Anchor, Code, Epoch, Fingerprint, Seqno};
 

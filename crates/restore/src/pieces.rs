@@ -6,13 +6,14 @@ use std::thread;
 
 use bytes::Bytes;
 use kedge_books::{Delta, FullTerms, Outline, Piece, PieceEntry, PieceId, State, Unverified};
-use kedge_ledger::{Spread, place, prefetch};
+use kedge_reader::{Spread, place, prefetch};
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
-use kedge_store::{Error, FileSource};
+use kedge_store::{Error, FileSource, Miss};
 use kedge_trust::{Code, ProvenEvidence};
 use parking_lot::Mutex;
 
 use crate::candidate::Candidate;
+use crate::huge_pages::HugePages;
 use crate::{Rejected, Sources, Warning};
 
 /// A report names this many bad copies of pieces.
@@ -30,6 +31,7 @@ pub(crate) struct Pieces<'a> {
     warnings: Mutex<Vec<Warning>>,
     /// Of the last snapshot that was read, if it may have to be copied to the first source.
     fetched: Mutex<FetchedFiles>,
+    huge_pages: HugePages,
 }
 
 /// A snapshot's verified files, so that keeping it need not fetch them again.
@@ -60,6 +62,7 @@ impl<'a> Pieces<'a> {
             read_early: None,
             warnings: Mutex::default(),
             fetched: Mutex::default(),
+            huge_pages: HugePages::default(),
         }
     }
 
@@ -67,8 +70,8 @@ impl<'a> Pieces<'a> {
         std::mem::take(&mut self.fetched.lock())
     }
 
-    pub fn into_warnings(self) -> Vec<Warning> {
-        self.warnings.into_inner()
+    pub fn take_warnings(&self) -> Vec<Warning> {
+        std::mem::take(&mut self.warnings.lock())
     }
 
     /// Runs `prove`, which makes many small reads one after another. The first snapshot nearly
@@ -108,7 +111,7 @@ impl<'a> Pieces<'a> {
         if let Err(Error::Damaged { file, .. }) = &loaded {
             self.bad.insert(file.clone());
         }
-        loaded.map_err(|error| candidate.reject(Code::SnapshotDamaged, error))
+        loaded.map_err(|error| candidate.failed(error))
     }
 
     /// The terms of the snapshot's full chunks. Nothing vouches for them.
@@ -119,9 +122,7 @@ impl<'a> Pieces<'a> {
 
     /// How many full chunks of accounts the snapshot has at least.
     pub fn full_chunks(&self, candidate: &Candidate, file: &SnapshotFile) -> Option<u32> {
-        let outline = self
-            .outline(&candidate.file_sources(self.sources), file)
-            .ok()?;
+        let outline = self.outline(candidate, file).ok()?;
         let chunks = outline.pieces.iter().filter_map(|piece| match piece.id {
             PieceId::Accounts(index) => Some(index),
             _ => None,
@@ -129,13 +130,12 @@ impl<'a> Pieces<'a> {
         Some(chunks.max().unwrap_or(0))
     }
 
-    fn outline(
-        &self,
-        sources: &[Arc<dyn FileSource>],
-        file: &SnapshotFile,
-    ) -> kedge_store::Result<Outline> {
-        let (spread, packing) = (Spread::new(sources.to_vec(), []), &file.packing);
-        self.first_good(&spread, packing.outline, |source| {
+    fn outline(&self, candidate: &Candidate, file: &SnapshotFile) -> kedge_store::Result<Outline> {
+        let (spread, packing) = (
+            Spread::new(candidate.file_sources(self.sources), []),
+            &file.packing,
+        );
+        self.first_good((candidate, &spread), packing.outline, |source| {
             packing.read_outline(&[source])
         })
     }
@@ -146,25 +146,28 @@ impl<'a> Pieces<'a> {
         file: &SnapshotFile,
     ) -> kedge_store::Result<Unverified> {
         let sources = candidate.file_sources(self.sources);
-        let outline = self.outline(&sources, file)?;
+        let outline = self.outline(candidate, file)?;
         let pieces = outline
             .pieces
             .iter()
             .map(|entry| (entry.into(), Some(entry)));
         let deltas = file.packing.deltas.iter().map(|delta| (*delta, None));
         let files: Vec<(PieceFile, _)> = pieces.chain(deltas).collect();
-        let spread = Spread::new(sources, files.iter().map(|(file, _)| file.size()));
+        let sizes = || files.iter().map(|(file, _)| file.size());
+        self.huge_pages.expect(sizes());
+        let spread = Spread::new(sources, sizes());
         let home = candidate.source();
         let is_own = (self.sources.sources.first()).is_some_and(|own| own.label() == home.label());
         let may_be_kept = !is_own && !home.is_archive();
         self.take_fetched();
         let read = |(file, entry): &(PieceFile, Option<&PieceEntry>)| {
-            let (part, bytes) = self.first_good(&spread, *file, |source| match entry {
-                Some(entry) => snapshot::read_piece(&[source], entry)
-                    .map(|(piece, bytes)| (Part::Piece(piece), bytes)),
-                None => snapshot::read_delta(&[source], file)
-                    .map(|delta| (Part::Delta(delta.clone()), delta.bytes().clone())),
-            })?;
+            let (part, bytes) =
+                self.first_good((candidate, &spread), *file, |source| match entry {
+                    Some(entry) => snapshot::read_piece(&[source], entry)
+                        .map(|(piece, bytes)| (Part::Piece(piece), bytes)),
+                    None => snapshot::read_delta(&[source], file)
+                        .map(|delta| (Part::Delta(delta.clone()), delta.bytes().clone())),
+                })?;
             match &part {
                 _ if !may_be_kept => {}
                 Part::Piece(piece) if matches!(piece.entry().id, PieceId::Accounts(_)) => {
@@ -199,10 +202,11 @@ impl<'a> Pieces<'a> {
         snapshot::assemble(outline.frontier.clone(), pieces, &deltas, &file.packing)
     }
 
-    /// If no copy is good, the error is about the first one that exists.
+    /// If no copy is good, the error is about the one where the snapshot lies: it is damaged there
+    /// only if that source answered.
     fn first_good<T>(
         &self,
-        spread: &Spread,
+        (candidate, spread): (&Candidate, &Spread),
         file: PieceFile,
         read: impl Fn(&dyn FileSource) -> kedge_store::Result<T>,
     ) -> kedge_store::Result<T> {
@@ -217,10 +221,9 @@ impl<'a> Pieces<'a> {
                 Err(error) => failures.push((source, error)),
             }
         }
-        let damage = failures
-            .iter()
-            .position(|(_, error)| matches!(error, Error::Damaged { .. }));
-        let first = failures.into_iter().nth(damage.unwrap_or(0));
+        let home = candidate.source().label();
+        failures.retain(|(source, error)| error.miss() != Miss::Unread || source.label() == home);
+        let first = (failures.into_iter().rev()).max_by_key(|(_, error)| error.miss());
         Err(first.map_or_else(|| file.missing(), |(_, error)| error))
     }
 

@@ -1,6 +1,6 @@
 //! The cuts at which a restore can check its state, and from which a sealer can go on.
 
-use kedge_ledger::Tree;
+use kedge_reader::Tree;
 use kedge_trust::Seqno;
 
 use crate::Error;

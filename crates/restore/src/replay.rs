@@ -4,7 +4,7 @@
 //! bounded, so memory does not depend on the ledger's length.
 
 use kedge_books::{Block, Delta, Executor, State, StateError};
-use kedge_ledger::{ProvenSegment, Reader, prefetch};
+use kedge_reader::{ProvenSegment, Reader, prefetch};
 use kedge_store::{Entry, Manifest};
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Format, Hash, ProvenEvidence, Seqno};
@@ -54,7 +54,7 @@ pub(crate) fn replay(
         Mode::Deltas => Phase::CatchingUp,
     };
     progress.begin(phase, ledger.top.seqno().0 - from.0);
-    let mut run = Run::new(&ledger.reader, state, mode, progress);
+    let mut run = Replayer::new(&ledger.reader, state, mode, progress);
     let mut cross = |after: Seqno, until: Seqno, evidence: Option<&ProvenEvidence>| {
         let segments = (after < until).then(|| ledger.segments_after(after));
         let is_due =
@@ -79,13 +79,14 @@ pub(crate) fn replay(
     let replayed = Replayed {
         executor: run.state.into_executor(),
         manifest: newest.map_or(manifest, |newest| newest.manifest),
+        evidence: None,
         crossed: run.crossed,
     };
     reseal(ledger, replayed, progress)
 }
 
 /// A state that is crossing segments.
-pub(crate) struct Run<'a> {
+pub(crate) struct Replayer<'a> {
     reader: &'a Reader,
     mode: Mode,
     pub progress: &'a Progress,
@@ -97,9 +98,9 @@ pub(crate) struct Run<'a> {
 /// A segment, with its delta if that can be used.
 type SegmentWithDelta<'a> = (&'a ProvenSegment, Option<Delta>);
 
-impl<'a> Run<'a> {
+impl<'a> Replayer<'a> {
     pub fn new(reader: &'a Reader, state: State, mode: Mode, progress: &'a Progress) -> Self {
-        Run {
+        Replayer {
             reader,
             mode,
             progress,

@@ -1,8 +1,9 @@
 //! How a replay ends: at the tail's start, in a failure, or at a copy that is to be passed over.
 
 use kedge_books::Executor;
-use kedge_ledger::{ProvenSegment, Reader, SegmentCopy};
+use kedge_reader::{ProvenSegment, Reader, SegmentCopy};
 use kedge_store::{Entry, Manifest};
+use kedge_trust::Evidence;
 use parking_lot::Mutex;
 
 use crate::Error;
@@ -12,6 +13,8 @@ pub(crate) struct Replayed {
     pub executor: Executor,
     /// That of the cut at which the executor stands, if the segment before is in format 2.
     pub manifest: Option<Manifest>,
+    /// Of that cut too, if its segment was sealed again.
+    pub evidence: Option<Evidence>,
     pub crossed: Crossed,
 }
 

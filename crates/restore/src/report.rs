@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use kedge_ledger::Fault;
+use kedge_reader::Fault;
 use kedge_store::Sealer;
 use kedge_trust::{Chain, Code, Epoch, Hash, Seqno};
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 //! or of which no good copy is left.
 
 use kedge_books::{Block, Executor};
-use kedge_ledger::{ProvenSegment, SegmentCopy};
+use kedge_reader::{ProvenSegment, SegmentCopy};
 use kedge_store::{Cut, Entry, Head, Index, Manifest, Sealer};
 use kedge_trust::{Evidence, Seqno};
 use rayon::prelude::*;
@@ -38,6 +38,7 @@ pub(crate) fn reseal(
         let (copy, entries) = ledger.reader.all_entries(&segment, follows)?;
         let head = head_for(ledger, sealer.as_ref(), &segment, &copy)?;
         let sealed = seal(executor, &mut sealer, (head, manifest), &entries)
+            .inspect(|computed| replayed.evidence = Some(*computed))
             .and_then(|computed| confirms(evidence.as_ref(), &computed));
         if let Err(error) = sealed {
             let has_another = prefer_another_copy(&ledger.reader, &segment, &entries);
@@ -61,7 +62,7 @@ fn head_for(
     sealer: Option<&Sealer>,
     segment: &ProvenSegment,
     copy: &SegmentCopy,
-) -> Result<Head, kedge_ledger::Error> {
+) -> Result<Head, kedge_reader::Error> {
     let start = segment.start().frontier();
     let link = ledger.chain.links_since(start.seqno()).first();
     let link = link.filter(|link| link.claims().last == start.seqno());

@@ -2,7 +2,7 @@
 //!
 //! 1. The newest snapshot that verifies, by its sidecar or else by the ledger's own chain.
 //!    From there, slices lead past the middle of the ledger, or else deltas through it.
-//! 2. With none left, a full replay.
+//! 2. With none left, a full replay, unless that is long and a snapshot only could not be read.
 //! 3. If that is impossible too, the snapshots that fell to their sidecars, once more without
 //!    them.
 //! 4. If a gap hides a snapshot's chain, the slices alone.
@@ -16,14 +16,14 @@ use std::thread;
 
 use bytes::Bytes;
 use kedge_books::State;
-use kedge_ledger::ProvenSegment;
-use kedge_store::{Manifest, Tail};
+use kedge_reader::ProvenSegment;
+use kedge_store::{FileSource, Manifest, Tail};
 use kedge_trust::{Anchor, Code, Format, Seqno};
 
 use crate::anchored::{AnchoredLedger, in_batches};
 use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
 use crate::divided::{Workers, divided_replay};
-use crate::offered::Offered;
+use crate::offered::{Offered, SHORT_LEDGER};
 use crate::progress::{Phase, Progress};
 use crate::replay::{Mode, read_ahead, replay};
 use crate::replayed::{Replayed, Stopped, transactions};
@@ -40,8 +40,6 @@ pub struct Options {
     pub snapshot: Option<PathBuf>,
     /// Trust nothing derived: hash and execute every transaction from genesis.
     pub full_replay: bool,
-    /// Pass over a snapshot whose evidence lies beyond the sealed ledger.
-    pub needs_sealed_evidence: bool,
     /// Receipts, by file name, whose transactions [`Restored::finish`] must find in the ledger.
     pub receipts: Vec<(String, Bytes)>,
     pub progress: Arc<Progress>,
@@ -60,31 +58,29 @@ pub fn restore(
     let (ledger, sources) = (&origin.ledger, &origin.sources);
     let mut search = Search {
         ledger,
+        own: sources.sources.first().filter(|own| !own.is_archive()),
         pieces: Pieces::new(sources),
         slices: Slices::new(ledger, &options.progress),
         progress: &options.progress,
         workers: options.workers.as_deref(),
         timeline: &origin.timeline,
-        needs_sealed_evidence: options.needs_sealed_evidence,
         rejected: Vec::new(),
         second_chances: Vec::new(),
         behind_gap: None,
     };
     let found = match &options.snapshot {
         _ if options.full_replay => search.run([].into_iter()),
-        Some(path) => search.run([Candidate::at(path).metered(&origin.meter)].into_iter()),
+        Some(path) => search.run([Ok(Candidate::at(path).metered(&origin.meter))].into_iter()),
         None => {
             let mut offered = Offered::new(ledger, sources);
             origin.timeline.mark("snapshots listed");
             match search.run(&mut offered) {
-                Err(error) if error.code() == Code::LedgerDamaged && offered.insist() => {
-                    search.run(offered)
-                }
+                Err(error) if error.lacks_files() && offered.insist() => search.run(offered),
                 found => found,
             }
         }
     }?;
-    let (rejected, warnings) = (search.rejected, search.pieces.into_warnings());
+    let (rejected, warnings) = (search.rejected, search.pieces.take_warnings());
     (origin.jump, origin.crossed_from) = (found.jump, found.crossed_from);
     let mut restored = origin.restored(found.replayed, found.snapshot, rejected, tail);
     restored.report.warnings.extend(warnings);
@@ -108,12 +104,13 @@ pub fn check_unbroken(sources: &Sources, anchor: &Anchor, tail: &Tail) -> Result
 
 struct Search<'a> {
     ledger: &'a AnchoredLedger,
+    /// The first source, if it is a disk.
+    own: Option<&'a Arc<dyn FileSource>>,
     pieces: Pieces<'a>,
     slices: Slices<'a>,
     progress: &'a Progress,
     workers: Option<&'a dyn Workers>,
     timeline: &'a Timeline,
-    needs_sealed_evidence: bool,
     rejected: Vec<Rejected>,
     /// The snapshots that were rejected for their sidecars, newest first.
     second_chances: Vec<Candidate>,
@@ -129,18 +126,23 @@ struct Found {
 }
 
 impl Search<'_> {
-    fn run(&mut self, candidates: impl Iterator<Item = Candidate>) -> Result<Found, Error> {
+    fn run(
+        &mut self,
+        candidates: impl Iterator<Item = Result<Candidate, Rejected>>,
+    ) -> Result<Found, Error> {
         let outcome = match self.first_usable(candidates, Sidecars::Use) {
             Ok(Some(found)) => Ok(found),
             // Only derived data can be at fault if proved deltas lead to another state.
-            Ok(None) | Err(Error::Diverged { .. }) => self.full_replay(),
+            Ok(None) | Err(Error::Diverged { .. }) => self
+                .check_replay_is_needed()
+                .and_then(|()| self.full_replay()),
             // A full replay needs that segment too.
             Err(damage) => Err(damage),
         };
         outcome.or_else(|error| {
             self.progress.advance(0)?;
             let second_chances = std::mem::take(&mut self.second_chances);
-            let found = self.first_usable(second_chances.into_iter(), Sidecars::Ignore);
+            let found = self.first_usable(second_chances.into_iter().map(Ok), Sidecars::Ignore);
             if let Ok(None) | Err(Error::Ledger(_)) = found
                 && let Some(found) = self.slices_alone()?
             {
@@ -152,12 +154,15 @@ impl Search<'_> {
 
     fn first_usable(
         &mut self,
-        candidates: impl Iterator<Item = Candidate>,
+        candidates: impl Iterator<Item = Result<Candidate, Rejected>>,
         sidecars: Sidecars,
     ) -> Result<Option<Found>, Error> {
         // A gap rules out the snapshots before it, but another source may have a later one.
         let mut gap: Option<(Option<Seqno>, Error)> = None;
         for candidate in candidates {
+            let Ok(candidate) = candidate.map_err(|unlisted| self.rejected.push(unlisted)) else {
+                continue;
+            };
             if gap
                 .as_ref()
                 .is_some_and(|(cut, _)| candidate.named_for() <= *cut)
@@ -183,11 +188,6 @@ impl Search<'_> {
     }
 
     fn try_snapshot(&mut self, candidate: &Candidate, sidecars: Sidecars) -> Result<Found, Unused> {
-        if self.needs_sealed_evidence
-            && candidate.read()?.0.receipt.seqno() > self.ledger.top.seqno()
-        {
-            return Err(Unused::Ahead);
-        }
         loop {
             self.progress.advance(0).map_err(Unused::Ledger)?;
             let Loaded {
@@ -271,6 +271,30 @@ impl Search<'_> {
             snapshot: None,
             jump,
         })
+    }
+
+    /// Refuses to fetch and replay a long ledger in place of a snapshot that could not be read.
+    ///
+    /// The bucket throttles the snapshots' prefix for a minute. Every snapshot is passed over, and
+    /// the service stays closed for the hours that a full replay takes.
+    fn check_replay_is_needed(&self) -> Result<(), Error> {
+        let AnchoredLedger { reader, top, .. } = self.ledger;
+        let mut unread = self
+            .rejected
+            .iter()
+            .filter(|it| it.code == Code::CopyUnreadable);
+        let is_at_hand = || {
+            reader
+                .over(Vec::from_iter(self.own.cloned()))
+                .segment(top, Seqno(1))
+                .is_ok()
+        };
+        match unread.next() {
+            Some(unread) if top.seqno() > SHORT_LEDGER && !is_at_hand() => {
+                Err(Error::SnapshotUnread(unread.clone()))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn full_replay(&self) -> Result<Found, Error> {

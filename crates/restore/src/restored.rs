@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kedge_books::Executor;
-use kedge_ledger::Meter;
+use kedge_reader::Meter;
 use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{Entry, FileSource, Sealer, SegmentFile, SegmentName, Tail};
-use kedge_trust::{Anchor, Chain, Seqno};
+use kedge_trust::{Anchor, Chain, Evidence, Seqno, leaf};
 
 use crate::anchored::AnchoredLedger;
 use crate::candidate::Candidate;
@@ -143,12 +143,14 @@ impl StateOrigin {
         let packing = snapshot
             .as_ref()
             .map(|snapshot| snapshot.file.packing.clone());
-        let sealer = Sealer::new(
+        let mut sealer = Sealer::new(
             replayed.executor.state().clone(),
             tail.head().clone(),
             replayed.manifest,
             packing,
         );
+        let proved = |it: &Snapshot| Evidence::decode(leaf::body(it.file.receipt.leaf())).ok();
+        sealer.recall((replayed.evidence).or_else(|| snapshot.as_ref().and_then(proved)));
         self.options.progress.begin(Phase::Done, 0);
         self.timeline.mark("indexed");
         tracing::info!("restored seqno {}: {}", report.seqno, self.timeline);

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use kedge_ledger::{Meter, Window, prefetch};
+use kedge_reader::{Meter, Window, prefetch};
 use kedge_store::{Disk, FileSource, InFile, Tail, snapshot};
 use kedge_trust::Anchor;
 use serde::Serialize;

@@ -8,13 +8,14 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use kedge_books::{FullTerms, State};
-use kedge_ledger::{Spread, prefetch};
+use kedge_reader::{Spread, prefetch};
 use kedge_store::{Extent, Fetched, Image, SegmentName};
 use kedge_trust::Seqno;
 use parking_lot::Mutex;
 
 use crate::Error;
 use crate::anchored::AnchoredLedger;
+use crate::huge_pages::HugePages;
 use crate::progress::{Phase, Progress};
 use crate::proven_cut::ProvenCut;
 
@@ -29,6 +30,7 @@ pub(crate) struct Slices<'a> {
     progress: &'a Progress,
     /// By segment and offset. `None` if no copy is good.
     fetched: Mutex<HashMap<(SegmentName, u64), Option<Fetched>>>,
+    huge_pages: HugePages,
 }
 
 /// A state that has its proven cut's digest.
@@ -84,6 +86,7 @@ impl<'a> Slices<'a> {
             ledger,
             progress,
             fetched: Mutex::default(),
+            huge_pages: HugePages::default(),
         }
     }
 
@@ -180,6 +183,7 @@ impl<'a> Slices<'a> {
         let mut new: Vec<&Extent> = wanted.iter().filter(is_new).collect();
         // The longest first, so that none is left to run alone at the end.
         new.sort_by_key(|extent| std::cmp::Reverse(length(extent)));
+        self.huge_pages.expect(new.iter().copied().map(length));
         let reader = &self.ledger.reader;
         let spread = reader.spread(new.iter().copied().map(length));
         let read = |extent: &&Extent| {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_ledger::Meter;
+use kedge_reader::Meter;
 use kedge_store::{FileSource, SNAPSHOTS};
 
 /// The sources to read, best first: the node's own disk, then backups, the archive and peers.

@@ -1,7 +1,7 @@
 //! Verifies the open tail under the anchor. All trust in the sealed ledger starts here.
 
 use kedge_books::Block;
-use kedge_ledger::{Reader, Tree};
+use kedge_reader::{Reader, Tree};
 use kedge_store::{Entry, Head, Tail};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{CompactRange, Frontier, RangeProof};

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Instant;
 
 use bytesize::ByteSize;
-use kedge_ledger::Meter;
+use kedge_reader::Meter;
 use parking_lot::Mutex;
 
 /// A restore that rejects thousands of snapshots logs only its first steps.

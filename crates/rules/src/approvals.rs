@@ -9,6 +9,8 @@ use kedge_books::{Member, Plan, Proposal, Threshold, outdated};
 use kedge_trust::{Completeness, Fingerprint, RecoveryPlan};
 use serde::{Deserialize, Serialize};
 
+use crate::admission::OperatorsView;
+
 /// How the identity that is being recovered stands to the one that an approval names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Subject {
@@ -77,6 +79,21 @@ pub fn check_version(
     }
 }
 
+/// The view by which a replica with keepers judges a fence: it admits a plan for any point from the
+/// last release that it knows of to its log's end. The keepers and the minter judge by the chosen log.
+///
+/// The replicas commit a change that no keeper gets. Keepers refuse a plan for its version, which has
+/// not come. If the replicas refused one for the version before, no plan could ever run.
+pub fn allowing_for_unreleased(mut view: OperatorsView) -> OperatorsView {
+    let released = &view.committed;
+    view.keys.extend(&released.keys);
+    view.threshold = Threshold {
+        needed: released.threshold.needed.min(view.threshold.needed),
+        ..released.threshold
+    };
+    view
+}
+
 /// The version by which the minter judges a plan for `planned`, if its ledger is at `recovered` and
 /// some listed node or signed policy shows that the directory reached `witnessed`.
 ///
@@ -101,6 +118,24 @@ pub fn subject(
         false if is_fenced && !saw_open => Subject::UnopenedSuccessor,
         false => Subject::Other,
     }
+}
+
+/// Whether `proposal` may go on through an unopened identity, which has that `parent` and `threshold`.
+///
+/// A run is killed after its record, and a site is then lost. The new plan must publish the recorded
+/// identity and recover it in turn. If that used its approvals up, no plan could lead the banks on.
+/// It has not lapsed if it is for the version that the opening moved on from, or names that plan.
+pub fn goes_through(
+    proposal: &Proposal,
+    parent: Option<Fingerprint>,
+    threshold: &Threshold,
+) -> bool {
+    let (Some(last), Plan::Recovery(plan)) = (threshold.last, &proposal.plan) else {
+        return false;
+    };
+    let is_as_new = proposal.version.checked_add(1) == Some(threshold.version)
+        || plan.supersedes.contains(&Fingerprint(last.0));
+    last == proposal.plan.hash() || (parent == Some(proposal.identity) && is_as_new)
 }
 
 /// The identity that a machine has chosen for one approval.

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use kedge_trust::{Checkpoint, Completeness, Term};
+use kedge_trust::{Checkpoint, Completeness, Endorsement, Term};
 use serde::{Deserialize, Serialize};
 
 use super::safeguards::Safeguard::{DeadBranchesArePassedOver, SuccessorsAreHeeded};
@@ -92,13 +92,31 @@ pub fn is_abandoned(
     (is_abandoned && DeadBranchesArePassedOver.is_kept()) || !SuccessorsAreHeeded.is_kept()
 }
 
-/// Whether a link that ends a history of so many `voters` on `grounds` can only be an import's. That
-/// counts one disk of one, needs no key of the service or its operators, and fences nothing.
+/// How a recovery has come upon a successor in the archive.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    /// Those of the history that is being recovered.
+    pub voters: usize,
+    /// Enough of their disks count, and none has recorded it.
+    pub has_disks: bool,
+    /// It lies in an open segment, which no service uploads.
+    pub was_copied_in: bool,
+}
+
+/// Whether a successor that signed `link`, and shows no payment, is taken for that of a mere copy.
 ///
-/// A stranger imports a backup, and puts the result in the archive. Taken for a successor, it blocks
-/// the next recovery, or has every bank undo all since the backup.
-pub fn is_import(grounds: Completeness, voters: usize) -> bool {
-    grounds == Completeness::Quorum { disks: 1, of: 1 } && voters > 1
+/// A stranger takes over a backup and puts the result in the archive, or a recovery is practised on
+/// images. Taken for the real successor, it blocks the next recovery, or has every bank undo all since.
+///
+/// An import counts one disk of one, and root's word replaces the operators: neither needs a key of the
+/// service. And a lossless recovery leaves its record on one of any disks that are enough.
+pub fn may_be_a_copys(link: &Endorsement, seen: Sighting) -> bool {
+    let is_import =
+        link.completeness == Completeness::Quorum { disks: 1, of: 1 } && seen.voters > 1;
+    match is_import || link.operators_replaced {
+        true => seen.was_copied_in,
+        false => seen.has_disks && link.lost_after().is_none(),
+    }
 }
 
 #[cfg(test)]

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::clearance::Candidacy;
 use crate::disks::LogSummary;
-use crate::roll_call::Presence;
 use crate::safeguards::Safeguard;
 
 /// The last term in which a replica voted, and the last entry that it acknowledged. Each is noted
@@ -72,14 +71,4 @@ impl Marks {
             ..candidacy
         }
     }
-}
-
-/// Whether every node has restarted, and every voter of `log` is among `answers` with its disk. No
-/// other can then have what the notes tell of, and whoever puts back every disk means them to reopen.
-pub fn is_total_restart(log: &LogSummary, answers: &BTreeMap<ReplicaId, Presence>) -> bool {
-    let is_here = |id: &ReplicaId| {
-        let own = answers.get(id).and_then(|it| it.log_summary.as_ref());
-        own.is_some_and(|own| own.counts && own.last <= log.last)
-    };
-    log.quorum.voters().iter().all(is_here) && !answers.values().any(Presence::is_cleared)
 }

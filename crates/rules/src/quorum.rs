@@ -72,6 +72,12 @@ impl Quorum {
         Self::new(self.0.last().cloned())
     }
 
+    /// The quorum of the others.
+    #[must_use]
+    pub fn without(&self, id: &ReplicaId) -> Self {
+        Self::new(self.0.iter().map(|set| set - &BTreeSet::from([*id])))
+    }
+
     fn reaches(&self, has: impl Fn(&ReplicaId) -> bool, needed: fn(usize) -> usize) -> bool {
         let enough =
             |set: &BTreeSet<_>| set.iter().filter(|id| has(id)).count() >= needed(set.len());

@@ -1,12 +1,13 @@
 //! When a replica may leave. One that has left erases its keys, and its disk then serves nobody.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kedge_books::{Change, Directory};
 use kedge_history::{Holdings, Seqnos};
 use kedge_store::ReplicaId;
 use kedge_trust::Seqno;
 
+use crate::keepers::unattended::FEWEST_SEATS;
 use crate::quorum::Quorum;
 
 /// Whether a majority of those `staying` have, on their disks or in the archive, all history up to
@@ -27,15 +28,20 @@ pub fn is_handed_over(
 
 /// Whether `changes` would leave the service with no replica, and so with nobody to undo them.
 pub fn leaves_no_replica(directory: &Directory, changes: &[Change]) -> bool {
-    let mut names = BTreeSet::from_iter(directory.replicas().map(|replica| &replica.name));
+    let mut after = directory.clone();
     for change in changes {
-        match change {
-            Change::AddReplica(replica) => _ = names.insert(&replica.name),
-            Change::RemoveReplica { name } => _ = names.remove(name),
-            _ => {}
-        }
+        let _the_executor_judges_that = after.apply(change);
     }
-    names.is_empty()
+    after.replicas().len() == 0
+}
+
+/// Whether `changes` take a replica of `before` for a spare, and leave too few `after` them.
+///
+/// The removal of two spares is approved. An unattended recovery seats them and a third, and the plan
+/// then leaves one voter.
+pub fn mistakes_replicas(before: &Directory, changes: &[Change], after: &Directory) -> bool {
+    let is_seated = |change: &Change| matches!(change, Change::RemoveSpare { name } if before.replica(name).is_some() && after.replica(name).is_none());
+    after.replicas().len() < FEWEST_SEATS && changes.iter().any(is_seated)
 }
 
 /// Whether going from the voters `now` to `next` gives up the means to reopen after a restart.

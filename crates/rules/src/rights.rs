@@ -114,6 +114,23 @@ impl Listing {
         self.replace(grant.as_of(), &replicas);
     }
 
+    /// Believes again the removed replicas that a `newer` roster has taken back since `own`, the
+    /// last in this replica's ledger. That ledger must know of every removal that this does, or the
+    /// roster might be from before one.
+    ///
+    /// A replica is removed and taken back while a voter is away. The two are then the only
+    /// majority, and the voter would take the other's grant for a thief's.
+    pub fn take_back(
+        &mut self,
+        (applied, own): (Seqno, &BTreeSet<Fingerprint>),
+        newer: &BTreeSet<Fingerprint>,
+    ) {
+        if self.as_of <= applied {
+            self.removed
+                .retain(|key| own.contains(key) || !newer.contains(key));
+        }
+    }
+
     fn replace(&mut self, as_of: Seqno, replicas: &BTreeSet<Fingerprint>) {
         self.removed.extend(&self.replicas);
         self.removed.retain(|key| !replicas.contains(key));

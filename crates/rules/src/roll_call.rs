@@ -5,6 +5,8 @@
 //! with the help of one forgotten vote. Only then are those replicas permitted to help it, and it
 //! stands.
 
+pub mod reopening;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_store::{EntryId, ReplicaId};

@@ -32,6 +32,54 @@ pub enum Safeguard {
     ProgressIsMarked,
     /// A recovery fences the identities that it passes over.
     AbandonedAreFenced,
+    /// A keeper does not count until it has woken.
+    RestartedKeepersWait,
+    /// An answer from a keeper's superseded start does not count.
+    StartsAreNumbered,
+    /// A waking keeper is not one of the majority that it must hear.
+    WakingHearsAMajorityOfOthers,
+    /// It syncs the ends that they show.
+    WakingCopiesLogs,
+    /// It takes their highest fence.
+    WakingCopiesFences,
+    /// It takes their highest record.
+    WakingCopiesRecords,
+    /// But only if it holds that successor's log.
+    RecordsAreCopiedWithTheirLogs,
+    /// It does not wake under an identity that one of them has left.
+    WakingFollowsSuccessors,
+    /// An attested recovery makes its keepers count.
+    AttestedKeepersCount,
+    /// No other recovery does.
+    OnlyAttestedKeepersSkipWaking,
+    /// A fenced keeper counts towards no release and no read.
+    FencedKeepersConfirmNothing,
+    /// A keeper confirms an entry only if its root is the leader's.
+    KeepersEndsAreComparedByRoot,
+    /// A read waits until the leader has released the keepers' ends.
+    ReadsAwaitKeepersEnds,
+    /// A keeper sets its log aside only for one that a majority holds.
+    OnlyAMajorityDisplacesABranch,
+    /// A keeper on another branch does not vouch for the log that a recovery takes.
+    BranchesAreNoWitnesses,
+    /// A bare majority of keepers is enough for a recovery only if it counts, or is attested.
+    BareMajoritiesHaveKeptRunning,
+    /// A change of keepers needs the old majority too, until it is released.
+    BothKeeperListsAgree,
+    /// An automatic fence needs reports of silence from a majority of keepers.
+    SilenceNeedsAMajority,
+    /// The first one needs them to be recent.
+    SilenceIsFresh,
+    /// One keeper's fence lets any listed node finish the recovery.
+    FencesMakeARecoveryDue,
+    /// An operator's fence suspends automatic runs.
+    OperatorsOutrankAutomaticRuns,
+    /// A waking keeper copies that suspension with the fence.
+    WakingCopiesSuspensions,
+    /// A withdrawal ends no later suspension.
+    WithdrawalsHaveBallots,
+    /// No automatic run goes by an attestation.
+    OnlyOperatorsAttest,
 }
 
 #[cfg(feature = "faults")]

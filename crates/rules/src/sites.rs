@@ -1,12 +1,15 @@
 //! When an entry is in enough sites to be *released*: applied, and so acknowledged, read and fed to
 //! mirrors. Raft commits on a majority, which two near sites can make between them.
+//!
+//! With keepers, an entry is released once a majority of those has it too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kedge_books::Directory;
 use kedge_store::{EntryId, ReplicaId};
-use kedge_trust::Term;
+use kedge_trust::{Fingerprint, Term};
 
+use crate::keepers::Kept;
 use crate::quorum::Quorum;
 
 /// The replicas and spares by site, and how many sites must have a payment.
@@ -121,6 +124,9 @@ pub struct Copies {
     synced: BTreeMap<ReplicaId, EntryId>,
     /// The sites as each of the term's blocks left them, where that differs from the block before.
     sites: VecDeque<(EntryId, Sites)>,
+    kept: Option<Kept>,
+    /// The block that first lists keepers, and the sites from before it.
+    first_listing: Option<(EntryId, Sites)>,
 }
 
 impl Copies {
@@ -151,9 +157,32 @@ impl Copies {
         }
     }
 
+    /// The keepers' part, once [`Self::keepers`] has begun it.
+    pub fn kept(&self) -> Option<&Kept> {
+        self.kept.as_ref()
+    }
+
+    /// The keepers' part, in which the leader of `identity` notes their lists and their answers.
+    pub fn keepers(&mut self, identity: Fingerprint) -> &mut Kept {
+        self.kept.get_or_insert_with(|| Kept::new(identity))
+    }
+
+    /// Notes that `block` needs the sites from `before` the first listing of keepers too. It is that
+    /// listing, or the term's first block if the leader does not know the listing to be released.
+    ///
+    /// The listing lowers the sites needed to one, and payments are acknowledged from there. That site
+    /// is lost. The others know of no keepers, and take their own logs for complete.
+    pub fn note_first_listing(&mut self, block: EntryId, before: &Sites) {
+        self.first_listing = Some((block, before.clone()));
+    }
+
     /// Forgets a block that never reached the log.
     pub fn withdraw(&mut self, block: EntryId) {
         self.sites.retain(|(since, _)| *since < block);
+        self.first_listing.take_if(|(since, _)| *since >= block);
+        if let Some(kept) = &mut self.kept {
+            kept.withdraw(block);
+        }
     }
 
     /// Notes how far `node` has synced, or that it has less than it once said. Says if that is news.
@@ -184,7 +213,16 @@ impl Copies {
             let sites = self.sites.iter().rfind(|(since, _)| *since <= entry);
             sites.is_some_and(|(_, sites)| sites.suffice(self.holders(entry)))
                 && quorum.may_commit(self.holders(entry))
+                && self.keepers_allow(entry)
         })
+    }
+
+    fn keepers_allow(&self, entry: EntryId) -> bool {
+        let is_in_old_sites = |(listing, sites): &(EntryId, Sites)| {
+            entry < *listing || sites.suffice(self.holders(*listing))
+        };
+        self.first_listing.as_ref().is_none_or(is_in_old_sites)
+            && self.kept().is_none_or(|kept| kept.allows(entry))
     }
 
     fn holders(&self, entry: EntryId) -> impl Fn(&ReplicaId) -> bool {
@@ -193,6 +231,7 @@ impl Copies {
 
     fn last_that(&self, holds: impl Fn(EntryId) -> bool) -> Option<EntryId> {
         let mut ends = Vec::from_iter(self.synced.values().copied());
+        ends.extend(self.kept().and_then(Kept::through));
         ends.sort_unstable();
         ends.dedup();
         ends.into_iter().rfind(|entry| holds(*entry))

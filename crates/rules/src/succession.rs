@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_store::{EntryId, ReplicaId};
-use kedge_trust::{Completeness, Hash, Roster, RosterEntry, Seqno, Term, majority};
+use kedge_trust::{Completeness, Fingerprint, Hash, Roster, RosterEntry, Seqno, Term, majority};
 use serde::{Deserialize, Serialize};
 
 use super::choice;
@@ -243,7 +243,10 @@ pub fn may_sign_roster(current: &Roster, next: &Roster, listed: &[RosterEntry]) 
     next.follows(current)
         && next.identity == current.identity
         && !after.is_empty()
-        && next.replicas.iter().all(|entry| listed.contains(entry))
+        && next
+            .replicas
+            .iter()
+            .all(|entry| listed.contains(entry) || current.replicas.contains(entry))
         && !listed.iter().any(is_dropped)
 }
 
@@ -258,11 +261,14 @@ pub fn departed<'a>(rosters: &[&'a Roster], listed: &[RosterEntry]) -> Vec<&'a R
         .collect()
 }
 
-/// How many of the certificate's roster have left, if one more would make them a majority of it.
+/// How many of the certificate's replicas, or keepers, have left, if one more would make a majority.
 ///
 /// Machines are replaced one by one, and their disks end up in one skip. Together their keys can
 /// lead away any caller that has seen no later roster.
-pub fn is_recovery_due(first: &Roster, last: &Roster) -> Option<usize> {
-    let left = first.keys().difference(&last.keys()).count();
-    (left > 0 && left + 1 >= majority(first.replicas.len())).then_some(left)
+pub fn is_recovery_due(
+    first: &BTreeSet<Fingerprint>,
+    last: &BTreeSet<Fingerprint>,
+) -> Option<usize> {
+    let left = first.difference(last).count();
+    (left > 0 && left + 1 >= majority(first.len())).then_some(left)
 }

@@ -70,7 +70,7 @@ impl Ledger {
             term: Term(1),
             index: Index::after(self.sealer.open_part().last_id()),
         };
-        let payload = Payload::Block(block);
+        let payload = Payload::Block(block.into());
         (self.sealer).feed(&Entry { id, payload }, Some(&self.executor.commit()))
     }
 
@@ -81,7 +81,7 @@ impl Ledger {
                 to: account(pick()),
                 amount: 1 + pick() % 1_000_000,
                 currency: "EUR".into(),
-                reference: String::new(),
+                ..Default::default()
             });
             self.sequence += 1;
             let batch = Batch::new("bank", "main", self.sequence, &Vec::from_iter(payments))?;

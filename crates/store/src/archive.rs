@@ -7,9 +7,11 @@
 mod credentials;
 mod failure;
 mod gateway;
+mod listing;
 mod marker;
 mod s3;
 mod settings;
+mod versions;
 
 use std::{io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
@@ -19,6 +21,7 @@ pub use credentials::Credentials;
 pub(crate) use failure::IN_COLD_STORAGE;
 pub use marker::{Conflict, Disowned, Dispute, Marker};
 pub use settings::S3Settings;
+pub use versions::{Changed, Version};
 
 use crate::{
     disk::{Disk, LocalDisk, write_atomic},
@@ -45,9 +48,21 @@ impl Archive {
     /// Opens a directory's path, or `s3://bucket/prefix` with [`S3Settings::from_environment`].
     /// It makes no request, so an archive that is down stops nothing from starting.
     pub fn open(location: &str) -> io::Result<Self> {
+        Self::open_with(location, LocalDisk::new(location))
+    }
+
+    /// Like [`Self::open`], for a node, which writes the [`Marker`] before anything else.
+    ///
+    /// A share is unmounted during an upload. The upload would make its folders afresh on the local
+    /// disk, where they are in the way when the archive is put back.
+    pub fn open_marked(location: &str) -> io::Result<Self> {
+        Self::open_with(location, LocalDisk::marked(location, Marker::FILE))
+    }
+
+    fn open_with(location: &str, directory: LocalDisk) -> io::Result<Self> {
         match location.split_once("://") {
             None if !location.is_empty() => {
-                let directory = Backend::Directory(Arc::new(LocalDisk::new(location)));
+                let directory = Backend::Directory(Arc::new(directory));
                 Ok(Self(directory, Some(Watchdog::default())))
             }
             Some(("s3", _)) => Self::on_s3(location, &S3Settings::from_environment()?),
@@ -115,6 +130,10 @@ impl FileSource for Archive {
         true
     }
 
+    fn as_bucket(&self) -> Option<&Archive> {
+        self.is_object_store().then_some(self)
+    }
+
     fn label(&self) -> String {
         match &self.0 {
             Backend::Directory(disk) => disk.label(),
@@ -155,7 +174,7 @@ impl FileSource for Archive {
             Backend::Directory(disk) => self.watched((disk, name, count), move |disk, it| {
                 disk.read_end(it, count)
             }),
-            Backend::S3(bucket) => bucket.read_end(name, count),
+            Backend::S3(bucket) => bucket.read_end(name, None, count),
         }
     }
 
@@ -165,7 +184,7 @@ impl FileSource for Archive {
                 let bytes = range.end.saturating_sub(range.start);
                 self.watched((disk, name, bytes), |disk, it| disk.read(it, range))
             }
-            Backend::S3(bucket) => bucket.read(name, range),
+            Backend::S3(bucket) => bucket.read(name, None, range),
         }
     }
 }

@@ -10,9 +10,12 @@ mod memory;
 mod throttled;
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::atomic::{AtomicU64, Ordering},
 };
+
+use parking_lot::Mutex;
 
 pub use interruptible::InterruptibleDisk;
 pub use local::LocalDisk;
@@ -23,11 +26,16 @@ pub use throttled::ThrottledDisk;
 use crate::{
     error::{InFile, Result, if_present},
     ranges::RANGES,
+    segment::ids::IDS,
     source::{self, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS},
 };
 
 /// The ending of a file that is still being written.
 const PARTIAL: &str = ".partial";
+
+/// The partial files that this process is writing. A node clears away the others whenever it loads
+/// its ledger, and another of its tasks may be writing a note just then.
+static BEING_WRITTEN: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 /// A data directory that can be written.
 pub trait Disk: FileSource {
@@ -114,7 +122,11 @@ pub fn write_all_atomic(disk: &dyn Disk, files: &[(String, impl AsRef<[u8]>)]) -
 /// [`write_atomic`] for several files, without the sync of their folder.
 pub(crate) fn place(disk: &dyn Disk, files: &[(String, impl AsRef<[u8]>)]) -> Result<()> {
     let partials: Vec<_> = files.iter().map(|(name, _)| partial_name(name)).collect();
+    BEING_WRITTEN.lock().extend(partials.iter().cloned());
     let placed = write_and_rename(disk, files, &partials);
+    partials
+        .iter()
+        .for_each(|name| _ = BEING_WRITTEN.lock().remove(name));
     if placed.is_err() {
         // Gives a full disk its space back. If this fails too, the next start removes them.
         partials.iter().for_each(|name| drop(disk.remove(name)));
@@ -158,16 +170,17 @@ pub(crate) fn partial_name(name: &str) -> String {
     source::join(folder, &format!(".{file}.{process}-{write}{PARTIAL}"))
 }
 
-/// Removes what crashes left of unfinished [`write_atomic`] calls. Call it when a node starts,
-/// before anything else writes.
+/// Removes what crashes left of unfinished [`write_atomic`] calls.
 pub fn remove_partial_files(disk: &dyn Disk) -> Result<()> {
     let mut names = disk.list_unsealed().in_file(LEDGER)?;
-    for folder in ["", SNAPSHOTS, PIECES, SET_ASIDE, RANGES] {
+    for folder in ["", SNAPSHOTS, PIECES, SET_ASIDE, RANGES, IDS] {
         let files = disk.list(folder).in_file(folder)?;
         names.extend(files.into_iter().map(|(name, _)| name));
     }
     for name in names.iter().filter(|name| name.ends_with(PARTIAL)) {
-        disk.remove(name).in_file(name)?;
+        if !BEING_WRITTEN.lock().contains(name) {
+            if_present(disk.remove(name).in_file(name))?;
+        }
     }
     Ok(())
 }

@@ -3,11 +3,12 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    sync::Arc,
 };
 
 use bytes::{Buf, BufMut, Bytes};
 use kedge_books::{Block, Member};
-use kedge_trust::{Fingerprint, Term};
+use kedge_trust::{Fingerprint, Hash, Term};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
@@ -18,6 +19,8 @@ use crate::{
 const BLANK: u8 = 0;
 const MEMBERS: u8 = 1;
 const BLOCK: u8 = 2;
+/// Room for 400 replicas with the longest names and URLs.
+const LONGEST_MEMBERSHIP: usize = 256 << 10;
 
 /// An entry's place in its epoch's Raft log, from 0.
 #[derive(
@@ -93,6 +96,32 @@ impl Membership {
     }
 }
 
+/// A [`Membership`] as it is stored. Decoded, it takes many times the memory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedMembership(Arc<Bytes>);
+
+impl EncodedMembership {
+    fn check(bytes: Bytes) -> Result<Self, FrameError> {
+        if bytes.len() > LONGEST_MEMBERSHIP {
+            return Err(FrameError::malformed("it lists too many replicas"));
+        }
+        frame::deserialize::<v1::Membership>(&bytes).map(|_| Self(bytes.into()))
+    }
+
+    pub fn decode(&self) -> Membership {
+        let stored = frame::deserialize::<v1::Membership>(&self.0);
+        stored.expect("checked on the way in").into()
+    }
+}
+
+impl From<Membership> for EncodedMembership {
+    fn from(membership: Membership) -> Self {
+        let mut bytes = Vec::new();
+        frame::serialize(&mut bytes, &v1::Membership::from(&membership));
+        Self(Arc::new(bytes.into()))
+    }
+}
+
 /// One entry of the Raft log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -100,19 +129,31 @@ pub struct Entry {
     pub payload: Payload,
 }
 
+// Nothing signs a blank or a membership, so whoever can write a file can fill it with them. In
+// memory, an entry must therefore take no more than the shortest does there.
+const _: () = assert!(size_of::<Entry>() <= frame::HEADER + size_of::<EntryId>());
+
 /// What an entry says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Payload {
     /// A new leader's first entry.
     Blank,
-    Members(Membership),
-    Block(Block),
+    Members(EncodedMembership),
+    Block(Arc<Block>),
 }
 
 impl Entry {
     pub fn block(&self) -> Option<&Block> {
         match &self.payload {
             Payload::Block(block) => Some(block),
+            Payload::Blank | Payload::Members(_) => None,
+        }
+    }
+
+    /// The block to change, which other copies of the entry then no longer share.
+    pub fn block_mut(&mut self) -> Option<&mut Block> {
+        match &mut self.payload {
+            Payload::Block(block) => Some(Arc::make_mut(block)),
             Payload::Blank | Payload::Members(_) => None,
         }
     }
@@ -134,7 +175,7 @@ impl Entry {
             Payload::Blank => out.put_u8(BLANK),
             Payload::Members(membership) => {
                 out.put_u8(MEMBERS);
-                frame::serialize(out, &v1::Membership::from(membership));
+                out.extend_from_slice(&membership.0);
             }
             Payload::Block(block) => {
                 out.put_u8(BLOCK);
@@ -160,7 +201,7 @@ impl Entry {
 
     /// Decodes the frames that fill `bytes`.
     pub fn decode_all(mut bytes: Bytes) -> Result<Vec<Self>, FrameError> {
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(frame::count(&bytes));
         while !bytes.is_empty() {
             entries.push(Self::take(&mut bytes)?);
         }
@@ -192,12 +233,30 @@ impl Entry {
         };
         let payload = match body.try_get_u8().map_err(FrameError::malformed)? {
             BLANK if body.is_empty() => Payload::Blank,
-            MEMBERS => Payload::Members(frame::deserialize::<v1::Membership>(&body)?.into()),
-            BLOCK => Payload::Block(Block::decode(body).map_err(FrameError::malformed)?),
+            MEMBERS => Payload::Members(EncodedMembership::check(body)?),
+            BLOCK => Payload::Block(Block::decode(body).map_err(FrameError::malformed)?.into()),
             _ => return Err(FrameError::malformed("it is no known kind of entry")),
         };
         Ok(Self { id, payload })
     }
+}
+
+/// A hash of everything in `entries` but the transactions, which the signatures fix.
+pub fn outline<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Hash {
+    let (mut hasher, mut bytes) = (blake3::Hasher::new(), Vec::new());
+    for entry in entries {
+        let members = match &entry.payload {
+            Payload::Members(members) => Some(members.decode()),
+            Payload::Blank | Payload::Block(_) => None,
+        };
+        let block = (entry.block())
+            .map(|block| (&block.signature, block.first, block.count, &block.closes));
+        bytes.clear();
+        bytes = postcard::to_extend(&(entry.id, members, block), bytes)
+            .expect("entries have a postcard form");
+        hasher.update(&bytes);
+    }
+    Hash(hasher.finalize().into())
 }
 
 impl Serialize for Entry {

@@ -5,6 +5,33 @@ use std::{fmt::Display, io};
 /// The result of anything in this crate that interprets or writes files.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// What a failed read shows about a file, on a disk, in a bucket or on a peer.
+///
+/// A bucket throttles a reader for a minute. The reader takes that for "absent" or "damaged", and
+/// offers the operator a loss. He accepts, and payments that the bucket holds are gone. So only the
+/// first two say anything about the file, and only they may justify giving it up.
+///
+/// They are ordered so that the greatest of several copies' misses is the miss of them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Miss {
+    /// The source answered that it has no such file.
+    Absent,
+    /// The source gave the bytes, and they are not what was written.
+    Damaged,
+    /// Nothing is known: the source was silent or refused, or the file needs a newer release.
+    Unread,
+}
+
+impl Miss {
+    /// Of a failed call to a [`crate::FileSource`], which never judges bytes.
+    pub fn of(error: &io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::Absent,
+            _ => Self::Unread,
+        }
+    }
+}
+
 /// Why a file could not be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -34,9 +61,18 @@ impl Error {
         }
     }
 
+    /// What this shows about the file.
+    pub fn miss(&self) -> Miss {
+        match self {
+            Self::Io { source, .. } => Miss::of(source),
+            Self::Damaged { .. } => Miss::Damaged,
+            Self::NewerFormat { .. } | Self::OutOfOrder(_) | Self::Poisoned => Miss::Unread,
+        }
+    }
+
     /// Whether the file simply does not exist.
     pub fn is_not_found(&self) -> bool {
-        matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::NotFound)
+        self.miss() == Miss::Absent
     }
 
     /// Whether the file exists, but in a storage class from which it must first be restored.
@@ -71,10 +107,19 @@ impl<T> InFile<T> for io::Result<T> {
     }
 }
 
-/// Turns "no such file" into `None`.
-pub(crate) fn if_present<T>(result: Result<T>) -> Result<Option<T>> {
+/// Turns [`Miss::Absent`] into `None`.
+pub fn if_present<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(error) if error.is_not_found() => Ok(None),
+        Err(error) if error.miss() == Miss::Absent => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Turns [`Miss::Absent`] and [`Miss::Damaged`] into `None`. Use it in place of `.ok()`, which
+/// would hide [`Miss::Unread`] too.
+pub fn if_sound<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.miss() != Miss::Unread => Ok(None),
         other => other.map(Some),
     }
 }

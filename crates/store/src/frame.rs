@@ -21,16 +21,19 @@ pub(crate) enum Kind {
     Head,
     Head2,
     Head3,
+    Head4,
     Entry,
     Index,
     Terms,
     Terms3,
+    Ids,
     Slice,
     Delta,
     Manifest,
     Summary,
     Summary2,
     Summary3,
+    Summary4,
     Trailer,
     Trailer2,
     Snapshot,
@@ -45,16 +48,19 @@ impl Kind {
             Self::Head => [b'H', 1],
             Self::Head2 => [b'H', 2],
             Self::Head3 => [b'H', 3],
+            Self::Head4 => [b'H', 4],
             Self::Entry => [b'E', 1],
             Self::Index => [b'I', 1],
             Self::Terms => [b'A', 2],
             Self::Terms3 => [b'A', 3],
+            Self::Ids => [b'F', 4],
             Self::Slice => [b'C', 2],
             Self::Delta => [b'D', 1],
             Self::Manifest => [b'M', 2],
             Self::Summary => [b'S', 1],
             Self::Summary2 => [b'S', 2],
             Self::Summary3 => [b'S', 3],
+            Self::Summary4 => [b'S', 4],
             Self::Trailer => [b'T', 1],
             Self::Trailer2 => [b'T', 2],
             Self::Snapshot => [b'P', 1],
@@ -146,6 +152,11 @@ pub(crate) fn declared_length(bytes: &[u8]) -> Result<usize, FrameError> {
         Ok(_) => Ok(HEADER + word(header, 4) as usize),
         Err(_) => Err(FrameError::Version(header[3])),
     }
+}
+
+/// How many frames follow each other from the start of `bytes`, by their headers alone.
+pub(crate) fn count(mut bytes: &[u8]) -> usize {
+    std::iter::from_fn(|| bytes.split_off(..declared_length(bytes).ok()?)).count()
 }
 
 fn word(header: &[u8], at: usize) -> u32 {

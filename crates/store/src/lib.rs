@@ -37,7 +37,9 @@ mod watchdog;
 mod zeros;
 
 pub use ancestry::{Ancestry, block_ends};
-pub use archive::{Archive, Conflict, Credentials, Disowned, Dispute, Marker, S3Settings};
+pub use archive::{
+    Archive, Changed, Conflict, Credentials, Disowned, Dispute, Marker, S3Settings, Version,
+};
 pub use cut::Cut;
 #[cfg(feature = "faults")]
 pub use disk::MemoryDisk;
@@ -46,8 +48,10 @@ pub use disk::{
     remove_partial_files, write_all_atomic, write_atomic,
 };
 pub use draft::Draft;
-pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
-pub use error::{Error, InFile, Result};
+pub use entry::{
+    EncodedMembership, Entry, EntryId, Index, Membership, Payload, ReplicaId, outline,
+};
+pub use error::{Error, InFile, Miss, Result, if_present, if_sound};
 pub use frame::FrameError;
 pub use hole::Hole;
 pub use image::{Extent, Fetched, Image};
@@ -60,14 +64,14 @@ pub use ranges::{RANGES, Ranges};
 pub use sealer::Sealer;
 pub use segment::{
     EvidenceLeaf, Head, Manifest, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder,
-    SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE, bounds,
+    SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE, bounds, ids,
 };
 pub use set_aside::{
-    LostBranch, LostLogs, MovedLog, has_forked, keep_copy, move_aside, move_forked, remove_log,
+    LostBranch, LostLogs, MovedLog, has_forked, keep_copy, move_aside, note_forked, remove_log,
 };
 pub use snapshot::{Packing, Retention, Staged};
 pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
-pub use tail::{Damage, OpenSegment, Tail};
+pub use tail::{Damage, Entries, OpenSegment, Tail};
 pub use unsealed::{LONGEST_RUN, UNSEALED, Unsealed, UnsealedName};
 pub use watchdog::Watchdog;
 pub use zeros::{SYNCED, Synced, end_of_zeros};

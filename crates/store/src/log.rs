@@ -294,7 +294,7 @@ impl Layout {
         let mut seqno = self.seqno();
         match &entry.payload {
             Payload::Blank => {}
-            Payload::Members(members) => self.memberships.push((entry.id, members.clone())),
+            Payload::Members(members) => self.memberships.push((entry.id, members.decode())),
             Payload::Block(block) => seqno = block.last(),
         }
         let length = self.length() + frame.len() as u64;

@@ -1,8 +1,8 @@
 //! The Merkle ranges of a run of segments, kept apart from those segments.
 //!
 //! With them a reader steps over a segment that is lost, and still proves the ones before it. A
-//! manifest in format 3 has those of the last few. Earlier formats have none, so theirs lie in
-//! files of their own. All are hints: a range counts only once it hashes to a trusted tree.
+//! manifest has those of the last few, and all lie in files of their own, about 600 bytes for each
+//! segment. They are hints: a range counts only once it hashes to a trusted tree.
 
 use std::{io, ops::RangeInclusive};
 
@@ -12,13 +12,13 @@ use kedge_trust::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, FileSource, Result, read_note, write_note};
+use crate::{Disk, FileSource, Prefix, Result, read_note, write_note};
 
-/// The folder of the ranges of segments in formats 1 and 2.
+/// The folder of the segments' ranges.
 pub const RANGES: &str = "ranges";
 
 /// Replicas may divide the ledger into files differently, so several can hold one seqno.
-const FILES_TRIED: usize = 8;
+const FILES_TRIED: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ranges {
@@ -41,10 +41,27 @@ impl Ranges {
         None
     }
 
+    /// The tree after the last segment, if they follow each other.
+    pub fn end(&self) -> Option<Frontier> {
+        let mut end = self.start.clone();
+        self.ranges
+            .iter()
+            .try_for_each(|range| end.append(range).ok())?;
+        Some(end)
+    }
+
+    /// It ends with the root, since a lost branch may have had the same seqnos.
+    pub fn name(&self) -> String {
+        let end = self.end().unwrap_or_else(|| self.start.clone());
+        let (first, last) = (self.start.seqno().next().0, end.seqno().0);
+        format!(
+            "{RANGES}/{last:020}-{first:020}-{}",
+            Prefix::from(&end.root())
+        )
+    }
+
     pub fn write(&self, disk: &dyn Disk) -> Result<()> {
-        let first = self.start.seqno().next().0;
-        let last = self.ranges.last().map_or(0, CompactRange::end);
-        write_note(disk, &format!("{RANGES}/{last:020}-{first:020}"), self)
+        write_note(disk, &self.name(), self)
     }
 
     pub fn is_name(name: &str) -> bool {
@@ -67,7 +84,12 @@ impl Ranges {
 }
 
 fn with_seqnos(name: String) -> Option<(String, RangeInclusive<Seqno>)> {
-    let (last, first) = (name.strip_prefix(RANGES)?.strip_prefix('/')?).split_once('-')?;
+    let mut fields = (name.strip_prefix(RANGES)?.strip_prefix('/')?).split('-');
+    let (last, first) = (fields.next()?, fields.next()?);
+    // Releases up to 0.4.0 added no root.
+    fields
+        .all(|root| u64::from_str_radix(root, 16).is_ok())
+        .then_some(())?;
     let seqnos = Seqno(first.parse().ok()?)..=Seqno(last.parse().ok()?);
     Some((name, seqnos))
 }

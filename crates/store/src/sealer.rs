@@ -1,6 +1,9 @@
 //! Turns committed entries into sealed segments and snapshots, off the write path.
 
-use kedge_books::{Committed, Shadow, State};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_books::{Committed, Past, Shadow, State};
 use kedge_trust::{Evidence, Receipt};
 
 use crate::{
@@ -20,8 +23,12 @@ use crate::{
 pub struct Sealer {
     shadow: Shadow,
     open: SegmentBuilder,
+    /// `open` as of its last transaction, if entries without any have followed.
+    at_last_transaction: Option<SegmentBuilder>,
     /// That of the last cut.
     manifest: Option<Manifest>,
+    /// Likewise, if it is known.
+    evidence: Option<Evidence>,
     packer: Packer,
 }
 
@@ -37,10 +44,30 @@ impl Sealer {
         assert_eq!(state.seqno(), head.start.seqno(), "the state is the head's");
         Self {
             shadow: Shadow::new(state),
-            open: SegmentBuilder::new(head),
+            open: SegmentBuilder::after(head, manifest.as_ref()),
             manifest,
+            evidence: None,
             packer: Packer::new(previous),
+            at_last_transaction: None,
         }
+    }
+
+    /// Notes the verified evidence of the cut at which it starts.
+    pub fn recall(&mut self, evidence: Option<Evidence>) {
+        self.evidence = evidence;
+    }
+
+    /// The cut at which the open segment starts, if that has no transaction, and so no record of the
+    /// cut's evidence. It serves only to [`Self::stage`] a snapshot: its segment is sealed already.
+    pub fn unrecorded_cut(&self) -> Option<Cut> {
+        Some(Cut {
+            evidence: self.evidence.filter(|it| it.seqno == self.open.seqno())?,
+            manifest: self.manifest.clone(),
+            segment: self.open.clone(),
+            footer: Default::default(),
+            delta: Default::default(),
+            next: None,
+        })
     }
 
     pub fn set_retention(&mut self, retention: Retention) {
@@ -49,14 +76,30 @@ impl Sealer {
 
     /// Takes the next committed entry; a block comes with what committing it gave. Writes nothing.
     pub fn feed(&mut self, entry: &Entry, committed: Option<&Committed>) -> Option<Cut> {
+        match entry.block().is_some_and(|block| block.count > 0) || entry.closes() {
+            true => self.at_last_transaction = None,
+            false => {
+                _ = self
+                    .at_last_transaction
+                    .get_or_insert_with(|| self.open.clone())
+            }
+        }
         self.open.push(entry, committed);
         if let Some(committed) = committed {
             self.shadow.apply(committed);
         }
         let next = self.open.next_head(entry)?;
         let cut = self.cut(Some(next.clone()));
-        self.open = SegmentBuilder::new(next);
+        self.evidence = Some(cut.evidence);
+        self.open = SegmentBuilder::after(next, self.manifest.as_ref());
         Some(cut)
+    }
+
+    /// Forgets the entries that have followed the open segment's last transaction.
+    pub fn drop_idle_entries(&mut self) {
+        if let Some(before) = self.at_last_transaction.take() {
+            self.open = before;
+        }
     }
 
     /// Cuts the epoch's last segment, unless it holds no transaction.
@@ -68,7 +111,8 @@ impl Sealer {
     /// Goes on with the first segment of the next epoch.
     pub fn begin_epoch(&mut self, head: Head) {
         assert_eq!(head.start, self.open.frontier(), "epochs meet exactly");
-        self.open = SegmentBuilder::new(head);
+        self.at_last_transaction = None;
+        self.open = SegmentBuilder::after(head, self.manifest.as_ref());
     }
 
     fn cut(&mut self, next: Option<Head>) -> Cut {
@@ -107,9 +151,24 @@ impl Sealer {
         self.packer.tend(disk, self.open.seqno())
     }
 
+    /// See [`Packer::needs_tending`].
+    pub fn needs_tending(&self) -> bool {
+        self.packer.needs_tending(self.open.seqno())
+    }
+
     /// See [`Packer::snapshot_bytes`].
     pub fn snapshot_bytes(&self) -> u64 {
         self.packer.snapshot_bytes()
+    }
+
+    /// See [`Shadow::keep`].
+    pub fn keep(&mut self) -> Option<Arc<Past>> {
+        self.shadow.keep()
+    }
+
+    /// See [`Shadow::balances_at`].
+    pub fn balances_at(&self, past: &Arc<Past>, chunk: u32) -> Option<Bytes> {
+        self.shadow.balances_at(past, chunk)
     }
 
     /// The state after the last entry fed.

@@ -7,6 +7,7 @@
 pub mod bounds;
 mod builder;
 mod head;
+pub mod ids;
 mod index;
 pub(crate) mod manifest;
 mod name;

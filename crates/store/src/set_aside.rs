@@ -114,7 +114,8 @@ impl FileSource for LostLogs {
 pub struct MovedLog<D> {
     directory: D,
     pub name: SegmentName,
-    file: String,
+    /// Where it lies now.
+    pub file: String,
 }
 
 impl<D: Deref<Target: FileSource> + Clone> MovedLog<D> {
@@ -189,12 +190,12 @@ pub fn move_aside(disk: &dyn Disk, name: &str) -> Result<()> {
     disk::sync_folder(disk, LEDGER)
 }
 
-/// [`move_aside`], for a file that the service's history has forked from, nobody knows where.
-pub fn move_forked(disk: &dyn Disk, name: &str) -> Result<()> {
-    if !has_forked(disk)? {
-        write_note(disk, FORKED, &())?;
+/// Notes that `set-aside/` holds a log that the service's history has forked from, nobody knows where.
+pub fn note_forked(disk: &dyn Disk) -> Result<()> {
+    match has_forked(disk)? {
+        true => Ok(()),
+        false => write_note(disk, FORKED, &()),
     }
-    move_aside(disk, name)
 }
 
 /// Whether `set-aside/` holds such a file.

@@ -17,5 +17,5 @@ mod trickle;
 pub use file::{Listed, Packing, SnapshotFile, list, name, sidecar_name};
 pub use packer::{Packer, Staged};
 pub use piece::PieceFile;
-pub use read::{assemble, copy, load, read_delta, read_piece, verify};
+pub use read::{assemble, copy, load, load_sharing, read_delta, read_piece, verify};
 pub use retention::Retention;

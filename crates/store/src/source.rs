@@ -74,6 +74,11 @@ pub trait FileSource: Send + Sync {
     fn is_archive(&self) -> bool {
         false
     }
+
+    /// The archive behind this source, if it is a bucket, which may keep its files' earlier versions.
+    fn as_bucket(&self) -> Option<&crate::Archive> {
+        None
+    }
 }
 
 /// One number for all that tells a file's versions apart. It is never stored.

@@ -7,13 +7,18 @@
 //! A copy that never deletes keeps open files whose segments have been sealed since. Such
 //! leftovers are passed over, but only where a sealed segment ends just where the log goes on.
 
-use std::fmt;
+use std::{
+    fmt,
+    ops::{Deref, DerefMut},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Miss,
     entry::{Entry, EntryId, Membership},
     error::{Error, InFile, Result, if_present},
     frame::{self, FrameError},
@@ -25,8 +30,10 @@ use crate::{
 
 /// Ends the name of a file that is about to take the place of its identity's whole log.
 pub(crate) const REPLACEMENT: &str = ".replacement";
-/// How often reading starts over because a running node sealed a file in the meantime.
+/// How often reading starts over because a listed file is not there, though none was sealed.
 const ATTEMPTS: usize = 8;
+/// And because one was. A node that catches up seals many in a row, but a liar could for ever.
+const SEALS: usize = 256;
 
 /// The part of one identity's log that is not sealed yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +50,46 @@ pub struct Tail {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenSegment {
     pub head: Head,
-    pub entries: Vec<Entry>,
+    pub entries: Entries,
+}
+
+/// A segment's entries. Clones share them until one is changed: a search holds each log several times.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entries(Arc<Vec<Entry>>);
+
+impl From<Vec<Entry>> for Entries {
+    fn from(entries: Vec<Entry>) -> Self {
+        Self(entries.into())
+    }
+}
+
+impl From<Entries> for Vec<Entry> {
+    fn from(entries: Entries) -> Self {
+        Arc::unwrap_or_clone(entries.0)
+    }
+}
+
+impl Deref for Entries {
+    type Target = Vec<Entry>;
+
+    fn deref(&self) -> &Vec<Entry> {
+        &self.0
+    }
+}
+
+impl DerefMut for Entries {
+    fn deref_mut(&mut self) -> &mut Vec<Entry> {
+        Arc::make_mut(&mut self.0)
+    }
+}
+
+impl<'a> IntoIterator for &'a Entries {
+    type Item = &'a Entry;
+    type IntoIter = std::slice::Iter<'a, Entry>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.iter()
+    }
 }
 
 /// Where a log stops being readable although more was written.
@@ -68,7 +114,8 @@ impl fmt::Display for Damage {
 
 impl Tail {
     /// A log of one segment, as yet in memory.
-    pub fn new(head: Head, entries: Vec<Entry>) -> Self {
+    pub fn new(head: Head, entries: impl Into<Entries>) -> Self {
+        let entries = entries.into();
         Self {
             segments: vec![OpenSegment { head, entries }],
             damage: None,
@@ -82,23 +129,31 @@ impl Tail {
     }
 
     /// Reads the open segments of `identity`; `None` if there are none.
-    /// If even the first one's head is damaged, that is an error.
+    /// If even the first one's head is damaged, that is an error. A running node may seal
+    /// segments meanwhile.
     pub fn read(source: &dyn FileSource, identity: &Fingerprint) -> Result<Option<Self>> {
-        for _ in 1..ATTEMPTS {
-            match Self::read_once(source, identity) {
-                Err(error) if error.is_not_found() => {}
-                other => return other,
+        let (mut files, mut attempts) = (files_of(source, identity)?, 1..ATTEMPTS);
+        for _ in 0..SEALS {
+            let read = Self::read_listed(source, &files);
+            let miss = match &read {
+                Ok(Some(tail)) if tail.damage.is_some() => Miss::Damaged,
+                Err(error) if error.miss() != Miss::Unread => error.miss(),
+                _ => return read,
+            };
+            let before = std::mem::replace(&mut files, files_of(source, identity)?);
+            let was_sealed = files.first() != before.first();
+            if !was_sealed && (miss == Miss::Damaged || attempts.next().is_none()) {
+                return read;
             }
         }
-        Self::read_once(source, identity)
+        Self::read_listed(source, &files)
     }
 
-    fn read_once(source: &dyn FileSource, identity: &Fingerprint) -> Result<Option<Self>> {
-        let files = files_of(source, identity)?;
+    fn read_listed(source: &dyn FileSource, files: &[String]) -> Result<Option<Self>> {
         if files.is_empty() {
             return Ok(None);
         }
-        let (earlier, rest) = files.split_at(resumption(source, &files)?);
+        let (earlier, rest) = files.split_at(resumption(source, files)?);
         let mut tail = Self::of_files(source, rest)?;
         for name in earlier.iter().rev() {
             match Self::of_file(source, name) {
@@ -161,7 +216,7 @@ impl Tail {
         };
         let mut segment = OpenSegment {
             head,
-            entries: Vec::new(),
+            entries: Default::default(),
         };
         let stop = segment.take_entries(rest.clone(), file.len() - rest.len());
         self.segments.push(segment);
@@ -240,7 +295,7 @@ impl Tail {
             let last = &self.segments[self.segments.len() - 1];
             let closed = last.entries.last().is_some_and(Entry::closes);
             if let Some(head) = closed.then(|| last.next_head()).flatten() {
-                let entries = Vec::new();
+                let entries = Entries::default();
                 self.segments.push(OpenSegment { head, entries });
             }
             let last = self.segments.len() - 1;
@@ -286,17 +341,17 @@ impl OpenSegment {
         self.end().next_head(&self.head, self.entries.last()?)
     }
 
-    /// Adds those of `entries` that come after the last one here, or none if they do not follow on.
-    pub fn extend(&mut self, entries: &[Entry]) -> Result<()> {
+    /// Adds those of `new` that come after the last one here, or none if they do not follow on.
+    pub fn extend(&mut self, mut new: Vec<Entry>) -> Result<()> {
         let mut position = self.end();
         let next = position.next_index();
-        let new = &entries[entries.partition_point(|entry| entry.id.index < next)..];
+        new.drain(..new.partition_point(|entry| entry.id.index < next));
         new.iter().try_for_each(|entry| position.advance(entry))?;
         if self
             .entries
             .last()
             .into_iter()
-            .chain(new)
+            .chain(&new)
             .rev()
             .skip(1)
             .any(Entry::closes)
@@ -305,7 +360,10 @@ impl OpenSegment {
                 "an entry follows the closing block".into(),
             ));
         }
-        self.entries.extend_from_slice(new);
+        match self.entries.is_empty() {
+            true => self.entries = new.into(),
+            false => self.entries.append(&mut new),
+        }
         Ok(())
     }
 

@@ -13,6 +13,11 @@ use parking_lot::Mutex;
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 /// With this many threads left behind, no more are risked.
 const MOST_ABANDONED: usize = 256;
+/// A limit is waited out in parts of this length, so that a freeze of the process uses up only one.
+///
+/// A replica is frozen in mid-read, and the service is recovered elsewhere. It wakes, takes the archive
+/// for hung, misses the notice there, and acknowledges payments.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Watchdog(Mutex<Vec<(Instant, thread::JoinHandle<()>)>>);
@@ -35,7 +40,9 @@ impl Watchdog {
         }
         let (answer, answered) = mpsc::channel();
         let thread = thread::Builder::new().spawn(move || drop(answer.send(call())))?;
-        answered.recv_timeout(limit).unwrap_or_else(|_| {
+        let waits = limit.as_millis().div_ceil(LONGEST_WAIT.as_millis()).max(1) as u32;
+        let answer = (0..waits).find_map(|_| answered.recv_timeout(limit / waits).ok());
+        answer.unwrap_or_else(|| {
             self.0.lock().push((Instant::now(), thread));
             Err(hangs())
         })

@@ -1,6 +1,6 @@
 //! X.509 certificates: how keys travel to operators, banks and TLS libraries.
 //!
-//! Kedge trusts a certificate's public key, and the roster and policy that this key signed into it.
+//! Kedge trusts a certificate's public key, and the roster, policy and keepers that it signed in.
 //! Names and dates are there for TLS clients, so an expired or reissued certificate anchors a
 //! recovery as well as the original.
 
@@ -17,8 +17,8 @@ use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
 
 use crate::{
-    Epoch, Error, Fingerprint, Hash, LedgerId, Policy, PublicKey, Result, Roster, ServiceKey,
-    Statement,
+    Epoch, Error, Fingerprint, Hash, KeeperList, LedgerId, Policy, PublicKey, Result, Roster,
+    ServiceKey, Statement,
 };
 
 /// The longest PEM text that is read. A certificate is under a thousandth of it.
@@ -27,6 +27,8 @@ const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
 const LEDGER_NOTE: &str = "urn:kedge:ledger:";
 const ROSTER_NOTE: &str = "urn:kedge:roster:";
 const POLICY_NOTE: &str = "urn:kedge:policy:";
+const KEEPER_LIST_NOTE: &str = "urn:kedge:keepers:";
+const KEEPER_NOTE: &str = "urn:kedge:keeper:";
 const REPLICA_NAME: &str = "Kedge replica";
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -82,7 +84,7 @@ impl Anchor {
     /// The ledger and epoch that the certificate names, unless it was reissued without them. They
     /// are for telling certificates apart, and prove nothing about a ledger.
     pub fn minted_for(&self) -> Option<(LedgerId, Epoch)> {
-        let note = self.note(LEDGER_NOTE, |_| true)?;
+        let note = self.notes(LEDGER_NOTE, |_| true)?.into_iter().next()?;
         let (ledger, epoch) = note.split_once(":epoch:")?;
         Some((ledger.parse().ok()?, Epoch(epoch.parse().ok()?)))
     }
@@ -97,26 +99,41 @@ impl Anchor {
         self.named(POLICY_NOTE)
     }
 
-    /// A hash counts only under the certificate's own signature. A fingerprint covers only the key,
-    /// so anyone could have changed the rest.
-    fn named(&self, prefix: &str) -> Option<Hash> {
-        self.note(prefix, |own| self.has_signed(own))?.parse().ok()
+    /// The hash of the identity's first [`KeeperList`], if the certificate names one.
+    pub fn keepers(&self) -> Option<Hash> {
+        self.named(KEEPER_LIST_NOTE)
     }
 
-    /// What follows `prefix` in one of the certificate's alternative names, if that `is_sound`.
-    fn note(&self, prefix: &str, is_sound: impl Fn(&X509Certificate) -> bool) -> Option<String> {
+    /// Where those keepers are, so that a caller with nothing else can ask them for a successor.
+    pub fn keeper_urls(&self) -> Vec<String> {
+        self.signed_notes(KEEPER_NOTE)
+    }
+
+    fn named(&self, prefix: &str) -> Option<Hash> {
+        self.signed_notes(prefix).first()?.parse().ok()
+    }
+
+    /// These count only under the certificate's own signature. A fingerprint covers only the key, so
+    /// anyone could have changed the rest.
+    fn signed_notes(&self, prefix: &str) -> Vec<String> {
+        (self.notes(prefix, |own| self.has_signed(own))).unwrap_or_default()
+    }
+
+    /// What follows `prefix` in the certificate's alternative names, if the certificate `is_sound`.
+    fn notes(
+        &self,
+        prefix: &str,
+        is_sound: impl Fn(&X509Certificate) -> bool,
+    ) -> Option<Vec<String>> {
         let der = certificate_from_pem(self.pem.as_bytes()).ok()?;
         let (_, certificate) = x509_parser::parse_x509_certificate(&der).ok()?;
         let names = certificate.subject_alternative_name().ok()??;
-        let note = names
-            .value
-            .general_names
-            .iter()
-            .find_map(|name| match name {
-                GeneralName::URI(uri) => uri.strip_prefix(prefix),
-                _ => None,
-            });
-        note.filter(|_| is_sound(&certificate)).map(str::to_owned)
+        let notes = (names.value.general_names.iter()).filter_map(|name| match name {
+            GeneralName::URI(uri) => uri.strip_prefix(prefix),
+            _ => None,
+        });
+        let notes = Vec::from_iter(notes.map(str::to_owned));
+        (!notes.is_empty() && is_sound(&certificate)).then_some(notes)
     }
 
     /// Whether this identity signed the DER `certificate`.
@@ -239,16 +256,31 @@ impl ServiceKey {
     /// This identity as an anchor whose certificate names its first roster, and its first policy if
     /// it has one, so that its holder can follow a recovery.
     pub fn anchor_naming(&self, roster: &Roster, policy: Option<&Policy>, epoch: Epoch) -> Anchor {
+        self.anchor_with_keepers(roster, policy, None, epoch)
+    }
+
+    /// The same for an identity that may begin with keepers. A certificate holds only ASCII, so a
+    /// caller learns any other URL from the list.
+    pub fn anchor_with_keepers(
+        &self,
+        roster: &Roster,
+        policy: Option<&Policy>,
+        keepers: Option<&KeeperList>,
+        epoch: Epoch,
+    ) -> Anchor {
         let notes = [
             format!("{LEDGER_NOTE}{}:epoch:{epoch}", roster.ledger),
             format!("{ROSTER_NOTE}{}", roster.hash()),
         ];
         let policy = policy.map(|policy| format!("{POLICY_NOTE}{}", policy.hash()));
+        let list = keepers.map(|list| format!("{KEEPER_LIST_NOTE}{}", list.hash()));
+        let urls = (keepers.iter().flat_map(|list| &list.keepers))
+            .filter(|keeper| keeper.url.bytes().all(|byte| byte.is_ascii_graphic()))
+            .map(|keeper| format!("{KEEPER_NOTE}{}", keeper.url));
+        let notes = notes.into_iter().chain(policy).chain(list).chain(urls);
         Anchor {
             key: self.public(),
-            pem: self
-                .certificate_with(notes.into_iter().chain(policy))
-                .into(),
+            pem: self.certificate_with(notes).into(),
         }
     }
 

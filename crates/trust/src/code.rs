@@ -46,6 +46,7 @@ pub enum Code {
     StaleIdentity,
     UnknownIdentity,
     ArchiveUnread,
+    TooFewKeepers,
     TooFewLedgers,
     TooFewReplicas,
     ReceiptNotInLedger,

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! certificate ──names──► roster ──majority signs──► roster … ──sign──► succession ──► certificate …
-//!      └───────names──► policy … ──operators sign──► plan ──its replicas sign──► opened ──┘
+//!      ├───────names──► keepers ─majority signs──► keepers … ─sign──► succession ──┤
+//!      └───────names──► policy … ──operators sign──► plan ──its replicas sign──► opened ───┘
 //! ```
 //!
 //! Any node may supply the [`Lineage`], and none is trusted. Endorsements prove nothing forwards,
@@ -14,8 +15,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use self::walk::{Walk, rosters_from};
-use crate::{Anchor, Checkpoint, Fingerprint, Halt, Hash, Lineage, Policy, Roster, Seqno};
+use self::walk::Walk;
+use crate::{
+    Anchor, Checkpoint, Fingerprint, Halt, Hash, KeeperList, Lineage, Policy, Roster, Seqno,
+};
 
 /// What a caller keeps beside its certificate, so that it is never led around what it has seen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,6 +27,8 @@ pub struct Pins {
     pub roster: Option<Roster>,
     pub policy: Option<Policy>,
     pub parent: Option<Parent>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keepers: Option<KeeperList>,
 }
 
 /// Where a caller's last step began, in case the operators abandon the successor that it led to.
@@ -32,7 +37,7 @@ pub struct Parent {
     certificate: String,
     roster: Roster,
     policy: Policy,
-    /// What the step's plan superseded. None if the old replicas signed the step.
+    /// What the step's plan superseded. None if the keepers or the old replicas signed the step.
     superseded: Option<BTreeSet<Fingerprint>>,
 }
 
@@ -46,8 +51,8 @@ impl Parent {
 /// Where a verified [`Lineage`] leads.
 #[derive(Clone, Debug)]
 pub enum Route {
-    /// The old replicas signed every step, so nothing was lost. The caller must still find its
-    /// newest [`Checkpoint`] in that identity's history before it sends a payment.
+    /// The keepers or the old replicas signed every step, so nothing was lost. A caller that has a
+    /// [`Checkpoint`] must still find it in that identity's history before it sends a payment.
     Signed(Followed),
     /// Some step rests on the operators' approval.
     Approved(Provisional),
@@ -60,6 +65,7 @@ pub struct Followed {
     roster: Roster,
     policy: Option<Policy>,
     parent: Option<Parent>,
+    keepers: Option<KeeperList>,
 }
 
 impl Followed {
@@ -75,11 +81,16 @@ impl Followed {
         self.policy.as_ref()
     }
 
+    pub fn keepers(&self) -> Option<&KeeperList> {
+        self.keepers.as_ref()
+    }
+
     pub fn pins(&self) -> Pins {
         Pins {
             roster: Some(self.roster.clone()),
             policy: self.policy.clone(),
             parent: self.parent.clone(),
+            keepers: self.keepers.clone(),
         }
     }
 }
@@ -195,7 +206,7 @@ impl Lineage {
         }
     }
 
-    /// The same for a caller that follows only what the old replicas signed.
+    /// The same for a caller that follows only what keepers or old replicas signed.
     pub fn follow(&self, held: &Anchor, pinned: Option<&Roster>) -> Result<Followed, Halt> {
         let pins = Pins {
             roster: pinned.cloned(),
@@ -212,7 +223,7 @@ impl Lineage {
     /// What a caller follows from now on, once a person has accepted `anchor`.
     pub fn accept(&self, anchor: &Anchor) -> Result<Followed, Halt> {
         let own = Self {
-            rosters: rosters_from(anchor, &self.rosters).to_vec(),
+            links: Vec::new(),
             ..self.clone()
         };
         let walk = Walk::begin(&own, anchor.clone(), &Pins::default());
@@ -237,7 +248,7 @@ impl Parent {
         let pins = Pins {
             roster: Some(self.roster.clone()),
             policy: Some(self.policy.clone()),
-            parent: None,
+            ..Pins::default()
         };
         Ok((anchor, pins))
     }

@@ -16,13 +16,15 @@ pub enum Format {
     V2 = 2,
     /// Leaves are as in format 2. The directory also has sites, spares and signed policies.
     V3 = 3,
+    /// A payment may have an id, and the directory has keepers.
+    V4 = 4,
 }
 
 impl Format {
     /// Every format, oldest first.
-    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
+    pub const ALL: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
     /// The newest that this program can write.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 
     /// The format that brought the layout of this one's leaves, which is all that a bank reads.
     #[must_use]
@@ -47,6 +49,7 @@ impl TryFrom<u8> for Format {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
+            4 => Ok(Self::V4),
             other => Err(UnknownFormat(other)),
         }
     }

@@ -39,6 +39,16 @@ pub enum Kind {
     Upgrade = 7,
     /// A change to an account's credit limit, or to whether it is frozen.
     AccountChange = 8,
+    /// A payment with optional parts, such as an id. One that needs none is a [`Self::Payment`].
+    ExtendedPayment = 9,
+    /// A bank's word that no payment may ever use an id.
+    Cancellation = 10,
+    /// The confirmation, refusal or expiry of a payment that was held.
+    HoldEnding = 11,
+    /// A request that took its turn on a channel, though none of its payments was new.
+    EmptyRequest = 12,
+    /// The hashes of files in which nodes look ids up.
+    IdRuns = 13,
 }
 
 /// Appends a leaf's header to `out`. The body follows it.
@@ -79,6 +89,11 @@ pub fn kind(leaf: &[u8]) -> Option<Kind> {
         6 | 0x86 => Some(Kind::Change),
         7 | 0x87 => Some(Kind::Upgrade),
         8 | 0x88 => Some(Kind::AccountChange),
+        9 | 0x89 => Some(Kind::ExtendedPayment),
+        10 | 0x8a => Some(Kind::Cancellation),
+        11 | 0x8b => Some(Kind::HoldEnding),
+        12 | 0x8c => Some(Kind::EmptyRequest),
+        13 | 0x8d => Some(Kind::IdRuns),
         _ => None,
     }
 }

@@ -13,8 +13,8 @@
 //! public constructors, so holding one shows that its check ran. A retired key's signature alone
 //! yields none of them, and no check reads a clock.
 //!
-//! A caller gets the next anchor from the operator, or from the signatures of replicas and
-//! operators: see `follow`.
+//! A caller gets the next anchor from the operator, or from the signatures of keepers, replicas
+//! and operators: see `follow`.
 //!
 //! Suggested reading order: `merkle`, `envelope`, `link`, `chain`, `proven`, `receipt`. The byte
 //! formats are in `docs/formats/signed.md`.
@@ -28,6 +28,7 @@ mod chain;
 mod checkpoint;
 mod code;
 mod dispatch;
+mod drill_pass;
 mod envelope;
 mod error;
 mod evidence;
@@ -36,10 +37,13 @@ mod format;
 mod grant;
 mod halt;
 mod ids;
+mod keepers;
+mod kept;
 mod keys;
 pub mod leaf;
 mod lineage;
 mod link;
+mod listing;
 pub mod merkle;
 mod notice;
 mod plan;
@@ -65,6 +69,7 @@ pub use chain::Chain;
 pub use checkpoint::Checkpoint;
 pub use code::Code;
 pub use dispatch::Dispatch;
+pub use drill_pass::DrillPass;
 pub use error::{Error, Result};
 pub use evidence::Evidence;
 pub use follow::{Followed, Parent, Pins, Provisional, Route, Unfollowed};
@@ -72,6 +77,8 @@ pub use format::{Format, UnknownFormat};
 pub use grant::Grant;
 pub use halt::Halt;
 pub use ids::{Epoch, Fingerprint, Hash, LedgerId, Seqno, Term};
+pub use keepers::{KeeperList, KeeperSuccession, Silence};
+pub use kept::Committed;
 pub use keys::{PublicKey, ServiceKey};
 pub use lineage::Lineage;
 pub use link::{Completeness, Endorsement, Link};
@@ -83,6 +90,6 @@ pub use receipt::Receipt;
 pub use records::{ApprovalRecords, LineageRecords, Record, links_between};
 pub use roster::{Roster, RosterEntry, majority, spare_majority};
 pub use sidecar::Sidecar;
-pub use signed::{OwnKey, Signature, Signed, Statement};
+pub use signed::{KeyKind, OwnKey, Signature, Signed, Statement};
 pub use succession::Succession;
 pub use time::Time;

@@ -1,16 +1,19 @@
 //! All that leads from one identity to a later one, as any node may tell it. `follow` verifies it.
 
+mod layout;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Anchor, ApprovedPlan, Chain, Epoch, Fingerprint, Halt, Link, Opened, Policy, Roster, Signed,
-    Statement, Succession,
+    Anchor, ApprovedPlan, Chain, Epoch, Fingerprint, Halt, KeeperList, KeeperSuccession, Link,
+    Opened, Policy, Roster, Signed, Statement, Succession,
 };
 
 /// The reply to `GET /v1/succession`. Each list is oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Lineage {
     /// The node's certificate, in PEM form.
     pub certificate: String,
@@ -29,6 +32,12 @@ pub struct Lineage {
     /// For each of those plans, what opened under it.
     #[serde(default)]
     pub opened: Vec<Signed<Opened>>,
+    /// Every list of those identities' keepers. One that a certificate names needs no signatures.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keeper_lists: Vec<Signed<KeeperList>>,
+    /// One for each link from an identity with keepers, unless they signed none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keeper_successions: Vec<Signed<KeeperSuccession>>,
 }
 
 impl Lineage {
@@ -63,6 +72,25 @@ impl Lineage {
         (self.successions.iter()).find(|one| one.statement.link == *link)
     }
 
+    /// The keepers' word for `link`.
+    pub fn keeper_succession_by(&self, link: &Link) -> Option<&Signed<KeeperSuccession>> {
+        (self.keeper_successions.iter()).find(|one| one.statement.link == *link)
+    }
+
+    /// Whether its successions say that every one of its recoveries started by itself.
+    pub fn is_unattended(&self) -> bool {
+        let mut successions = self
+            .links
+            .iter()
+            .map(|link| self.keeper_succession_by(link));
+        successions.all(|it| it.is_some_and(|it| it.statement.automatic))
+    }
+
+    /// Whether it has the replicas' word for `link`, or the keepers'.
+    pub fn has_succession_by(&self, link: &Link) -> bool {
+        self.succession_by(link).is_some() || self.keeper_succession_by(link).is_some()
+    }
+
     /// The last policy of `identity`.
     pub fn policy_of(&self, identity: &Fingerprint) -> Option<&Policy> {
         let mut policies = self.policies.iter().map(|one| &one.statement);
@@ -82,21 +110,19 @@ impl Lineage {
             let parent = link.claims().previous.fingerprint();
             link.claims().may_be_followed()
                 && (self.rosters.iter()).any(|one| one.statement.identity == parent)
-                && self.succession_by(link).is_none()
+                && !self.has_succession_by(link)
         })
     }
 
     /// Whether the last identity has nobody's word yet, and a plan under which it may get one.
     pub fn awaits_opened(&self) -> bool {
-        self.links
-            .iter()
-            .any(|link| self.succession_by(link).is_none())
+        self.links.iter().any(|link| !self.has_succession_by(link))
             && (self.plans.last()).is_some_and(|last| self.opened_under(last).is_none())
     }
 
-    /// Whether it has the word of the old replicas or the new on its last step.
+    /// Whether it has the word of the keepers, the old replicas or the new on its last step.
     pub fn is_vouched_for(&self) -> bool {
-        (self.links.last()).is_some_and(|link| self.succession_by(link).is_some())
+        (self.links.last()).is_some_and(|link| self.has_succession_by(link))
             || (self.opened.iter()).any(|one| one.statement.certificate == self.certificate)
     }
 
@@ -126,6 +152,13 @@ impl Lineage {
         self.rosters
             .extend(other.rosters.iter().filter(later).cloned());
         add(&mut self.successions, &other.successions, |one| {
+            one.statement.link.hash()
+        });
+        let newest = self.keeper_lists.last().map(|last| last.statement.version);
+        let later = |list: &&Signed<KeeperList>| Some(list.statement.version) > newest;
+        (self.keeper_lists).extend(other.keeper_lists.iter().filter(later).cloned());
+        let kept = &other.keeper_successions;
+        add(&mut self.keeper_successions, kept, |one| {
             one.statement.link.hash()
         });
         add(&mut self.policies, &other.policies, |one| {
@@ -161,6 +194,8 @@ impl Lineage {
             policies: &self.policies,
             plans: &self.plans,
             opened: &self.opened,
+            keeper_lists: &self.keeper_lists,
+            keeper_successions: &self.keeper_successions,
         }
     }
 }
@@ -172,6 +207,8 @@ pub(crate) struct Parts<'a> {
     pub policies: &'a [Signed<Policy>],
     pub plans: &'a [ApprovedPlan],
     pub opened: &'a [Signed<Opened>],
+    pub keeper_lists: &'a [Signed<KeeperList>],
+    pub keeper_successions: &'a [Signed<KeeperSuccession>],
 }
 
 impl Parts<'_> {
@@ -209,6 +246,12 @@ impl Parts<'_> {
                 approvals.contains(&one.statement.approval)
             }),
             plans,
+            keeper_lists: pick(self.keeper_lists, |one| {
+                is_on_the_way(one.statement.identity)
+            }),
+            keeper_successions: pick(self.keeper_successions, |one| {
+                link_hashes.contains(&one.statement.link.hash())
+            }),
         }
     }
 }

@@ -58,6 +58,14 @@ impl Statement for RecoveryPlan {
 }
 
 impl RecoveryPlan {
+    /// Among what a plan `supersedes`, this stands for the identity's keepers. It is no field of its own,
+    /// since every released verifier must compute the plan's hash.
+    pub const KEEPERS: Fingerprint = Fingerprint([0xff; 32]);
+
+    pub fn is_without_keepers(&self) -> bool {
+        self.supersedes.contains(&Self::KEEPERS)
+    }
+
     /// Whether a link may claim `completeness`. More history may turn up after the approvals.
     pub fn allows(&self, completeness: Completeness) -> bool {
         match completeness {

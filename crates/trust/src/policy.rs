@@ -89,7 +89,9 @@ impl<'a> Known<'a> {
                     || self.rosters[signing].has_majority(&offered.signers())
             };
             Some(rank(policy)) > self.pinned_policy.map(rank)
-                && place(policy.roster) >= self.pinned_roster.and_then(|one| place(one.hash()))
+                && (self.pinned_roster).is_none_or(|pinned| {
+                    place(pinned.hash()).is_some_and(|pinned| place(policy.roster) >= Some(pinned))
+                })
                 && place(policy.roster).is_some_and(is_vouched)
         };
         let identity = self.anchor.fingerprint();

@@ -4,22 +4,28 @@
 //! signed by a majority of that one. Each succession has enough signatures, and a link has at most one.
 //! No policy is older than its identity's last, and all but the first are signed by a majority of the
 //! roster. Each plan has at most one word on what opened, from enough of its replicas.
+//! Each list of keepers follows the one before, and all but an identity's first are signed by a
+//! majority of that one. Only keepers sign the succession of an identity that has them.
 
 use serde::{Deserialize, Serialize};
 
 use crate::lineage::Parts;
 use crate::{
-    Anchor, ApprovedPlan, Fingerprint, Lineage, Link, Opened, Policy, Roster, Signed, Statement,
-    Succession,
+    Anchor, ApprovedPlan, Fingerprint, KeeperList, KeeperSuccession, Lineage, Link, Opened, Policy,
+    Roster, Signed, Statement, Succession,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LineageRecords {
     rosters: Vec<Signed<Roster>>,
     successions: Vec<Signed<Succession>>,
-    /// Format 2 stores the rest as it is, so this is stored apart.
+    /// Format 2 stores the rest as it is, so what follows is stored apart.
     #[serde(skip)]
     pub approvals: ApprovalRecords,
+    #[serde(skip)]
+    keeper_lists: Vec<Signed<KeeperList>>,
+    #[serde(skip)]
+    keeper_successions: Vec<Signed<KeeperSuccession>>,
 }
 
 /// What lets banks follow the operators' approval.
@@ -38,6 +44,8 @@ pub enum Record {
     Policy(Signed<Policy>),
     Plan(ApprovedPlan),
     Opened(Signed<Opened>),
+    KeeperList(Signed<KeeperList>),
+    KeeperSuccession(Signed<KeeperSuccession>),
 }
 
 impl LineageRecords {
@@ -49,6 +57,8 @@ impl LineageRecords {
             Record::Policy(policy) => self.approvals.policies.push(policy),
             Record::Plan(plan) => self.approvals.plans.push(plan),
             Record::Opened(opened) => self.approvals.opened.push(opened),
+            Record::KeeperList(list) => self.keeper_lists.push(list),
+            Record::KeeperSuccession(succession) => self.keeper_successions.push(succession),
         }
     }
 
@@ -71,6 +81,25 @@ impl LineageRecords {
 
     pub fn opened(&self) -> &[Signed<Opened>] {
         &self.approvals.opened
+    }
+
+    pub fn keeper_lists(&self) -> &[Signed<KeeperList>] {
+        &self.keeper_lists
+    }
+
+    pub fn keeper_successions(&self) -> &[Signed<KeeperSuccession>] {
+        &self.keeper_successions
+    }
+
+    /// The newest list of keepers, which may be an earlier identity's.
+    pub fn last_keeper_list(&self) -> Option<&KeeperList> {
+        self.keeper_lists.last().map(|last| &last.statement)
+    }
+
+    /// One identity's lists of keepers, oldest first.
+    pub fn keeper_lists_of(&self, identity: &Fingerprint) -> Vec<&KeeperList> {
+        let all = self.keeper_lists.iter().map(|list| &list.statement);
+        all.filter(|list| list.identity == *identity).collect()
     }
 
     /// The newest policy, if it is `identity`'s.
@@ -102,9 +131,10 @@ impl LineageRecords {
         self.rosters.iter().any(|known| known.statement == *roster)
     }
 
-    /// The replicas' word for `link`.
-    pub fn succession_by(&self, link: &Link) -> Option<&Signed<Succession>> {
-        (self.successions.iter()).find(|known| known.statement.link == *link)
+    /// Whether it has the replicas' word for `link`, or the keepers'.
+    pub fn has_succession_by(&self, link: &Link) -> bool {
+        (self.successions.iter()).any(|known| known.statement.link == *link)
+            || (self.keeper_successions.iter()).any(|known| known.statement.link == *link)
     }
 
     /// Says whether `roster` is new. An identity's first needs no signatures, so the caller answers
@@ -130,12 +160,52 @@ impl LineageRecords {
 
     /// Says whether `succession` is new.
     pub fn add_succession(&mut self, succession: &Signed<Succession>) -> Result<bool, String> {
-        if self.succession_by(&succession.statement.link).is_some() {
+        if self.has_succession_by(&succession.statement.link) {
             return Ok(false);
         }
         let parent = succession.statement.link.claims().previous.fingerprint();
+        if !self.keeper_lists_of(&parent).is_empty() {
+            return Err("its parent has keepers, and only they sign its succession".into());
+        }
         succession.successor(parent, &self.rosters_of(&parent))?;
         self.successions.push(succession.clone());
+        Ok(true)
+    }
+
+    /// Says whether `list` is new. An identity's first needs no signatures if its certificate names
+    /// it, so the caller answers for it.
+    pub fn add_keeper_list(&mut self, list: &Signed<KeeperList>) -> Result<bool, String> {
+        let (next, last) = (&list.statement, self.last_keeper_list());
+        let own = self.keeper_lists_of(&next.identity);
+        if own.contains(&next) {
+            return Ok(false);
+        }
+        let fits = next.keys().len() >= KeeperList::FEWEST
+            && last.is_none_or(|last| next.follows(last))
+            && own.last().is_none_or(|last| last.is_replaced_by(list))
+            && (self.last_roster()).is_none_or(|roster| roster.identity == next.identity);
+        if !fits {
+            return Err(format!(
+                "list of keepers {} names too few, or does not follow the last one by the word of a \
+                 majority of it",
+                next.version
+            ));
+        }
+        self.keeper_lists.push(list.clone());
+        Ok(true)
+    }
+
+    /// Says whether `succession` is new.
+    pub fn add_keeper_succession(
+        &mut self,
+        succession: &Signed<KeeperSuccession>,
+    ) -> Result<bool, String> {
+        if self.has_succession_by(&succession.statement.link) {
+            return Ok(false);
+        }
+        let parent = succession.statement.parent;
+        succession.successor(parent, &self.keeper_lists_of(&parent))?;
+        self.keeper_successions.push(succession.clone());
         Ok(true)
     }
 
@@ -201,6 +271,9 @@ impl LineageRecords {
         for succession in &lineage.successions {
             let _unfit = self.add_succession(succession);
         }
+        for succession in &lineage.keeper_successions {
+            let _unfit = self.add_keeper_succession(succession);
+        }
         for opened in &lineage.opened {
             let _unfit = self.add_opened(opened);
         }
@@ -214,6 +287,8 @@ impl LineageRecords {
             policies: self.policies(),
             plans: self.plans(),
             opened: self.opened(),
+            keeper_lists: &self.keeper_lists,
+            keeper_successions: &self.keeper_successions,
         };
         parts.along(anchor, links)
     }

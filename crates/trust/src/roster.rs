@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use ciborium::Value;
 use serde::{Deserialize, Serialize};
 
+use crate::listing::{Listing, reaches};
 use crate::{Completeness, Fingerprint, Hash, LedgerId, Signed, Statement, envelope};
 
 /// The replicas of one identity, from one change to the next.
@@ -97,12 +98,12 @@ impl Roster {
     }
 
     pub fn has_majority(&self, signers: &BTreeSet<Fingerprint>) -> bool {
-        self.reaches(signers, majority)
+        reaches(&self.keys(), signers, majority)
     }
 
     /// Whether `signers` are one more than a majority, or all.
     pub fn has_spare_majority(&self, signers: &BTreeSet<Fingerprint>) -> bool {
-        self.reaches(signers, spare_majority)
+        reaches(&self.keys(), signers, spare_majority)
     }
 
     /// Whether `signers` are enough for a succession whose link claims `completeness`.
@@ -113,10 +114,21 @@ impl Roster {
             _ => false,
         }
     }
+}
 
-    fn reaches(&self, signers: &BTreeSet<Fingerprint>, needed: fn(usize) -> usize) -> bool {
-        let keys = self.keys();
-        !keys.is_empty() && keys.intersection(signers).count() >= needed(keys.len())
+impl Listing for Roster {
+    const NAME: &'static str = "roster";
+
+    fn identity(&self) -> Fingerprint {
+        self.identity
+    }
+
+    fn version(&self) -> u64 {
+        self.version
+    }
+
+    fn gives_way_to(&self, next: &Signed<Self>) -> bool {
+        self.is_replaced_by(next)
     }
 }
 

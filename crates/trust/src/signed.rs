@@ -95,31 +95,58 @@ impl Signature {
     /// Who signed `statement`, if this is a valid signature on it.
     pub fn signer(&self, statement: &impl Statement) -> Option<Fingerprint> {
         let (_, key) = SubjectPublicKeyInfo::from_der(&self.key).ok()?;
-        UnparsedPublicKey::new(algorithm_for(&key)?, &key.subject_public_key.data)
+        UnparsedPublicKey::new(KeyKind::of(&key)?.algorithm(), &key.subject_public_key.data)
             .verify(&statement.message(), &self.signature)
             .ok()?;
         Some(Fingerprint::of_spki(&self.key))
     }
 }
 
-/// Each type of key has one algorithm, so a signature cannot choose how it is checked.
-fn algorithm_for(key: &SubjectPublicKeyInfo) -> Option<&'static dyn VerificationAlgorithm> {
-    let kind = &key.algorithm.algorithm;
-    let parameters = key.algorithm.parameters.as_ref();
-    let curve = parameters.and_then(|parameters| parameters.as_oid().ok());
-    let is_on = |named| *kind == oid::OID_KEY_TYPE_EC_PUBLIC_KEY && curve == Some(named);
-    if *kind == oid::OID_SIG_ED25519 {
-        Some(&signature::ED25519)
-    } else if *kind == oid::OID_PKCS1_RSAENCRYPTION {
-        Some(&signature::RSA_PKCS1_2048_8192_SHA256)
-    } else if is_on(oid::OID_EC_P256) {
-        Some(&signature::ECDSA_P256_SHA256_ASN1)
-    } else if is_on(oid::OID_NIST_EC_P384) {
-        Some(&signature::ECDSA_P384_SHA384_ASN1)
-    } else if is_on(oid::OID_NIST_EC_P521) {
-        Some(&signature::ECDSA_P521_SHA512_ASN1)
-    } else {
-        None
+/// A type of key that can sign a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyKind {
+    Ed25519,
+    Rsa,
+    P256,
+    P384,
+    P521,
+}
+
+impl KeyKind {
+    /// That of a DER `SubjectPublicKeyInfo`.
+    pub fn of_spki(spki: &[u8]) -> Option<Self> {
+        Self::of(&SubjectPublicKeyInfo::from_der(spki).ok()?.1)
+    }
+
+    fn of(key: &SubjectPublicKeyInfo) -> Option<Self> {
+        let kind = &key.algorithm.algorithm;
+        let parameters = key.algorithm.parameters.as_ref();
+        let curve = parameters.and_then(|parameters| parameters.as_oid().ok());
+        let is_on = |named| *kind == oid::OID_KEY_TYPE_EC_PUBLIC_KEY && curve == Some(named);
+        if *kind == oid::OID_SIG_ED25519 {
+            Some(Self::Ed25519)
+        } else if *kind == oid::OID_PKCS1_RSAENCRYPTION {
+            Some(Self::Rsa)
+        } else if is_on(oid::OID_EC_P256) {
+            Some(Self::P256)
+        } else if is_on(oid::OID_NIST_EC_P384) {
+            Some(Self::P384)
+        } else if is_on(oid::OID_NIST_EC_P521) {
+            Some(Self::P521)
+        } else {
+            None
+        }
+    }
+
+    /// Each type of key has one algorithm, so a signature cannot choose how it is checked.
+    fn algorithm(self) -> &'static dyn VerificationAlgorithm {
+        match self {
+            Self::Ed25519 => &signature::ED25519,
+            Self::Rsa => &signature::RSA_PKCS1_2048_8192_SHA256,
+            Self::P256 => &signature::ECDSA_P256_SHA256_ASN1,
+            Self::P384 => &signature::ECDSA_P384_SHA384_ASN1,
+            Self::P521 => &signature::ECDSA_P521_SHA512_ASN1,
+        }
     }
 }
 

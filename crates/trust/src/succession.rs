@@ -6,7 +6,7 @@
 use ciborium::Value;
 use serde::{Deserialize, Serialize};
 
-use crate::{Anchor, Fingerprint, Hash, Link, Roster, Signed, Statement, envelope};
+use crate::{Anchor, Fingerprint, Hash, Link, Roster, Signed, Statement, envelope, listing};
 
 /// What each of the parent's replicas signs when it records a successor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,29 +44,28 @@ impl Statement for Succession {
 impl Signed<Succession> {
     /// The successor of `parent`, whose rosters are `rosters`, oldest first. Otherwise, what is wrong.
     pub fn successor(&self, parent: Fingerprint, rosters: &[&Roster]) -> Result<Anchor, String> {
-        let Succession {
-            roster,
-            mid_change,
-            certificate,
-            link,
-            ..
-        } = &self.statement;
-        if rosters.last().map(|last| last.hash()) != Some(*roster) {
-            return Err("it does not name its parent's last roster".into());
-        }
-        let first_counted = rosters.len().checked_sub(1 + usize::from(*mid_change));
-        let counted = &rosters[first_counted.ok_or("it names a change that there was not")?..];
-        let signers = self.signers();
-        let is_final = |roster: &&Roster| roster.makes_final(link.claims().completeness, &signers);
-        if !counted.iter().all(is_final) {
+        let (said, signers) = (&self.statement, self.signers());
+        let counted = listing::counted(rosters, said.roster, said.mid_change)?;
+        let completeness = said.link.claims().completeness;
+        if !(counted.iter()).all(|roster| roster.makes_final(completeness, &signers)) {
             return Err("too few of its parent's replicas have signed it".into());
         }
-        let successor = Anchor::from_pem(certificate.as_bytes()).map_err(|why| why.to_string())?;
-        let joins = self.statement.parent == parent
-            && link.claims().previous.fingerprint() == parent
-            && link.signer() == successor.key();
-        joins
-            .then_some(successor)
-            .ok_or_else(|| "it joins two other identities".into())
+        joined(parent, said.parent, &said.link, &said.certificate)
     }
+}
+
+/// The identity of `certificate`, if it endorses `parent` by `link`, and a succession `named` that parent.
+pub(crate) fn joined(
+    parent: Fingerprint,
+    named: Fingerprint,
+    link: &Link,
+    certificate: &str,
+) -> Result<Anchor, String> {
+    let successor = Anchor::from_pem(certificate.as_bytes()).map_err(|why| why.to_string())?;
+    let joins = named == parent
+        && link.claims().previous.fingerprint() == parent
+        && link.signer() == successor.key();
+    joins
+        .then_some(successor)
+        .ok_or_else(|| "it joins two other identities".into())
 }

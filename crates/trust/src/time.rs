@@ -1,4 +1,4 @@
-//! The time that a transaction records. It is for people and their statements: no rule reads it.
+//! The time that a transaction records. Deadlines and statements read it, and no safety rule does.
 
 use std::fmt;
 use std::str::FromStr;

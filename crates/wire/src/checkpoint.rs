@@ -14,6 +14,9 @@ pub const SIGNED_CHECKPOINT_HEADER: &str = "kedge-signed-checkpoint";
 /// The header that gives the version of the newest policy, for callers to pin.
 pub const POLICY_HEADER: &str = "kedge-policy";
 
+/// The same for the newest list of keepers.
+pub const KEEPERS_HEADER: &str = "kedge-keepers";
+
 pub fn checkpoint_to_header(Checkpoint { seqno, root }: Checkpoint) -> String {
     format!("{seqno}:{root}")
 }

@@ -19,7 +19,7 @@ pub use gathered::Gathered;
 pub use kedge_books::limits::MAX_ITEMS;
 pub use kedge_trust::without_byte_order_mark;
 pub use parameters::*;
-pub use payments::PaymentResults;
+pub use payments::*;
 pub use replies::*;
 pub use requests::*;
 pub use search::*;

@@ -1,5 +1,6 @@
 //! The query parameters of reads.
 
+use kedge_books::PaymentId;
 use kedge_trust::{Seqno, Time};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -23,6 +24,9 @@ pub struct PageParameters {
     pub account: Option<String>,
     /// Only payments with exactly this reference.
     pub reference: Option<String>,
+    /// Only payments and holds with this id, and its cancellation.
+    #[param(value_type = Option<String>)]
+    pub id: Option<PaymentId>,
     /// Only those of this time or later.
     #[serde(default, deserialize_with = "time")]
     #[param(value_type = Option<String>, format = DateTime)]
@@ -43,10 +47,12 @@ pub struct PageParameters {
 #[serde(rename_all = "snake_case")]
 pub enum Kinds {
     Payments,
-    /// For a bank, also the changes to its own keys and accounts.
+    /// For a bank, also the changes to its own keys and accounts, but no holds.
     All,
     /// Payments that moved money. With `account`, they are found quickly even with no index.
     Settled,
+    /// Holds and their endings, confirmations included.
+    Holds,
 }
 
 impl PageParameters {

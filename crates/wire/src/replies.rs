@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_books::{AccountChangeOutcome, AccountOutcome, Member, Outcome, Reason, Transaction};
+use kedge_books::{AccountChangeOutcome, AccountOutcome, Member, Transaction};
 use kedge_trust::{Completeness, Epoch, Fingerprint, Seqno, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -42,41 +42,6 @@ pub struct Results<T> {
     pub results: Vec<T>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
-pub struct PaymentResult {
-    #[schema(value_type = u64)]
-    pub seqno: Seqno,
-    /// When it was recorded, in RFC 3339 and UTC. Null in format 1.
-    #[schema(value_type = Option<String>, format = DateTime, required)]
-    pub time: Option<Time>,
-    pub status: PaymentStatus,
-    /// Why the payment was rejected.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub reason: Option<Reason>,
-}
-
-impl PaymentResult {
-    pub fn new(seqno: Seqno, time: Option<Time>, outcome: Outcome) -> Self {
-        let status = match outcome {
-            Outcome::Settled => PaymentStatus::Settled,
-            Outcome::Rejected(_) => PaymentStatus::Rejected,
-        };
-        Self {
-            seqno,
-            time,
-            status,
-            reason: outcome.reason(),
-        }
-    }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum PaymentStatus {
-    Settled,
-    Rejected,
-}
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum AccountResult {
@@ -93,6 +58,7 @@ pub enum AccountResult {
 pub enum AccountReason {
     UnknownBank,
     IdTaken,
+    OverCreditCap,
 }
 
 impl From<AccountOutcome> for AccountResult {
@@ -106,6 +72,9 @@ impl From<AccountOutcome> for AccountResult {
             AccountOutcome::IdTaken => Self::Rejected {
                 reason: AccountReason::IdTaken,
             },
+            AccountOutcome::OverCap => Self::Rejected {
+                reason: AccountReason::OverCreditCap,
+            },
         }
     }
 }
@@ -117,8 +86,15 @@ pub enum AccountChangeResult {
     /// The account was like that already.
     Unchanged,
     Rejected {
-        reason: Reason,
+        reason: AccountChangeReason,
     },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountChangeReason {
+    UnknownAccount,
+    OverCreditCap,
 }
 
 impl From<AccountChangeOutcome> for AccountChangeResult {
@@ -127,7 +103,10 @@ impl From<AccountChangeOutcome> for AccountChangeResult {
             AccountChangeOutcome::Changed => Self::Changed,
             AccountChangeOutcome::Unchanged => Self::Unchanged,
             AccountChangeOutcome::UnknownAccount => Self::Rejected {
-                reason: Reason::UnknownAccount,
+                reason: AccountChangeReason::UnknownAccount,
+            },
+            AccountChangeOutcome::OverCap => Self::Rejected {
+                reason: AccountChangeReason::OverCreditCap,
             },
         }
     }
@@ -149,7 +128,11 @@ pub struct Account {
     pub currency: String,
     pub credit_limit: u64,
     pub frozen: bool,
+    /// Only settled payments change it.
     pub balance: i64,
+    /// What its open holds have set aside. Absent for an account as it stood in the past.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held: Option<u64>,
     /// The committed seqno at which the account was read.
     #[schema(value_type = u64)]
     pub as_of: Seqno,
@@ -261,6 +244,12 @@ pub struct Listing {
     pub mirrors: Vec<Member>,
     #[serde(default)]
     pub spares: Vec<Member>,
+    /// The keepers that the operators have named.
+    #[serde(default)]
+    pub keepers: Vec<Member>,
+    /// The names on the newest signed list of keepers. One that was added joins once it has caught up.
+    #[serde(default)]
+    pub listed_keepers: Vec<String>,
     /// The site of each node that has been given one, by its name.
     #[serde(default)]
     pub sites: BTreeMap<String, String>,
@@ -271,10 +260,51 @@ pub struct Listing {
     #[schema(value_type = String)]
     pub banks_follow: kedge_trust::BanksFollow,
     pub snapshot_every: u64,
+    /// After how many days a payment id may be forgotten. Absent for never.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forget_ids_after: Option<u32>,
+    /// After how many milliseconds without a leader the service recovers by itself. Absent for never.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recover_after_ms: Option<u32>,
+    /// The banks whose new payments are rejected, each with the version of its last stop.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub stopped_banks: BTreeMap<String, u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub credit_caps: Vec<CreditCap>,
+    /// The names of the nodes that were removed, and not taken back.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed_nodes: Vec<String>,
+    /// False if there may be more of those, as from before format 4.
+    #[serde(default)]
+    pub removed_nodes_complete: bool,
+    /// The identities from which only unattended recoveries lead to this one, newest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub automatic_ancestors: Vec<Fingerprint>,
     /// How many operators must approve a recovery, or a change to operators, replicas or banks' keys.
     pub operators_needed: u32,
     /// How many approved plans have been carried out. An approval names it.
     pub version: u64,
+    #[schema(value_type = u64)]
+    pub as_of: Seqno,
+}
+
+/// The most credit that a bank's accounts in one currency may have together.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CreditCap {
+    /// Null for each bank that has no cap of its own.
+    pub bank: Option<String>,
+    pub currency: String,
+    pub amount: u64,
+}
+
+/// What limits the calling bank.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Controls {
+    /// Whether its new payments are rejected.
+    pub stopped: bool,
+    /// The most credit that its accounts may have together, by currency.
+    pub credit_caps: BTreeMap<String, u64>,
     #[schema(value_type = u64)]
     pub as_of: Seqno,
 }

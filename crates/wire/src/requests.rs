@@ -4,24 +4,54 @@ use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
 
-use kedge_books::{AccountChange, Change, NewAccount, Payment};
+use kedge_books::{AccountChange, Change, Decision, NewAccount, Payment};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use crate::MAX_ITEMS;
 
-/// Payments to apply in order, all or none.
+/// Payments to apply in order.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PaymentsRequest<'a> {
-    /// One of the bank's channels: 1 to 64 bytes.
-    pub channel: Cow<'a, str>,
+    /// One of the bank's channels: 1 to 64 bytes. If every payment has an id, this and `sequence`
+    /// may be left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub channel: Option<Cow<'a, str>>,
     /// 1 for a channel's first request, and then one more each time.
-    pub sequence: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequence: Option<u64>,
     #[serde(deserialize_with = "items")]
     #[schema(value_type = Vec<Payment>, min_items = 1, max_items = 8192)]
     pub payments: Cow<'a, [Payment]>,
+    /// If any payment fails, the others fail too, with `group_failed`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub atomic: bool,
+}
+
+impl<'a> PaymentsRequest<'a> {
+    /// A request on no channel.
+    pub fn by_id(payments: &'a [Payment], atomic: bool) -> Self {
+        Self {
+            channel: None,
+            sequence: None,
+            payments: payments.into(),
+            atomic,
+        }
+    }
+}
+
+/// Decisions on holds, applied in order.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DecisionsRequest<'a> {
+    #[serde(deserialize_with = "items")]
+    #[schema(value_type = Vec<Decision>, min_items = 1, max_items = 8192)]
+    pub decisions: Cow<'a, [Decision]>,
+    /// Unless every hold can end as asked, the open ones stay open, and get `group_failed`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub atomic: bool,
 }
 
 /// Accounts to open.
@@ -52,7 +82,7 @@ pub struct ChangesRequest<'a> {
 }
 
 /// Reads a list, and stops at the first item too many rather than building them all.
-fn items<'de, 'a, D, T>(deserializer: D) -> Result<Cow<'a, [T]>, D::Error>
+pub(crate) fn items<'de, 'a, D, T>(deserializer: D) -> Result<Cow<'a, [T]>, D::Error>
 where
     D: Deserializer<'de>,
     T: Deserialize<'de> + Clone,

@@ -57,4 +57,7 @@ pub struct Unread {
     /// Nothing in it is later than this.
     #[schema(value_type = Option<String>, format = DateTime, required)]
     pub until: Option<Time>,
+    /// Whether a release that had no payment ids may have written it.
+    #[serde(default)]
+    pub may_predate_ids: bool,
 }

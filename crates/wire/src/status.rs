@@ -12,6 +12,8 @@ pub enum Role {
     Mirror,
     /// Holds the log, with no vote. It takes no bank's request.
     Spare,
+    /// Holds each payment before it is acknowledged, with no vote. It takes no bank's request.
+    Keeper,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -29,6 +31,32 @@ pub struct Progress {
     pub done: u64,
     pub total: u64,
     pub seconds_left: Option<f64>,
+}
+
+/// What a keeper says of itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeeperStanding {
+    /// Whether the signed list of keepers names it. A new one is listed once it has caught up.
+    pub listed: bool,
+    /// Whether it has its ledger, and has heard a majority of the others since it started.
+    pub counts: bool,
+    /// Whether a recovery has fenced the identity here.
+    pub fenced: bool,
+}
+
+/// What a leader has heard from the keepers in the last second. Each list holds names.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeepersHeard {
+    pub listed: Vec<String>,
+    /// How many of those must hold a payment.
+    pub needed: u32,
+    /// Those that count, are not fenced, and take this leader's entries.
+    pub working: Vec<String>,
+    pub fenced: Vec<String>,
+    /// Those that hold transactions which this leader's log lacks.
+    pub ahead: Vec<String>,
+    /// Whether nothing can be released for want of keepers.
+    pub too_few: bool,
 }
 
 /// The body of `GET /v1/status`.
@@ -53,6 +81,12 @@ pub struct Status {
     /// Whether it leads, and hears from fewer sites than a payment needs.
     #[serde(default)]
     pub too_few_sites: bool,
+    /// Only a keeper gives this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keeper: Option<KeeperStanding>,
+    /// Only the leader of a service with keepers gives this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keepers: Option<KeepersHeard>,
     /// The directory's version as this node has applied it, which nobody has confirmed.
     #[serde(default)]
     pub directory_version: u64,
@@ -68,6 +102,9 @@ pub struct Status {
     pub fingerprint: Fingerprint,
     #[schema(value_type = u64)]
     pub commit: Seqno,
+    /// How many of those transactions the node has yet to sync. Its own disk may lag behind them.
+    #[serde(default)]
+    pub unsynced: u64,
     pub term: u64,
     pub leader: Option<String>,
     /// The replicas that vote. One that was added appears here once it has caught up.
@@ -81,12 +118,14 @@ pub struct Status {
     /// Whether the node votes and serves, and only its history keeps it from being `open`.
     #[serde(default)]
     pub refilling: bool,
-    /// The fewest verified copies of any sealed segment that this node knows of.
-    #[serde(default)]
-    pub history_copies: u64,
-    /// Committed transactions that are not known to be in the archive; 0 if there is no archive.
-    #[serde(default)]
-    pub unarchived: u64,
+    /// The fewest verified copies of any sealed segment that this node knows of. Left out until it
+    /// has counted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_copies: Option<u64>,
+    /// Transactions that may have committed, and are not known to be in the archive; 0 if there is no
+    /// archive. Left out until the node has counted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unarchived: Option<u64>,
     /// Whether the archive has this identity's opening and the end of the history before it.
     #[serde(default)]
     pub opening_archived: bool,
@@ -96,6 +135,9 @@ pub struct Status {
     /// Whether this replica has indexed the whole ledger by account, so that statements are quick.
     #[serde(default)]
     pub index_complete: bool,
+    /// Absent on a mirror, and until a ledger has verified.
+    #[serde(default)]
+    pub ids: Option<crate::IdStatus>,
     /// The newest snapshot that this node has published or verified.
     #[schema(value_type = Option<u64>)]
     pub snapshot_seqno: Option<Seqno>,
@@ -112,6 +154,9 @@ pub struct Status {
     /// Why the service should be recovered soon, although it is healthy.
     #[serde(default)]
     pub recovery_due: Option<String>,
+    /// What the service still lacks after it has recovered by itself. It is among the alarms too.
+    #[serde(default)]
+    pub below_strength: Option<String>,
     /// Faults in this node's memory or disk that it has found since it started, newest last.
     pub alarms: Vec<String>,
 }
@@ -139,23 +184,27 @@ impl Status {
             state: Readiness::CatchingUp,
             can_commit: false,
             too_few_sites: false,
+            keeper: None,
+            keepers: None,
             directory_version: 0,
             open_since: None,
             message: None,
             epoch: None,
             fingerprint,
             commit: Seqno(0),
+            unsynced: 0,
             term: 0,
             leader: None,
             voters: Vec::new(),
             leaving: Vec::new(),
             history_complete: false,
             refilling: false,
-            history_copies: 0,
-            unarchived: 0,
+            history_copies: None,
+            unarchived: None,
             opening_archived: false,
             archive_failing: false,
             index_complete: false,
+            ids: None,
             snapshot_seqno: None,
             snapshot_digest: None,
             snapshot_bytes: 0,
@@ -164,6 +213,7 @@ impl Status {
             progress: None,
             scrub: None,
             recovery_due: None,
+            below_strength: None,
             alarms: Vec::new(),
         }
     }

@@ -1,13 +1,17 @@
 //! Reaching a host by its name, whichever of its addresses is alive.
 
+mod names;
+
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
+
+pub use self::names::look_up;
 
 /// How long an address has before the next is tried beside it: the least that RFC 8305 advises.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -15,7 +19,8 @@ const HEAD_START: Duration = Duration::from_millis(100);
 /// Connects to the first address of `host` that answers. A dark one says nothing for minutes, so
 /// trying them strictly in turn would never reach the next.
 pub async fn connect(host: &str, port: u16) -> io::Result<TcpStream> {
-    connect_to_any(lookup_host((host, port)).await?).await
+    let addresses = names::addresses(host).await?.into_iter();
+    connect_to_any(addresses.map(|address| (address, port).into())).await
 }
 
 async fn connect_to_any(mut addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {

@@ -1,7 +1,7 @@
 """What this caller believes of the service: its identity, its pins, and what it committed.
 
 - The identity changes only by a proved lead, or because the files did.
-- Once the replicas' signed succession has verified, no node is trusted under its parent again.
+- Once a signed succession has verified, no node is trusted under its parent again.
 - Once a call has halted on a listed node's word of a successor, no node passes under the parent.
 """
 
@@ -33,6 +33,7 @@ class Held:
     """Why no approved successor is followed."""
     stop: Halted | None
     """Why no node passes under `identity`."""
+    successor: "Followed | None"
 
 
 class Trust:
@@ -43,17 +44,27 @@ class Trust:
 
     def newest(self) -> Identity:
         """The identity under which nodes are believed, which may not be adopted yet."""
-        signed = self._signed()
+        signed = self.successor()
         return identity_in(signed.certificate) if signed else self.folder.state.anchor
 
     def claim(self) -> Checkpoint | None:
         """The newest checkpoint that the bank was given, which nodes note for a dry run."""
         return newest(self.folder.own, self.folder.record.checkpoint)
 
-    def policy_version(self) -> int:
+    def lacks(self, versions: tuple[int, int]) -> bool:
+        """Whether a node with these of the policy and the keepers has something more to pin."""
         state = self.folder.state
-        is_own = state.policy and state.policy["identity"] == state.identity
-        return int(state.policy["version"]) if state.policy and is_own else -1
+        return any(
+            version > (pin["version"] if pin and pin["identity"] == state.identity else -1)
+            for version, pin in zip(versions, (state.policy, state.keepers), strict=True)
+        )
+
+    def keepers(self) -> list[str]:
+        """The URLs of the newest identity's keepers."""
+        identity, listed = self.newest(), (self.successor() or self.folder.state).keepers
+        if listed and listed["identity"] == identity.fingerprint:
+            return [keeper["url"] for keeper in listed["keepers"]]
+        return list(identity.keeper_urls)
 
     def has_crossed(self, epoch: int) -> bool:
         """Whether the loss that began `epoch` was followed by proof, and not by a decision."""
@@ -63,7 +74,7 @@ class Trust:
     def listed(self) -> dict[Rank, list[Json]]:
         state, lead = self.folder.state, self._onward()
         replicas = list(lead.roster["replicas"]) if lead else []
-        if state.roster and not self._signed():
+        if state.roster and not self.successor():
             replicas += state.roster["replicas"]
         return {"replica": replicas, "spare": state.policy["spares"] if state.policy else []}
 
@@ -101,7 +112,7 @@ class Trust:
         with folder.lock:
             if held.identity != folder.state.anchor:
                 return
-            identity, signed = identity_in(followed.certificate), self._signed()
+            identity, signed = identity_in(followed.certificate), self.successor()
             if identity == held.identity:
                 folder.state = folder.state.pinning(followed.pins)
             elif not signed or signed.roster["version"] < followed.roster["version"]:
@@ -112,7 +123,7 @@ class Trust:
         """Takes a check under the identity that is held. None if the service has moved on."""
         folder = self.folder
         with folder.lock:
-            if folder.era != held.ticket.era or self._signed():
+            if folder.era != held.ticket.era or self.successor():
                 return None
             folder.state = replace(folder.state, owed=owed)
         folder.refresh()
@@ -147,7 +158,8 @@ class Trust:
         lead = self._lead
         return lead[0] if lead and lead[1] == self.folder.era else None
 
-    def _signed(self) -> "Followed | None":
+    def successor(self) -> "Followed | None":
+        """A signed one, that has yet to prove that it holds the checkpoints."""
         lead = self._onward()
         return lead if lead and not lead.halt else None
 
@@ -179,7 +191,8 @@ class Trust:
             )
             stop = crossed | {"why": why}
         halted = _halted(stop) if stop else None
-        return Held(state.anchor, state.pins, ticket, checkpoints, given, objection, halted)
+        seen = checkpoints, given
+        return Held(state.anchor, state.pins, ticket, *seen, objection, halted, self.successor())
 
 
 def _halted(stop: Json) -> Halted:

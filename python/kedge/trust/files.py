@@ -8,9 +8,11 @@ import json
 import logging
 import os
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from functools import lru_cache
 from pathlib import Path
 
 from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
@@ -24,6 +26,11 @@ if not CANNOT_FOLLOW:
 LOCK_TIMEOUT = 0.5
 """A process that was paused while it held the lock must not stop the others' payments."""
 SHORTEST_POLL, LONGEST_POLL = 0.0001, 0.002
+QUEUE_TIMEOUT = 5.0
+
+_queues: dict[Path, "threading.RLock"] = {}
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_queues.clear)
 
 
 class Files:
@@ -34,6 +41,7 @@ class Files:
         names = [state] if state else self._names_beside()
         self.state = next((name for name in names if name.exists()), names[0]).resolve()
         self.record = Path(f"{self.state}.seen")
+        self._folder = self.state.parent
         if not state and certificate.is_symlink():
             for name in names[0 if self.state.exists() else 1 :]:
                 with suppress(OSError):
@@ -44,7 +52,7 @@ class Files:
 
     def read_state(self) -> State | None:
         try:
-            return State.from_json(shapes.read(self.state.read_bytes(), shapes.STATE))
+            return _state_in(self.state.read_bytes())
         except OSError:
             return None
         except ValueError as error:
@@ -63,16 +71,20 @@ class Files:
 
     @contextmanager
     def locked(self) -> Iterator[None]:
-        folder, deadline = os.open(self.state.parent, os.O_RDONLY), time.monotonic() + LOCK_TIMEOUT
-        try:
+        """Threads queue for it. If they all polled, the holder would wait for the interpreter."""
+        deadline = time.monotonic() + LOCK_TIMEOUT
+        with ExitStack() as held:
+            queue = _queues.setdefault(self._folder, threading.RLock())
+            if queue.acquire(timeout=QUEUE_TIMEOUT):
+                held.callback(queue.release)
+            folder = os.open(self._folder, os.O_RDONLY)
+            held.callback(os.close, folder)
+            # A child that another thread has forked meanwhile would otherwise keep the lock.
+            held.callback(fcntl.flock, folder, fcntl.LOCK_UN)
             while not _try_lock(folder, deadline):
                 waited = time.monotonic() - deadline + LOCK_TIMEOUT
                 time.sleep(min(max(waited / 4, SHORTEST_POLL), LONGEST_POLL))
             yield
-        finally:
-            # A child that another thread has forked meanwhile would otherwise keep the lock.
-            fcntl.flock(folder, fcntl.LOCK_UN)
-            os.close(folder)
 
     def write_state(self, state: State) -> None:
         _replace(self.state, json.dumps(state.to_json()))
@@ -87,6 +99,11 @@ def sync(path: Path) -> None:
         os.fsync(handle)
     finally:
         os.close(handle)
+
+
+@lru_cache(maxsize=8)
+def _state_in(text: bytes) -> State:
+    return State.from_json(shapes.read(text, shapes.STATE))
 
 
 def _try_lock(folder: int, deadline: float) -> bool:

@@ -9,10 +9,12 @@ The folder's lock is taken before `lock`.
 """
 
 import logging
+import os
 import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 from kedge.identity import Identity, identity_in
 from kedge.model import Checkpoint, Json
@@ -22,6 +24,11 @@ from kedge.trust.state import State, newest
 
 FLUSH_GAP = 0.25
 """How long a checkpoint that is not synced may take to reach the disk."""
+
+_unflushed: set[Path] = set()
+"""The records that some client in this process is about to sync."""
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_unflushed.clear)
 
 
 class Withheld(Exception):
@@ -69,7 +76,7 @@ class Folder:
             self.refresh()
 
     def after_fork(self) -> None:
-        self.lock, self._has_flusher = threading.RLock(), False
+        self.lock = threading.RLock()
 
     def ticket(self, era: int) -> Ticket:
         with self.lock:
@@ -217,17 +224,20 @@ class Folder:
         """Syncs the record in the background, or begins a new one if it was removed."""
 
         def flush() -> None:
-            self._has_flusher = False
+            _unflushed.discard(self.files.record)
             try:
                 sync(self.files.record)
             except OSError:
                 self.refresh()
 
-        if not self._has_flusher:
-            self._has_flusher, timer = True, threading.Timer(FLUSH_GAP, flush)
+        if self.files.record not in _unflushed:
+            _unflushed.add(self.files.record)
+            timer = threading.Timer(FLUSH_GAP, flush)
             timer.daemon = True
-            with suppress(RuntimeError):  # The interpreter is exiting.
+            try:
                 timer.start()
+            except RuntimeError:  # The interpreter is exiting, or no thread can be had now.
+                _unflushed.discard(self.files.record)
 
     def _reread(self) -> None:
         """A certificate that cannot be used, as while it is being copied, changes nothing."""

@@ -9,13 +9,8 @@ from kedge.model import Json
 
 _NODES = [{"name": str, "url": str, "key": str}]
 _CHECKPOINT = ({"seqno": int, "root": str}, None)
-_ROSTER = {
-    "ledger": str,
-    "identity": str,
-    "version": int,
-    "previous": (str, None),
-    "replicas": _NODES,
-}
+_LISTING = {"ledger": str, "identity": str, "version": int, "previous": (str, None)}
+_ROSTER = {**_LISTING, "replicas": _NODES}
 _POLICY = {
     "identity": str,
     "version": int,
@@ -37,6 +32,7 @@ STATE = {
     "roster": (_ROSTER, None),
     "policy": (_POLICY, None),
     "parent": (_PARENT, None),
+    "keepers": ({**_LISTING, "keepers": _NODES}, None),
     "checkpoint": _CHECKPOINT,
     "owed": _CHECKPOINT,
     "decisions": int,

@@ -6,13 +6,14 @@ The Rust client shares the format, which docs/formats/client-files.md describes.
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
+from operator import itemgetter
 from typing import Self
 
 from kedge.identity import Identity, identity_in
 from kedge.model import Checkpoint, Json
 
 MOST_EARLIER = 256
-NO_PINS: Json = {"roster": None, "policy": None, "parent": None}
+NO_PINS: Json = {"roster": None, "policy": None, "parent": None, "keepers": None}
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,7 @@ class State:
     roster: Json | None = None
     policy: Json | None = None
     parent: Json | None = None
+    keepers: Json | None = None
     checkpoint: Checkpoint | None = None
     owed: Checkpoint | None = None
     decisions: int = 0
@@ -56,7 +58,7 @@ class State:
 
     @property
     def pins(self) -> Json:
-        return {"roster": self.roster, "policy": self.policy, "parent": self.parent}
+        return {name: getattr(self, name) for name in NO_PINS}
 
     @property
     def anchor(self) -> Identity:
@@ -115,7 +117,12 @@ class State:
                 return ()
             return roster["version"], policy["version"] if policy else -1
 
-        return replace(self, **pins) if rank(pins) > rank(self.pins) else self
+        # A later roster may come from a node that withholds the keepers, or from an older client.
+        lists = [
+            it for it in (self.keepers, pins["keepers"]) if it and it["identity"] == self.identity
+        ]
+        pinned = replace(self, **pins) if rank(pins) > rank(self.pins) else self
+        return replace(pinned, keepers=max(lists, key=itemgetter("version"), default=None))
 
 
 def newest(*checkpoints: Checkpoint | None) -> Checkpoint | None:

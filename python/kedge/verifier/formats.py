@@ -29,6 +29,7 @@ PROOFS, INCLUSION, CLAIMS, LEAF = 396, -1, -70001, -70002
 COMPLETE_CASES = ("quorum", "majority_running", "majority_attested")
 KINDS = {1: "payment", 2: "account", 3: "evidence", 4: "endorsement", 5: "genesis", 6: "change"}
 KINDS |= {7: "upgrade", 8: "account_change"}
+KINDS |= {9: "payment", 10: "cancellation", 11: "payment", 12: "empty_request", 13: "id_runs"}
 # In format 2, any kind but a payment or an account is marked as having a trailer.
 MARK = 0x80
 KINDS |= {MARK + number: kind for number, kind in KINDS.items() if number > 2}
@@ -86,7 +87,7 @@ class Anchor:
     @property
     def minted_for(self) -> tuple[str, int] | None:
         """The ledger and epoch, which tell certificates apart and prove nothing."""
-        ledger, _, epoch = (self._note("ledger") or "").partition(":epoch:")
+        ledger, _, epoch = (next(iter(self._notes("ledger")), "")).partition(":epoch:")
         return (ledger, int(epoch)) if epoch.isdecimal() else None
 
     def is_before(self, other: "Anchor") -> bool:
@@ -94,24 +95,28 @@ class Anchor:
         return bool(own and theirs and own[0] == theirs[0] and own[1] < theirs[1])
 
     def named(self, kind: str) -> str | None:
-        """The hash of its first `roster` or `policy`, if its own key has signed that."""
+        """The hash of its first `roster`, `policy` or list of `keepers`."""
+        return next(iter(self.signed_notes(kind)), None)
+
+    def signed_notes(self, kind: str) -> list[str]:
+        """What the certificate says of that kind, if its own key has signed it."""
         certificate = x509.load_pem_x509_certificate(self.pem.encode())
         try:
             key = Ed25519PublicKey.from_public_bytes(self.key)
             key.verify(certificate.signature, certificate.tbs_certificate_bytes)
         except InvalidSignature:
-            return None
-        return self._note(kind)
+            return []
+        return self._notes(kind)
 
-    def _note(self, kind: str) -> str | None:
+    def _notes(self, kind: str) -> list[str]:
         try:
             extensions = x509.load_pem_x509_certificate(self.pem.encode()).extensions
             names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
         except (x509.ExtensionNotFound, x509.DuplicateExtension, ValueError):
-            return None
+            return []
         prefix = f"urn:kedge:{kind}:"
         uris = names.get_values_for_type(x509.UniformResourceIdentifier)
-        return next((uri.removeprefix(prefix) for uri in uris if uri.startswith(prefix)), None)
+        return [uri.removeprefix(prefix) for uri in uris if uri.startswith(prefix)]
 
     @property
     def fingerprint(self) -> str:

@@ -7,7 +7,7 @@ from scitt_cose import merkle
 from kedge.model import Json
 from kedge.verifier.chain import walk
 from kedge.verifier.formats import KINDS, Anchor, Receipt, Rejected, Sidecar, is_signed
-from kedge.verifier.transactions import transaction
+from kedge.verifier.transactions import kind_of, transaction
 
 
 @dataclass(frozen=True)
@@ -35,7 +35,7 @@ def verify_receipt(anchor: Anchor, receipt: bytes, chain: bytes | None = None) -
         if chain is None:
             raise Rejected("not_endorsed", "another identity signed the receipt; give its chain")
         links = _prove_through(anchor, claimed, Sidecar.read(chain))
-    return Proven(claimed.seqno, KINDS[claimed.leaf[8]], claimed.leaf, links)
+    return Proven(claimed.seqno, kind_of(claimed.leaf), claimed.leaf, links)
 
 
 def _prove_through(anchor: Anchor, receipt: Receipt, sidecar: Sidecar) -> int:

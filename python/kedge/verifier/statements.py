@@ -1,4 +1,4 @@
-"""What replicas and operators sign, by "Statements" in docs/formats/succession.md.
+"""What keepers, replicas and operators sign, by "Statements" in docs/formats/succession.md.
 
 Each function here gives the message of one kind of statement, from its JSON.
 """
@@ -22,16 +22,19 @@ CURVE_HASHES = {
 
 
 def roster(said: Json) -> bytes:
-    previous = said["previous"] and bytes.fromhex(said["previous"])
-    names = _hex([said["ledger"], said["identity"]])
-    return _message("roster", *names, said["version"], previous, _nodes(said["replicas"]))
+    return _listing("roster", said, said["replicas"])
+
+
+def keeper_list(said: Json) -> bytes:
+    return _listing("keeper-list", said, said["keepers"])
 
 
 def succession(said: Json) -> bytes:
-    parent, last_roster, link = _hex([said["parent"], said["roster"], said["link"]])
-    round_, attempt = said["ballot"]
-    ballot = said["mid_change"], round_, attempt
-    return _message("succession", parent, last_roster, *ballot, said["certificate"], link)
+    return _succession("succession", said, said["roster"])
+
+
+def keeper_succession(said: Json) -> bytes:
+    return _succession("keeper-succession", said, said["keepers"], said["automatic"])
 
 
 def policy(said: Json) -> bytes:
@@ -72,6 +75,19 @@ def are_majority(keys: set[str], nodes: list[Json], more: int = 0) -> bool:
     """Whether `keys` are a majority of `nodes` and so many `more`, or all of them."""
     listed = {node["key"] for node in nodes}
     return bool(listed) and len(listed & keys) >= min(len(listed) // 2 + 1 + more, len(listed))
+
+
+def _listing(kind: str, said: Json, nodes: list[Json]) -> bytes:
+    previous = said["previous"] and bytes.fromhex(said["previous"])
+    names = _hex([said["ledger"], said["identity"]])
+    return _message(kind, *names, said["version"], previous, _nodes(nodes))
+
+
+def _succession(kind: str, said: Json, listing: str, *remarks: object) -> bytes:
+    parent, last, link = _hex([said["parent"], listing, said["link"]])
+    round_, attempt = said["ballot"]
+    how = said["mid_change"], round_, attempt, *remarks
+    return _message(kind, parent, last, *how, said["certificate"], link)
 
 
 def _message(kind: str, *fields: object) -> bytes:

@@ -2,6 +2,7 @@
 docs/formats/succession.md. These are its steps 1 to 3.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -10,6 +11,8 @@ from kedge.verifier import statements
 from kedge.verifier.chain import walk
 from kedge.verifier.formats import MALFORMED, Anchor, Link, Rejected
 from kedge.verifier.statements import are_majority, hash_of, signers
+
+Message = Callable[[Json], bytes]
 
 ADMISSIONS = [
     ("loss_accepted", "loss_accepted"),
@@ -41,6 +44,7 @@ class Followed:
     roster: Json
     policy: Json | None = None
     parent: Json | None = None
+    keepers: Json | None = None
     halt: Rejected | None = None
     """Set if some step rests on the operators' approval: why a bank stops unless step 4 holds."""
     forsaken: tuple[tuple[str, Json], ...] = ()
@@ -48,11 +52,11 @@ class Followed:
 
     @property
     def pins(self) -> Json:
-        return {"roster": self.roster, "policy": self.policy, "parent": self.parent}
+        return {name: getattr(self, name) for name in ("roster", "policy", "parent", "keepers")}
 
 
 def follow(lineage: Json, held: str, pinned: Json | None = None) -> Followed:
-    """Raises `Rejected` unless the replicas signed every step from the certificate `held`."""
+    """Raises `Rejected` unless keepers or replicas signed every step from `held`."""
     followed = verify(lineage, held, {"roster": pinned})
     if followed.halt:
         raise followed.halt
@@ -60,7 +64,7 @@ def follow(lineage: Json, held: str, pinned: Json | None = None) -> Followed:
 
 
 def verify(lineage: Json, held: str, pins: Json) -> Followed:
-    """Raises `Rejected` unless the replicas signed, or the operators approved, every step."""
+    """Raises `Rejected` unless every step was signed, or approved by the operators."""
     try:
         return _verify(lineage, _anchor(held), pins)
     except MALFORMED as error:
@@ -93,9 +97,8 @@ def _verify(lineage: Json, held: Anchor, pins: Json) -> Followed:
     except Rejected as error:
         raise _admitted(links, error.message) from error
     halt = _admitted(links, "") if way.forsaken else None
-    return Followed(
-        way.anchor.pem, way.rosters[-1], way.policy, way.parent, halt, tuple(way.forsaken)
-    )
+    pinned = way.rosters[-1], way.policy, way.parent, way.keepers[-1] if way.keepers else None
+    return Followed(way.anchor.pem, *pinned, halt, tuple(way.forsaken))
 
 
 class _Way:
@@ -105,9 +108,11 @@ class _Way:
         self.links = links
         self.forsaken: list[tuple[str, Json]] = []
         self.parent: Json | None = pins.get("parent")
-        self._lineage, self._later = lineage, list(reversed(lineage["rosters"]))
-        by_link = {each["statement"]["link"]: each for each in reversed(lineage["successions"])}
-        self._successions = {bytes.fromhex(link): each for link, each in by_link.items()}
+        self._lineage = lineage
+        self._rosters = _by_identity(lineage["rosters"])
+        self._lists = _by_identity(lineage.get("keeper_lists", []))
+        self._successions = _by_link(lineage["successions"])
+        self._kept = _by_link(lineage.get("keeper_successions", []))
         self._arrive(anchor, pins)
 
     def step(self) -> None:
@@ -123,14 +128,17 @@ class _Way:
         else:
             with suppress(Rejected):
                 _, _, count = step = self._approved_step()
-                if any(link.data not in self._successions for link in self.links[:count]):
+                signed = self._successions.keys() | self._kept.keys()
+                if any(link.data not in signed for link in self.links[:count]):
                     approved = step
         if approved:
             return self._take(*approved)
-        before = self.rosters[-1]
+        before, was_kept = self.rosters[-1], bool(self.keepers)
         self._leave(1, None)
         self._arrive(successor, {})
-        _require(_follows(self.rosters[0], before), "a roster does not follow its parent's")
+        _require(
+            was_kept or _follows(self.rosters[0], before), "a roster does not follow its parent's"
+        )
 
     def cross(self, held: Anchor, pins: Json) -> None:
         """Takes the step from the parent that supersedes `held`."""
@@ -142,14 +150,39 @@ class _Way:
         self._take(approved, successor, count)
 
     def _arrive(self, anchor: Anchor, pins: Json) -> None:
-        self.anchor, self.rosters = anchor, _take_rosters(anchor, self._later)
-        pinned = pins.get("roster")
-        _require(not pinned or pinned in self.rosters, "it leaves out a roster that was seen")
+        identity, pinned = anchor.fingerprint, pins.get("roster")
+        self.anchor = anchor
+        self.rosters = _chain(self._rosters.get(identity, []), statements.roster, "replicas")
+        is_named = _begins_with(anchor.named("roster"), self.rosters, statements.roster)
+        _require(is_named, f"it lacks the roster that identity {identity} began with")
+        oldest_place = len(self.rosters) if pinned else 0
+        if pinned and pinned in self.rosters:
+            oldest_place = self.rosters.index(pinned)
+        elif pinned:
+            # A recovery through keepers may drop a roster that was never released.
+            link = self.links[0] if self.links else None
+            is_kept = link and _is_lossless(link) and link.data in self._kept
+            rests_on_keepers = is_kept and (anchor.named("keepers") or pins.get("keepers"))
+            _require(bool(rests_on_keepers), "it leaves out a roster that was seen")
+        self.keepers = self._keepers(pins.get("keepers"), self.rosters[oldest_place:])
         self.policy: Json | None = pins.get("policy")
         offered = self._lineage.get("policies", [])
-        own = [each for each in offered if each["statement"]["identity"] == anchor.fingerprint]
-        if own and self._is_in_force(own[-1], self.rosters.index(pinned) if pinned else 0):
+        own = [each for each in offered if each["statement"]["identity"] == identity]
+        if own and self._is_in_force(own[-1], oldest_place):
             self.policy = own[-1]["statement"]
+
+    def _keepers(self, pinned: Json | None, rosters: list[Json]) -> list[Json]:
+        """The identity's lists. One of `rosters` must have signed a first that is not known."""
+        offered, named = self._lists.get(self.anchor.fingerprint, []), self.anchor.named("keepers")
+        lists = _chain(offered, statements.keeper_list, "keepers")
+        _require(not pinned or pinned in lists, "it leaves out a list of keepers that was seen")
+        if named:
+            is_named = _begins_with(named, lists, statements.keeper_list)
+            _require(is_named, "it lacks the list of keepers that the identity began with")
+        elif lists and not pinned:
+            keys = signers(statements.keeper_list(lists[0]), offered[0])
+            return lists if any(are_majority(keys, each["replicas"]) for each in rosters) else []
+        return lists
 
     def _is_in_force(self, signed: Json, oldest_place: int) -> bool:
         places = {hash_of(statements.roster(each)): at for at, each in enumerate(self.rosters)}
@@ -172,18 +205,23 @@ class _Way:
 
     def _signed_successor(self) -> Anchor:
         link = self.links[0]
-        more = {"quorum": 1, "majority_running": 0}.get(link.completeness[0])
-        signed = self._successions.get(link.data)
-        if more is None or link.remarks or not signed:
-            raise _invalid("the replicas signed no succession")
+        if self.keepers:
+            who, field, chain, words = "keepers", "keepers", self.keepers, self._kept
+            listing, word, more = statements.keeper_list, statements.keeper_succession, 0
+        else:
+            who, field, chain, words = "replicas", "roster", self.rosters, self._successions
+            listing, word = statements.roster, statements.succession
+            more = int(link.completeness[0] == "quorum")
+        if not (_is_lossless(link) and (signed := words.get(link.data))):
+            raise _invalid(f"the {who} signed no succession")
         said = signed["statement"]
-        keys, count = signers(statements.succession(said), signed), 2 if said["mid_change"] else 1
-        counted = self.rosters[-count:]
-        are_enough = all(are_majority(keys, roster["replicas"], more) for roster in counted)
-        _require(are_enough and len(counted) == count, "too few replicas signed the succession")
+        keys, count = signers(word(said), signed), 2 if said["mid_change"] else 1
+        counted = chain[-count:]
+        are_enough = all(are_majority(keys, each[who], more) for each in counted)
+        _require(are_enough and len(counted) == count, f"too few {who} signed the succession")
         successor = _anchor(said["certificate"])
-        expected = self.anchor.fingerprint, hash_of(statements.roster(counted[-1])), link.signer
-        joins = (said["parent"], said["roster"], successor.key) == expected
+        expected = self.anchor.fingerprint, hash_of(listing(counted[-1])), link.signer
+        joins = (said["parent"], said[field], successor.key) == expected
         _require(joins, "the succession joins other identities")
         return successor
 
@@ -221,8 +259,6 @@ class _Way:
     def _take(self, approved: Json, successor: Anchor, links: int) -> None:
         self.forsaken.append((self.anchor.pem, self.rosters[-1]))
         self._leave(links, approved["plan"]["supersedes"])
-        while self._later and self._later[-1]["statement"]["identity"] != successor.fingerprint:
-            self._later.pop()
         self._arrive(successor, {})
         planned = sorted(approved["plan"]["onto"], key=lambda node: node["name"])
         _require(self.rosters[0]["replicas"] == planned, "its first roster is not its plan's")
@@ -249,25 +285,39 @@ def _allows(plan: Json, link: Link) -> bool:
     return bool(link.completeness[0] != "drill")
 
 
-def _take_rosters(anchor: Anchor, rest: list[Json]) -> list[Json]:
-    """Takes one identity's rosters from the end of `rest`."""
-    identity, rosters = anchor.fingerprint, [rest.pop()["statement"]] if rest else []
-    is_named = rosters and hash_of(statements.roster(rosters[0])) == anchor.named("roster")
-    if not is_named or rosters[0]["identity"] != identity:
-        raise _invalid(f"it lacks the roster that identity {identity} began with")
-    while rest and rest[-1]["statement"]["identity"] == identity:
-        change = rest.pop()
-        roster = change["statement"]
-        keys = signers(statements.roster(roster), change)
-        if not (_follows(roster, rosters[-1]) and are_majority(keys, rosters[-1]["replicas"])):
-            raise _invalid(f"roster {roster['version']} lacks a majority of the one before")
-        rosters.append(roster)
-    return rosters
+def _is_lossless(link: Link) -> bool:
+    return link.completeness[0] in ("quorum", "majority_running") and not link.remarks
 
 
-def _follows(roster: Json, before: Json) -> bool:
-    expected = (before["ledger"], before["version"] + 1, hash_of(statements.roster(before)))
-    return (roster["ledger"], roster["version"], roster["previous"]) == expected
+def _by_identity(listings: list[Json]) -> dict[str, list[Json]]:
+    grouped: dict[str, list[Json]] = {}
+    for each in listings:
+        grouped.setdefault(each["statement"]["identity"], []).append(each)
+    return grouped
+
+
+def _by_link(successions: list[Json]) -> dict[bytes, Json]:
+    return {bytes.fromhex(each["statement"]["link"]): each for each in reversed(successions)}
+
+
+def _chain(offered: list[Json], message: Message, who: str) -> list[Json]:
+    """One identity's rosters or lists of keepers, if a majority of each has signed the next."""
+    chain = [each["statement"] for each in offered]
+    for before, change in zip(chain, offered[1:], strict=False):
+        said = change["statement"]
+        is_signed = are_majority(signers(message(said), change), before[who])
+        if not (is_signed and _follows(said, before, message)):
+            raise _invalid(f"list {said['version']} of {who} lacks a majority of the one before")
+    return chain
+
+
+def _begins_with(named: str | None, chain: list[Json], message: Message) -> bool:
+    return bool(chain) and hash_of(message(chain[0])) == named
+
+
+def _follows(listing: Json, before: Json, message: Message = statements.roster) -> bool:
+    expected = (before["ledger"], before["version"] + 1, hash_of(message(before)))
+    return (listing["ledger"], listing["version"], listing["previous"]) == expected
 
 
 def _admitted(links: list[Link], why: str) -> Rejected:

@@ -1,5 +1,6 @@
 """Reads a proven leaf as the JSON that `/v1/transactions` gives (docs/formats/transactions.md)."""
 
+import base64
 import io
 from datetime import UTC, datetime, timedelta
 
@@ -14,39 +15,94 @@ REASONS = (
     "insufficient_funds",
     "overflow",
     "account_frozen",
+    "too_late",
+    "group_failed",
+    "unknown_decider",
+    "too_many_holds",
+    "unknown_original",
+    "return_mismatch",
+    "already_returned",
+    "bank_stopped",
 )
-TIME_BYTES, SALT_BYTES, DIGEST_BYTES = 6, 16, 32
+HOLD_STATUSES = {64: "held", 65: "released", 66: "expired"}
+STATUSES = {0: "settled"} | HOLD_STATUSES
+TIME_BYTES, SALT_BYTES, DIGEST_BYTES, GROUP_BYTES = 6, 16, 32, 16
+HAS_ID, HAS_CHANNEL, HAS_REQUEST_DIGEST, HAS_HOLD = 1, 2, 4, 8
+HAS_DEADLINE, IS_RETURN, HAS_ATTACHMENT, IS_IN_GROUP = 16, 32, 64, 128
+HOLD_ENDING = MARK + 11
+
+
+class Body(io.BytesIO):
+    def number(self, size: int) -> int:
+        return int.from_bytes(self.read(size), "little")
+
+    def sized(self, length_size: int) -> bytes:
+        return self.read(self.number(length_size))
+
+    def text(self, length_size: int = 1) -> str:
+        return self.sized(length_size).decode()
+
+
+def kind_of(leaf: bytes) -> str:
+    kind = KINDS[leaf[8]]
+    is_hold = kind == "payment" and leaf[8] > MARK and int.from_bytes(leaf[9:10]) in HOLD_STATUSES
+    return "hold" if is_hold else kind
 
 
 def transaction(leaf: bytes) -> Json:
-    """All fields of a payment or an account; of other records, the seqno, time and kind."""
-    body = io.BytesIO(leaf[9:])
-
-    def number(size: int) -> int:
-        return int.from_bytes(body.read(size), "little")
-
-    def text(length_size: int = 1) -> str:
-        return body.read(number(length_size)).decode()
-
-    found: Json = {"seqno": int.from_bytes(leaf[:8]), "kind": KINDS[leaf[8]]}
+    """All fields of a payment, hold, cancellation or account; of others, seqno, time and kind."""
+    body, is_marked = Body(leaf[9:]), leaf[8] > MARK
+    text, number = body.text, body.number
+    millis = int.from_bytes(leaf[-SALT_BYTES - TIME_BYTES : -SALT_BYTES])
+    found: Json = {"seqno": int.from_bytes(leaf[:8]), "kind": kind_of(leaf)}
     if found["kind"] == "account":
         found |= {"id": text(), "bank": text(), "currency": text(), "credit_limit": number(8)}
-    if found["kind"] == "payment":
+    if found["kind"] in ("payment", "hold"):
         outcome, _payees_bank = number(1), text()
-        found |= {"bank": text(), "channel": text(), "sequence": number(8)}
+        found |= {"bank": text(), "channel": "", "sequence": 0}
+        if not is_marked:
+            found |= {"channel": text(), "sequence": number(8)}
         found |= {"from": text(), "to": text(), "currency": text(), "amount": number(8)}
-        found |= {"reference": text(2), "status": "rejected" if outcome else "settled"}
-        if outcome:
+        found |= {"reference": text(2), "status": STATUSES.get(outcome, "rejected")}
+        if outcome not in STATUSES:
             found["reason"] = REASONS[outcome - 1]
-    if found["kind"] in ("payment", "account"):
-        has_trailer = len(body.read()) % DIGEST_BYTES != 0
-    else:
-        has_trailer = leaf[8] > MARK
-    return found | {"time": _time(leaf) if has_trailer else None}
+        found |= _optional_parts(body) if is_marked else {}
+        if found["status"] == "held":
+            found["expires"] = _time(millis + found["hold"]["ms"])
+        if leaf[8] == HOLD_ENDING:
+            found["held_at"] = number(8)
+    if found["kind"] == "cancellation":
+        found |= {"bank": text(), "id": text(), "status": "cancelled"}
+    has_trailer = is_marked or (
+        found["kind"] in ("payment", "account") and len(body.read()) % DIGEST_BYTES != 0
+    )
+    return found | {"time": _time(millis) if has_trailer and millis else None}
 
 
-def _time(leaf: bytes) -> str | None:
-    """The time in a leaf's trailer. Zero stands for none."""
-    millis = int.from_bytes(leaf[-SALT_BYTES - TIME_BYTES : -SALT_BYTES])
+def _optional_parts(body: Body) -> Json:
+    text, number = body.text, body.number
+    found: Json = {}
+    flags = number(2)
+    if flags & HAS_ID:
+        found["id"] = text()
+    if flags & HAS_CHANNEL:
+        found |= {"channel": text(), "sequence": number(8)}
+    if flags & HAS_REQUEST_DIGEST:
+        body.read(DIGEST_BYTES)
+    if flags & HAS_HOLD:
+        ms, decider = number(4), text()
+        found["hold"] = {"ms": ms, "decider": decider} if decider else {"ms": ms}
+    if flags & HAS_DEADLINE:
+        found["not_after"] = _time(int.from_bytes(body.read(TIME_BYTES)))
+    if flags & IS_RETURN:
+        found["returns"] = {"bank": text(), "id": text()}
+    if flags & HAS_ATTACHMENT:
+        found["attachment"] = base64.b64encode(body.sized(2)).decode()
+    if flags & IS_IN_GROUP:
+        found["group"] = {"size": number(2), "digest": body.read(GROUP_BYTES).hex()}
+    return found
+
+
+def _time(millis: int) -> str:
     time = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=millis)
-    return time.isoformat(timespec="milliseconds").replace("+00:00", "Z") if millis else None
+    return time.isoformat(timespec="milliseconds").replace("+00:00", "Z")

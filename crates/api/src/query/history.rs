@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::{
-    Directory, Limit, Origin, Principal, Signer, Transaction, View, changes_bank, parties,
+    BankId, Directory, Limit, Origin, Principal, Signer, Transaction, View, changes_bank,
+    hold_parties, parties, readers,
 };
 use kedge_history::{AccountIndex, History, Past, Present, Subject};
+use kedge_ids::Ids;
 use kedge_protocol::{Horizon, Refusal};
-use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno};
+use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno, leaf};
 use kedge_wire::{Account, Kinds, MAX_PAGE, PassedLoss, Recoveries, Recovery};
 
 use super::cursor::{Lineage, Loss, Place};
@@ -27,6 +29,7 @@ pub struct Ledger {
     pub signer: Signer,
     pub chain: Arc<Chain>,
     pub index: AccountIndex,
+    pub ids: Ids,
     pub committed: Committed,
     /// For a query that names a time.
     pub horizon: Option<Horizon>,
@@ -38,7 +41,7 @@ pub struct Ledger {
 pub struct Committed {
     pub seqno: Seqno,
     pub(super) format: Format,
-    directory: Arc<Directory>,
+    pub(super) directory: Arc<Directory>,
     /// The account that it names, with how it began.
     account: Option<(Account, Origin)>,
 }
@@ -64,6 +67,9 @@ impl Committed {
 impl Ledger {
     /// Reads off the async threads, and but for what is urgent, under the budget.
     pub async fn answer(self, caller: Principal, query: HistoryQuery) -> Result<Answer, Refusal> {
+        if let HistoryQuery::ById(query) = query {
+            return Box::pin(self.answer_by_id(caller, *query)).await;
+        }
         match query.is_urgent() {
             true => self.answer_urgently(caller, query).await,
             false => under_budget(move || self.read(&caller, query)).await,
@@ -73,9 +79,13 @@ impl Ledger {
     fn read(&self, caller: &Principal, query: HistoryQuery) -> Result<Answer, Refusal> {
         let (history, reader) = (&self.history, only_bank(caller));
         let (seqno, body) = match query {
-            HistoryQuery::Recoveries | HistoryQuery::Checkpoint(_) => unreachable!("it is urgent"),
-            HistoryQuery::Page(page) => return self.page(reader?, &page, None),
-            HistoryQuery::Referenced(page, text) => return self.page(reader?, &page, Some(&text)),
+            HistoryQuery::Recoveries | HistoryQuery::Checkpoint(_) | HistoryQuery::ById(_) => {
+                unreachable!("it is under no budget")
+            }
+            HistoryQuery::Page(page) => return self.page(reader?, &page, None, None),
+            HistoryQuery::Referenced(page, text) => {
+                return self.page(reader?, &page, Some(&text), None);
+            }
             HistoryQuery::Sent(page, asked, seen) => {
                 let bank = reader?.ok_or_else(|| forbidden(caller, "banks"))?;
                 let impatient = Self {
@@ -116,11 +126,13 @@ impl Ledger {
         Ok(sidecar.map(|sidecar| sidecar.to_bytes().into()))
     }
 
-    fn page(
+    /// With `among`, a page of those leaves only.
+    pub(super) fn page(
         &self,
         reader: Option<&str>,
         query: &PageQuery,
         reference: Option<&str>,
+        among: Option<&[Bytes]>,
     ) -> Result<Answer, Refusal> {
         let from = match self.start(reader, query.start)? {
             Ok(from) => from,
@@ -132,7 +144,7 @@ impl Ledger {
         let (ledger_end, limit) = (self.history.seqno().next(), query.limit.min(MAX_PAGE));
         let end = until.map_or(Ok(ledger_end.max(from)), |until| self.page_end(until, from))?;
         let page = self
-            .select(reader, (&query.filter, reference), from..end, limit)
+            .select(reader, (&query.filter, reference, among), from..end, limit)
             .map_err(unreadable)?;
         let is_empty = page.leaves.is_empty();
         let (body, left_out) = PageBody::of(page.leaves)?;
@@ -143,6 +155,7 @@ impl Ledger {
             body: body.finish(next, place.to_string(), losses),
             checkpoint: self.checkpoint_to_keep(),
             nothing_yet: (is_empty && !is_over).then_some(place.cursor),
+            holds_seen: (query.seen.as_deref()).is_some_and(|seen| self.history.recalls(*seen)),
         })
     }
 
@@ -167,7 +180,7 @@ impl Ledger {
     fn select(
         &self,
         reader: Option<&str>,
-        (filter, reference): (&Filter, Option<&str>),
+        (filter, reference, among): (&Filter, Option<&str>, Option<&[Bytes]>),
         seqnos: Range<Seqno>,
         limit: usize,
     ) -> Result<kedge_history::Page, kedge_history::Error> {
@@ -190,18 +203,39 @@ impl Ledger {
         };
         let kinds = filter.kinds.unwrap_or(usual);
         let last = Seqno(seqnos.end.0.saturating_sub(1));
-        if subject.is_none() && kinds == usual && !seqnos.is_empty() {
-            return self.history.page_in(seqnos.start..=last, limit, reader);
-        }
-        let is_shown = |leaf: &[u8]| match kinds {
-            Kinds::All => may_read(reader, leaf),
-            Kinds::Settled => {
-                parties(leaf).is_some_and(|to| to.payee.is_some()) && may_prove(reader, leaf)
-            }
-            Kinds::Payments => parties(leaf).is_some() && may_prove(reader, leaf),
+        // A decider may read a confirmation, but the money was never its own.
+        let paid = |leaf: &[u8]| {
+            let own = parties(leaf).filter(|to| reader.is_none_or(|bank| to.include(bank)));
+            own.map(|to| to.payee.is_some())
         };
+        let is_shown = |leaf: &[u8]| match kinds {
+            Kinds::Payments | Kinds::All if among.is_some() => may_prove(reader, leaf),
+            Kinds::Payments => paid(leaf).is_some(),
+            Kinds::Settled => paid(leaf) == Some(true),
+            // With holds, any bank could stop another's older program by sending it one.
+            Kinds::All => {
+                reader.is_none_or(|bank| paid(leaf).is_some() || changes_bank(leaf, bank))
+            }
+            Kinds::Holds => {
+                hold_parties(leaf).is_some_and(|to| reader.is_none_or(|bank| to.include(bank)))
+            }
+        };
+        let is_in_stripes = kinds == usual || kinds == Kinds::Holds;
+        if subject.is_none() && among.is_none() && is_in_stripes && !seqnos.is_empty() {
+            return (self.history).page_in(seqnos.start..=last, limit, reader, &is_shown);
+        }
         let wanted =
             |leaf: &[u8]| is_shown(leaf) && account.is_none_or(|account| account.is_in(leaf));
+        if let Some(among) = among {
+            let mut shown = among.iter().filter(|it| {
+                leaf::seqno(it).is_some_and(|seqno| seqnos.contains(&seqno))
+                    && subject.is_none_or(|subject| subject.is_in(it))
+                    && wanted(it)
+            });
+            let leaves = shown.by_ref().take(limit).cloned().collect();
+            let next = shown.next().and_then(|it| leaf::seqno(it));
+            return Ok(kedge_history::Page { leaves, next });
+        }
         let subject = subject.map(|subject| (&self.index, subject));
         let seqnos = seqnos.start..=last;
         (self.history).search(seqnos, (limit, reader.is_some()), subject, wanted)
@@ -240,6 +274,7 @@ impl Ledger {
                 credit_limit: limit.credit_limit,
                 frozen: limit.frozen,
                 balance,
+                held: None,
                 as_of,
                 ..now
             }))),
@@ -337,8 +372,11 @@ impl Ledger {
 }
 
 /// Whether the reader may have the leaf itself, and proofs of it.
-fn may_prove(reader: Option<&str>, leaf: &[u8]) -> bool {
-    reader.is_none_or(|bank| parties(leaf).is_some_and(|parties| parties.include(bank)))
+pub(super) fn may_prove(reader: Option<&str>, leaf: &[u8]) -> bool {
+    reader.map(str::as_bytes).is_none_or(|bank| {
+        readers(leaf).any(|it| it == bank)
+            || BankId::in_leaf(leaf).is_some_and(|cancelled| cancelled.bank == bank)
+    })
 }
 
 fn may_read(reader: Option<&str>, leaf: &[u8]) -> bool {

@@ -2,12 +2,14 @@
 //!
 //! A [`Query`] and its [`Answer`] can cross between nodes, so a node that lacks the data hands the
 //! query to one that has it. The operator and auditors read everything. A bank reads its own
-//! accounts and channels, the payments that it sent, the settled payments to it, and the changes to
-//! its keys and accounts; anything else is `not_found`, in the same words as if it did not exist.
+//! accounts and channels, the payments that it sent, the settled payments to it, the holds that it
+//! sent, is paid by or decides, and the changes to its keys and accounts; anything else is
+//! `not_found`, in the same words as if it did not exist.
 
 mod checkpoint;
 mod cursor;
 mod history;
+mod ids;
 mod news;
 mod page_body;
 mod sent;
@@ -18,12 +20,13 @@ mod urgent;
 use bytes::Bytes;
 use kedge_books::Principal;
 use kedge_protocol::Refusal;
-use kedge_trust::{Checkpoint, Code, Seqno, Time};
+use kedge_trust::{Checkpoint, Code, Format, Seqno, Time};
 use kedge_wire::{Kinds, SearchRequest};
 use serde::{Deserialize, Serialize};
 
 pub use self::cursor::{Cursor, Loss, Place};
 pub use self::history::{Committed, Ledger};
+pub use self::ids::IdQuery;
 pub use self::news::{Interest, News};
 pub use self::state::{ReadState, from_state};
 pub use self::urgent::FarReads;
@@ -42,6 +45,7 @@ pub enum StateQuery {
     Channel(String),
     Channels,
     Directory,
+    Controls,
 }
 
 /// A read of the ledger, which may have to wait for a disk or the archive.
@@ -62,14 +66,42 @@ pub enum HistoryQuery {
     /// A page of the payments that a bank sent and seeks, if the ledger holds what its cursor has read.
     /// It never leaves the node that was asked.
     Sent(PageQuery, Box<SearchRequest>, Option<Checkpoint>),
+    ById(Box<IdQuery>),
 }
 
 impl HistoryQuery {
     pub fn page(&self) -> Option<&PageQuery> {
         match self {
             Self::Page(page) | Self::Referenced(page, _) | Self::Sent(page, ..) => Some(page),
+            Self::ById(query) => match &**query {
+                IdQuery::Page(page, ..) => Some(page),
+                _ => None,
+            },
             _ => None,
         }
+    }
+
+    /// Whether a feed of holds asks it, and it needs only the transactions in order: no index, no id
+    /// and no time.
+    pub fn is_feed(&self) -> bool {
+        match self {
+            Self::Page(PageQuery { filter, .. }) => {
+                filter.kinds == Some(Kinds::Holds)
+                    && filter.account.is_none()
+                    && filter.since.or(filter.until).is_none()
+            }
+            other => matches!(other, Self::News(_)),
+        }
+    }
+
+    /// How many transactions its answer may list.
+    pub fn items(&self) -> usize {
+        if let Self::ById(query) = self
+            && let IdQuery::Many(ids) = &**query
+        {
+            return ids.len();
+        }
+        self.page().map_or(0, |page| page.limit)
     }
 
     /// Whether a bank must have the answer before it can pay, so that it waits for no budget.
@@ -83,6 +115,9 @@ pub struct PageQuery {
     pub start: Start,
     pub limit: usize,
     pub filter: Filter,
+    /// What the reader has read. It never leaves the node that was asked.
+    #[serde(skip)]
+    pub seen: Option<Box<Checkpoint>>,
 }
 
 /// Which of the transactions that the caller may see a page holds.
@@ -107,11 +142,16 @@ pub enum Start {
 }
 
 impl Query {
-    pub(crate) fn came_with_format_3(&self) -> bool {
-        match self {
-            Self::History(HistoryQuery::Referenced(..) | HistoryQuery::News(_)) => true,
-            Self::History(HistoryQuery::Page(page)) => page.filter.kinds == Some(Kinds::Settled),
-            _ => false,
+    /// The format of the first release that could answer it, unless all can.
+    pub(crate) fn came_with(&self) -> Option<Format> {
+        let Self::History(query) = self else {
+            return (*self == Self::State(StateQuery::Controls)).then_some(Format::V4);
+        };
+        match (query, query.page().and_then(|page| page.filter.kinds)) {
+            (HistoryQuery::ById(_), _) | (_, Some(Kinds::Holds)) => Some(Format::V4),
+            (HistoryQuery::Referenced(..) | HistoryQuery::News(_), _)
+            | (_, Some(Kinds::Settled)) => Some(Format::V3),
+            _ => None,
         }
     }
 
@@ -134,6 +174,7 @@ impl Query {
             start,
             limit,
             filter,
+            seen: None,
         }))
     }
 }
@@ -148,6 +189,9 @@ pub enum Answer {
         checkpoint: Option<Checkpoint>,
         /// Set for a page that holds nothing, though a later one from this cursor may.
         nothing_yet: Option<Cursor>,
+        /// Whether the ledger is known to hold [`PageQuery::seen`]. If not, that takes a proof.
+        #[serde(skip)]
+        holds_seen: bool,
     },
     HistoryLost(Loss),
     News(News),
@@ -160,6 +204,7 @@ impl Answer {
             body,
             checkpoint,
             nothing_yet: None,
+            holds_seen: false,
         }
     }
 
@@ -189,9 +234,10 @@ pub(super) fn only_bank(caller: &Principal) -> Result<Option<&str>, Refusal> {
     match caller {
         Principal::Operator | Principal::Auditor => Ok(None),
         Principal::Bank(name) => Ok(Some(name)),
-        Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_) => {
-            Err(forbidden(caller, "banks, auditors and the operator"))
-        }
+        Principal::Replica(_)
+        | Principal::Spare(_)
+        | Principal::Keeper(_)
+        | Principal::Mirror(_) => Err(forbidden(caller, "banks, auditors and the operator")),
     }
 }
 

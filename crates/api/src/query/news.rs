@@ -2,7 +2,7 @@
 //!
 //! It is only a hint. A feed that is woken runs its own query, under its own caller's rights.
 
-use kedge_books::{Mention, mention, parties};
+use kedge_books::{Mention, hold_parties, mention, parties, readers};
 use kedge_history::History;
 use kedge_trust::{Seqno, Time, leaf};
 use kedge_wire::Kinds;
@@ -25,8 +25,8 @@ pub struct News {
 
 /// What a feed waits for.
 pub struct Interest {
-    /// `None` for any transaction.
-    key: Option<u32>,
+    /// Any of these wakes it. With none, any transaction does.
+    keys: Vec<u32>,
     /// The same among what its bank may read. Being woken by more would show in the node's metrics.
     own_key: Option<u32>,
     /// Whether it also shows changes to keys and accounts.
@@ -42,8 +42,10 @@ enum Topic {
     Bank,
     Reference,
     Change,
-    /// The news has each bank's own keys, which that of release 0.3.0 lacks.
+    /// In all news. A node of 0.4.0 heeds a bank's own keys only beside this one.
     ByBank,
+    /// A bank's holds and their endings.
+    Holds,
 }
 
 impl Topic {
@@ -70,15 +72,19 @@ impl News {
             {
                 keys.extend([from, to].map(|id| Topic::Account.key(id)));
                 keys.push(Topic::Reference.key(reference));
-                let banks = parties(leaf)
-                    .into_iter()
-                    .flat_map(|to| [Some(to.sender), to.payee]);
-                for bank in banks.flatten() {
-                    keys.push(Topic::Bank.key(bank));
+                let topics = [
+                    parties(leaf).map(|_| Topic::Bank),
+                    hold_parties(leaf).map(|_| Topic::Holds),
+                ];
+                for bank in readers(leaf) {
+                    keys.extend(topics.iter().flatten().map(|topic| topic.key(bank)));
                     keys.extend([from, to].map(|id| Topic::Account.key_of_bank(bank, id)));
                     keys.push(Topic::Reference.key_of_bank(bank, reference));
                 }
-            } else if leaf::kind(leaf) != Some(leaf::Kind::Evidence) {
+            } else if !matches!(
+                leaf::kind(leaf),
+                Some(leaf::Kind::Evidence | leaf::Kind::IdRuns)
+            ) {
                 keys.push(Topic::Change.key(""));
             }
             false
@@ -100,8 +106,8 @@ impl News {
         };
         let has = |key| keys.binary_search(&key).is_ok();
         let has_come = |time: Time| self.time.is_none_or(|now| now >= time);
-        let is_own = feed.own_key.is_none_or(has) || !has(Topic::ByBank.key(""));
-        let is_touched = (feed.key.is_none_or(has) && is_own)
+        let is_named = feed.keys.is_empty() || feed.keys.iter().copied().any(has);
+        let is_touched = (is_named && feed.own_key.is_none_or(has))
             || (feed.has_changes && has(Topic::Change.key("")));
         let has_begun = self.end >= feed.from && feed.since.is_none_or(has_come);
         (has_begun && is_touched) || feed.until.is_some_and(has_come)
@@ -110,17 +116,30 @@ impl News {
 
 impl Interest {
     /// That of a page for `bank`, or else for one who reads everything.
-    pub fn of(bank: Option<&str>, page: &PageQuery, reference: Option<&str>) -> Self {
+    pub fn of(
+        bank: Option<&str>,
+        page: &PageQuery,
+        reference: Option<&str>,
+        is_by_id: bool,
+    ) -> Self {
         let account = (page.filter.account.as_deref()).map(|id| (Topic::Account, id));
         let subject = reference.map(|text| (Topic::Reference, text)).or(account);
         let own = |((topic, text), bank): ((Topic, &str), &str)| {
             topic.key_of_bank(bank.as_bytes(), text.as_bytes())
         };
+        let topics: &[_] = match page.filter.kinds {
+            Some(Kinds::Holds) => &[Topic::Holds],
+            _ if is_by_id => &[Topic::Bank, Topic::Holds],
+            _ => &[Topic::Bank],
+        };
         Self {
-            key: (subject.or(bank.map(|name| (Topic::Bank, name))))
-                .map(|(topic, text)| topic.key(text)),
+            keys: match subject {
+                Some((topic, text)) => vec![topic.key(text)],
+                None => (topics.iter().filter_map(|it| Some(it.key(bank?)))).collect(),
+            },
             own_key: subject.zip(bank).map(own),
-            has_changes: page.filter.kinds == Some(Kinds::All),
+            // A cancellation is news as a change is.
+            has_changes: is_by_id || page.filter.kinds == Some(Kinds::All),
             from: match page.start {
                 Start::From(from) => from,
                 Start::Cursor(cursor) => cursor.next,

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use kedge_books::Transaction;
 use kedge_protocol::Refusal;
+use kedge_reader::FREED;
 use kedge_trust::Seqno;
 use kedge_wire::{Page, PassedLoss};
 
@@ -45,6 +46,8 @@ impl PageBody {
             losses,
         });
         (self.0).extend(empty.strip_prefix(START).expect("that field comes first"));
+        // The leaves took about as much again.
+        FREED.add(2 * self.0.len() as u64);
         self.0.into()
     }
 }

@@ -3,7 +3,7 @@
 use kedge_books::Transaction;
 use kedge_history::Sought;
 use kedge_protocol::Refusal;
-use kedge_trust::{Checkpoint, Code, Seqno, Time};
+use kedge_trust::{Checkpoint, Code, Seqno, Time, leaf};
 use kedge_wire::{Found, SearchRequest, Unread};
 
 use super::history::unreadable;
@@ -22,22 +22,28 @@ impl Ledger {
             Ok(from) => since.map_or(from, |since| self.no_later_than(since, from)),
             Err(loss) => return Ok(Answer::HistoryLost(loss)),
         };
+        let request = asked.request.as_ref().map(|it| (&*it.channel, it.sequence));
+        let sought = Sought::new(bank, &asked.payments, &asked.references, request);
         // Every disk is rolled back, and the ledger grows past the cursor again. The search would miss
         // the payments that took those seqnos, and the bank would pay them twice.
         if let (Start::Cursor(cursor), Some(seen)) = (page.start, seen)
             && seen != history.checkpoint()
-            && history.root_at(seen.seqno).map_err(unreadable)? != Some(seen.root)
         {
-            return Err(cursor.diverged());
+            match history.root_at(seen.seqno) {
+                Ok(root) if root == Some(seen.root) => {}
+                Ok(_) => return Err(cursor.diverged()),
+                // Whichever history the cursor is of, it then passes over nothing.
+                Err(_) if self.has_none_up_to(seen.seqno, &sought) => {}
+                Err(error) => return Err(unreadable(error)),
+            }
         }
-        let request = asked.request.as_ref().map(|it| (&*it.channel, it.sequence));
-        let sought = Sought::new(bank, &asked.payments, &asked.references, request);
         let (found, unread) =
             (history.sent(&self.index, &sought, from, page.limit)).map_err(unreadable)?;
         let unread = unread.map(|seqnos| Unread {
             first: *seqnos.start(),
             last: *seqnos.end(),
             until: history.time_of(seqnos.end().next()).ok().flatten(),
+            may_predate_ids: self.committed.directory.may_predate_format_4(),
         });
         let transactions = found.leaves.iter().map(|leaf| Transaction::decode(leaf));
         let next = found.next.unwrap_or(history.seqno().next());
@@ -48,6 +54,15 @@ impl Ledger {
             time: history.time_of(history.seqno()).map_err(unreadable)?,
             unread,
         })))
+    }
+
+    fn has_none_up_to(&self, last: Seqno, sought: &Sought) -> bool {
+        let Ok((page, unread)) = self.history.sent(&self.index, sought, Seqno(1), 1) else {
+            return false;
+        };
+        let found = page.leaves.iter().filter_map(|it| leaf::seqno(it));
+        let unsearched = unread.map(|seqnos| *seqnos.start()).or(page.next);
+        found.chain(unsearched).all(|seqno| seqno > last)
     }
 
     /// Where a search that must miss nothing of `time` or later begins.

@@ -3,7 +3,9 @@
 use kedge_books::{Principal, View};
 use kedge_protocol::Refusal;
 use kedge_tasks::offload;
-use kedge_wire::{Account, Accounts, ChannelPosition, Channels, Listing, MAX_PAGE, NamedChannel};
+use kedge_wire::{
+    Account, Accounts, ChannelPosition, Channels, Controls, Listing, MAX_PAGE, NamedChannel,
+};
 use serde::Serialize;
 
 use super::{Answer, StateQuery, forbidden, json, not_found, only_bank};
@@ -42,7 +44,10 @@ pub async fn from_state(
             })
             .await
         }
-        (StateQuery::Channel(_) | StateQuery::Channels, None) => Err(forbidden(caller, "banks")),
+        (StateQuery::Controls, Some(bank)) => answer(state, |view| Ok(controls(view, bank))).await,
+        (StateQuery::Channel(_) | StateQuery::Channels | StateQuery::Controls, None) => {
+            Err(forbidden(caller, "banks"))
+        }
         (StateQuery::Directory, None) => answer(state, |view| Ok(listing(view))).await,
         (StateQuery::Directory, Some(_)) => Err(forbidden(caller, "auditors and the operator")),
     }
@@ -67,6 +72,7 @@ pub(super) fn account(view: &View, reader: Option<&str>, id: &str) -> Result<Acc
         credit_limit: account.credit_limit,
         frozen: account.frozen,
         balance: account.balance,
+        held: Some(account.held),
         as_of: view.seqno(),
     })
 }
@@ -94,22 +100,59 @@ async fn accounts(
     answer(state, read).await
 }
 
+fn controls(view: &View, bank: &str) -> Controls {
+    let directory = view.directory();
+    let cap = |currency: &str| Some((currency.into(), directory.credit_cap(bank, currency)?));
+    Controls {
+        stopped: directory.is_stopped(bank),
+        credit_caps: directory.credit_caps().filter_map(|it| cap(it.0)).collect(),
+        as_of: view.seqno(),
+    }
+}
+
 fn listing(view: &View) -> Listing {
     let directory = view.directory();
     let banks = directory.banks().iter();
+    let roster = directory.lineage().last_roster();
+    let list = roster.and_then(|roster| directory.keeper_list(&roster.identity));
+    let (removed_nodes, removed_nodes_complete) = directory.removed_nodes();
+    let caps = directory
+        .credit_caps()
+        .map(|(currency, bank, amount)| kedge_wire::CreditCap {
+            bank: bank.map(Into::into),
+            currency: currency.into(),
+            amount,
+        });
     let mut listing = Listing {
+        stopped_banks: (banks.clone())
+            .filter_map(|it| Some((it.clone(), directory.last_stop(it)?.0)))
+            .collect(),
         operator: Vec::new(),
         auditors: Vec::new(),
         banks: banks.map(|name| (name.clone(), Vec::new())).collect(),
         replicas: directory.replicas().cloned().collect(),
         mirrors: directory.mirrors().cloned().collect(),
         spares: directory.spares().cloned().collect(),
-        sites: (directory.log_holders().chain(directory.mirrors()))
-            .filter_map(|node| Some((node.name.clone(), directory.named_site(&node.name)?.into())))
+        keepers: directory.keepers().cloned().collect(),
+        listed_keepers: (list.iter().flat_map(|list| &list.keepers))
+            .map(|keeper| keeper.name.clone())
             .collect(),
+        sites: (directory
+            .log_holders()
+            .chain(directory.keepers())
+            .chain(directory.mirrors()))
+        .filter_map(|node| Some((node.name.clone(), directory.named_site(&node.name)?.into())))
+        .collect(),
         sites_needed: directory.sites_needed(),
         banks_follow: directory.banks_follow(),
         snapshot_every: directory.snapshot_every(),
+        forget_ids_after: directory.forget_ids_after().map(u32::from),
+        recover_after_ms: directory.recover_after().map(|it| it.as_millis() as u32),
+        credit_caps: caps.collect(),
+        removed_nodes,
+        removed_nodes_complete,
+        automatic_ancestors: roster
+            .map_or(Vec::new(), |it| directory.automatic_ancestors(it.identity)),
         operators_needed: directory.threshold().needed,
         version: directory.threshold().version,
         as_of: view.seqno(),
@@ -119,7 +162,10 @@ fn listing(view: &View) -> Listing {
             Principal::Operator => listing.operator.push(*key),
             Principal::Auditor => listing.auditors.push(*key),
             Principal::Bank(name) => listing.banks.entry(name.clone()).or_default().push(*key),
-            Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_) => {}
+            Principal::Replica(_)
+            | Principal::Spare(_)
+            | Principal::Keeper(_)
+            | Principal::Mirror(_) => {}
         }
     }
     listing

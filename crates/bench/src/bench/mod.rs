@@ -6,6 +6,7 @@ mod read;
 mod reopen;
 mod statements;
 mod storm;
+mod temporary;
 
 use kedge_commands::output::Output;
 

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::ensure;
 use kedge_commands::output::Output;
-use kedge_ledger::{Windows, prefetch};
+use kedge_reader::{Windows, prefetch};
 use kedge_store::{Archive, FileSource, LEDGER};
 use serde_json::json;
 

@@ -74,7 +74,9 @@ impl Arguments {
         let run = async {
             if self.history.is_none() {
                 out.say("Making a history.");
-                self.recipe.make(&history).await?;
+                self.recipe
+                    .make(&history, crate::synth::workload::Ids::None)
+                    .await?;
             }
             let up = cluster
                 .command("up --replicas 1")?

@@ -111,6 +111,7 @@ async fn keep_paying(
             amount: random_range(1..=LARGEST_AMOUNT),
             currency: "EUR".into(),
             reference: format!("invoice {bank}/{}/{item}", channel.sequence()),
+            ..Default::default()
         };
         let payments: Vec<_> = (0..random_range(1..=LARGEST_REQUEST))
             .map(payment)

@@ -1,5 +1,6 @@
-//! The demo's disasters, and the recovery from each.
+//! The demo's disasters from which the operator recovers.
 
+use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use kedge_commands::admin::folder;
@@ -11,7 +12,7 @@ use kedge_restore::Report;
 use super::banks::Banks;
 
 /// How many payments each identity gets before its disaster.
-const PAYMENTS_AN_EPOCH: usize = 400;
+pub const PAYMENTS_AN_EPOCH: usize = 400;
 
 #[derive(Clone, Copy)]
 enum Disaster {
@@ -19,6 +20,8 @@ enum Disaster {
     Crash,
     /// Every replica is killed, and two disks are lost.
     Fire,
+    /// Every replica is killed, and every one's disk is lost.
+    Ransomware,
     /// The operator replaces the identity of a service that is still running.
     Leak,
     /// Every replica is killed, and again when the recovery has done this step.
@@ -28,8 +31,8 @@ enum Disaster {
     },
 }
 
-const SEND_ORDER: [Disaster; 8] = [
-    Disaster::Crash,
+const SCHEDULE: [Disaster; 8] = [
+    Disaster::Ransomware,
     Disaster::Aftershock {
         step: "mint",
         when: "with a new key minted",
@@ -48,15 +51,15 @@ const SEND_ORDER: [Disaster; 8] = [
     Disaster::Fire,
 ];
 
-/// Goes through `count` disasters. Gives the number of recoveries that were killed and repeated.
+/// Goes through the disasters with these `numbers`. Gives how many recoveries were killed and repeated.
 pub async fn survive(
     cluster: &Cluster,
     banks: &Banks,
-    count: u32,
+    numbers: RangeInclusive<u32>,
     out: Output,
 ) -> anyhow::Result<u32> {
     let mut killed_halfway = 0;
-    for (number, disaster) in (1..=count).zip(SEND_ORDER.into_iter().cycle()) {
+    for (number, disaster) in numbers.zip(SCHEDULE.into_iter().cycle()) {
         let story = disaster.strike(cluster).await?;
         killed_halfway += u32::from(matches!(disaster, Disaster::Aftershock { .. }));
         let began = Instant::now();
@@ -66,7 +69,7 @@ pub async fn survive(
         let paid = banks.have_paid(PAYMENTS_AN_EPOCH).await?;
         cluster.until_all_open().await?;
         out.narrate(format_args!(
-            "{number:>3}  {story:<52} open in {seconds:.2} s as {identity:.8}, {paid:>6} payments"
+            "{number:>3}  {story:<54} open in {seconds:.2} s as {identity:.8}, {paid:>6} payments"
         ));
     }
     Ok(killed_halfway)
@@ -86,6 +89,12 @@ impl Disaster {
                     std::fs::remove_dir_all(cluster.folder.node(name).data())?;
                 }
                 "every replica is killed, and two disks are lost".into()
+            }
+            Self::Ransomware => {
+                for name in &replicas {
+                    std::fs::remove_dir_all(cluster.folder.node(name).data())?;
+                }
+                "every replica is killed, and all their disks are lost".into()
             }
             Self::Aftershock { step, when } => {
                 cluster

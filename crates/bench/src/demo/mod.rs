@@ -6,6 +6,7 @@
 mod banks;
 mod disasters;
 mod reopenings;
+mod unattended;
 
 use std::num::NonZeroU64;
 use std::time::Instant;
@@ -30,6 +31,7 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct Summary {
     replicas: u16,
+    keepers: u16,
     banks: u16,
     recoveries: u32,
     killed_halfway: u32,
@@ -58,13 +60,15 @@ impl Arguments {
     async fn tell(&self, cluster: &Cluster, out: Output) -> anyhow::Result<Summary> {
         let began = Instant::now();
         let shape = Shape {
+            spares: 3,
+            keepers: 5,
             snapshot_every: SNAPSHOT_EVERY,
             ..Shape::default()
         };
         cluster.up(&shape).await?;
         out.narrate(format_args!(
-            "{} replicas are running, each a process with its own disk and port.",
-            shape.replicas
+            "{} replicas, {} spares and {} keepers are running, each a process with its own disk and port.",
+            shape.replicas, shape.spares, shape.keepers
         ));
         let banks = Banks::start(cluster, shape.banks).await?;
         let snapshot = reopenings::first_snapshot(cluster).await?;
@@ -74,7 +78,8 @@ impl Arguments {
              and the banks, who were given only the first certificate, follow by themselves.",
             shape.banks, self.recoveries
         ));
-        let killed_halfway = disasters::survive(cluster, &banks, self.recoveries, out).await?;
+        unattended::survive(cluster, &banks, out).await?;
+        let killed_halfway = disasters::survive(cluster, &banks, 2..=self.recoveries, out).await?;
         let acknowledged = banks.stop().await?;
 
         let [oldest_snapshot, deleted_sidecar, forged_chain] =
@@ -91,6 +96,7 @@ impl Arguments {
         ));
         Ok(Summary {
             replicas: shape.replicas,
+            keepers: shape.keepers,
             banks: shape.banks,
             recoveries: self.recoveries,
             killed_halfway,

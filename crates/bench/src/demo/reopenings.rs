@@ -14,8 +14,8 @@ use kedge_trust::{Epoch, Link, Sidecar};
 use serde::de::IgnoredAny;
 use tokio::time::{sleep, timeout};
 
-/// A replica whose disk no disaster destroys.
-const KEEPER: &str = "replica1";
+/// The replica whose first snapshot is backed up.
+const REPLICA: &str = "replica1";
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What lies beside the snapshot when the recovery begins.
@@ -26,13 +26,21 @@ enum Beside {
     Forged,
 }
 
-/// Waits for the service's first snapshot.
-pub async fn first_snapshot(cluster: &Cluster) -> anyhow::Result<PathBuf> {
-    let disk = LocalDisk::new(cluster.folder.node(KEEPER).data());
+/// A copy of a snapshot, which outlasts the disasters that take every replica's disk.
+pub struct Backup {
+    path: PathBuf,
+    bytes: Vec<u8>,
+}
+
+/// Waits for the service's first snapshot, and backs it up.
+pub async fn first_snapshot(cluster: &Cluster) -> anyhow::Result<Backup> {
+    let disk = LocalDisk::new(cluster.folder.node(REPLICA).data());
     let first = async {
         loop {
             if let Some(oldest) = snapshot::list(&disk)?.first() {
-                return Ok(disk.path(&oldest.name));
+                let path = disk.path(&oldest.name);
+                let bytes = fs::read(&path)?;
+                return Ok(Backup { path, bytes });
             }
             sleep(Duration::from_millis(10)).await;
         }
@@ -43,9 +51,13 @@ pub async fn first_snapshot(cluster: &Cluster) -> anyhow::Result<PathBuf> {
 }
 
 /// Recovers from `snapshot` three times: with its sidecar, without it, and with a forged one.
-pub async fn show(cluster: &Cluster, snapshot: &Path, out: Output) -> anyhow::Result<[Report; 3]> {
+pub async fn show(
+    cluster: &Cluster,
+    snapshot: &Backup,
+    out: Output,
+) -> anyhow::Result<[Report; 3]> {
     out.narrate(
-        "\nThe operator has kept only the newest certificate, and names the very first snapshot.",
+        "\nThe operator has kept only the newest certificate, and a backup of the very first snapshot.",
     );
     let sound = reopen(cluster, snapshot, Beside::Sound, out).await?;
     out.narrate("\nAgain, with the sidecar that holds its chain deleted.");
@@ -57,19 +69,20 @@ pub async fn show(cluster: &Cluster, snapshot: &Path, out: Output) -> anyhow::Re
 
 async fn reopen(
     cluster: &Cluster,
-    snapshot: &Path,
+    snapshot: &Backup,
     beside: Beside,
     out: Output,
 ) -> anyhow::Result<Report> {
     cluster.until_quiet().await?;
     cluster.down().await?;
     let replayed: Report = offline(cluster, "rehearse --full-replay")?.run().await?;
+    fs::write(&snapshot.path, &snapshot.bytes).context("the backup could not be put back")?;
     offline(cluster, "sidecars")?.run::<IgnoredAny>().await?;
-    beside.arrange(&snapshot.with_extension("endorsements"))?;
+    beside.arrange(&snapshot.path.with_extension("endorsements"))?;
 
     let report: Report = cluster
         .command("recover")?
-        .with("--snapshot", snapshot)
+        .with("--snapshot", &snapshot.path)
         .run()
         .await?;
     out.narrate(format_args!("     {}", beside.check(&report)?));
@@ -85,7 +98,7 @@ async fn reopen(
 }
 
 fn offline(cluster: &Cluster, words: &str) -> anyhow::Result<Subcommand> {
-    let command = Subcommand::new(words)?.with("--data", cluster.folder.node(KEEPER).data());
+    let command = Subcommand::new(words)?.with("--data", cluster.folder.node(REPLICA).data());
     Ok(command.with("--identity", cluster.folder.identity()))
 }
 

@@ -30,7 +30,7 @@ use self::sealing::Sealing;
 use self::service::{Service, Tip};
 use self::snapshots::Keep;
 use self::target::Target;
-use self::workload::Skew;
+use self::workload::{Ids, Skew};
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
@@ -71,6 +71,9 @@ pub struct Settings {
     /// How payments are spread over the accounts
     #[arg(long, value_enum, default_value_t = Skew::Zipf)]
     pub traffic: Skew,
+    /// Which ids the payments have
+    #[arg(long, value_enum, default_value_t = Ids::None, conflicts_with = "format_1")]
+    pub ids: Ids,
     /// Which snapshots to write
     #[arg(long, value_enum, default_value_t = Keep::All)]
     pub snapshots: Keep,

@@ -11,10 +11,12 @@ use kedge_books::Request;
 use rand::prelude::*;
 
 use super::Settings;
-use super::workload::{self, BANKS, References, Traffic};
+use super::service::time_after;
+use super::workload::{self, BANKS, Ids, References, Traffic};
 
 /// About how many bytes of the ledger each takes.
 const PAYMENT_BYTES: u64 = 300;
+const ID_BYTES: u64 = 35;
 const ACCOUNT_BYTES: u64 = 90;
 const DEFAULT_ACCOUNTS: u64 = 1_000_000;
 const LARGEST_BLOCK: u64 = 4096;
@@ -44,6 +46,7 @@ pub enum Event<Block = Vec<Request>> {
 pub struct Script {
     seed: u64,
     traffic: Traffic,
+    ids: Ids,
     accounts: u64,
     transactions: u64,
     largest_block: u64,
@@ -59,7 +62,8 @@ impl Script {
         let size = settings.size.as_u64();
         let fitting = (size / 4 / ACCOUNT_BYTES).clamp(2 * BANKS as u64, DEFAULT_ACCOUNTS);
         let accounts = settings.accounts.unwrap_or(fitting);
-        let transactions = accounts + size.saturating_sub(accounts * ACCOUNT_BYTES) / PAYMENT_BYTES;
+        let payment_bytes = PAYMENT_BYTES + ID_BYTES * u64::from(settings.ids != Ids::None);
+        let transactions = accounts + size.saturating_sub(accounts * ACCOUNT_BYTES) / payment_bytes;
 
         let mut rng = SmallRng::seed_from_u64(settings.seed);
         let ends = epoch_ends(&mut rng, settings, transactions);
@@ -79,6 +83,7 @@ impl Script {
             seed: rng.random(),
             traffic: Traffic::new(accounts, settings.traffic, References::Long)
                 .with_mistakes(MISTAKES),
+            ids: settings.ids,
             accounts,
             transactions,
             largest_block: (settings.snapshot_every / 16).clamp(1, LARGEST_BLOCK),
@@ -125,7 +130,7 @@ impl Script {
 
     fn fill_in(&self, ScriptStep { event, remaining }: ScriptStep<Sketch>) -> ScriptStep {
         let event = match event {
-            Event::Block(sketch) => Event::Block(sketch.requests(self.traffic)),
+            Event::Block(sketch) => Event::Block(sketch.requests(self.traffic, self.ids)),
             Event::Upgrade => Event::Upgrade,
             Event::Recovery { crashed } => Event::Recovery { crashed },
         };
@@ -162,6 +167,8 @@ fn epoch_ends(rng: &mut impl Rng, settings: &Settings, transactions: u64) -> Vec
 /// A block with everything decided but its payments.
 struct Sketch {
     seed: u64,
+    /// How many payments and openings come before it.
+    after: u64,
     opens: Range<u64>,
     batches: Vec<BatchSketch>,
 }
@@ -174,7 +181,7 @@ struct BatchSketch {
 }
 
 impl Sketch {
-    fn requests(self, traffic: Traffic) -> Vec<Request> {
+    fn requests(self, traffic: Traffic, ids: Ids) -> Vec<Request> {
         let (traffic, mut rng) = (
             traffic.while_open(self.opens.end),
             SmallRng::seed_from_u64(self.seed),
@@ -184,8 +191,9 @@ impl Sketch {
         let batches = self.batches.iter().map(|sketch| {
             let payments = traffic.draw(&mut rng, sketch.bank, sketch.payments);
             payments
+                .with_ids(|| ids.draw(&mut rng, time_after(self.after)))
                 .batch(&format!("synth-{}", sketch.channel + 1), sketch.sequence)
-                .map(Request::Payments)
+                .map(|batch| Request::Payments(batch).with_ids_unchecked())
         });
         let requests: Result<_, _> = accounts.into_iter().chain(batches).collect();
         requests.expect("the workload keeps to the limits")
@@ -234,6 +242,7 @@ impl<'a> Sketcher<'a> {
         }
         Sketch {
             seed: self.rng.random(),
+            after: self.done - size,
             opens,
             batches,
         }

@@ -28,6 +28,11 @@ const EVIDENCE_LAG: u32 = 8;
 const START_MILLIS: u64 = 1_735_689_600_000;
 const PER_MILLISECOND: u64 = 30;
 
+/// The ledger's time once it has so many transactions.
+pub fn time_after(transactions: u64) -> Time {
+    Time::from_millis(START_MILLIS + transactions / PER_MILLISECOND)
+}
+
 /// Where the history stops.
 pub struct Tip {
     pub anchor: Anchor,
@@ -184,11 +189,11 @@ impl<'a> Service<'a> {
     fn commit(&mut self, requests: &[Request]) -> anyhow::Result<()> {
         let tip = self.executor.tip().0;
         let stamp = Stamp {
-            time: Time::from_millis(START_MILLIS + tip / PER_MILLISECOND),
+            time: time_after(tip),
             secret: self.signer.key.derive_secret(&tip.to_be_bytes()),
         };
         let (block, _) = (self.executor).execute_stamped(requests, &self.signer, TERM, stamp);
-        self.append(Payload::Block(block))
+        self.append(Payload::Block(block.into()))
     }
 
     fn append(&mut self, payload: Payload) -> anyhow::Result<()> {

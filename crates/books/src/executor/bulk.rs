@@ -6,7 +6,9 @@
 //! it are too, and so on to the last.
 //!
 //! Accounts are opened ahead of all payments, each of which sees only those before its own leaf.
-//! A block that changes the directory, a limit or the format is rare, and is executed in order.
+//! A block that changes the directory, a limit or the format is rare, and is executed in order. So
+//! is one with a hold, an ending or another optional part, and so the sums that are held stand still
+//! while legs are taken.
 
 use std::sync::Arc;
 
@@ -16,14 +18,15 @@ use rayon::prelude::*;
 
 use super::divergence::Divergence;
 use super::format;
+use super::holds::Reserved;
 use super::replay::{self, Prepared, ReplayStep};
-use super::rules::{IndexedState, Plan, credited, debited};
+use super::rules::{IndexedState, Plan};
 use crate::batch::RequestOrigin;
 use crate::block::Block;
 use crate::cache::stream;
 use crate::effects::Effects;
-use crate::payment::{Outcome, Reason};
-use crate::record::{self, AccountRecord};
+use crate::outcome::{Outcome, Reason};
+use crate::record::{self, AccountRecord, PaymentRecord};
 use crate::state::accounts::AccountNumber;
 use crate::state::channels::Channel;
 use crate::wire::{Put, Reader};
@@ -56,7 +59,7 @@ pub(super) fn replay(books: &mut IndexedState, blocks: &[Block]) -> Result<(), D
 struct Scanned<'a> {
     block: &'a Block,
     opens: Vec<AccountRecord<'a>>,
-    /// False if it changes the directory or a limit, or needs a closer look to say what is wrong with it.
+    /// False if it must be executed in order, or needs a closer look to say what is wrong with it.
     is_plain: bool,
 }
 
@@ -68,7 +71,11 @@ impl<'a> Scanned<'a> {
             Ok((Kind::Account, body)) => AccountRecord::read(body)
                 .map(|account| opens.push(account))
                 .is_ok(),
-            Ok((Kind::Change | Kind::AccountChange | Kind::Upgrade, _)) | Err(_) => false,
+            Ok((kind @ Kind::ExtendedPayment, body)) => {
+                PaymentRecord::read(kind, body).is_ok_and(|it| it.order.parts.is_empty())
+            }
+            Ok((Kind::Change | Kind::AccountChange | Kind::Upgrade | Kind::HoldEnding, _))
+            | Err(_) => false,
             Ok(_) => true,
         });
         Self {
@@ -99,7 +106,9 @@ fn replay_plain(books: &mut IndexedState, run: &[Scanned<'_>]) -> Result<(), Div
     for (origin, channel) in tasks.iter_mut().flat_map(|task| task.requests.drain(..)) {
         let bank = replay::admit(books, &origin)
             .map_err(|detail| Divergence::at(channel.first, detail))?;
-        books.state.channels.set(bank, channel);
+        if origin.has_channel() {
+            books.state.channels.set(bank, channel);
+        }
     }
     settle(books, &tasks)
 }
@@ -119,9 +128,11 @@ fn open_all<'a>(
         for account in &scanned.opens {
             let terms = books
                 .terms_of(account)
-                .filter(|terms| books.find(terms.id).is_none());
+                .filter(|_| books.find(account.id.as_bytes()).is_none());
             one.clear();
-            terms.ok_or_else(|| scanned.cannot_open())?.put(&mut one);
+            terms
+                .ok_or_else(|| scanned.cannot_open())?
+                .put(account.id.as_bytes(), &mut one);
             all.put_medium(&one);
         }
         Ok(all)
@@ -210,6 +221,7 @@ impl<'a> Claims<'a> {
                 outcomes.push(outcome);
                 seqno = seqno.next();
             }
+            seqno = seqno.max(first.next());
             let channel = Channel {
                 name: origin.channel.into(),
                 sequence: origin.sequence,
@@ -234,7 +246,7 @@ impl<'a> Claims<'a> {
             Outcome::Settled => (Expect::Moves, Some(Expect::Moves)),
             Outcome::Rejected(Reason::InsufficientFunds) => (Expect::Refuses, None),
             Outcome::Rejected(Reason::Overflow) => (Expect::Allows, Some(Expect::Refuses)),
-            Outcome::Rejected(_) => return false,
+            _ => return false,
         };
         let mut add = |account: AccountNumber, is_payer, expect| {
             let (amount, floor) = (transfer.amount, transfer.floor);
@@ -280,16 +292,15 @@ enum Expect {
 impl Leg {
     /// Whether `balance` bears the claim out.
     #[inline]
-    fn take(&self, balance: &mut [u8; 8]) -> bool {
-        let before = i64::from_le_bytes(*balance);
-        let after = if self.is_payer {
-            debited(before, self.amount, self.floor)
-        } else {
-            credited(before, self.amount)
+    fn take(&self, balance: &mut [u8; 8], reserved: Reserved) -> bool {
+        let (before, amount) = (i64::from_le_bytes(*balance), self.amount.into());
+        let (is_allowed, change) = match self.is_payer {
+            true => (reserved.can_pay(before, amount, self.floor), -self.amount),
+            false => (reserved.has_room(before, amount), self.amount),
         };
-        match (self.expect, after) {
-            (Expect::Moves, Some(after)) => *balance = after.to_le_bytes(),
-            (Expect::Allows, Some(_)) | (Expect::Refuses, None) => {}
+        match (self.expect, is_allowed) {
+            (Expect::Moves, true) => *balance = (before + change).to_le_bytes(),
+            (Expect::Allows, true) | (Expect::Refuses, false) => {}
             _ => return false,
         }
         true
@@ -302,6 +313,7 @@ fn settle(books: &mut IndexedState, tasks: &[Claims<'_>]) -> Result<(), Divergen
     for (chunk, balances) in books.state.accounts.balances_mut().enumerate() {
         lanes[chunk % LANES].push(balances);
     }
+    let reserved = &books.holds.reserved;
     let failures = lanes
         .par_iter_mut()
         .with_max_len(1)
@@ -310,7 +322,7 @@ fn settle(books: &mut IndexedState, tasks: &[Claims<'_>]) -> Result<(), Divergen
             let mut legs = tasks.iter().flat_map(|task| &task.lanes[lane]);
             legs.find(|leg| {
                 let (chunk, slot) = leg.account.place();
-                !leg.take(&mut chunks[chunk / LANES][slot])
+                !leg.take(&mut chunks[chunk / LANES][slot], reserved.of(leg.account))
             })
         });
     failures

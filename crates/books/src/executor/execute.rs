@@ -1,26 +1,28 @@
 //! The leader's side: from requests to leaves.
 
-use std::ops::Range;
+mod decide;
+mod pay;
+mod returns;
 
 use kedge_trust::leaf::Kind;
 use kedge_trust::{Fingerprint, Format, Link, PublicKey, Seqno};
 
 use super::format;
-use super::rules::{IndexedState, Plan, Sent, Turn};
+use super::recent::RecentIds;
+use super::rules::IndexedState;
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
-use crate::batch::Batch;
 use crate::block::{Block, LeafWriter};
-use crate::directory::{BankNumber, Change, Directory};
+use crate::directory::Change;
 use crate::effects::Effects;
-use crate::record::{AccountRecord, GenesisRecord, PaymentRecord};
+use crate::intent::{self, Intent};
+use crate::record::{AccountRecord, GenesisRecord};
 use crate::request::{Reply, Request};
 use crate::stamp::Stamp;
-use crate::state::channels::Channel;
 use crate::wire;
 
 /// Executes `requests` in order, and returns their unsigned block and a reply to each.
 pub(super) fn execute(
-    books: &mut IndexedState,
+    (books, recent): (&mut IndexedState, &mut RecentIds),
     requests: &[Request],
     (stamp, identity): (Stamp, &PublicKey),
     effects: &mut Effects,
@@ -32,8 +34,10 @@ pub(super) fn execute(
         ..stamp
     });
     let leaves = LeafWriter::new(first, stamp, requests.iter().map(Request::weight).sum());
+    recent.begin_block(books.state.seqno());
     let mut draft = Draft {
         books,
+        recent,
         effects,
         leaves,
     };
@@ -44,11 +48,19 @@ pub(super) fn execute(
         Some(Request::Genesis { .. } | Request::Endorsement(_))
     );
     let asked_under = (!is_opening).then_some(identity);
-    let is_payments = |request: &Request| matches!(request, Request::Payments(_));
+    let is_payments = |request: &Request| request.paying_bank().is_some();
     for run in requests.chunk_by(|a, b| is_payments(a) && is_payments(b)) {
         match &run[0] {
-            Request::Payments(_) => draft.pay_all(run, &mut replies),
+            Request::Payments(_) | Request::Cancel(_) | Request::Decisions(_) => {
+                draft.pay_all(run, &mut replies);
+            }
+            Request::Expire => replies.push(draft.expire()),
+            Request::IdRuns(roots) => replies.push(match draft.books.require(Format::V4) {
+                Ok(()) => draft.record(Kind::IdRuns, &wire::pack(roots)),
+                refused => Reply::Changes(refused),
+            }),
             Request::Accounts(accounts) => {
+                draft.books.review_debts();
                 draft.books.fetch_ids(
                     accounts
                         .as_slice()
@@ -64,15 +76,15 @@ pub(super) fn execute(
             Request::AccountChanges(changes) => {
                 replies.push(draft.change_accounts(&changes.0, None))
             }
-            Request::AccountChangesBy(key, changes) => {
-                replies.push(draft.change_accounts(&changes.0, Some(*key)))
+            Request::AccountChangesBy(asked, changes) => {
+                replies.push(draft.change_accounts(&changes.0, Some(asked)))
             }
             Request::Changes(changes) => {
                 replies.push(Reply::Changes(draft.change(changes, None, asked_under)))
             }
-            Request::ChangesBy(key, changes) => replies.push(Reply::Changes(draft.change(
+            Request::ChangesBy(asked, changes) => replies.push(Reply::Changes(draft.change(
                 changes,
-                Some(*key),
+                Some(asked),
                 asked_under,
             ))),
             Request::Evidence(evidence) => {
@@ -98,107 +110,20 @@ pub(super) fn execute(
         }
     }
     let block = draft.leaves.finish();
+    recent.end_block(block.last());
     format::follow(&mut books.state, &block).expect("the block was made for this state");
     (block, replies)
-}
-
-/// The payments of a run of batches, with a plan for each.
-struct Planned<'a> {
-    payments: Vec<Sent<'a>>,
-    plans: Vec<Plan>,
 }
 
 /// A block in the making.
 struct Draft<'a> {
     books: &'a mut IndexedState,
+    recent: &'a mut RecentIds,
     effects: &'a mut Effects,
     leaves: LeafWriter,
 }
 
 impl Draft<'_> {
-    /// Executes a run of batches. No account opens or changes within it, so all are planned at once.
-    fn pay_all(&mut self, run: &[Request], replies: &mut Vec<Reply>) {
-        let mut batches = Vec::with_capacity(run.len());
-        let mut payments = Vec::with_capacity(run.iter().map(Request::items).sum());
-        for request in run {
-            let Request::Payments(batch) = request else {
-                unreachable!("a run holds only payments")
-            };
-            let bank = self.books.state.directory.bank_number(batch.origin().bank);
-            let start = payments.len();
-            if let Some(bank) = bank {
-                let open = self.books.state.account_count();
-                payments.extend(batch.orders().map(|order| Sent { bank, order, open }));
-            }
-            batches.push((batch, bank, start..payments.len()));
-        }
-        let plans = self.books.plan_all(&payments);
-        let planned = Planned { payments, plans };
-        replies.extend(batches.into_iter().map(|(batch, bank, range)| match bank {
-            Some(bank) => self.pay(batch, bank, &planned, range),
-            None => Reply::UnknownBank,
-        }));
-    }
-
-    /// Executes one batch, whose payments are those of `planned` in `own`.
-    fn pay(
-        &mut self,
-        batch: &Batch,
-        bank: BankNumber,
-        planned: &Planned<'_>,
-        own: Range<usize>,
-    ) -> Reply {
-        let origin = batch.origin();
-        match self.books.standing(bank, origin.channel, origin.sequence) {
-            Turn::Next => {}
-            Turn::Repeat(last) if last.digest == *batch.digest() => {
-                return Reply::Payments {
-                    first: last.first,
-                    time: last.time,
-                    outcomes: last.outcomes.clone(),
-                };
-            }
-            Turn::Repeat(last) => {
-                return Reply::SequenceConflict {
-                    expected: last.sequence + 1,
-                };
-            }
-            Turn::Conflict { expected } => return Reply::SequenceConflict { expected },
-            Turn::TooManyChannels => return Reply::TooManyChannels,
-        }
-        let (first, stamp) = (self.leaves.next(), self.leaves.stamp);
-        let time = stamp.and_then(|stamp| stamp.time.known());
-        let last = Seqno(first.0 + own.len() as u64 - 1);
-        let digest = stamp.map_or(*batch.digest(), |stamp| stamp.mask(last, *batch.digest()));
-        let mut outcomes = Vec::with_capacity(own.len());
-        for position in own.clone() {
-            let outcome = self.books.settle(&planned.plans, position, self.effects);
-            outcomes.push(outcome);
-            let record = PaymentRecord {
-                outcome,
-                payee_bank: self.books.payee_bank(planned.plans[position], outcome),
-                origin,
-                order: planned.payments[position].order,
-                ends_request: (position + 1 == own.end).then_some(&digest.0),
-            };
-            self.leaves.push(Kind::Payment, |out| record.put(out));
-        }
-        let channel = Channel {
-            name: origin.channel.into(),
-            sequence: origin.sequence,
-            digest: *batch.digest(),
-            first,
-            time,
-            outcomes: outcomes.clone(),
-        };
-        self.books.finish_request(bank, channel, self.effects);
-        Reply::Payments {
-            first,
-            time,
-            outcomes,
-        }
-    }
-
     fn open(&mut self, account: &NewAccount) -> AccountOutcome {
         let record = AccountRecord {
             id: &account.id,
@@ -206,6 +131,9 @@ impl Draft<'_> {
             currency: &account.currency,
             credit_limit: account.credit_limit,
         };
+        if self.books.opening_passes_cap(&record) {
+            return AccountOutcome::OverCap;
+        }
         let outcome = self.books.open(&record, self.effects);
         if outcome == AccountOutcome::Opened {
             self.leaves.push(Kind::Account, |out| record.put(out));
@@ -213,26 +141,60 @@ impl Draft<'_> {
         outcome
     }
 
-    fn change_accounts(&mut self, changes: &[AccountChange], by: Option<Fingerprint>) -> Reply {
+    fn change_accounts(
+        &mut self,
+        changes: &[AccountChange],
+        asked: Option<&(Fingerprint, Intent)>,
+    ) -> Reply {
+        let by = asked.map(|(key, _)| *key);
         if let Err(refusal) = self.books.require(Format::V2) {
             return Reply::Changes(Err(refusal));
         }
-        let change = |change| match self.books.change_account(change, by, self.effects) {
-            Ok(record) => {
-                let body = wire::pack(&record);
-                self.leaves
-                    .push(Kind::AccountChange, |out| out.extend(body));
-                AccountChangeOutcome::Changed
+        self.books.review_debts();
+        let change = |change| {
+            if self.books.change_passes_cap(change) {
+                return AccountChangeOutcome::OverCap;
             }
-            Err(outcome) => outcome,
+            match self.books.change_account(change, by, self.effects) {
+                Ok(record) => {
+                    let body = wire::pack(&record);
+                    self.leaves
+                        .push(Kind::AccountChange, |out| out.extend(body));
+                    AccountChangeOutcome::Changed
+                }
+                Err(outcome) => outcome,
+            }
         };
-        Reply::AccountChanges(changes.iter().map(change).collect())
+        let outcomes = Vec::from_iter(changes.iter().map(change));
+        if let Some(mut intent) = self.intent(asked) {
+            let mut records = Vec::new();
+            for (change, outcome) in changes.iter().zip(&outcomes) {
+                if let AccountChangeOutcome::Changed | AccountChangeOutcome::Unchanged = outcome {
+                    intent.account_groups.insert(intent::group_of(&change.id));
+                }
+                if *outcome == AccountChangeOutcome::Unchanged {
+                    records.push(Change::AccountRestated(change.clone()));
+                }
+            }
+            if !intent.account_groups.is_empty() {
+                records.push(Change::Intent(intent));
+                let recorded = self.record_changes(&records, by);
+                recorded.expect("the directory refuses none of these");
+            }
+        }
+        Reply::AccountChanges(outcomes)
+    }
+
+    /// What was `asked`, if the ledger's format records that.
+    fn intent(&self, asked: Option<&(Fingerprint, Intent)>) -> Option<Box<Intent>> {
+        let (_, intent) = asked.filter(|_| self.books.state.format >= Format::V4)?;
+        Some(intent.clone().into())
     }
 
     fn change(
         &mut self,
         changes: &[Change],
-        by: Option<Fingerprint>,
+        asked: Option<&(Fingerprint, Intent)>,
         asked_under: Option<&PublicKey>,
     ) -> Result<(), String> {
         let directory = &self.books.state.directory;
@@ -240,14 +202,24 @@ impl Draft<'_> {
         let changes = asked_under.map_or(Ok(changes), authorize)?;
         // A recovery is never refused for its settings: it may have no better ones to choose from.
         if asked_under.is_some() {
-            let mut after = Directory::clone(directory);
-            (changes.iter()).try_for_each(|change| after.apply(change).map(drop))?;
-            after.check_settings()?;
+            directory.after(changes)?;
         }
-        for change in self
-            .books
-            .change(changes.iter().map(|change| (change, by)), self.effects)?
-        {
+        // The resend of a plan that was just carried out may add force to it.
+        let has_news = changes.iter().any(Change::says_what_holds);
+        let is_forced = |name: &String| directory.is_forced_out(name);
+        let intent = (self.intent(asked))
+            .filter(|intent| has_news || !intent.forced_out.iter().all(is_forced))
+            .map(Change::Intent);
+        self.record_changes(intent.iter().chain(changes), asked.map(|(key, _)| *key))
+    }
+
+    fn record_changes<'a>(
+        &mut self,
+        changes: impl IntoIterator<Item = &'a Change>,
+        by: Option<Fingerprint>,
+    ) -> Result<(), String> {
+        let changes = changes.into_iter().map(|change| (change, by));
+        for change in self.books.change(changes, self.effects)? {
             self.record(Kind::Change, &change.encode());
         }
         Ok(())

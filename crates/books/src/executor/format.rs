@@ -50,6 +50,9 @@ pub(super) fn follow(state: &mut State, block: &Block) -> Result<(), Divergence>
         let links = links_of_upgrade(block, format).filter(|_| format > state.format);
         state.links =
             Arc::new(links.ok_or_else(|| diverges("the block is not the upgrade that is due"))?);
+        if state.format < Format::V4 && format >= Format::V4 {
+            release_earlier_losses(state);
+        }
     } else if is_stamped(format) && leaf::kind(first) == Some(Kind::Endorsement) {
         let link =
             Link::from_bytes(leaf::body(first)).map_err(|error| diverges(&error.to_string()))?;
@@ -57,6 +60,14 @@ pub(super) fn follow(state: &mut State, block: &Block) -> Result<(), Divergence>
     }
     (state.format, state.time) = (format, time);
     Ok(())
+}
+
+/// A loss from before there were holds keeps none from expiring.
+fn release_earlier_losses(state: &mut State) {
+    let claims = state.links.iter().map(Link::claims);
+    for loss in claims.filter(|it| it.lost_after().is_some()) {
+        Arc::make_mut(&mut state.directory).release_holds(loss.epoch);
+    }
 }
 
 /// The links in a well-formed upgrade.

@@ -19,7 +19,7 @@ pub struct AccountIds {
 }
 
 /// Slots of one column, in order of id.
-struct Run<'a> {
+struct SortedSlots<'a> {
     column: &'a TermsColumn,
     slots: &'a [u16],
     committed: usize,
@@ -34,7 +34,7 @@ impl AccountIds {
         for column in &self.columns {
             let committed = uncounted.min(column.len());
             uncounted -= committed;
-            let run = |(bank, _)| Run::new(column, committed, bank, after);
+            let run = |(bank, _)| SortedSlots::new(column, committed, bank, after);
             runs.extend(banks.clone().map(run));
         }
         let heads = runs.iter_mut().enumerate();
@@ -43,31 +43,32 @@ impl AccountIds {
         while ids.len() < limit
             && let Some(Reverse((id, number))) = heads.pop()
         {
-            ids.push(String::from_utf8_lossy(id).into_owned());
+            ids.push(String::from_utf8_lossy(&id).into_owned());
             heads.extend(runs[number].next().map(|id| Reverse((id, number))));
         }
         ids
     }
 }
 
-impl<'a> Run<'a> {
+impl<'a> SortedSlots<'a> {
     fn new(column: &'a TermsColumn, committed: usize, bank: BankNumber, after: &str) -> Self {
         let (sorted, terms) = (column.sorted(), |&slot: &u16| column.get(slot.into()));
-        let start = sorted
-            .partition_point(|slot| (terms(slot).bank, terms(slot).id) <= (bank, after.as_bytes()));
-        let end = sorted.partition_point(|slot| terms(slot).bank <= bank);
+        let first = sorted.partition_point(|slot| terms(slot).bank < bank);
+        let own = &sorted[first..sorted.partition_point(|slot| terms(slot).bank <= bank)];
+        let start =
+            own.partition_point(|&slot| *column.id(slot.into()).to_vec() <= *after.as_bytes());
         Self {
             column,
-            slots: &sorted[start..end],
+            slots: &own[start..],
             committed,
         }
     }
 
-    fn next(&mut self) -> Option<&'a [u8]> {
+    fn next(&mut self) -> Option<Vec<u8>> {
         loop {
             let slot = usize::from(*self.slots.split_off_first()?);
             if slot < self.committed {
-                return Some(self.column.id(slot));
+                return Some(self.column.id(slot).to_vec());
             }
         }
     }

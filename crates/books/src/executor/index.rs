@@ -4,7 +4,7 @@
 //! hash, and is split into many tables: they are built in parallel, each in cache, and growing one
 //! never stalls payments for long. The hash is seeded at random, so no choice of ids can slow it.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 use std::num::NonZeroU32;
 use std::ops::Range;
 
@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use super::table::{Entry, Table};
 use crate::cache::fetch;
 use crate::state::accounts::{AccountNumber, Accounts};
+use crate::state::short_id::ShortId;
 use crate::state::terms::Terms;
 
 const TABLES: usize = 512;
@@ -44,7 +45,7 @@ impl Index {
         if numbers.len() < TABLES {
             return numbers
                 .map(AccountNumber::new)
-                .for_each(|account| self.insert(accounts.id(account), account));
+                .for_each(|account| self.insert(accounts, account));
         }
         // Ids fall evenly, so this is all the room that nearly every table will need.
         self.tables
@@ -61,9 +62,7 @@ impl Index {
             });
             let tables = self.tables.par_iter_mut().enumerate();
             tables.for_each(|(number, table)| {
-                let entries = || tasks.iter().flat_map(|task| &task[number]);
-                fetch(entries().map(|entry| table.home(entry.tag)));
-                entries().for_each(|&entry| table.insert(entry));
+                tasks.iter().for_each(|task| table.extend(&task[number]));
             });
         }
     }
@@ -80,8 +79,8 @@ impl Index {
         }
     }
 
-    pub fn insert(&mut self, id: &[u8], account: AccountNumber) {
-        let (table, tag) = self.locate(id);
+    pub fn insert(&mut self, accounts: &Accounts, account: AccountNumber) {
+        let (table, tag) = self.locate(accounts.id(account));
         self.tables[table].insert(Entry { tag, account });
     }
 
@@ -98,6 +97,7 @@ impl Index {
         accounts: &'a Accounts,
         id: &[u8],
     ) -> Option<(AccountNumber, Terms<'a>)> {
+        let id = ShortId::new(id)?;
         let (table, tag) = self.locate(id);
         let account = self.tables[table].find(tag, |account| accounts.id(account) == id)?;
         Some((account, accounts.terms(account)))
@@ -105,7 +105,9 @@ impl Index {
 
     /// For each id, an account that almost surely has it. `None` is certain.
     pub fn guess_all<'a>(&self, ids: impl Iterator<Item = &'a [u8]>) -> Vec<Option<AccountNumber>> {
-        let keys: Vec<_> = ids.map(|id| self.locate(id)).collect();
+        // Any guess will do for an id that no account can have.
+        let key = |id| ShortId::new(id).map_or((0, NonZeroU32::MIN), |id| self.locate(id));
+        let keys: Vec<_> = ids.map(key).collect();
         fetch(
             keys.iter()
                 .map(|&(table, tag)| self.tables[table].home(tag)),
@@ -116,9 +118,12 @@ impl Index {
     }
 
     /// Which table an id is in, and its tag there.
-    #[inline]
-    fn locate(&self, id: &[u8]) -> (usize, NonZeroU32) {
-        let hash = self.hasher.hash_one(id);
+    #[inline(always)]
+    fn locate(&self, id: ShortId<'_>) -> (usize, NonZeroU32) {
+        // `hash_one` is not inlined, and passing it the id takes longer than the hash.
+        let mut hasher = self.hasher.build_hasher();
+        id.feed(&mut hasher);
+        let hash = hasher.finish();
         (
             (hash >> u32::BITS) as usize % TABLES,
             NonZeroU32::new(hash as u32).unwrap_or(NonZeroU32::MIN),
@@ -138,12 +143,11 @@ mod tests {
         let encode = |number| {
             let mut encoded = Vec::new();
             let terms = Terms {
-                id: &id(number),
                 currency: b"EUR",
                 bank: BankNumber(0),
                 credit_limit: 0,
             };
-            terms.put(&mut encoded);
+            terms.put(&id(number), &mut encoded);
             encoded
         };
         // The last round is short, and has work for only one thread.

@@ -4,15 +4,19 @@
 //! can be rolled back, the oldest committed, and a [`View`] sees none of them.
 
 mod bulk;
+mod credit;
 mod divergence;
 mod execute;
 mod format;
+mod holds;
 mod ids;
 mod index;
+mod recent;
 mod replay;
 mod rules;
 mod table;
 mod tally;
+mod together;
 mod view;
 
 use std::collections::VecDeque;
@@ -21,7 +25,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{CompactRange, Frontier};
-use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term};
+use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term, Time};
 
 pub use self::divergence::Divergence;
 pub use self::ids::AccountIds;
@@ -29,6 +33,8 @@ pub use self::tally::Tally;
 pub use self::view::View;
 pub use format::BORDER;
 
+use self::holds::HoldIndex;
+use self::recent::RecentIds;
 use self::rules::IndexedState;
 use crate::block::{Block, HashedBlock};
 use crate::effects::Effects;
@@ -87,6 +93,7 @@ impl Committed {
 #[derive(Clone)]
 pub struct Executor {
     books: IndexedState,
+    recent: Box<RecentIds>,
     /// Oldest first.
     uncommitted: VecDeque<Committed>,
     /// The last cut among committed blocks.
@@ -104,6 +111,7 @@ impl Executor {
         Self {
             cut: state.seqno(),
             changed: state.seqno(),
+            recent: RecentIds::after(state.seqno()).into(),
             books: IndexedState::new(state),
             uncommitted: VecDeque::new(),
             #[cfg(feature = "faults")]
@@ -171,7 +179,7 @@ impl Executor {
         let commit = self.committed().seqno();
         let mut effects = self.journal(requests.iter().map(Request::items).sum());
         let (mut block, replies) = execute::execute(
-            &mut self.books,
+            (&mut self.books, &mut self.recent),
             requests,
             (stamp, &signer.key.public()),
             &mut effects,
@@ -200,24 +208,47 @@ impl Executor {
         (block, replies)
     }
 
+    /// From when [`Request::Expire`] would end a hold.
+    pub fn next_expiry(&mut self) -> Option<Time> {
+        self.books.deadlines().next().map(|(expires, _)| expires)
+    }
+
+    /// Whether a block of that time should begin with [`Request::Expire`]. A backlog goes one block at a
+    /// time, so that payments never queue behind all of it.
+    pub fn is_expiry_due(&mut self, now: Time) -> bool {
+        self.books.late_holds(now).next().is_some()
+            && !(self.uncommitted.iter()).any(|block| block.effects.is_full_of_expiries)
+    }
+
+    /// How many holds cannot expire until their deciders have acknowledged a loss.
+    pub fn waiting_holds(&mut self) -> usize {
+        self.books.waiting_holds()
+    }
+
     /// A seqno after which no block, committed or not, changes an account's limits or the directory.
     pub fn last_change(&self) -> Seqno {
         let last = (self.uncommitted.iter()).rfind(|executed| executed.effects.has_change());
         last.map_or(self.changed, |executed| executed.block.last())
     }
 
-    /// Whether executing `request` now would change either.
-    pub fn would_change(&mut self, request: &Request, signer: &Signer) -> bool {
+    /// Executes `request`, and takes it back.
+    pub fn try_out(&mut self, request: &Request, signer: &Signer) -> crate::Trial {
         let mut effects = Effects::begin(&self.books.state, 0);
         let stamp = Stamp {
             time: self.books.state.time,
             secret: Default::default(),
         };
         let (requests, identity) = (std::slice::from_ref(request), signer.key.public());
-        execute::execute(&mut self.books, requests, (stamp, &identity), &mut effects);
-        let has_change = effects.has_change();
+        let books = (&mut self.books, &mut RecentIds::default());
+        let (_, replies) = execute::execute(books, requests, (stamp, &identity), &mut effects);
+        let trial = crate::Trial {
+            is_refused: matches!(replies[..], [Reply::Changes(Err(_))]),
+            alters: effects.has_change(),
+            unfreezes: (effects.limits.iter())
+                .any(|it| it.before.is_some_and(|before| before.frozen) && !it.after.frozen),
+        };
         self.books.undo(effects);
-        has_change
+        trial
     }
 
     /// Executes another node's block, as uncommitted. Checks every outcome, the root in its header
@@ -288,6 +319,7 @@ impl Executor {
                 format!("the segment should end at seqno {}", end.size()),
             ));
         }
+        *self.books.credit = Default::default();
         bulk::replay(&mut self.books, blocks)?;
         self.books.state.frontier = end;
         (self.cut, self.changed) = (last, last);
@@ -304,6 +336,8 @@ impl Executor {
         let indexed = self.books.state.account_count();
         self.books.state.apply_all(deltas, end)?;
         self.books.index.extend(&self.books.state.accounts, indexed);
+        self.books.holds = HoldIndex::new(&self.books.state);
+        *self.books.credit = Default::default();
         (self.cut, self.changed) = (self.tip(), self.tip());
         Ok(())
     }
@@ -315,6 +349,9 @@ impl Executor {
     pub fn rollback(&mut self) {
         let newest = self.uncommitted.pop_back().expect("a block to roll back");
         self.books.undo(newest.effects);
+        if newest.block.count > 0 {
+            *self.recent = RecentIds::after(self.tip());
+        }
     }
 
     /// Commits the oldest uncommitted block.
@@ -374,6 +411,9 @@ impl Executor {
         state.frontier.clone_from(&effects.frontier);
         (effects.format, effects.time) = (state.format, state.time);
         effects.links.clone_from(&state.links);
+        if !Arc::ptr_eq(&state.directory, &effects.before.directory) {
+            effects.directory = Some(state.directory.clone());
+        }
         self.uncommitted.push_back(executed);
     }
 

@@ -3,20 +3,26 @@
 //! A block is first *prepared*: parsed, and its payments planned. That only reads the books.
 //! The steps are then taken in order here, or for a whole segment at once in [`super::bulk`].
 
+use std::ops::Range;
+
 use kedge_trust::leaf::Kind;
 use kedge_trust::{Format, Hash, Seqno, Time};
 
 use super::divergence::Divergence;
 use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
+use super::together::Members;
 use crate::account::AccountOutcome;
 use crate::batch::RequestOrigin;
 use crate::block::Block;
 use crate::cache::stream;
 use crate::directory::BankNumber;
 use crate::effects::Effects;
-use crate::payment::{Outcome, Reason};
-use crate::record::{self, AccountRecord, ChangeRecord, PaymentRecord, RecordedAccountChange};
+use crate::outcome::{Outcome, Reason};
+use crate::record::{
+    self, AccountRecord, BankId, ChangeRecord, EmptyRequestRecord, PaymentRecord,
+    RecordedAccountChange,
+};
 use crate::stamp::Stamp;
 use crate::state::channels::Channel;
 use crate::transaction::Transaction;
@@ -45,11 +51,15 @@ pub(super) fn expect_first(block: &Block, next: Seqno) -> Result<(), Divergence>
 
 /// One or more leaves that take effect together.
 pub(super) enum ReplayStep<'a> {
+    /// A request on a channel, or consecutive payments of one bank on none. With no payment it is
+    /// one leaf: an empty request or a cancellation.
     Request {
         origin: RequestOrigin<'a>,
         digest: Hash,
         count: usize,
     },
+    /// The seqno of a hold, how it ends, and the body of that leaf.
+    Ending(Seqno, Outcome, &'a [u8]),
     Account(AccountRecord<'a>),
     AccountChange(RecordedAccountChange),
     Changes(Vec<ChangeRecord>),
@@ -140,10 +150,34 @@ impl<'a> Prepared<'a> {
         leaf: &'a [u8],
     ) -> Result<(), Malformed> {
         match record::open(leaf)? {
-            (Kind::Payment, body) => {
-                return self.read_payment(books, seqno, PaymentRecord::read(body)?);
+            (
+                Kind::ExtendedPayment
+                | Kind::Cancellation
+                | Kind::HoldEnding
+                | Kind::EmptyRequest
+                | Kind::IdRuns,
+                _,
+            ) if books.state.format < Format::V4 => {
+                return Err(Malformed("a leaf is of a later format than the ledger"));
+            }
+            (kind @ (Kind::Payment | Kind::ExtendedPayment), body) => {
+                return self.read_payment(books, seqno, PaymentRecord::read(kind, body)?);
             }
             _ if self.request.is_some() => return Err(Malformed("a request is interrupted")),
+            (Kind::Cancellation, body) => self.steps.push(ReplayStep::Request {
+                origin: RequestOrigin::of_bank(BankId::read(body)?.bank),
+                digest: Hash::default(),
+                count: 0,
+            }),
+            (kind @ Kind::HoldEnding, body) => {
+                let record = PaymentRecord::read(kind, body)?;
+                let held_at = record.held_at.expect("an ending has one");
+                (self.steps).push(ReplayStep::Ending(held_at, record.outcome, body));
+            }
+            (Kind::EmptyRequest, body) => {
+                let EmptyRequestRecord { origin, digest } = EmptyRequestRecord::read(body)?;
+                self.end_request(origin, (seqno, digest), 0);
+            }
             (Kind::Account, body) => {
                 self.steps
                     .push(ReplayStep::Account(AccountRecord::read(body)?));
@@ -163,7 +197,10 @@ impl<'a> Prepared<'a> {
             (Kind::Upgrade, _) if !self.is_upgrade => {
                 return Err(Malformed("an upgrade shares its block"));
             }
-            (Kind::Evidence | Kind::Endorsement | Kind::Genesis | Kind::Upgrade, _) => {
+            (
+                Kind::Evidence | Kind::Endorsement | Kind::Genesis | Kind::Upgrade | Kind::IdRuns,
+                _,
+            ) => {
                 Transaction::decode(leaf)?;
                 self.steps.push(ReplayStep::Record);
             }
@@ -199,14 +236,39 @@ impl<'a> Prepared<'a> {
             payee_bank: record.payee_bank,
         });
         if let Some(digest) = record.request_digest() {
-            self.steps.push(ReplayStep::Request {
-                origin,
-                digest: self.stamp.map_or(digest, |stamp| stamp.mask(seqno, digest)),
-                count: self.payments.len() - start,
-            });
+            self.end_request(origin, (seqno, digest), self.payments.len() - start);
+        } else if !origin.has_channel() {
+            match self.steps.last_mut() {
+                Some(ReplayStep::Request {
+                    origin: last,
+                    count: count @ 1..,
+                    ..
+                }) if *last == origin => *count += 1,
+                _ => self.steps.push(ReplayStep::Request {
+                    origin,
+                    digest: Hash::default(),
+                    count: 1,
+                }),
+            }
             self.request = None;
         }
         Ok(())
+    }
+
+    /// Ends a request on a channel, whose leaf at `seqno` holds `digest`.
+    fn end_request(
+        &mut self,
+        origin: RequestOrigin<'a>,
+        (seqno, digest): (Seqno, Hash),
+        count: usize,
+    ) {
+        let digest = self.stamp.map_or(digest, |stamp| stamp.mask(seqno, digest));
+        self.steps.push(ReplayStep::Request {
+            origin,
+            digest,
+            count,
+        });
+        self.request = None;
     }
 
     fn take_steps(
@@ -241,7 +303,20 @@ impl<'a> Prepared<'a> {
                     };
                     books.finish_request(bank, channel, effects);
                     payment += count;
-                    count as u64
+                    count.max(1) as u64
+                }
+                &ReplayStep::Ending(held_at, outcome, body) => {
+                    let diverges = |detail| Err(Divergence::at(seqno, detail));
+                    let hold = (books.state.holds.get(held_at)).filter(|it| it.is_ended_by(body));
+                    let Some(hold) = hold.cloned() else {
+                        return diverges("no such hold is open");
+                    };
+                    let is_late = books.is_late(&hold, self.time().unwrap_or_default());
+                    if is_late != (outcome == Outcome::Expired) {
+                        return diverges("the hold cannot end in that way at this time");
+                    }
+                    books.end_hold(hold, outcome, effects);
+                    1
                 }
                 ReplayStep::Account(account) => match books.open(account, effects) {
                     AccountOutcome::Opened => 1,
@@ -297,42 +372,92 @@ impl<'a> Prepared<'a> {
         books: &mut IndexedState,
         bank: BankNumber,
         first: Seqno,
-        payments: std::ops::Range<usize>,
+        mut payments: Range<usize>,
         effects: &mut Effects,
     ) -> Result<Vec<Outcome>, Divergence> {
+        let is_stale = !effects.limits.is_empty() || effects.directory.is_some();
+        if is_stale || !effects.opened.is_empty() {
+            for payment in payments.clone() {
+                if is_stale || matches!(self.plans[payment], Err(Reason::UnknownAccount)) {
+                    self.payments[payment].bank = bank;
+                    self.plans[payment] = books.plan(&self.payments[payment]);
+                }
+            }
+        }
         let mut outcomes = Vec::with_capacity(payments.len());
-        for (seqno, payment) in (first.0..).zip(payments) {
-            let is_unknown = matches!(self.plans[payment], Err(Reason::UnknownAccount));
-            if (is_unknown && !effects.opened.is_empty()) || !effects.limits.is_empty() {
-                self.plans[payment] = books.plan(&Sent {
-                    bank,
-                    ..self.payments[payment]
-                });
+        while !payments.is_empty() {
+            let (next, seqno) = (payments.start, Seqno(first.0 + outcomes.len() as u64));
+            books.fetch_ahead(&self.plans, next);
+            if self.payments[next].order.parts.is_empty() {
+                let outcome = books.settle(self.plans[next], effects);
+                outcomes.push(self.check(books, next, seqno, outcome)?);
+                payments.start += 1;
+                continue;
             }
-            let (claim, outcome) = (
-                self.claims[payment],
-                books.settle(&self.plans, payment, effects),
-            );
-            if outcome != claim.outcome {
-                let detail = format!(
-                    "the payment is recorded as {}, and here it is {outcome}",
-                    claim.outcome
-                );
-                return Err(Divergence::at(Seqno(seqno), detail));
+            let members = self.members(payments.clone(), seqno)?;
+            let judgement = books.settle_together(&members, effects);
+            for (member, sent) in members.payments.iter().enumerate() {
+                let (seqno, order) = (Seqno(seqno.0 + member as u64), &sent.order);
+                let outcome = judgement.outcome(member, order);
+                outcomes.push(self.check(books, next + member, seqno, outcome)?);
             }
-            if claim.payee_bank != books.payee_bank(self.plans[payment], outcome) {
-                return Err(Divergence::at(
-                    Seqno(seqno),
-                    "the payment names the wrong bank as its payee",
-                ));
-            }
-            outcomes.push(outcome);
+            payments.start += members.payments.len();
         }
         Ok(outcomes)
     }
+
+    /// The first of `payments`, which has the seqno `first`, with the rest of its group.
+    fn members(&self, payments: Range<usize>, first: Seqno) -> Result<Members<'_>, Divergence> {
+        let group_of = |payment: usize| self.payments[payment].order.parts.group();
+        let group = group_of(payments.start);
+        let own = payments.start..payments.start + group.map_or(1, |it| it.size.into());
+        if own.end > payments.end || own.clone().any(|payment| group_of(payment) != group) {
+            return Err(Divergence::at(first, "a group is not whole"));
+        }
+        let bad_return = own.clone().enumerate().find_map(|(member, payment)| {
+            let reason = self.claims[payment].outcome.reason()?;
+            self.payments[payment].order.parts.returns()?;
+            matches!(
+                reason,
+                Reason::UnknownOriginal | Reason::ReturnMismatch | Reason::AlreadyReturned
+            )
+            .then_some((member, reason))
+        });
+        Ok(Members {
+            payments: &self.payments[own.clone()],
+            plans: &self.plans[own],
+            bad_return,
+            first,
+            time: self.time(),
+        })
+    }
+
+    /// Checks that a payment's leaf says what became of it here.
+    #[inline]
+    fn check(
+        &self,
+        books: &IndexedState,
+        payment: usize,
+        seqno: Seqno,
+        outcome: Outcome,
+    ) -> Result<Outcome, Divergence> {
+        let claim = self.claims[payment];
+        if outcome != claim.outcome {
+            let detail = format!(
+                "the payment is recorded as {}, and here it is {outcome}",
+                claim.outcome
+            );
+            return Err(Divergence::at(seqno, detail));
+        }
+        if claim.payee_bank != books.payee_bank(self.plans[payment], outcome) {
+            let detail = "the payment names the wrong bank as its payee";
+            return Err(Divergence::at(seqno, detail));
+        }
+        Ok(outcome)
+    }
 }
 
-/// The bank of a request that is next on its channel.
+/// The bank of a request that is next on its channel, or has none.
 pub(super) fn admit(
     books: &IndexedState,
     origin: &RequestOrigin<'_>,
@@ -342,6 +467,9 @@ pub(super) fn admit(
         .directory
         .bank_number(origin.bank)
         .ok_or("the request's bank is unknown")?;
+    if !origin.has_channel() {
+        return Ok(bank);
+    }
     match books.standing(bank, origin.channel, origin.sequence) {
         Turn::Next => Ok(bank),
         _ => Err("the request is not the next on its channel"),

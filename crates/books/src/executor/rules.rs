@@ -2,26 +2,31 @@
 //!
 //! A payment is judged in two steps. *Planning* checks all that depends on the accounts' terms and
 //! limits, which no payment changes, so it can run ahead and in parallel. *Settling* checks and
-//! moves the balances, one payment after another.
+//! moves the balances, one payment after another. Payments with optional parts settle in
+//! [`super::together`].
 
 use std::sync::Arc;
 
 use kedge_trust::{Fingerprint, Format};
 use rayon::prelude::*;
 
+use super::credit::Credit;
+use super::holds::HoldIndex;
 use super::index::Index;
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome};
 use crate::batch::Order;
 use crate::cache::GROUP;
-use crate::directory::{BankNumber, Change, Principal};
+use crate::directory::{BankNumber, Change, Directory, Principal};
 use crate::effects::{BalanceChange, ChannelChange, Effects, LimitChange};
+use crate::intent::Versions;
 use crate::limits::MAX_CHANNELS;
-use crate::payment::{Outcome, Reason};
+use crate::outcome::{Outcome, Reason};
 use crate::record::{AccountRecord, ChangeRecord, RecordedAccountChange};
 use crate::state::State;
-use crate::state::accounts::{AccountNumber, Accounts};
+use crate::state::accounts::AccountNumber;
 use crate::state::channels::Channel;
 use crate::state::limits::Limit;
+use crate::state::short_id::ShortId;
 use crate::state::terms::Terms;
 use crate::wire::Put;
 
@@ -33,7 +38,7 @@ const PLANS_PER_TASK: usize = 384;
 pub(super) struct Transfer {
     pub from: AccountNumber,
     pub to: AccountNumber,
-    payee_bank: BankNumber,
+    pub payee_bank: BankNumber,
     pub amount: i64,
     /// The lowest balance that the payer may be left with.
     pub floor: i64,
@@ -41,7 +46,8 @@ pub(super) struct Transfer {
 
 /// What a payment comes to if the balances allow it.
 ///
-/// [`Reason::UnknownAccount`] goes stale when an account is opened, and any plan when one is changed.
+/// [`Reason::UnknownAccount`] goes stale when an account is opened, and any plan when one is changed
+/// or the directory is.
 pub(super) type Plan = Result<Transfer, Reason>;
 
 /// A payment with the bank that sent it.
@@ -64,18 +70,23 @@ pub(super) enum Turn<'a> {
     TooManyChannels,
 }
 
-/// A state with its index. Every change goes into a journal.
+/// A state with its indexes. Every change goes into a journal.
 #[derive(Clone)]
 pub(super) struct IndexedState {
     pub state: State,
     pub index: Index,
+    pub holds: Box<HoldIndex>,
+    pub credit: Box<Credit>,
 }
 
 impl IndexedState {
     pub fn new(state: State) -> Self {
+        let (index, holds) = rayon::join(|| Index::new(&state.accounts), || HoldIndex::new(&state));
         Self {
-            index: Index::new(&state.accounts),
             state,
+            index,
+            holds,
+            credit: Box::default(),
         }
     }
 
@@ -85,7 +96,7 @@ impl IndexedState {
 
     pub fn plan(&self, sent: &Sent<'_>) -> Plan {
         judge(
-            &self.state.accounts,
+            &self.state,
             sent,
             self.find(sent.order.from),
             self.find(sent.order.to),
@@ -121,16 +132,16 @@ impl IndexedState {
         let guesses = self.index.guess_all(ids());
         self.state.accounts.fetch_terms(&guesses);
         let mut found = ids().zip(guesses).map(|(id, guess)| {
-            let (account, terms) = (guess?, self.state.accounts.terms(guess?));
-            if terms.id == id {
-                Some((account, terms))
+            let (account, accounts) = (guess?, &self.state.accounts);
+            if accounts.id(account) == ShortId::new(id)? {
+                Some((account, accounts.terms(account)))
             } else {
                 self.find(id)
             }
         });
         for (sent, plan) in payments.iter().zip(plans) {
             *plan = judge(
-                &self.state.accounts,
+                &self.state,
                 sent,
                 found.next().flatten(),
                 found.next().flatten(),
@@ -138,57 +149,71 @@ impl IndexedState {
         }
     }
 
-    /// Settles `plans[next]`. Those that follow it are expected to come next.
+    /// Readies the cache for `plans[next]` and those that follow it. Call it for each in turn.
     #[inline]
-    pub fn settle(&mut self, plans: &[Plan], next: usize, effects: &mut Effects) -> Outcome {
+    pub fn fetch_ahead(&self, plans: &[Plan], next: usize) {
         if next.is_multiple_of(GROUP) {
             let transfers = plans[next..].iter().take(GROUP).flatten();
             self.state
                 .accounts
                 .fetch_balances(transfers.flat_map(|transfer| [transfer.from, transfer.to]));
         }
-        match plans[next].and_then(|transfer| self.transfer(transfer, effects)) {
-            Ok(()) => Outcome::Settled,
-            Err(reason) => Outcome::Rejected(reason),
+    }
+
+    /// Settles a payment that has no optional part but an id.
+    #[inline]
+    pub fn settle(&mut self, plan: Plan, effects: &mut Effects) -> Outcome {
+        let transfer = match plan {
+            Ok(transfer) => transfer,
+            Err(reason) => return Outcome::Rejected(reason),
+        };
+        let (accounts, reserved) = (&self.state.accounts, &self.holds.reserved);
+        let (from, to, amount) = (transfer.from, transfer.to, transfer.amount.into());
+        if !(reserved.of(from)).can_pay(accounts.balance(from), amount, transfer.floor) {
+            return Outcome::Rejected(Reason::InsufficientFunds);
         }
+        if !reserved.of(to).has_room(accounts.balance(to), amount) {
+            return Outcome::Rejected(Reason::Overflow);
+        }
+        self.transfer(transfer, effects);
+        Outcome::Settled
     }
 
     #[inline]
-    fn transfer(&mut self, transfer: Transfer, effects: &mut Effects) -> Result<(), Reason> {
-        let Transfer {
-            from,
-            to,
-            payee_bank,
-            amount,
-            floor,
-        } = transfer;
-        let accounts = &mut self.state.accounts;
-        let (payer, payee) = (accounts.balance(from), accounts.balance(to));
-        let debited = debited(payer, amount, floor).ok_or(Reason::InsufficientFunds)?;
-        let credited = credited(payee, amount).ok_or(Reason::Overflow)?;
-        accounts.set_balance(from, debited);
-        accounts.set_balance(to, credited);
-        effects.parties.insert(payee_bank.0.into());
-        effects.balances.extend([
-            BalanceChange {
-                account: from,
-                before: payer,
-                after: debited,
-            },
-            BalanceChange {
-                account: to,
-                before: payee,
-                after: credited,
-            },
-        ]);
-        Ok(())
+    pub fn transfer(&mut self, transfer: Transfer, effects: &mut Effects) {
+        effects.parties.insert(transfer.payee_bank.0.into());
+        self.move_money([transfer.from, transfer.to], transfer.amount, effects);
     }
 
-    /// The name that a payment's leaf gives as the payee's bank: none, unless money moved.
+    /// The caller has checked the balances. Within a group, one may wrap around and come back.
+    #[inline]
+    pub fn move_money(
+        &mut self,
+        [from, to]: [AccountNumber; 2],
+        amount: i64,
+        effects: &mut Effects,
+    ) {
+        let accounts = &mut self.state.accounts;
+        let mut change = |account, by: i64| {
+            let before = accounts.balance(account);
+            let after = before.wrapping_add(by);
+            accounts.set_balance(account, after);
+            BalanceChange {
+                account,
+                before,
+                after,
+            }
+        };
+        effects
+            .balances
+            .extend([change(from, -amount), change(to, amount)]);
+    }
+
+    /// The name that a payment's leaf gives as the payee's bank: none, if it was rejected.
     #[inline]
     pub fn payee_bank(&self, plan: Plan, outcome: Outcome) -> &[u8] {
         match (plan, outcome) {
-            (Ok(transfer), Outcome::Settled) => self
+            (Ok(transfer), Outcome::Settled | Outcome::Held) => self
                 .state
                 .directory
                 .bank_name(transfer.payee_bank)
@@ -210,9 +235,13 @@ impl IndexedState {
 
     /// Remembers a request whose payments have all been settled or rejected.
     pub fn finish_request(&mut self, bank: BankNumber, channel: Channel, effects: &mut Effects) {
+        effects.parties.insert(bank.0.into());
+        // A request that came on no channel leaves no state but balances.
+        if channel.name.is_empty() {
+            return;
+        }
         let after = Arc::new(channel);
         let before = self.state.channels.set(bank, after.clone());
-        effects.parties.insert(bank.0.into());
         effects.channels.push(ChannelChange {
             bank,
             before,
@@ -228,7 +257,6 @@ impl IndexedState {
     /// The terms that an account would have; `None` if its bank is unknown.
     pub fn terms_of<'a>(&self, account: &AccountRecord<'a>) -> Option<Terms<'a>> {
         Some(Terms {
-            id: account.id.as_bytes(),
             currency: account.currency.as_bytes(),
             bank: self.state.directory.bank_number(account.bank.as_bytes())?,
             credit_limit: account.credit_limit,
@@ -239,7 +267,7 @@ impl IndexedState {
         let Some(terms) = self.terms_of(account) else {
             return AccountOutcome::UnknownBank;
         };
-        if let Some((number, known)) = self.find(terms.id) {
+        if let Some((number, known)) = self.find(account.id.as_bytes()) {
             let credit_limit = self.state.accounts.limit(number, &known).credit_limit;
             let today = Terms {
                 credit_limit,
@@ -251,9 +279,9 @@ impl IndexedState {
             };
         }
         let mut encoded = Vec::with_capacity(96);
-        terms.put(&mut encoded);
-        self.index
-            .insert(terms.id, self.state.accounts.open(&encoded));
+        terms.put(account.id.as_bytes(), &mut encoded);
+        let number = self.state.accounts.open(&encoded);
+        self.index.insert(&self.state.accounts, number);
         effects.opened.put_medium(&encoded);
         AccountOutcome::Opened
     }
@@ -281,6 +309,7 @@ impl IndexedState {
             before: self.state.accounts.set_limit(account, Some(after)),
             after,
         });
+        self.recount(account, before.credit_limit);
         Ok(RecordedAccountChange {
             id: change.id.clone(),
             bank,
@@ -301,14 +330,18 @@ impl IndexedState {
         })
     }
 
-    /// Makes all of the changes or none, and returns the records of those that made a difference.
+    /// Makes all of the changes or none, and returns the records of those that made a difference,
+    /// if only to a version.
     pub fn change<'a>(
         &mut self,
         changes: impl IntoIterator<Item = (&'a Change, Option<Fingerprint>)>,
         effects: &mut Effects,
     ) -> Result<Vec<ChangeRecord>, String> {
         let mut directory = (*self.state.directory).clone();
-        let mut made = Vec::new();
+        let (mut made, has_versions) = (Vec::new(), self.state.format >= Format::V4);
+        if has_versions && directory == Directory::default() {
+            directory.versions = Versions::from_the_start().into();
+        }
         for (change, by) in changes {
             self.require(change.format())?;
             let revoked = match change {
@@ -317,7 +350,11 @@ impl IndexedState {
                 }
                 _ => None,
             };
-            if directory.apply(change)? {
+            let has_altered = directory.apply(change)?;
+            if has_altered || has_versions && by.is_some() && change.says_what_holds() {
+                if has_versions {
+                    Arc::make_mut(&mut directory.versions).note(change, by, has_altered);
+                }
                 made.push(ChangeRecord {
                     change: change.clone(),
                     by: by.filter(|_| self.state.format >= Format::V3),
@@ -336,28 +373,20 @@ impl IndexedState {
     }
 
     pub fn undo(&mut self, effects: Effects) {
+        self.uncount(&effects);
         self.index
             .truncate(&self.state.accounts, effects.before.accounts);
+        for change in effects.holds.iter().rev() {
+            self.holds.set_open(&change.hold, !change.is_open);
+        }
         effects.undo(&mut self.state);
     }
-}
-
-/// The payer's balance afterwards, if it may go that low.
-#[inline]
-pub(super) fn debited(balance: i64, amount: i64, floor: i64) -> Option<i64> {
-    balance.checked_sub(amount).filter(|&left| left >= floor)
-}
-
-/// The payee's balance afterwards, if it can go that high.
-#[inline]
-pub(super) fn credited(balance: i64, amount: i64) -> Option<i64> {
-    balance.checked_add(amount)
 }
 
 type Found<'a> = Option<(AccountNumber, Terms<'a>)>;
 
 #[inline]
-fn judge(accounts: &Accounts, sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_>) -> Plan {
+fn judge(state: &State, sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_>) -> Plan {
     let were_open = |((from, _), (to, _)): &((AccountNumber, _), (AccountNumber, _))| {
         from.max(to).get() < sent.open
     };
@@ -368,6 +397,9 @@ fn judge(accounts: &Accounts, sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_
     if payer.bank != sent.bank {
         return Err(Reason::NotOwner);
     }
+    if (state.directory).is_stopped(state.directory.bank_name(sent.bank)) {
+        return Err(Reason::BankStopped);
+    }
     if from == to {
         return Err(Reason::SameAccount);
     }
@@ -377,8 +409,8 @@ fn judge(accounts: &Accounts, sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_
     {
         return Err(Reason::CurrencyMismatch);
     }
-    let limit = accounts.limit(from, &payer);
-    if limit.frozen || accounts.limit(to, &payee).frozen {
+    let limit = state.accounts.limit(from, &payer);
+    if limit.frozen || state.accounts.limit(to, &payee).frozen {
         return Err(Reason::AccountFrozen);
     }
     Ok(Transfer {

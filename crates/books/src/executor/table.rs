@@ -1,12 +1,15 @@
-//! One table of the index: open addressing with linear probing.
+//! One table of the index: buckets of one cache line, each of which overflows into the next.
 //!
 //! A library's table would do the same job, but would not say where a lookup is going to read, and
-//! fetching those places in bulk is most of the index's speed. A table is never full, and no empty
-//! slot lies between an entry and its home.
+//! fetching those places in bulk is most of the index's speed. A table is never full, and every
+//! bucket from an entry's home up to its own is.
 
 use std::num::NonZeroU32;
 
+use crate::cache::GROUP;
 use crate::state::accounts::AccountNumber;
+
+const SLOTS: usize = 8;
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
@@ -15,26 +18,62 @@ pub(super) struct Entry {
     pub account: AccountNumber,
 }
 
+/// It fills from its first slot. An empty one has the tag 0.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket {
+    tags: [u32; SLOTS],
+    accounts: [u32; SLOTS],
+}
+
+impl Bucket {
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.tags[SLOTS - 1] != 0
+    }
+
+    /// A bit for each slot that has `tag`.
+    #[inline(always)]
+    fn matches(&self, tag: u32) -> u32 {
+        (0..SLOTS).fold(0, |bits, slot| {
+            bits | u32::from(self.tags[slot] == tag) << slot
+        })
+    }
+
+    fn entries(self) -> impl Iterator<Item = Entry> {
+        (0..SLOTS).map_while(move |slot| {
+            let (tag, account) = (
+                NonZeroU32::new(self.tags[slot])?,
+                AccountNumber(self.accounts[slot]),
+            );
+            Some(Entry { tag, account })
+        })
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Table {
-    slots: Vec<Option<Entry>>,
+    buckets: Vec<Bucket>,
+    /// How many entries each has. These stay in cache, so placing an entry waits for no bucket.
+    fills: Vec<u8>,
     len: usize,
 }
 
 impl Default for Table {
     fn default() -> Self {
         Self {
-            slots: vec![None],
+            buckets: vec![Bucket::default()],
+            fills: vec![0],
             len: 0,
         }
     }
 }
 
 impl Table {
-    /// The slot at which a lookup of `tag` starts.
+    /// Where a lookup of `tag` starts to read.
     #[inline]
-    pub fn home(&self, tag: NonZeroU32) -> &Option<Entry> {
-        &self.slots[self.home_position(tag)]
+    pub fn home(&self, tag: NonZeroU32) -> &u32 {
+        &self.buckets[self.home_position(tag)].tags[0]
     }
 
     /// The first account with this tag that `accept` takes. Nearly always there is at most one.
@@ -46,24 +85,28 @@ impl Table {
     ) -> Option<AccountNumber> {
         let mut position = self.home_position(tag);
         loop {
-            let entry = self.slots[position]?;
-            if entry.tag == tag && accept(entry.account) {
-                return Some(entry.account);
+            let bucket = &self.buckets[position];
+            let mut matches = bucket.matches(tag.get());
+            while matches != 0 {
+                let account = AccountNumber(bucket.accounts[matches.trailing_zeros() as usize]);
+                if accept(account) {
+                    return Some(account);
+                }
+                matches &= matches - 1;
             }
-            position = self.after(position);
+            position = bucket.is_full().then(|| self.after(position))?;
         }
     }
 
-    /// Makes room for `more` entries. A table grows when it is three quarters full: by half, or
-    /// for many entries at once to be two thirds full.
+    /// Makes room for `more` entries. A table grows when it is nine tenths full: by a third, or
+    /// for many entries at once to be four fifths full.
     pub fn reserve(&mut self, more: usize) {
-        let needed = self.len + more;
-        if 4 * needed >= 3 * self.slots.len() {
-            let slots = needed.max(self.slots.len()) * 3 / 2 + 1;
-            let old = std::mem::replace(&mut self.slots, vec![None; slots]);
-            old.into_iter()
-                .flatten()
-                .for_each(|entry| self.place(entry));
+        let (needed, slots) = (self.len + more, SLOTS * self.buckets.len());
+        if 10 * needed >= 9 * slots {
+            let buckets = (needed * 5 / 4).max(slots * 4 / 3) / SLOTS + 1;
+            self.fills = vec![0; buckets];
+            let old = std::mem::replace(&mut self.buckets, vec![Bucket::default(); buckets]);
+            (old.into_iter().flat_map(Bucket::entries)).for_each(|entry| self.place(entry));
         }
     }
 
@@ -73,35 +116,58 @@ impl Table {
         self.len += 1;
     }
 
+    pub fn extend(&mut self, entries: &[Entry]) {
+        self.reserve(entries.len());
+        for group in entries.chunks(4 * GROUP) {
+            // See `crate::cache`. These places take next to no working out.
+            std::hint::black_box(
+                group
+                    .iter()
+                    .fold(0, |sum, entry| sum ^ self.home(entry.tag)),
+            );
+            group.iter().for_each(|&entry| self.place(entry));
+        }
+        self.len += entries.len();
+    }
+
     /// Removes an entry, and places again those that may have been pushed past it.
     pub fn remove(&mut self, removed: Entry) {
-        let mut position = self.home_position(removed.tag);
-        while let Some(entry) = self.slots[position].take() {
-            if entry.account != removed.account {
-                self.place(entry);
+        let (mut position, mut taken) = (self.home_position(removed.tag), Vec::new());
+        loop {
+            let bucket = std::mem::take(&mut self.buckets[position]);
+            self.fills[position] = 0;
+            taken.extend(bucket.entries().filter(|it| it.account != removed.account));
+            if !bucket.is_full() {
+                break;
             }
             position = self.after(position);
         }
+        taken.into_iter().for_each(|entry| self.place(entry));
         self.len -= 1;
     }
 
-    #[inline]
+    #[inline(always)]
     fn place(&mut self, entry: Entry) {
         let mut position = self.home_position(entry.tag);
-        while self.slots[position].is_some() {
+        while usize::from(self.fills[position]) >= SLOTS {
             position = self.after(position);
         }
-        self.slots[position] = Some(entry);
+        let (bucket, slot) = (
+            &mut self.buckets[position],
+            usize::from(self.fills[position]),
+        );
+        (bucket.tags[slot], bucket.accounts[slot]) = (entry.tag.get(), entry.account.0);
+        self.fills[position] += 1;
     }
 
-    #[inline]
+    #[inline(always)]
     fn home_position(&self, tag: NonZeroU32) -> usize {
-        ((u64::from(tag.get()) * self.slots.len() as u64) >> u32::BITS) as usize
+        ((u64::from(tag.get()) * self.buckets.len() as u64) >> u32::BITS) as usize
     }
 
-    #[inline]
+    #[inline(always)]
     fn after(&self, position: usize) -> usize {
-        if position + 1 == self.slots.len() {
+        if position + 1 == self.buckets.len() {
             0
         } else {
             position + 1

@@ -9,20 +9,24 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
-use kedge_trust::Seqno;
 use kedge_trust::leaf::Kind;
 use kedge_trust::merkle::Frontier;
+use kedge_trust::{Seqno, Time};
 use rayon::prelude::*;
 
+use super::holds::HoldIndex;
 use super::rules::IndexedState;
 use super::{Executor, format};
 use crate::block::Block;
 use crate::cache::{GROUP, stream};
 use crate::effects::Effects;
-use crate::payment::Outcome;
-use crate::record::{self, AccountRecord, ChangeRecord, PaymentRecord, RecordedAccountChange};
+use crate::outcome::Outcome;
+use crate::record::{
+    self, AccountRecord, ChangeRecord, EmptyRequestRecord, PaymentRecord, RecordedAccountChange,
+};
 use crate::state::channels::Channel;
 use crate::state::delta::{unzigzag, zigzag};
+use crate::state::holds::OpenHold;
 use crate::wire::{self, Malformed, Put, Reader};
 
 /// Accounts are dealt out among this many lanes, so that each can be added up in cache.
@@ -39,9 +43,14 @@ pub struct Tally {
     last: Option<Block>,
     /// The last request on each channel, by its bank's name and its own.
     channels: BTreeMap<[Box<[u8]>; 2], Channel>,
+    /// The holds that were placed and have not ended, and the earlier ones that have.
+    holds: BTreeMap<Seqno, Option<Placement>>,
     lanes: Vec<Lane>,
     dealer: RandomState,
 }
+
+/// A hold's deadline, and the body of its ending.
+type Placement = (Time, Vec<u8>);
 
 /// What some accounts have gained: each id as a `short` and its amount, perhaps more than once.
 #[derive(Default)]
@@ -81,6 +90,7 @@ fn moves_in(moves: &[u8]) -> impl Iterator<Item = Result<(&[u8], i64), Malformed
 struct Counted<'a> {
     others: Vec<u8>,
     requests: Vec<(&'a [u8], Channel)>,
+    holds: Vec<(Seqno, Option<Placement>)>,
 }
 
 impl Tally {
@@ -106,6 +116,11 @@ impl Tally {
             for (bank, channel) in counted.requests {
                 (self.channels).insert([bank.into(), channel.name.clone()], channel);
             }
+            for (seqno, placement) in counted.holds {
+                if placement.is_some() || self.holds.remove(&seqno).is_none() {
+                    self.holds.insert(seqno, placement);
+                }
+            }
             if !counted.others.is_empty() {
                 self.blocks.put_long(&wire::pack(&Block {
                     records: counted.others.into(),
@@ -121,31 +136,46 @@ impl Tally {
     fn count<'a>(&self, block: &'a Block, lanes: &mut [Vec<u8>]) -> Result<Counted<'a>, Malformed> {
         stream(&block.records);
         let (mut counted, mut outcomes) = (Counted::default(), Vec::new());
+        let time = block.stamp.and_then(|stamp| stamp.time.known());
         for (seqno, leaf) in (block.first.0..).zip(block.records()) {
-            let (Kind::Payment, body) = record::open(leaf)? else {
-                counted.others.put_medium(leaf);
-                continue;
-            };
-            let payment = PaymentRecord::read(body)?;
-            outcomes.push(payment.outcome);
-            if payment.outcome == Outcome::Settled {
-                let order = payment.order;
-                let paid = (order.from, order.amount.wrapping_neg());
-                for (id, amount) in [paid, (order.to, order.amount)] {
-                    let lane = self.dealer.hash_one(id) as usize % LANES;
-                    put_move(&mut lanes[lane], id, amount);
+            let (origin, digest) = match record::open(leaf)? {
+                (kind @ (Kind::Payment | Kind::ExtendedPayment | Kind::HoldEnding), body) => {
+                    let payment = PaymentRecord::read(kind, body)?;
+                    outcomes.extend(payment.origin.has_channel().then_some(payment.outcome));
+                    if payment.outcome == Outcome::Settled {
+                        let order = payment.order;
+                        let paid = (order.from, order.amount.wrapping_neg());
+                        for (id, amount) in [paid, (order.to, order.amount)] {
+                            let lane = self.dealer.hash_one(id) as usize % LANES;
+                            put_move(&mut lanes[lane], id, amount);
+                        }
+                    }
+                    if let Some(expires) = payment.order.expires(payment.outcome, time) {
+                        let placement = (expires, payment.ending(Seqno(seqno)));
+                        counted.holds.push((Seqno(seqno), Some(placement)));
+                    }
+                    counted.holds.extend(payment.held_at.map(|it| (it, None)));
+                    (payment.origin, payment.request_digest())
                 }
-            }
-            if let Some(digest) = payment.request_digest() {
+                (Kind::EmptyRequest, body) => {
+                    EmptyRequestRecord::read(body).map(|it| (it.origin, Some(it.digest)))?
+                }
+                (Kind::Cancellation, _) => continue,
+                _ => {
+                    counted.others.put_medium(leaf);
+                    continue;
+                }
+            };
+            if let Some(digest) = digest {
                 let channel = Channel {
-                    name: payment.origin.channel.into(),
-                    sequence: payment.origin.sequence,
+                    name: origin.channel.into(),
+                    sequence: origin.sequence,
                     digest: (block.stamp).map_or(digest, |stamp| stamp.mask(Seqno(seqno), digest)),
-                    first: Seqno(seqno + 1 - outcomes.len() as u64),
-                    time: block.stamp.and_then(|stamp| stamp.time.known()),
+                    first: Seqno(seqno + 1 - outcomes.len().max(1) as u64),
+                    time,
                     outcomes: std::mem::take(&mut outcomes),
                 };
-                counted.requests.push((payment.origin.bank, channel));
+                counted.requests.push((origin.bank, channel));
             }
         }
         Ok(counted)
@@ -164,6 +194,12 @@ impl Tally {
         out.put_long(&self.blocks);
         out.put_long(&channels);
         (self.lanes.into_iter()).for_each(|lane| out.put_long(&lane.moves));
+        for (seqno, placement) in self.holds {
+            let (expires, ending) = placement.unwrap_or_default();
+            out.put_varint(seqno.0);
+            out.extend(expires.encode());
+            out.put_medium(&ending);
+        }
         out
     }
 }
@@ -191,14 +227,33 @@ impl Executor {
             books.state.channels.set(bank.ok_or(MISFIT)?, channel);
         }
         let mut lanes = Vec::new();
-        while !reader.is_empty() {
+        while !reader.is_empty() && lanes.len() < LANES {
             lanes.push(reader.long()?);
         }
+        take_holds(books, &mut reader)?;
         add_sums(books, &lanes)?;
         (books.state.time, books.state.frontier) = (time.max(books.state.time), end);
         self.cut = self.tip();
         Ok(())
     }
+}
+
+fn take_holds(books: &mut IndexedState, reader: &mut Reader<'_>) -> Result<(), Malformed> {
+    while !reader.is_empty() {
+        let (seqno, expires, ending) = (Seqno(reader.varint()?), reader.time()?, reader.medium()?);
+        if ending.is_empty() {
+            books.state.holds.remove(seqno);
+            continue;
+        }
+        let record = PaymentRecord::read(Kind::HoldEnding, ending)?;
+        let number = |id| books.find(id).map(|(number, _)| number).ok_or(MISFIT);
+        let accounts = [number(record.order.from)?, number(record.order.to)?];
+        let banks = (record.hold_parties()).and_then(|it| it.numbers(&books.state.directory));
+        let hold = OpenHold::new(ending, expires, accounts, banks.ok_or(MISFIT)?)?;
+        books.state.holds.insert(hold);
+    }
+    books.holds = HoldIndex::new(&books.state);
+    Ok(())
 }
 
 /// Opens the accounts whose terms are `unopened`, each a `medium`.
@@ -221,7 +276,8 @@ fn take_records(
         match record::open(leaf)? {
             (Kind::Account, body) => {
                 encoded.clear();
-                (books.terms_of(&AccountRecord::read(body)?).ok_or(MISFIT)?).put(&mut encoded);
+                let account = AccountRecord::read(body)?;
+                (books.terms_of(&account).ok_or(MISFIT)?).put(account.id.as_bytes(), &mut encoded);
                 unopened.put_medium(&encoded);
             }
             (Kind::AccountChange, body) => {

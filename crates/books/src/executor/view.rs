@@ -75,12 +75,21 @@ impl<'a> View<'a> {
             Some(oldest) => oldest.before.unwrap_or(terms.first_limit()),
             None => self.books.state.accounts.limit(account, &terms),
         };
+        let holds = (self.uncommitted.iter()).flat_map(|block| &block.effects.holds);
+        let held = (holds.filter(|change| change.hold.from == account)).fold(
+            self.books.holds.reserved.of(account).outgoing,
+            |held, change| match change.is_open {
+                true => held.wrapping_sub(change.hold.amount.unsigned_abs()),
+                false => held.wrapping_add(change.hold.amount.unsigned_abs()),
+            },
+        );
         Some(Account {
             id: id.to_owned(),
             bank: self.borrow_directory().bank_name(terms.bank).to_owned(),
             currency: String::from_utf8_lossy(terms.currency).into_owned(),
             credit_limit: limit.credit_limit,
             frozen: limit.frozen,
+            held,
             balance: oldest.map_or(self.books.state.accounts.balance(account), |change| {
                 change.before
             }),

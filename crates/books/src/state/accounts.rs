@@ -8,6 +8,7 @@ use rayon::prelude::*;
 
 use super::CHUNK;
 use super::limits::{Limit, LimitColumn};
+use super::short_id::ShortId;
 use super::terms::{Terms, TermsColumn};
 use crate::cache::fetch;
 use crate::wire::{self, Malformed};
@@ -89,6 +90,7 @@ impl BalanceColumn {
 
     fn resize(&mut self, len: usize) {
         self.values.resize(len, [0; 8]);
+        self.values.shrink_to(CHUNK);
         self.hash = None;
     }
 }
@@ -160,8 +162,8 @@ impl Accounts {
         self.chunks[chunk].terms.get(slot)
     }
 
-    #[inline]
-    pub fn id(&self, account: AccountNumber) -> &[u8] {
+    #[inline(always)]
+    pub fn id(&self, account: AccountNumber) -> ShortId<'_> {
         let (chunk, slot) = account.place();
         self.chunks[chunk].terms.id(slot)
     }
@@ -197,9 +199,15 @@ impl Accounts {
     /// The limit in force for the account that has these terms.
     #[inline]
     pub fn limit(&self, account: AccountNumber, terms: &Terms<'_>) -> Limit {
-        let (chunk, slot) = account.place();
-        let set = self.chunks[chunk].limits.get(slot);
+        let set = self.changed_limit(account);
         set.unwrap_or_else(|| terms.first_limit())
+    }
+
+    /// `None` if none has been set since the account was opened.
+    #[inline]
+    pub fn changed_limit(&self, account: AccountNumber) -> Option<Limit> {
+        let (chunk, slot) = account.place();
+        self.chunks[chunk].limits.get(slot)
     }
 
     /// Returns what was set before.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kedge_trust::{Hash, Seqno, Time};
 
 use crate::directory::BankNumber;
-use crate::payment::Outcome;
+use crate::outcome::Outcome;
 use crate::wire::{self, Malformed, Put, Reader};
 
 /// Set in an encoded channel's first seqno if a time follows it.

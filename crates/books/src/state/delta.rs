@@ -16,7 +16,7 @@ use super::CHUNK;
 use super::accounts::{AccountNumber, Accounts, Chunk};
 use super::channels::{Channel, Channels};
 use super::limits::LimitColumn;
-use super::lineage::Run;
+use super::lineage::ListItems;
 use super::{List, State, Trace, links};
 use crate::bits::Bits;
 use crate::directory::{BankNumber, Directory};
@@ -27,6 +27,9 @@ const TAG: &[u8] = b"kedge delta 1\n";
 /// The same for a delta that leads to a state in format 2. The state's time follows it.
 const TAG_2: &[u8] = b"kedge delta 2\n";
 const TAG_3: &[u8] = b"kedge delta 3\n";
+const TAG_4: &[u8] = b"kedge delta 4\n";
+/// Stands where a chunk's number would, before the changes to holds.
+const HOLDS: u32 = u32::MAX;
 
 /// What takes the state at one cut to the state at the next. Cloning is cheap.
 #[derive(Clone)]
@@ -42,6 +45,8 @@ pub struct Delta {
     /// The new links, or from format 3 on the new items of the whole lineage.
     links: Range<usize>,
     limits: Range<usize>,
+    /// Those placed, and those ended.
+    holds: [Range<usize>; 2],
     /// In order of chunk.
     sections: Arc<[Section]>,
 }
@@ -61,6 +66,7 @@ impl Delta {
             Ok(TAG) => (Format::V1, Time::UNSET),
             Ok(TAG_2) => (Format::V2, reader.time()?),
             Ok(TAG_3) => (Format::V3, reader.time()?),
+            Ok(TAG_4) => (Format::V4, reader.time()?),
             _ => return Err(Malformed("not a delta of a known version")),
         };
         let part = |reader: &mut Reader<'_>| {
@@ -72,7 +78,7 @@ impl Delta {
         let (directory, channels) = (part(&mut reader)?, part(&mut reader)?);
         let (links, limits) = match format {
             Format::V1 => (0..0, 0..0),
-            Format::V2 | Format::V3 => (part(&mut reader)?, part(&mut reader)?),
+            _ => (part(&mut reader)?, part(&mut reader)?),
         };
         let mut sections = Vec::new();
         while !reader.is_empty() {
@@ -85,6 +91,7 @@ impl Delta {
         if !sections.is_sorted_by(|a, b| a.chunk < b.chunk) {
             return Err(Malformed("a delta's sections are out of order"));
         }
+        let holds = sections.pop_if(|last| format >= Format::V4 && last.chunk == HOLDS as usize);
         Ok(Self {
             hash: wire::blake3(&bytes),
             bytes,
@@ -96,6 +103,7 @@ impl Delta {
             channels,
             links,
             limits,
+            holds: holds.map_or([0..0, 0..0], |it| [it.opened, it.balances]),
             sections: sections.into(),
         })
     }
@@ -176,11 +184,11 @@ impl Delta {
         let mut reader = Reader::new(self.part(&section.balances));
         let mut next = 0usize;
         while !reader.is_empty() {
-            let slot = next.saturating_add(reader.varint()? as usize);
+            let slot = next.saturating_add(reader.uneven_varint()? as usize);
             if slot >= chunk.balances.len() {
                 return Err(Malformed("a delta changes an account that is not open"));
             }
-            chunk.balances.set(slot, unzigzag(reader.varint()?));
+            chunk.balances.set(slot, unzigzag(reader.uneven_varint()?));
             next = slot + 1;
         }
         Ok(())
@@ -238,7 +246,7 @@ pub(super) fn apply_all(
     state: &mut State,
     deltas: &[Delta],
     ages: &[Seqno],
-    mut runs: Vec<Run>,
+    mut runs: Vec<ListItems>,
 ) -> Result<(), Malformed> {
     // The last directory of format 2 holds the lineage up to the upgrade.
     for same in deltas.chunk_by(|a, b| a.format == b.format) {
@@ -251,7 +259,7 @@ pub(super) fn apply_all(
     }
     for delta in deltas {
         match delta.format >= Format::V3 {
-            true => runs.extend(Run::all_in(delta.part(&delta.links))?),
+            true => runs.extend(ListItems::all_in(delta.part(&delta.links))?),
             false => links::extend(&mut state.links, delta.part(&delta.links))?,
         }
     }
@@ -264,7 +272,11 @@ pub(super) fn apply_all(
                 .try_for_each(|delta| delta.apply_to_channels(&mut state.channels))
         },
     );
-    accounts.and(channels)
+    accounts.and(channels)?;
+    for delta in deltas {
+        (state.holds).apply(delta.holds.each_ref().map(|range| delta.part(range)))?;
+    }
+    state.check_holds()
 }
 
 fn apply_to_accounts(
@@ -305,6 +317,8 @@ pub(crate) struct Changed {
     /// A bit for each account.
     balances: Vec<Bits<{ CHUNK / 64 }>>,
     channels: BTreeSet<(BankNumber, Box<[u8]>)>,
+    /// The holds that were open at the cut, and have ended.
+    ended: Vec<Seqno>,
     directory: bool,
 }
 
@@ -319,6 +333,7 @@ impl Changed {
                 .collect(),
             balances: Vec::new(),
             channels: BTreeSet::new(),
+            ended: Vec::new(),
             directory: false,
         }
     }
@@ -327,17 +342,23 @@ impl Changed {
         self.after
     }
 
+    /// Says whether that is its first change since the cut.
     #[inline]
-    pub fn note_balance(&mut self, account: AccountNumber) {
+    pub fn note_balance(&mut self, account: AccountNumber) -> bool {
         let (chunk, slot) = account.place();
         if chunk >= self.balances.len() {
             self.balances.resize(chunk + 1, Bits::default());
         }
-        self.balances[chunk].insert(slot);
+        self.balances[chunk].insert(slot)
     }
 
     pub fn note_channel(&mut self, bank: BankNumber, name: &[u8]) {
         self.channels.insert((bank, name.into()));
+    }
+
+    /// Later holds need no note: those that are open at the next cut are all new.
+    pub fn note_hold(&mut self, seqno: Seqno) {
+        self.ended.extend((seqno <= self.after).then_some(seqno));
     }
 
     pub fn note_directory(&mut self) {
@@ -364,6 +385,7 @@ impl Changed {
             Format::V1 => TAG.to_vec(),
             Format::V2 => [TAG_2, &state.time.encode()].concat(),
             Format::V3 => [TAG_3, &state.time.encode()].concat(),
+            Format::V4 => [TAG_4, &state.time.encode()].concat(),
         };
         out.extend_from_slice(&self.after.0.to_le_bytes());
         out.extend_from_slice(&state.seqno().0.to_le_bytes());
@@ -384,6 +406,11 @@ impl Changed {
         sections
             .iter()
             .for_each(|section| out.extend_from_slice(section));
+        let holds = state.holds.changes(self.after, &self.ended);
+        if holds.iter().any(|changes| !changes.is_empty()) {
+            out.extend_from_slice(&HOLDS.to_le_bytes());
+            holds.iter().for_each(|changes| out.put_long(changes));
+        }
         Delta::decode(out.into()).expect("we encoded it")
     }
 

@@ -26,11 +26,13 @@ pub enum List {
     Policies,
     Plans,
     Opened,
+    KeeperLists,
+    KeeperSuccessions,
 }
 
 /// Some consecutive items of one list.
 #[derive(Clone, Debug)]
-pub(super) struct Run {
+pub(super) struct ListItems {
     list: List,
     first: usize,
     items: Vec<Item>,
@@ -43,13 +45,15 @@ enum Item {
 }
 
 impl List {
-    pub(super) const ALL: [Self; 6] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::Links,
         Self::Rosters,
         Self::Successions,
         Self::Policies,
         Self::Plans,
         Self::Opened,
+        Self::KeeperLists,
+        Self::KeeperSuccessions,
     ];
 
     pub(super) fn len(self, state: &State) -> usize {
@@ -61,6 +65,8 @@ impl List {
             Self::Policies => records.policies().len(),
             Self::Plans => records.plans().len(),
             Self::Opened => records.opened().len(),
+            Self::KeeperLists => records.keeper_lists().len(),
+            Self::KeeperSuccessions => records.keeper_successions().len(),
         }
     }
 
@@ -75,6 +81,8 @@ impl List {
                 Self::Policies => wire::pack(&records.policies()[at]),
                 Self::Plans => wire::pack(&records.plans()[at]),
                 Self::Opened => wire::pack(&records.opened()[at]),
+                Self::KeeperLists => wire::pack(&records.keeper_lists()[at]),
+                Self::KeeperSuccessions => wire::pack(&records.keeper_successions()[at]),
             });
         }
         out
@@ -91,6 +99,8 @@ impl List {
             Self::Policies => Record::Policy(wire::unpack(item, UNREADABLE)?),
             Self::Plans => Record::Plan(wire::unpack(item, UNREADABLE)?),
             Self::Opened => Record::Opened(wire::unpack(item, UNREADABLE)?),
+            Self::KeeperLists => Record::KeeperList(wire::unpack(item, UNREADABLE)?),
+            Self::KeeperSuccessions => Record::KeeperSuccession(wire::unpack(item, UNREADABLE)?),
         })))
     }
 }
@@ -137,9 +147,9 @@ impl State {
     }
 
     /// Appends what `runs` add to the lists. They may overlap, and come in any order.
-    pub(super) fn append(&mut self, mut runs: Vec<Run>) -> Result<(), Malformed> {
+    pub(super) fn append(&mut self, mut runs: Vec<ListItems>) -> Result<(), Malformed> {
         runs.sort_by_key(|run| run.first);
-        for Run { list, first, items } in runs {
+        for ListItems { list, first, items } in runs {
             let known = list.len(self).checked_sub(first);
             for item in items
                 .into_iter()
@@ -158,7 +168,7 @@ impl State {
     }
 }
 
-impl Run {
+impl ListItems {
     pub fn of_page(list: List, page: u32, encoded: &[u8]) -> Result<Self, Malformed> {
         Self::decode(list, page as usize * PAGE, encoded)
     }

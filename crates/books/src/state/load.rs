@@ -11,10 +11,11 @@ use kedge_trust::{Format, Hash, Link, ProvenEvidence, Seqno, Time};
 
 use super::accounts::{BalanceColumn, Chunk};
 use super::channels::Bucket;
+use super::holds::Pile;
 use super::limits::LimitColumn;
-use super::lineage::Run;
+use super::lineage::ListItems;
 use super::terms::TermsColumn;
-use super::{Delta, PieceEntry, PieceId, State, StateError, expect_seqno, links};
+use super::{Delta, FullTerms, PieceEntry, PieceId, State, StateError, expect_seqno, links};
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed};
 
@@ -35,7 +36,8 @@ enum Content {
     Clock((Format, Time)),
     Links(Arc<Vec<Link>>),
     Limits(u32, LimitColumn),
-    Lineage(Run),
+    Lineage(ListItems),
+    Holds(u8, Pile),
 }
 
 impl Piece {
@@ -61,8 +63,11 @@ impl Piece {
             }
             PieceId::Clock => Content::Clock(wire::unpack(&bytes, "the clock is unreadable")?),
             PieceId::Links => Content::Links(links::decode(&bytes)?),
-            PieceId::Lineage(list, page) => Content::Lineage(Run::of_page(list, page, &bytes)?),
+            PieceId::Lineage(list, page) => {
+                Content::Lineage(ListItems::of_page(list, page, &bytes)?)
+            }
             PieceId::Limits(index) => Content::Limits(index, LimitColumn::from_piece(&bytes)?),
+            PieceId::Holds(pile) => Content::Holds(pile, Pile::from_piece(pile, &bytes)?),
         };
         Ok(Self {
             entry: PieceEntry { id, size, hash },
@@ -85,6 +90,20 @@ impl Piece {
 
     pub fn hash(&self) -> Hash {
         self.entry.hash
+    }
+}
+
+impl FullTerms {
+    /// The piece that `entry` names, if it is among these terms of a state. It shares their memory.
+    pub fn piece(&self, entry: &PieceEntry) -> Option<Piece> {
+        let PieceId::Accounts(index) = entry.id else {
+            return None;
+        };
+        let mut terms = self.chunks.get(index as usize)?.1.clone();
+        (terms.summary() == (entry.size as usize, entry.hash)).then_some(Piece {
+            entry: *entry,
+            content: Content::Accounts(index, terms),
+        })
     }
 }
 
@@ -118,6 +137,7 @@ impl Unverified {
                 }
                 Content::Clock(clock) => (state.format, state.time) = clock,
                 Content::Lineage(page) => pages.push(page),
+                Content::Holds(number, pile) => state.holds.set_pile(number, pile),
                 Content::Links(links) => state.links = links,
                 Content::Limits(index, limits) => {
                     chunks.get_mut(index as usize).ok_or(INCOMPLETE)?.limits = limits;
@@ -130,6 +150,7 @@ impl Unverified {
         }
         state.append(pages)?;
         state.accounts.check_dense()?;
+        state.check_holds()?;
         Ok(Self(state))
     }
 

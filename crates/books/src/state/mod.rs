@@ -6,12 +6,14 @@
 pub(crate) mod accounts;
 pub(crate) mod channels;
 pub(crate) mod delta;
+pub(crate) mod holds;
 pub(crate) mod limits;
 mod lineage;
 mod links;
 mod load;
 mod outline;
 mod packed;
+pub(crate) mod short_id;
 mod slice;
 pub(crate) mod terms;
 mod trace;
@@ -33,6 +35,7 @@ pub use self::trace::Trace;
 
 use self::accounts::Accounts;
 use self::channels::Channels;
+use self::holds::Holds;
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed};
 
@@ -56,7 +59,7 @@ pub enum StateError {
     },
 }
 
-/// Accounts, channels, the directory and the tree's frontier.
+/// Accounts, channels, open holds, the directory and the tree's frontier.
 ///
 /// A clone shares the accounts' terms, which are most of the bytes, and copies the balances.
 #[derive(Clone)]
@@ -69,6 +72,7 @@ pub struct State {
     pub(crate) directory: Arc<Directory>,
     pub(crate) accounts: Accounts,
     pub(crate) channels: Channels,
+    pub(crate) holds: Holds,
 }
 
 impl State {
@@ -87,6 +91,7 @@ impl State {
             directory: Arc::default(),
             accounts: Accounts::default(),
             channels: Channels::default(),
+            holds: Holds::default(),
         }
     }
 
@@ -127,7 +132,9 @@ impl State {
         self.accounts.chunks.iter().flat_map(|chunk| {
             (0..chunk.len()).map(|slot| {
                 (
-                    String::from_utf8_lossy(chunk.terms.id(slot)),
+                    Cow::Owned(
+                        String::from_utf8_lossy(&chunk.terms.id(slot).to_vec()).into_owned(),
+                    ),
                     chunk.balances.get(slot),
                 )
             })
@@ -170,6 +177,7 @@ impl State {
                 ),
             ]
         }));
+        pieces.extend(self.holds.entries());
         pieces.sort_unstable_by_key(|piece| piece.id);
         Outline {
             frontier: self.frontier.clone(),
@@ -202,6 +210,9 @@ impl State {
             PieceId::Links => links::encode(&self.links).into(),
             PieceId::Limits(index) if chunk(index)?.limits.is_empty() => return None,
             PieceId::Limits(index) => chunk(index)?.limits.encode().into(),
+            PieceId::Holds(pile) => Some(self.holds.piece(pile))
+                .filter(|it| !it.is_empty())?
+                .into(),
         })
     }
 

@@ -28,6 +28,8 @@ pub enum PieceId {
     Limits(u32),
     /// A page of one of the lists that grow with every recovery, from format 3 on.
     Lineage(List, u32),
+    /// A pile of open holds, unless it is empty.
+    Holds(u8),
 }
 
 /// What an [`Outline`] says about one piece.

@@ -6,23 +6,28 @@
 
 use std::collections::HashMap;
 
+use foldhash::fast::RandomState;
+
 use super::CHUNK;
-use super::terms::{PLACE, Rows, TermsColumn, take_product};
+use super::terms::{Rows, TermsColumn, put_first, summarize, take_product};
 use crate::wire::{Malformed, Put, Reader};
 
 const UNREADABLE: Malformed = Malformed("packed terms are unreadable");
 
 pub(super) fn pack(column: &TermsColumn) -> Vec<u8> {
-    let rows = Vec::from_iter((0..CHUNK).map(|slot| column.rows.row(slot)));
-    let (mut products, mut known) = (Vec::new(), HashMap::new());
-    let mut number_of = |(_, place): &(_, usize)| {
-        let (product, next) = (column.rows.product(*place), known.len() as u16);
+    let piece = column.since(0);
+    let mut reader = Reader::new(&piece);
+    let row = || Some((reader.short().ok()?, take_product(&mut reader).ok()?));
+    let rows = Vec::from_iter(std::iter::from_fn(row));
+    let (mut products, mut known) = (Vec::new(), HashMap::with_hasher(RandomState::default()));
+    let mut number_of = |product| {
+        let next = known.len() as u16;
         *known.entry(product).or_insert_with(|| {
             products.extend_from_slice(product);
             next
         })
     };
-    let numbers = Vec::from_iter(rows.iter().map(|row| number_of(row).to_le_bytes()));
+    let numbers = Vec::from_iter(rows.iter().map(|row| number_of(row.1).to_le_bytes()));
     let mut out = Vec::new();
     out.put_long(&products);
     put_column(&mut out, numbers.iter().map(|number| number[0]));
@@ -37,7 +42,7 @@ pub(super) fn pack(column: &TermsColumn) -> Vec<u8> {
 }
 
 pub(super) fn unpack(packed: &[u8]) -> Result<TermsColumn, Malformed> {
-    let (mut reader, mut rows) = (Reader::new(packed), Rows::default());
+    let (mut reader, mut rows) = (Reader::new(packed), Rows::with_room(24 * CHUNK));
     let (mut products, mut places) = (Reader::new(reader.long()?), Vec::new());
     while !products.is_empty() && places.len() < CHUNK {
         places.push(rows.add_product(take_product(&mut products)?));
@@ -46,10 +51,11 @@ pub(super) fn unpack(packed: &[u8]) -> Result<TermsColumn, Malformed> {
     let mut column = |count| take_column(&mut reader, count);
     let (low, high, lengths) = (column(CHUNK)?, column(CHUNK)?, column(CHUNK)?);
 
-    let mut starts = vec![0u32];
-    starts.extend(lengths.iter().scan(0, |end, length| {
-        *end += u32::from(*length) + PLACE as u32;
-        Some(*end)
+    let mut end = 0;
+    let starts = Vec::from_iter(lengths.iter().map(|length| {
+        let start = end;
+        end += u32::from(*length);
+        start
     }));
     // Ids differ, so a chunk of them takes a byte or more for each. A few bytes cannot ask for megabytes.
     if packed.len() < CHUNK {
@@ -58,32 +64,53 @@ pub(super) fn unpack(packed: &[u8]) -> Result<TermsColumn, Malformed> {
     let (shortest, longest) = (lengths.iter().min(), lengths.iter().max());
     let (shortest, longest) = (*shortest.ok_or(UNREADABLE)?, *longest.ok_or(UNREADABLE)?);
     let common: Result<_, _> = (0..shortest).map(|_| column(CHUNK)).collect();
-    rows.bytes = lay_out(common?, &starts);
-    for ((low, high), end) in low.iter().zip(&high).zip(&starts[1..]) {
-        let place = places.get(usize::from(u16::from_le_bytes([*low, *high])));
-        rows.bytes[*end as usize - PLACE..][..PLACE].copy_from_slice(place.ok_or(UNREADABLE)?);
-    }
+    let mut ids = lay_out(common?, &starts, end as usize);
+    let mut is_length = [false; 256];
+    (lengths.iter()).for_each(|length| is_length[usize::from(*length)] = true);
     // The rows whose ids reach the position.
-    let mut reaching = Vec::from_iter(starts.iter().copied().zip(lengths));
+    let mut reaching = Vec::from_iter(starts.iter().copied().zip(lengths.iter().copied()));
     for position in shortest..longest {
-        reaching.retain(|(_, length)| *length > position);
-        let (bytes, at) = (column(reaching.len())?, &mut rows.bytes[position.into()..]);
+        if is_length[usize::from(position)] {
+            keep_longer(&mut reaching, position);
+        }
+        let (bytes, at) = (column(reaching.len())?, &mut ids[position.into()..]);
         (reaching.iter().zip(bytes)).for_each(|(row, byte)| at[row.0 as usize] = byte);
     }
     reader.finish()?;
-    (rows.len, rows.width) = (CHUNK, usize::from(longest) + PLACE);
-    if shortest != longest {
-        rows.starts = starts;
+    let number = |slot: usize| usize::from(u16::from_le_bytes([low[slot], high[slot]]));
+    if (0..CHUNK).map(number).max() >= Some(places.len()) {
+        return Err(UNREADABLE);
     }
-    Ok(TermsColumn::from_rows(rows))
+    let summary = summarize(CHUNK, |slots, out| {
+        for slot in slots {
+            let (text, length) = (&ids[starts[slot] as usize..], lengths[slot]);
+            let place = places[number(slot)];
+            rows.push(&text[..length.into()], place);
+            out.push(length);
+            put_first(out, text, length.into());
+            rows.put_product(place, out);
+        }
+    });
+    Ok(TermsColumn::from_rows(rows.tightened(), summary))
+}
+
+/// Does what `retain` would, without a branch that cannot be predicted.
+fn keep_longer(rows: &mut Vec<(u32, u8)>, than: u8) {
+    let mut kept = 0;
+    for at in 0..rows.len() {
+        let row = rows[at];
+        rows[kept] = row;
+        kept += usize::from(row.1 > than);
+    }
+    rows.truncate(kept);
 }
 
 /// Rows at these `starts`, each of which begins with its byte of every column. What follows that in
 /// a row is left to the caller. It moves whole words, and the last may spill into later rows.
-fn lay_out(mut columns: Vec<Vec<u8>>, starts: &[u32]) -> Vec<u8> {
+fn lay_out(mut columns: Vec<Vec<u8>>, starts: &[u32], end: usize) -> Vec<u8> {
     columns.resize(columns.len().next_multiple_of(8), vec![0; CHUNK]);
     let columns = Vec::from_iter(columns.iter().map(|column| column.as_chunks().0));
-    let mut bytes = vec![0; starts[CHUNK] as usize + 8];
+    let mut bytes = vec![0; end + 8];
     let mut squares = vec![[0; 8]; columns.len() / 8];
     for (group, starts) in starts.as_chunks::<8>().0.iter().enumerate() {
         for (square, eight) in squares.iter_mut().zip(columns.as_chunks::<8>().0) {
@@ -97,7 +124,7 @@ fn lay_out(mut columns: Vec<Vec<u8>>, starts: &[u32]) -> Vec<u8> {
             (words.zip(&squares)).for_each(|(word, square)| *word = square[row].to_le_bytes());
         }
     }
-    bytes.truncate(starts[CHUNK] as usize);
+    bytes.truncate(end);
     bytes
 }
 
@@ -178,14 +205,15 @@ mod tests {
         let mut piece = Vec::new();
         for _ in 0..CHUNK {
             let length = *lengths.choose(rng).unwrap();
-            let id = Vec::from_iter((0..length).map(|_| rng.random_range(0..=letters)));
+            let id = Vec::from_iter(
+                (0..length).map(|_| rng.random_range(0..=letters).wrapping_add(b'0')),
+            );
             let terms = Terms {
-                id: &id,
                 currency: b"EUR",
                 bank: BankNumber(rng.random_range(0..14)),
                 credit_limit: rng.random_range(0..limits),
             };
-            terms.put(&mut piece);
+            terms.put(&id, &mut piece);
         }
         let column = TermsColumn::from_piece(&piece, crate::wire::blake3(&piece)).unwrap();
         assert_eq!(column.since(0), piece);

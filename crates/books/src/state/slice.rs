@@ -13,8 +13,9 @@ use kedge_trust::{Format, Hash, Link, Seqno};
 use super::CHUNK;
 use super::accounts::{BalanceColumn, Chunk};
 use super::channels::Bucket;
+use super::holds::{PILES, Pile};
 use super::limits::LimitColumn;
-use super::lineage::Run;
+use super::lineage::ListItems;
 use super::terms::TermsColumn;
 use super::{
     Delta, List, State, StateError, Trace, Unverified, delta, expect_consecutive, links, packed,
@@ -34,6 +35,8 @@ pub enum Part {
     Channels(u16),
     /// The balances and limits of a chunk of accounts, and its terms until it is full.
     Chunk(u32),
+    /// A pile of open holds. It is no part until it first holds any.
+    Holds(u8),
     /// A page of the lineage, from format 3 on.
     Page(List, u32),
 }
@@ -46,11 +49,13 @@ impl Part {
             Self::Directory => 1,
             Self::Channels(bank) => 2 + u64::from(bank),
             Self::Chunk(index) => Self::FIRST_CHUNK + u64::from(index),
+            Self::Holds(pile) => Self::FIRST_PILE + u64::from(pile),
             Self::Page(list, page) => (Self::FIRST_LIST + list as u64) << 32 | u64::from(page),
         }
     }
 
     const FIRST_CHUNK: u64 = 2 + 1024;
+    const FIRST_PILE: u64 = (Self::FIRST_LIST << 32) - PILES as u64;
     const FIRST_LIST: u64 = 2;
 
     pub fn from_number(number: u64) -> Option<Self> {
@@ -62,6 +67,7 @@ impl Part {
                 let list = List::ALL.get(((number >> 32) - Self::FIRST_LIST) as usize)?;
                 Self::Page(*list, number as u32)
             }
+            Self::FIRST_PILE.. => Self::Holds((number - Self::FIRST_PILE) as u8),
             _ => Self::Chunk((number - Self::FIRST_CHUNK).try_into().ok()?),
         })
     }
@@ -70,13 +76,15 @@ impl Part {
 const _: () = assert!(crate::limits::MAX_BANKS as u64 + 2 <= Part::FIRST_CHUNK);
 
 impl State {
-    /// Every part, in order. A later state of its format has at least the same.
+    /// Every part, in order. A later state of its format has at least the same, but for piles that
+    /// have emptied. [`Self::put_part`] still takes those.
     pub fn parts(&self) -> impl Iterator<Item = Part> {
         let banks = self.channels.buckets.keys();
         let links = Some(Part::Links).filter(|_| self.format < Format::V3);
         (links.into_iter().chain([Part::Directory]))
             .chain(banks.map(|bank| Part::Channels(bank.0)))
             .chain((0..self.accounts.chunks.len() as u32).map(Part::Chunk))
+            .chain(self.holds.piles().map(Part::Holds))
             .chain(self.pages().map(|(list, page)| Part::Page(list, page)))
     }
 
@@ -93,6 +101,7 @@ impl State {
             Part::Directory => self.directory.encode(self.format),
             Part::Page(list, page) => self.page(list, page).expect("it is one of the parts"),
             Part::Channels(bank) => self.channels.buckets[&BankNumber(bank)].encode(),
+            Part::Holds(pile) => self.holds.piece(pile),
             Part::Chunk(index) => encode_chunk(&self.accounts.chunks[index as usize]),
         });
     }
@@ -139,7 +148,7 @@ fn decode_chunk(bytes: &[u8]) -> Result<Chunk, Malformed> {
     }
     chunk.balances = BalanceColumn::zeros(count);
     for slot in 0..count {
-        (chunk.balances).set(slot, delta::unzigzag(reader.varint()?));
+        (chunk.balances).set(slot, delta::unzigzag(reader.uneven_varint()?));
     }
     reader.finish().map(|()| chunk)
 }
@@ -153,7 +162,8 @@ pub struct Slice {
     directory: Option<Arc<Directory>>,
     channels: Vec<(BankNumber, Bucket)>,
     chunks: Vec<(u32, Chunk)>,
-    pages: Vec<Run>,
+    piles: Vec<(u8, Pile)>,
+    pages: Vec<ListItems>,
 }
 
 impl Slice {
@@ -165,6 +175,7 @@ impl Slice {
             directory: None,
             channels: Vec::new(),
             chunks: Vec::new(),
+            piles: Vec::new(),
             pages: Vec::new(),
         };
         let mut reader = Reader::new(bytes);
@@ -178,7 +189,8 @@ impl Slice {
                 Part::Channels(bank) => {
                     (slice.channels).push((BankNumber(bank), Bucket::from_piece(body)?));
                 }
-                Part::Page(list, page) => slice.pages.push(Run::of_page(list, page, body)?),
+                Part::Page(list, page) => slice.pages.push(ListItems::of_page(list, page, body)?),
+                Part::Holds(pile) => slice.piles.push((pile, Pile::from_piece(pile, body)?)),
                 Part::Chunk(index) => slice.chunks.push((index, decode_chunk(body)?)),
             }
         }
@@ -195,35 +207,30 @@ impl Slice {
     /// The links that it holds. Nothing vouches for them.
     pub fn links(&self) -> impl Iterator<Item = &Link> {
         let whole = self.links.iter().flat_map(|links| links.iter());
-        whole.chain(self.pages.iter().flat_map(Run::links))
+        whole.chain(self.pages.iter().flat_map(ListItems::links))
     }
 }
 
-/// The terms of some full chunks, parsed and hashed.
-#[derive(Clone, Debug)]
+/// The terms of some full chunks.
+#[derive(Clone, Debug, Default)]
 pub struct FullTerms {
-    chunks: Vec<(u32, TermsColumn)>,
-    hash: Hash,
+    pub(super) chunks: Vec<(u32, TermsColumn)>,
 }
 
 impl FullTerms {
-    /// Reads what a state in `format` gave as its [`State::full_terms`].
+    /// Reads and hashes what a state in `format` gave as its [`State::full_terms`].
     pub fn decode(format: Format, bytes: &[u8]) -> Result<Self, Malformed> {
-        let (mut chunks, mut hasher) = (Vec::new(), blake3::Hasher::new());
-        let mut reader = Reader::new(bytes);
+        let (mut chunks, mut reader) = (Vec::new(), Reader::new(bytes));
         while !reader.is_empty() {
             let (index, stored) = (reader.u32()?, reader.long()?);
             let mut terms = match format >= Format::V3 {
                 true => packed::unpack(stored)?,
                 false => TermsColumn::from_piece(stored, wire::blake3(stored))?,
             };
-            hasher
-                .update(&index.to_le_bytes())
-                .update(&terms.summary().1.0);
+            terms.summary();
             chunks.push((index, terms));
         }
-        let hash = Hash(hasher.finalize().into());
-        Ok(Self { chunks, hash })
+        Ok(Self { chunks })
     }
 
     /// How many chunks it holds.
@@ -233,27 +240,26 @@ impl FullTerms {
 
     /// The hash of the chunks' numbers and hashes.
     pub fn hash(&self) -> Hash {
-        self.hash
+        let mut hasher = blake3::Hasher::new();
+        for (index, terms) in &self.chunks {
+            hasher
+                .update(&index.to_le_bytes())
+                .update(&terms.clone().summary().1.0);
+        }
+        Hash(hasher.finalize().into())
     }
 }
 
 impl State {
-    /// The terms of its full chunks, for [`Unverified::from_slices`].
+    /// The terms of its full chunks, which share its memory.
     pub fn terms(&self) -> FullTerms {
         let full = self
             .accounts
             .chunks
             .iter()
             .take(self.full_chunks() as usize);
-        let chunks: Vec<_> = (0..).zip(full.map(|chunk| chunk.terms.clone())).collect();
-        let mut hasher = blake3::Hasher::new();
-        for (index, mut terms) in chunks.clone() {
-            hasher
-                .update(&u32::to_le_bytes(index))
-                .update(&terms.summary().1.0);
-        }
-        let hash = Hash(hasher.finalize().into());
-        FullTerms { chunks, hash }
+        let chunks = (0..).zip(full.map(|chunk| chunk.terms.clone())).collect();
+        FullTerms { chunks }
     }
 }
 
@@ -290,6 +296,9 @@ impl Unverified {
             state.links = slice.links.unwrap_or(state.links);
             (slice.directory.into_iter()).for_each(|stored| state.take_directory(stored));
             state.channels.buckets.extend(slice.channels);
+            for (number, pile) in slice.piles {
+                state.holds.set_pile(number, pile);
+            }
             let dated = |(index, chunk)| (index, (slice.cut, chunk));
             chunks.extend(slice.chunks.into_iter().map(dated));
         }

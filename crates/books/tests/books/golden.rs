@@ -7,10 +7,12 @@ use std::path::PathBuf;
 use bytes::{Buf, Bytes};
 use kedge_books::*;
 use kedge_trust::{
-    Completeness, Endorsement, Epoch, Evidence, Hash, Link, Seqno, ServiceKey, leaf,
+    Completeness, Endorsement, Epoch, Evidence, Format, Hash, Link, Seqno, ServiceKey, leaf,
 };
 
 use crate::harness::*;
+use crate::holds::{decide, decision, held, request, returning, with_id};
+use crate::ids::{cancel, looked_up, named, send};
 
 /// A ledger with every kind of leaf, change and outcome.
 pub fn sample() -> Leader {
@@ -97,14 +99,15 @@ pub fn sample() -> Leader {
 
 /// [`sample`] carried on through an upgrade, with every kind of leaf that can follow one.
 pub fn upgraded() -> Leader {
+    upgraded_to(Format::NEWEST)
+}
+
+fn upgraded_to(format: Format) -> Leader {
     let mut leader = sample();
     let mut records = leader.blocks.iter().flat_map(Block::records);
     let link = records.find(|record| leaf::kind(record) == Some(leaf::Kind::Endorsement));
     let link = Link::from_bytes(leaf::body(link.unwrap())).unwrap();
-    leader.ask(Request::Upgrade(
-        kedge_trust::Format::NEWEST,
-        vec![link.clone()],
-    ));
+    leader.ask(Request::Upgrade(format, vec![link.clone()]));
     let (_, evidence) = leader.shadow.clone().cut();
     let next = Endorsement {
         epoch: Epoch(2),
@@ -133,6 +136,80 @@ pub fn upgraded() -> Leader {
             &[payment("e1", "n2", 5), payment("e1", "n2", 1)],
         ),
     ]);
+    leader
+}
+
+/// Every kind of leaf that ids add.
+fn with_ids() -> Leader {
+    let mut leader = upgraded_to(Format::V4);
+    let settling = Payment {
+        from: "n2".into(),
+        to: "n1".into(),
+        ..named("Lohn März", 1)
+    };
+    for request in [
+        send(&[settling, named("0190F3A2-7C00-7000-8000-00000000000A", 2)]),
+        cancel("c"),
+        pay(
+            "north",
+            "gw-2",
+            1,
+            &[named("a", 3), payment("n1", "s1", 4), named("b", 5)],
+        ),
+        pay("north", "gw-2", 2, &[named("c", 6)]),
+        Request::IdRuns(vec![IdRunRoot {
+            level: 1,
+            last: 8,
+            root: Hash([6; 32]),
+        }]),
+    ] {
+        leader.ask(looked_up(&leader, request));
+    }
+    leader
+}
+
+/// Every optional part of a payment, every ending of a hold, and a hold that stays open.
+fn with_holds() -> Leader {
+    let mut leader = crate::ids::small(Format::V4);
+    let hold = |id, ms, decider| held(with_id(id, "n1", "s1", 10), ms, decider);
+    let dressed = Payment {
+        reference: "Miete März".into(),
+        not_after: Some(kedge_trust::Time::MAX),
+        attachment: Some(Attachment(b"<Document/>\xff".into())),
+        ..hold("a", 7000, None)
+    };
+    let late = Payment {
+        not_after: Some(leader.time),
+        ..payment("n1", "s1", 1)
+    };
+    let back = |id| returning(with_id(id, "s1", "n1", 4), "north", "a");
+    for request in [
+        request("north", &[dressed, hold("b", 7000, None)], true),
+        pay(
+            "north",
+            "gw-1",
+            1,
+            &[
+                hold("c", 1, None),
+                late,
+                hold("open", 60_000, Some("north")),
+            ],
+        ),
+        decide(
+            "south",
+            &[decision("north", "a", true), decision("north", "b", false)],
+            false,
+        ),
+        Request::Expire,
+        request(
+            "south",
+            &[held(back("r"), 7000, None), back("again")],
+            false,
+        ),
+        decide("north", &[decision("south", "r", true)], true),
+    ] {
+        leader.ask(looked_up(&leader, request));
+    }
     leader
 }
 
@@ -171,24 +248,29 @@ fn split(mut bytes: Bytes) -> impl Iterator<Item = Bytes> {
 #[test]
 fn the_same_requests_still_give_the_golden_bytes() {
     check_bytes(sample(), "");
-    check_bytes(upgraded(), "v3/");
-    // No program upgrades to format 2 any more, so its own blocks stand in for the requests.
+    check_bytes(upgraded_to(Format::V3), "v3/");
+    for (leader, folder) in [
+        // No program upgrades to format 2 any more, so its own blocks stand in for the requests.
+        (replayed("v2/"), "v2/"),
+        (with_ids(), "v4/"),
+        (with_holds(), "v4/holds/"),
+        // A real service wrote these. They have every change to the directory that format 4 adds.
+        (replayed("v4/keepers/"), "v4/keepers/"),
+    ] {
+        let leaves = leader.blocks.iter().flat_map(Block::leaves);
+        expect(&format!("{folder}leaves.bin"), &join(leaves.map(Vec::from)));
+        check_bytes(leader, folder);
+    }
+}
+
+fn replayed(folder: &str) -> Leader {
     let mut leader = Leader::empty();
-    for block in split(read("v2/blocks.bin")) {
-        leader
-            .executor
-            .replay(&Block::decode(block).unwrap())
-            .unwrap();
+    for block in split(read(&format!("{folder}blocks.bin"))) {
+        let block = Block::decode(block).unwrap();
+        leader.executor.replay(&block).unwrap();
         leader.commit_oldest();
     }
-    check_bytes(leader.clone(), "v2/");
-    let leaves = leader
-        .blocks
-        .iter()
-        .flat_map(Block::leaves)
-        .map(Vec::from)
-        .collect::<Vec<_>>();
-    expect("v2/leaves.bin", &join(leaves.into_iter()));
+    leader
 }
 
 fn expect(name: &str, bytes: &[u8]) {
@@ -235,7 +317,9 @@ fn check_bytes(mut leader: Leader, folder: &str) {
 
 #[test]
 fn the_golden_files_open_and_agree_with_each_other() {
-    ["", "v2/", "v3/"].into_iter().for_each(open_files);
+    ["", "v2/", "v3/", "v4/", "v4/holds/", "v4/keepers/"]
+        .into_iter()
+        .for_each(open_files);
 }
 
 fn open_files(folder: &str) {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use kedge_books::*;
 use kedge_trust::merkle::{Frontier, leaf_hash};
 use kedge_trust::{
-    Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, ProvenEvidence, Receipt, Seqno,
-    ServiceKey, Term, Time, leaf,
+    Completeness, Endorsement, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Link,
+    ProvenEvidence, Receipt, Seqno, ServiceKey, Term, Time, leaf,
 };
 
 pub const TERM: Term = Term(1);
@@ -49,7 +49,7 @@ pub fn payment(from: &str, to: &str, amount: u64) -> Payment {
         to: to.into(),
         amount,
         currency: "EUR".into(),
-        reference: String::new(),
+        ..Payment::default()
     }
 }
 
@@ -104,14 +104,37 @@ impl Leader {
     }
 
     pub fn execute(&mut self, requests: &[Request]) -> (Block, Vec<Reply>) {
-        self.secret = Hash::sha256(&self.secret.0);
-        self.time = Time::from_millis(self.time.millis() + 1000);
+        self.execute_at(Time::from_millis(self.time.millis() + 1000), requests)
+    }
+
+    pub fn execute_at(&mut self, time: Time, requests: &[Request]) -> (Block, Vec<Reply>) {
+        (self.time, self.secret) = (time, Hash::sha256(&self.secret.0));
         let stamp = Stamp {
             time: self.time,
             secret: self.secret.0,
         };
         self.executor
             .execute_stamped(requests, &self.signer, TERM, stamp)
+    }
+
+    /// The request with which a recovery would begin `epoch` here.
+    pub fn recovery(&self, epoch: Epoch, is_loss: bool) -> Request {
+        let (disks, of, after) = (1, 1, self.executor.tip());
+        let claims = Endorsement {
+            ledger: self.signer.ledger,
+            epoch,
+            previous: self.signer.key.public(),
+            previous_link: None,
+            first: Seqno(1),
+            last: after,
+            root: self.executor.state().frontier().root(),
+            completeness: match is_loss {
+                true => Completeness::LossAccepted { disks, of, after },
+                false => Completeness::Quorum { disks, of },
+            },
+            operators_replaced: false,
+        };
+        Request::Endorsement(Link::sign(&claims, &ServiceKey::from_seed([3; 32])))
     }
 
     pub fn with_other_secrets(self) -> Self {

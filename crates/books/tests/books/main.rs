@@ -2,10 +2,13 @@
 
 mod bad_bytes;
 mod blocks;
+mod controls;
 mod directory;
 mod formats;
 mod golden;
 mod harness;
+mod holds;
+mod ids;
 mod payments;
 mod placement;
 mod random;

@@ -50,7 +50,7 @@ fn a_ledger_in_format_2_takes_sites_only_after_its_upgrade_and_replays_alike() {
         follower.replay(block).unwrap();
         follower.commit();
     }
-    assert_eq!(follower.state().format(), Format::V3);
+    assert_eq!(follower.state().format(), Format::NEWEST);
     assert_eq!(follower.digest(), leader.executor.digest());
 }
 
@@ -94,5 +94,49 @@ fn a_promoted_spare_keeps_its_site() {
     assert_eq!(
         (directory.spares().len(), directory.site_of("s1")),
         (0, "south")
+    );
+}
+
+fn three_keepers() -> [Change; 3] {
+    [7, 8, 9].map(|number| Change::AddKeeper(member(&format!("k{number}"), number)))
+}
+
+#[test]
+fn recover_after_needs_keepers_and_ends_with_them() {
+    let after = |millis| Change::RecoverAfter(std::num::NonZeroU32::new(millis));
+    let alone = refusal(&mut Leader::small_in(Format::V4), &[after(1000)]);
+    assert!(alone.unwrap().contains("needs keepers"));
+    let mut directory = Directory::default();
+    for change in three_keepers().iter().chain([&after(1000)]) {
+        assert_eq!(directory.apply(change), Ok(true));
+    }
+    assert!(directory.apply(&after(499)).is_err());
+    assert_eq!(directory.recover_after().unwrap().as_secs(), 1);
+    for name in ["k7", "k8", "k9"].map(String::from) {
+        assert_eq!(directory.apply(&Change::RemoveKeeper { name }), Ok(true));
+    }
+    assert_eq!(directory.recover_after(), None);
+}
+
+#[test]
+fn with_keepers_a_replica_can_become_a_spare_and_its_removal_still_finds_it() {
+    let mut directory = Directory::default();
+    let unseating = Change::AddSpare(member("r1", 5));
+    for change in [&two_sites()[..], &three_keepers(), &[unseating]].concat() {
+        assert_eq!(directory.apply(&change), Ok(true));
+    }
+    assert_eq!(
+        directory.principal(&key(5)),
+        Some(Principal::Spare("r1".into()))
+    );
+    assert_eq!(
+        (directory.replica("r1"), directory.site_of("r1")),
+        (None, "north")
+    );
+    let removal = Change::RemoveReplica { name: "r1".into() };
+    assert_eq!(directory.apply(&removal), Ok(true));
+    assert_eq!(
+        (directory.node("r1"), directory.principal(&key(5))),
+        (None, None)
     );
 }

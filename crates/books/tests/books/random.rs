@@ -309,7 +309,7 @@ fn small_histories_agree_with_the_reference_on_every_path() {
     }
     assert_eq!(
         outcomes.len(),
-        1 + Reason::ALL.len(),
+        1 + Reason::PLAIN.len(),
         "every outcome was met"
     );
 }
@@ -336,7 +336,7 @@ fn falsify(blocks: &mut [Block], rng: &mut StdRng) -> Option<()> {
         .choose(rng);
     match rng.random_range(0..4) {
         0 => bytes[rng.random_range(body)] ^= 1 << rng.random_range(0..8),
-        1 => bytes[body.start] = rng.random_range(0..=Reason::ALL.len() as u8),
+        1 => bytes[body.start] = rng.random_range(0..=Reason::PLAIN.len() as u8),
         _ => bytes[digit?] = rng.random_range(b'0'..=b'9'),
     }
     block.records = bytes.into();

@@ -182,6 +182,7 @@ impl Reference {
             frozen,
         } = self.limits[&id];
         Some(Account {
+            held: 0,
             id,
             bank,
             currency,

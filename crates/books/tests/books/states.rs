@@ -143,3 +143,41 @@ fn a_corrupted_balance_shows_in_the_next_evidence() {
         assert_ne!(corrupted.shadow.cut().1.state, sound.shadow.cut().1.state);
     }
 }
+
+#[test]
+fn a_kept_cut_gives_its_own_pieces_whatever_follows_and_whichever_others_are_dropped() {
+    for format in Format::ALL {
+        let (mut leader, mut kept) = (Leader::small_in(format), Vec::new());
+        for round in 0..12 {
+            open_many(&mut leader, round * 3000..(round + 1) * 3000);
+            leader.commit_oldest();
+            let payees = [0, 0, round * 1500, round * 3000].map(|it| it.to_string());
+            let payments = payees.each_ref().map(|payee| payment("n1", payee, 1));
+            leader.ask(pay("north", "gw", round as u64 + 1, &payments));
+            assert!(leader.shadow.keep().is_none(), "it stands at no cut");
+            for (past, state) in &kept {
+                assert_same_pieces(&leader.shadow, past, state);
+            }
+            leader.shadow.cut();
+            if round % 4 != 2 {
+                kept.push((leader.shadow.keep().unwrap(), leader.shadow.state().clone()));
+            }
+            match round {
+                4 | 5 | 7 => drop(kept.remove(1)),
+                9 => drop(kept.remove(0)),
+                _ => {}
+            }
+        }
+    }
+}
+
+fn assert_same_pieces(shadow: &Shadow, past: &std::sync::Arc<Past>, state: &State) {
+    assert_eq!(past.outline().digest(), state.clone().digest());
+    for PieceEntry { id, .. } in &past.outline().pieces {
+        let piece = match *id {
+            PieceId::Balances(index) => shadow.balances_at(past, index),
+            other => past.piece(other),
+        };
+        assert!(piece == state.piece(*id), "{id:?} of {state:?}");
+    }
+}

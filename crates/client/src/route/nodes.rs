@@ -11,6 +11,8 @@ use crate::connection::Failure;
 
 /// A node that has left a question open this long is not waited for.
 const SILENT: Duration = Duration::from_millis(200);
+/// A node that has served a call within this is at work on the others.
+const AT_WORK: Duration = Duration::from_millis(300);
 
 /// A place in the list of nodes, which only grows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,10 +22,12 @@ pub(super) enum Heard {
     /// From a node that serves.
     Status(Box<Status>),
     Confirmed,
+    /// It has confirmed a commit under a successor.
+    Followed,
     Failed(Failure),
 }
 
-pub(crate) enum Verdict {
+pub(crate) enum NodeShowed {
     Serving {
         all_heard: bool,
     },
@@ -64,6 +68,7 @@ struct Entry {
     is_probing: bool,
     /// When it first refused a call since it last served one.
     refusing_since: Option<Instant>,
+    served_at: Option<Instant>,
 }
 
 impl Nodes {
@@ -95,8 +100,32 @@ impl Nodes {
         matches!(self.entries[node.0].heard, Some((Ok(()), _)))
     }
 
-    pub(super) fn has_failed(&self, node: Node) -> bool {
-        matches!(self.entries[node.0].heard, Some((Err(_), _)))
+    /// Whether several nodes were given, and the leader may be one that has never been heard.
+    pub(super) fn has_yet_to_choose(&self) -> bool {
+        let mut given = self.candidates(false);
+        self.leader.is_none()
+            && given.clone().nth(1).is_some()
+            && given.any(|(_, entry)| entry.role.is_none() && !entry.has_failed())
+    }
+
+    /// Whether a call that waits at `node` had better go to `preferred`. One that is `unable` counts
+    /// only when `node` has failed.
+    ///
+    /// The leader has lost its archive, and a follower takes a while to read it. Each attempt there
+    /// would be given up for the leader, which refuses again.
+    ///
+    /// After an outage a bank's backlog makes a node slow, and another seem better. The backlog
+    /// would be sent to and fro, and none of it answered.
+    pub(super) fn is_worth_leaving(
+        &self,
+        node: Node,
+        preferred: Node,
+        unable: &[Node],
+        now: Instant,
+    ) -> bool {
+        let entry = &self.entries[node.0];
+        let is_at_work = entry.served_at.is_some_and(|at| now < at + AT_WORK);
+        preferred != node && !is_at_work && (entry.has_failed() || !unable.contains(&preferred))
     }
 
     /// Whether it has said that it leads or commits. A failure takes that back until it is next
@@ -194,9 +223,9 @@ impl Nodes {
         since.take_if(|since| since.elapsed() >= length).is_some()
     }
 
-    /// Notes that a node which had failed has answered a call.
     pub(super) fn served(&mut self, node: Node) {
-        self.entries[node.0].refusing_since = None;
+        let entry = &mut self.entries[node.0];
+        (entry.refusing_since, entry.served_at) = (None, Some(Instant::now()));
         if !self.is_serving(node) {
             self.hear(node, Heard::Confirmed);
         }
@@ -206,6 +235,10 @@ impl Nodes {
         let entry = &mut self.entries[node.0];
         let outcome = match heard {
             Heard::Confirmed => Ok(()),
+            Heard::Followed => {
+                entry.can_commit = true;
+                Ok(())
+            }
             Heard::Status(status) => {
                 (entry.role, entry.can_commit) = (Some(status.role), status.can_commit);
                 let claim = (status.epoch, status.term);
@@ -230,13 +263,13 @@ impl Nodes {
         entry.heard = Some((outcome, Instant::now()));
     }
 
-    pub(super) fn verdict(&self, since: Instant) -> Verdict {
+    pub(super) fn verdict(&self, since: Instant) -> NodeShowed {
         let heard = self
             .candidates(true)
             .map(|(_, entry)| entry.heard_since(since));
         let all_heard = heard.clone().all(|heard| heard.is_some());
         if heard.clone().flatten().any(Result::is_ok) {
-            return Verdict::Serving { all_heard };
+            return NodeShowed::Serving { all_heard };
         }
         let failures = heard.flatten().filter_map(|heard| heard.as_ref().err());
         let halts = failures.clone().filter_map(|failure| match failure {
@@ -246,18 +279,18 @@ impl Nodes {
         let gravest = halts.min_by_key(|halted| (!halted.is_credible, &halted.halt));
         let is_answer = |failure: &&Failure| matches!(failure, Failure::Answered { .. });
         match (gravest, failures.clone().find(is_answer)) {
-            (Some(halted), _) if all_heard => Verdict::Halted(halted.clone()),
+            (Some(halted), _) if all_heard => NodeShowed::Halted(halted.clone()),
             (
                 _,
                 Some(Failure::Answered {
                     status: status @ ..500,
                     problem,
                 }),
-            ) if all_heard => Verdict::Refused {
+            ) if all_heard => NodeShowed::Refused {
                 status: *status,
                 problem: problem.clone(),
             },
-            (_, answer) => Verdict::Unknown {
+            (_, answer) => NodeShowed::Unknown {
                 last: (answer.or(failures.clone().next()))
                     .map_or("no node answered".into(), Failure::to_string),
             },
@@ -308,6 +341,7 @@ impl Entry {
             asked_at: None,
             is_probing: false,
             refusing_since: None,
+            served_at: None,
         }
     }
 
@@ -315,11 +349,14 @@ impl Entry {
         self.role == Some(Role::Mirror)
     }
 
+    fn has_failed(&self) -> bool {
+        matches!(self.heard, Some((Err(_), _)))
+    }
+
     /// Whether nothing speaks against it.
     fn will_do(&self, writes: bool) -> bool {
         let is_silent = self.is_probing && self.asked_at.is_some_and(|at| at.elapsed() >= SILENT);
-        let has_failed = matches!(self.heard, Some((Err(_), _)));
-        !(is_silent || has_failed || writes && self.is_mirror())
+        !(is_silent || self.has_failed() || writes && self.is_mirror())
     }
 
     fn is_due(&self, age: Duration) -> bool {
@@ -335,6 +372,33 @@ impl Entry {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn calls_stay_at_a_node_for_as_long_as_it_serves_others() {
+        let given = ["busy:1", "idle:1"].map(Authority::from_static);
+        let (mut nodes, before) = (Nodes::new(given.into(), None), Instant::now());
+        let leaves = |nodes: &Nodes, at| nodes.is_worth_leaving(Node(0), Node(1), &[], at);
+        assert!(leaves(&nodes, before));
+        nodes.served(Node(0));
+        assert!(!leaves(&nodes, before));
+        assert!(leaves(&nodes, Instant::now() + AT_WORK));
+    }
+
+    #[test]
+    fn only_a_new_client_with_several_nodes_has_yet_to_choose() {
+        let given = ["a:1", "b:1"].map(Authority::from_static);
+        let say = |role| Heard::Status(Status::starting("node", role, Fingerprint([0; 32])).into());
+        let fail = Heard::Failed(Failure::NotSent("silence".into()));
+        assert!(!Nodes::new(given[..1].into(), None).has_yet_to_choose());
+        for last_word in [say(Role::Leader), say(Role::Follower), fail] {
+            let mut nodes = Nodes::new(given.to_vec(), None);
+            nodes.hear(Node(0), say(Role::Follower));
+            nodes.served(Node(1));
+            assert!(nodes.has_yet_to_choose());
+            nodes.hear(Node(1), last_word);
+            assert!(!nodes.has_yet_to_choose());
+        }
+    }
 
     #[test]
     fn a_nodes_word_is_worth_one_retry_without_a_pause() {

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use kedge_follower::{Lead, Proved};
+use kedge_successor::{Lead, Proved};
 use kedge_trust::{Anchor, Followed};
 
 use super::record::RecordFile;

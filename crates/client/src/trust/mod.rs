@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - The identity changes only by a proved lead, or because the files did.
-//! - Once the replicas' signed succession has verified, no node is trusted under its parent again.
+//! - Once a signed succession has verified, no node is trusted under its parent again.
 //! - A reply is delivered only once its checkpoint is stored, and only under the identity held.
 //! - A checkpoint is dropped only for a later one, or by a person's decision.
 //! - Once a call has halted on a listed node's word of a successor, no node passes under the parent.
@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kedge_follower::Lead;
+use kedge_successor::Lead;
 use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, Pins, RosterEntry};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -35,6 +35,7 @@ use self::save::InFiles;
 use self::state::State;
 pub(crate) use self::state::is_before;
 pub(crate) use self::stop::Stop;
+use crate::connection::Versions;
 use crate::{Error, Halted, OwnStack, Settings};
 
 /// Changes whenever connections that were checked must be checked again.
@@ -93,6 +94,16 @@ pub(crate) struct Held {
     pub(crate) objection: Option<String>,
     /// Why no node passes under `anchor`.
     pub(crate) stop: Option<Stop>,
+    /// A signed one, that has yet to prove that it holds the checkpoints.
+    pub(crate) successor: Option<Lead>,
+}
+
+/// Where an identity's nodes are.
+pub(crate) struct Listed {
+    pub(crate) identity: Fingerprint,
+    /// The URLs of its replicas and spares.
+    pub(crate) nodes: Vec<String>,
+    pub(crate) keepers: Vec<String>,
 }
 
 /// What a node is to a caller, by its key.
@@ -180,11 +191,12 @@ impl Trust {
         belief.own.max(belief.record.checkpoint)
     }
 
-    pub(crate) fn policy_version(&self) -> Option<u64> {
-        let belief = self.belief.lock();
-        let policy = belief.state.pins.policy.as_ref();
-        let own = policy.filter(|policy| policy.identity == belief.state.identity);
-        own.map(|policy| policy.version)
+    /// Whether a node that names these versions has something to pin that this caller lacks.
+    pub(crate) fn lacks(&self, named: Versions) -> bool {
+        let State { pins, identity, .. } = &self.belief.lock().state;
+        let policy = pins.policy.as_ref().filter(|it| it.identity == *identity);
+        let keepers = pins.keepers.as_ref().filter(|it| it.identity == *identity);
+        named.policy > policy.map(|it| it.version) || named.keepers > keepers.map(|it| it.version)
     }
 
     /// Whether the loss that began `epoch` was followed by proof that it lacks nothing of this bank's.
@@ -198,13 +210,17 @@ impl Trust {
         self.belief.lock().replicas().to_vec()
     }
 
-    /// The identity, and the URLs of its replicas and spares, unless they are as at `since`.
-    pub(crate) fn listed(&self, since: &mut Option<u64>) -> Option<(Fingerprint, Vec<String>)> {
+    /// The newest identity's nodes, unless they are as at `since`.
+    pub(crate) fn listed(&self, since: &mut Option<u64>) -> Option<Listed> {
         let belief = self.belief.lock();
         (since.replace(belief.listing) != Some(belief.listing)).then(|| {
             let nodes = belief.replicas().iter().chain(&belief.approved);
             let urls = nodes.chain(belief.spares()).map(|node| node.url.clone());
-            (belief.newest().fingerprint(), urls.collect())
+            Listed {
+                identity: belief.newest().fingerprint(),
+                nodes: urls.collect(),
+                keepers: belief.keeper_urls(),
+            }
         })
     }
 
@@ -333,6 +349,7 @@ impl Trust {
         Held {
             stop: state.halted.clone().or(unproved),
             anchor: belief.anchor.clone(),
+            successor: belief.successor.clone(),
             pins: state.pins.clone(),
             ticket: belief.ticket(),
             checkpoints: taken.chain(given.iter().copied()).collect(),
@@ -368,6 +385,15 @@ impl Belief {
     fn spares(&self) -> &[RosterEntry] {
         let policy = self.state.pins.policy.as_ref();
         policy.map_or(&[], |policy| &policy.spares)
+    }
+
+    fn keeper_urls(&self) -> Vec<String> {
+        let onward = self.successor.as_ref().and_then(Lead::keepers);
+        let list = onward.or(self.state.pins.keepers.as_ref());
+        match list.filter(|list| list.identity == self.newest().fingerprint()) {
+            Some(list) => list.keepers.iter().map(|it| it.url.clone()).collect(),
+            None => self.newest().keeper_urls(),
+        }
     }
 
     /// Makes `state` the one that is believed. It has an anchor.

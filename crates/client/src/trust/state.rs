@@ -147,9 +147,14 @@ impl State {
             let policy = pins.policy.as_ref();
             Some((roster.version, policy.map(|policy| policy.version)))
         };
+        // A later roster may come from a node that withholds the keepers, or a client that knows none.
+        let lists = self.pins.keepers.iter().chain(&pins.keepers).rev();
+        let own = lists.filter(|list| list.identity == self.identity);
+        let keepers = own.max_by_key(|list| list.version).cloned();
         if rank(&pins) > rank(&self.pins) {
             self.pins = pins;
         }
+        self.pins.keepers = keepers;
     }
 }
 

@@ -85,6 +85,7 @@ async fn a_reply_is_withheld_if_another_process_has_moved_on() {
 #[tokio::test]
 async fn a_mirror_that_says_settled_is_not_believed() {
     let (stage, bank) = mirror().await;
+    let bank = stage.connected(bank).await;
     let paid = impatient(&bank).pay("gw", 1, &payments(1, 0)).await;
     assert_eq!(stage.nodes[0].script.lock().seen, [1]);
     assert!(
@@ -96,6 +97,7 @@ async fn a_mirror_that_says_settled_is_not_believed() {
 #[tokio::test]
 async fn a_mirrors_refusal_of_a_write_is_not_believed() {
     let (stage, bank) = mirror().await;
+    let bank = stage.connected(bank).await;
     stage.nodes[0].script.lock().refusals = [Refusal::new(Code::SequenceConflict, "forged")].into();
     let paid = impatient(&bank).pay_new("gw", 1, &payments(1, 0)).await;
     assert!(matches!(paid, Err(Error::Unavailable { .. })), "{paid:?}");

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kedge_client::Error;
 use kedge_protocol::Refusal;
@@ -24,7 +24,8 @@ async fn the_same_request_is_sent_until_it_has_a_definite_answer() {
 #[tokio::test]
 async fn a_request_in_doubt_holds_its_channel_and_a_refused_one_does_not() {
     let stage = Stage::new(1).await;
-    let mut channel = impatient(&stage.bank("a")).channel_after("gw", 0);
+    let bank = stage.connected(stage.bank("a")).await;
+    let mut channel = impatient(&bank).channel_after("gw", 0);
     // An earlier run may have sent the first request.
     stage.nodes[0].script.lock().refusals = [Refusal::no_leader()].into();
     assert!(matches!(
@@ -63,7 +64,8 @@ async fn a_request_in_doubt_holds_its_channel_and_a_refused_one_does_not() {
 #[tokio::test]
 async fn only_a_request_that_nobody_has_sent_before_is_said_not_to_be_applied() {
     let stage = Stage::new(1).await;
-    let (bank, one) = (impatient(&stage.bank("a")), payments(1, 0));
+    let bank = stage.connected(stage.bank("a")).await;
+    let (bank, one) = (impatient(&bank), payments(1, 0));
     stage.nodes[0].script.lock().refusals = vec![Refusal::no_leader(); 2].into();
     let repeat = bank.pay("gw", 1, &one).await;
     assert!(matches!(repeat, Err(Error::OutcomeUnknown { .. })));
@@ -96,11 +98,39 @@ async fn a_request_stuck_at_a_deposed_leader_moves_to_the_new_one() {
     old.stalled.send_replace(Some("a"));
     bystander.stalled.send_replace(Some("a"));
     let bank = stage.bank("a");
+    // Until the bank knows the leader, it may pay at any node. It asks again only once it has heard.
+    new.stalled.send_replace(Some("a"));
+    new.script.lock().is_plain = true;
+    tokio::select! {
+        _ = bank.sequence("gw") => panic!("a stalled read has ended"),
+        () = until(|| old.script.lock().statuses > 1) => {}
+    }
     let paying = tokio::spawn(async move { bank.pay("gw", 1, &payments(1, 0)).await });
     until(|| !old.script.lock().seen.is_empty()).await;
+    new.script.lock().seen.clear();
     new.script.lock().leads = Some(2);
+    until(|| !new.script.lock().seen.is_empty()).await;
+    new.stalled.send_replace(None);
     paying.await.unwrap().unwrap();
     assert_eq!(new.script.lock().seen, [1]);
+}
+
+/// A busy machine can only lengthen the stay.
+#[tokio::test]
+async fn a_new_clients_write_stays_at_a_follower_before_it_moves_to_the_leader() {
+    let stage = Stage::new(2).await;
+    for node in &stage.nodes {
+        node.stalled.send_replace(Some("a"));
+    }
+    let (bank, began) = (stage.bank("a").with_patience(Duration::MAX), Instant::now());
+    let paying = tokio::spawn(async move { bank.pay("gw", 1, &payments(1, 0)).await });
+    let first = || (stage.nodes.iter()).position(|node| !node.script.lock().seen.is_empty());
+    until(|| first().is_some()).await;
+    let leader = &stage.nodes[1 - first().unwrap()];
+    leader.script.lock().leads = Some(1);
+    leader.stalled.send_replace(None);
+    paying.await.unwrap().unwrap();
+    assert!(began.elapsed() >= Duration::from_secs(2));
 }
 
 #[tokio::test]

@@ -136,6 +136,15 @@ impl Stage {
         .unwrap()
     }
 
+    /// The same client, once it has checked the first node. That syncs its files, which on a busy
+    /// disk takes longer than an [`impatient`] one waits.
+    pub async fn connected(&self, bank: Client) -> Client {
+        self.nodes[0].script.lock().is_plain = true;
+        bank.sequence("gw").await.unwrap();
+        self.nodes[0].script.lock().is_plain = false;
+        bank
+    }
+
     pub fn file(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
@@ -158,7 +167,8 @@ pub fn payments(count: usize, reference_bytes: usize) -> Vec<Payment> {
             to: "b".into(),
             amount: 1,
             currency: "EUR".into(),
-            reference
+            reference,
+            ..Default::default()
         };
         count
     ]
@@ -263,6 +273,7 @@ impl Service for Node {
         }
         if let (Query::State(_), Some(named)) = (query, self.script.lock().names) {
             return Ok(Answer::Checkpointed {
+                holds_seen: false,
                 body: r#"{"sequence": 7}"#.into(),
                 checkpoint: Some(named),
                 nothing_yet: None,

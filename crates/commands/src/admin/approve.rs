@@ -1,21 +1,53 @@
 //! `kedge approve`, and the file in which a plan passes from one operator to the next.
 
+mod custody;
 mod memory;
+mod token;
 mod words;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use kedge_books::{Principal, Proposal};
 use kedge_restore::Warning;
 use kedge_rules::consent::Consent;
-use kedge_trust::{Code, Fingerprint, OwnKey, without_byte_order_mark};
-use serde_json::json;
+use kedge_trust::{Code, Fingerprint, Signature, without_byte_order_mark};
+use serde::Serialize;
+use serde_json::{Map, Value, from_value, json};
 
-pub use self::words::in_words;
 use super::folder;
 use crate::output::{Output, Refusal};
+
+/// What each change of a plan replaces, by its place. Notes are not signed.
+pub type Notes = BTreeMap<usize, String>;
+
+#[derive(Clone, Serialize)]
+pub struct PlanFile {
+    #[serde(flatten)]
+    pub proposal: Proposal,
+    #[serde(skip_serializing_if = "Notes::is_empty")]
+    pub notes: Notes,
+}
+
+impl From<Proposal> for PlanFile {
+    fn from(proposal: Proposal) -> Self {
+        let notes = Notes::new();
+        Self { proposal, notes }
+    }
+}
+
+impl PlanFile {
+    /// A flattened field would take unknown ones in silence.
+    fn parse(json: &[u8]) -> serde_json::Result<Self> {
+        let mut fields: Map<String, Value> = serde_json::from_slice(without_byte_order_mark(json))?;
+        let notes = fields.remove("notes").map(from_value).transpose()?;
+        Ok(Self {
+            proposal: from_value(fields.into())?,
+            notes: notes.unwrap_or_default(),
+        })
+    }
+}
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,10 +59,10 @@ pub struct Arguments {
     /// Your certificate as an operator
     #[arg(long, value_name = "PEM", required_unless_present = "show")]
     cert: Option<PathBuf>,
-    /// Your private key
-    #[arg(long, value_name = "PEM", required_unless_present = "show")]
-    key: Option<PathBuf>,
-    /// The list of what your key has signed [default: beside the key, as KEY.signed]
+    #[command(flatten)]
+    custody: custody::Custody,
+    /// The list of what your key has signed [default: KEY.signed, or for a token a file in
+    /// ~/.local/state/kedge]
     #[arg(long, value_name = "FILE")]
     signed: Option<PathBuf>,
     /// Abandon this plan, which you approved: a change of sites for a recovery, or the reverse
@@ -40,15 +72,17 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
-        let mut proposal = read(&self.file)?;
-        let said = match (&self.cert, &self.key) {
-            (Some(cert), Some(key)) if !self.show => {
-                self.sign(&mut proposal, cert, key)?;
+        let mut plan = read(&self.file)?;
+        let said = match &self.cert {
+            Some(cert) if !self.show => {
+                self.sign(&mut plan.proposal, cert)?;
+                write(&self.file, &plan)?;
                 "Your signature is now in"
             }
             _ => "Nothing was signed in",
         };
-        let (words, signers) = (in_words(&proposal), proposal.approval().signers());
+        let (words, proposal) = (plan.in_words(), plan.proposal);
+        let signers = proposal.approval().signers();
         let (file, count) = (self.file.display(), signers.len());
         out.print(
             &json!({"plan": proposal.plan, "hash": proposal.plan.hash(), "words": words, "signers": signers}),
@@ -56,31 +90,31 @@ impl Arguments {
         )
     }
 
-    fn sign(&self, proposal: &mut Proposal, cert: &Path, key_file: &Path) -> anyhow::Result<()> {
-        let key = OwnKey::from_pem(&folder::read(key_file)?);
-        let key = key.with_context(|| format!("cannot use {}", key_file.display()))?;
-        let mismatch = format!(
-            "{} is not the key of {}",
-            key_file.display(),
-            cert.display()
-        );
-        let is_own = folder::key_in_certificate(cert)? == key.fingerprint();
-        ensure!(is_own, Refusal::new(Code::BadSettings, mismatch));
-        check_is_operator(proposal, &key.fingerprint(), cert)?;
-        let beside_the_key = key_file.canonicalize()?.with_added_extension("signed");
-        let signed = self.signed.as_ref().unwrap_or(&beside_the_key);
+    fn sign(&self, proposal: &mut Proposal, cert: &Path) -> anyhow::Result<()> {
+        let key = folder::key_in_certificate(cert)?;
+        check_is_operator(proposal, &key, cert)?;
+        // First, so that a mistyped PIN is not remembered as an approval. The signature leaves this
+        // process only once it is remembered.
+        let signature = self.custody.sign(cert, &proposal.approval().statement)?;
+        let signed = match &self.signed {
+            Some(path) => path.clone(),
+            None => self.custody.memory(key)?,
+        };
         let abandoned = BTreeSet::from_iter(self.supersede.iter().copied());
-        memory::remember(signed, Consent::to(proposal), &abandoned)?;
-
-        // Signatures on the file as it was before an edit are worth nothing, and are dropped.
-        let (statement, mut signers) = (proposal.approval().statement, BTreeSet::new());
-        proposal.signatures.push(key.sign(&statement));
-        (proposal.signatures).retain(|one| {
-            one.signer(&statement)
-                .is_some_and(|key| signers.insert(key))
-        });
-        write(&self.file, proposal)
+        memory::remember(&signed, Consent::to(proposal), &abandoned)?;
+        add_signatures(proposal, [signature]);
+        Ok(())
     }
+}
+
+/// Signatures on the file as it was before an edit are worth nothing, and are dropped.
+fn add_signatures(proposal: &mut Proposal, more: impl IntoIterator<Item = Signature>) {
+    let (statement, mut signers) = (proposal.approval().statement, BTreeSet::new());
+    proposal.signatures.extend(more);
+    (proposal.signatures).retain(|one| {
+        one.signer(&statement)
+            .is_some_and(|key| signers.insert(key))
+    });
 }
 
 /// Only saves a wasted signature: the replicas count the operators for themselves.
@@ -99,8 +133,8 @@ fn check_is_operator(proposal: &Proposal, key: &Fingerprint, cert: &Path) -> Res
     Err(Refusal::new(Code::NotApproved, message))
 }
 
-pub fn read(path: &Path) -> anyhow::Result<Proposal> {
-    serde_json::from_slice(without_byte_order_mark(&folder::read(path)?)).map_err(|error| {
+pub fn read(path: &Path) -> anyhow::Result<PlanFile> {
+    PlanFile::parse(&folder::read(path)?).map_err(|error| {
         let message = format!(
             "{} is not a plan that --plan saved: {error}",
             path.display()
@@ -109,19 +143,42 @@ pub fn read(path: &Path) -> anyhow::Result<Proposal> {
     })
 }
 
-pub fn write(path: &Path, proposal: &Proposal) -> anyhow::Result<()> {
-    folder::replace(path, serde_json::to_string_pretty(proposal)? + "\n")
+/// The plan of which `paths` hold copies, with the signatures of all; and the first path.
+pub fn read_copies(paths: &[PathBuf]) -> anyhow::Result<Option<(&Path, PlanFile)>> {
+    let Some((first, others)) = paths.split_first() else {
+        return Ok(None);
+    };
+    let mut file = read(first)?;
+    for path in others {
+        let copy = read(path)?.proposal;
+        let message = format!(
+            "{} and {} hold different plans, so their signatures do not add up",
+            first.display(),
+            path.display()
+        );
+        let is_same = copy.approval().statement == file.proposal.approval().statement;
+        ensure!(is_same, Refusal::new(Code::NotApproved, message));
+        add_signatures(&mut file.proposal, copy.signatures);
+    }
+    Ok(Some((first, file)))
+}
+
+fn write(path: &Path, file: &PlanFile) -> anyhow::Result<()> {
+    folder::replace(path, serde_json::to_string_pretty(file)? + "\n")
 }
 
 /// Saves a new plan. Signatures that `path` has on the same plan stay, and a different plan that has
 /// any is moved aside, with a warning.
-pub fn save(path: &Path, mut proposal: Proposal) -> anyhow::Result<Option<Warning>> {
+pub fn save(path: &Path, mut file: PlanFile) -> anyhow::Result<Option<Warning>> {
     let mut warning = None;
-    if let Some(signed) = read(path).ok().filter(|old| !old.signatures.is_empty()) {
-        if signed.approval().statement == proposal.approval().statement {
-            proposal = signed;
+    if let Some(signed) = read(path)
+        .ok()
+        .filter(|old| !old.proposal.signatures.is_empty())
+    {
+        if signed.proposal.approval().statement == file.proposal.approval().statement {
+            file.proposal = signed.proposal;
         } else {
-            let aside = path.with_extension(format!("{:.8}.json", signed.plan.hash()));
+            let aside = path.with_extension(format!("{:.8}.json", signed.proposal.plan.hash()));
             write(&aside, &signed)?;
             let message = format!(
                 "{} held another plan, which operators had signed; that is now {}. The new plan has \
@@ -132,7 +189,7 @@ pub fn save(path: &Path, mut proposal: Proposal) -> anyhow::Result<Option<Warnin
             warning = Some(Warning::new(Code::NotApproved, message));
         }
     }
-    write(path, &proposal).map(|()| warning)
+    write(path, &file).map(|()| warning)
 }
 
 /// Refuses to carry out anything but what `path` holds.
@@ -140,7 +197,7 @@ pub fn differs(path: &Path, approved: &Proposal) -> Refusal {
     let message = format!(
         "{} approves something other than this command asks for, so nothing was done. {}",
         path.display(),
-        in_words(approved)
+        PlanFile::from(approved.clone()).in_words()
     );
     Refusal::new(Code::NotApproved, message)
 }

@@ -97,6 +97,11 @@ impl Published {
         }
     }
 
+    /// Notes that it is this later identity that is being recovered.
+    pub fn go_on_from(&self, successor: Anchor) {
+        self.line.lock().push(successor);
+    }
+
     pub fn remove(&self) -> std::io::Result<()> {
         super::drill::unless_gone(std::fs::remove_file(self.path()))
     }

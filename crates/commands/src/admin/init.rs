@@ -37,7 +37,7 @@ impl Arguments {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         let (cluster, folder) = (ClusterConfig::load(&self.config)?, Folder::new(&self.dir)?);
         let (nodes, next) = if self.add {
-            let next = "Then admit them with `kedge replica add`, `kedge spare add` or `kedge mirror admit`.";
+            let next = "Then admit them with `kedge apply`.";
             (add_nodes(&folder, &cluster)?, next)
         } else {
             let nodes = prepare(&folder, &cluster)?;
@@ -67,6 +67,10 @@ impl Arguments {
         }
         text +=
             "Move each folder to its machine, and run `kedge node --config FOLDER/node.toml`.\n";
+        if (cluster.keepers.iter()).any(|keeper| nodes.iter().any(|it| it.name == keeper.name)) {
+            text += "Give each keeper's folder to whoever administers it, and delete it here: an \
+                     intruder who finds those keys can lead every bank away.\n";
+        }
         if !self.add && cluster.operators() > 1 {
             text += "Give each operator their key from operators/, and delete it there: whoever \
                      has that folder can approve alone.\n";
@@ -81,6 +85,11 @@ impl Arguments {
 /// Makes everything but the ledger and its identity. Gives the nodes.
 pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Member>> {
     (cluster.check_whole()).map_err(|problem| Refusal::new(Code::BadSettings, problem))?;
+    let mut capped = (cluster.credit_caps.iter().flatten()).filter_map(|cap| cap.bank.as_ref());
+    if let Some(bank) = capped.find(|bank| !cluster.banks.contains(bank)) {
+        let message = format!("credit_caps names the bank {bank:?}, which `banks` does not list");
+        bail!(Refusal::new(Code::BadSettings, message));
+    }
     let taken = [folder.identity(), folder.config(), folder.operator().key];
     if let Some(taken) = taken.iter().find(|path| path.exists()) {
         let message = format!(
@@ -108,6 +117,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         description: None,
         replicas: Vec::new(),
         spares: Vec::new(),
+        keepers: Vec::new(),
         mirrors: Vec::new(),
         removed: Vec::new(),
         sites: Default::default(),
@@ -129,6 +139,7 @@ pub fn add_nodes(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec
         let whole = ClusterConfig::load(path)?;
         cluster.archive = whole.archive;
         cluster.disk_budget = cluster.disk_budget.or(whole.disk_budget);
+        cluster.leader_timeout = cluster.leader_timeout.or(whole.leader_timeout);
     }
     let nodes = prepare_nodes(folder, &cluster, operator)?;
     hand_out(folder, &nodes, &anchor)?;
@@ -139,7 +150,12 @@ pub fn add_nodes(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec
 pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Change>> {
     let operator = OperatorConfig::load(&folder.config())?;
     let mut changes = vec![
-        Change::SnapshotEvery(cluster.snapshot_every.get()),
+        Change::SnapshotEvery(
+            (cluster
+                .snapshot_every
+                .unwrap_or(ClusterConfig::SNAPSHOT_EVERY))
+            .get(),
+        ),
         Change::AddOperator {
             key: folder.operator().fingerprint()?,
         },
@@ -156,10 +172,13 @@ pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Ve
     }
     changes.extend(operator.mirrors.iter().cloned().map(Change::AddMirror));
     changes.extend(operator.spares.iter().cloned().map(Change::AddSpare));
+    changes.extend(operator.keepers.iter().cloned().map(Change::AddKeeper));
     changes.extend((operator.nodes()).filter_map(|node| operator.site_change(&node.name)));
     let sites_needed = cluster.sites_needed();
     changes.extend((sites_needed > 1).then_some(Change::SitesNeeded(sites_needed)));
     changes.extend(cluster.banks_follow.map(Change::BanksFollow));
+    changes.extend(cluster.recover_after.map(|it| it.change()));
+    changes.extend(cluster.credit_caps.iter().flatten().map(|it| it.change()));
     Ok(changes)
 }
 
@@ -182,11 +201,11 @@ pub fn found(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<()> {
         replica::found(disk, &vault, member.key, &signer.key, &opening)
             .with_context(|| format!("cannot write the genesis record of {}", member.name))
     })?;
-    hand_out(
-        folder,
-        &[operator.replicas, operator.spares, operator.mirrors].concat(),
-        &anchor,
-    )?;
+    operator.keepers.par_iter().try_for_each(|member| {
+        let written = opening.write(&LocalDisk::new(folder.node(&member.name).data()));
+        written.with_context(|| format!("cannot write the genesis record of {}", member.name))
+    })?;
+    hand_out(folder, &Vec::from_iter(operator.nodes().cloned()), &anchor)?;
     folder::replace(&folder.identity(), anchor.pem())
 }
 
@@ -226,6 +245,7 @@ fn prepare_nodes(
         match role {
             NodeRole::Spare => operator.spares.push(node.clone()),
             NodeRole::Replica => operator.replicas.push(node.clone()),
+            NodeRole::Keeper => operator.keepers.push(node.clone()),
             NodeRole::Mirror => operator.mirrors.push(node.clone()),
         }
     }
@@ -243,7 +263,7 @@ fn prepare_nodes(
             "node",
             &NodeConfig {
                 other_operators: other_operators.clone(),
-                ..node_config(cluster, role, machine, &operator.replicas)?
+                ..node_config(cluster, role, machine, &operator)?
             },
         )
     })?;
@@ -286,15 +306,17 @@ fn node_config(
     cluster: &ClusterConfig,
     role: NodeRole,
     machine: &Machine,
-    replicas: &[Member],
+    operator: &OperatorConfig,
 ) -> anyhow::Result<NodeConfig> {
+    let others = |nodes: &[Member]| {
+        Vec::from_iter(nodes.iter().filter(|it| it.name != machine.name).cloned())
+    };
     let keeps_history = role != NodeRole::Mirror;
     Ok(NodeConfig {
         name: machine.name.clone(),
-        role: if keeps_history {
-            NodeRole::Replica
-        } else {
-            role
+        role: match role {
+            NodeRole::Spare => NodeRole::Replica,
+            role => role,
         },
         url: machine.url.clone(),
         aliases: machine.aliases.clone(),
@@ -307,11 +329,14 @@ fn node_config(
         other_operators: Vec::new(),
         archive: cluster.archive.clone().filter(|_| keeps_history),
         disk_budget: cluster.disk_budget.filter(|_| keeps_history),
-        peers: replicas
-            .iter()
-            .filter(|peer| peer.name != machine.name)
-            .cloned()
-            .collect(),
+        leader_timeout: cluster.leader_timeout,
+        peers: match role {
+            NodeRole::Keeper => [&operator.replicas, &operator.spares, &operator.keepers]
+                .into_iter()
+                .flat_map(|nodes| others(nodes))
+                .collect(),
+            _ => others(&operator.replicas),
+        },
     })
 }
 

@@ -11,6 +11,7 @@ pub mod node_lists;
 pub mod presence;
 pub mod recover;
 pub mod removal;
+pub mod settings;
 
 use crate::output::Output;
 

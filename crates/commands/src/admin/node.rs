@@ -1,4 +1,4 @@
-//! `kedge node`: one process for one replica or mirror.
+//! `kedge node`: one process for one replica, keeper or mirror.
 //!
 //! This file joins a node to the operating system: its files, port, signals and limits.
 
@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use kedge_api as api;
 use kedge_api::service::Service;
-use kedge_mirror::{MirrorNode, Seeder};
+use kedge_mirror::{DEFAULT_DISK_BUDGET, MirrorNode, Seeder};
 use kedge_node::config::{NodeConfig, NodeRole};
 use kedge_node::host::{self, DrillRole, KeyFolder};
+use kedge_node::keeper::Keeper;
 use kedge_node::replica::Replica;
 use kedge_peer::tls::{NodeKey, TlsNetwork, host_and_port};
 use kedge_protocol::AnchorPath;
@@ -67,8 +68,8 @@ impl Arguments {
         end_at_any_panic();
         allow_many_connections();
         let config = NodeConfig::load(&self.config)?;
-        // They would fill each thread's heap and the allocator's gaps with real memory, whose first
-        // touch is half the cost of a restore, and callers would wait while 2 MiB are zeroed.
+        // They would fill each thread's heap and the allocator's gaps with real memory, and callers
+        // would wait while 2 MiB are zeroed. Only the restore of a large state turns them on.
         super::allow_huge_pages(false);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
@@ -118,6 +119,7 @@ impl Arguments {
 
 enum Node {
     Replica(Arc<Replica>),
+    Keeper(Arc<Keeper>),
     Mirror(Arc<MirrorNode>),
 }
 
@@ -143,6 +145,7 @@ impl Node {
                 spki: key.spki(),
                 network,
                 disk,
+                disk_budget: (config.disk_budget).map_or(DEFAULT_DISK_BUDGET, |size| size.as_u64()),
                 key_folder: Arc::new(LocalDisk::new(key_folder(config)?)),
                 peers,
                 named_by_root: named.transpose()?,
@@ -154,6 +157,15 @@ impl Node {
                 Code::BadSettings,
                 "--new-operator is for mirrors; put the certificate in operator.pem, and use --hold"
             ));
+        }
+        if config.role == NodeRole::Keeper {
+            if arguments.hold {
+                bail!(Refusal::new(
+                    Code::BadSettings,
+                    "a keeper is never held; drop --hold"
+                ));
+            }
+            return Ok(Self::Keeper(Keeper::start(replica_setup(config, key)?)?));
         }
         let import = arguments
             .from
@@ -169,6 +181,7 @@ impl Node {
     fn service(&self) -> Arc<dyn Service> {
         match self {
             Self::Replica(replica) => replica.service(),
+            Self::Keeper(keeper) => keeper.clone(),
             Self::Mirror(mirror) => mirror.clone(),
         }
     }
@@ -184,13 +197,14 @@ impl Node {
     async fn removed(&self) {
         match self {
             Self::Replica(replica) => replica.removed().await,
-            Self::Mirror(_) => std::future::pending().await,
+            Self::Keeper(_) | Self::Mirror(_) => std::future::pending().await,
         }
     }
 
     async fn failed(&self) -> Refusal {
         match self {
             Self::Replica(replica) => replica.failed().await,
+            Self::Keeper(keeper) => keeper.failed().await,
             Self::Mirror(_) => std::future::pending().await,
         }
     }
@@ -204,6 +218,7 @@ impl Node {
     async fn shut_down(&self) -> anyhow::Result<()> {
         match self {
             Self::Replica(replica) => replica.shutdown().await,
+            Self::Keeper(keeper) => keeper.shutdown().await,
             Self::Mirror(mirror) => mirror.shut_down().await,
         }
         Ok(())
@@ -230,10 +245,11 @@ pub(super) fn replica_setup(config: &NodeConfig, key: &NodeKey) -> anyhow::Resul
         archive: config
             .archive
             .as_deref()
-            .map(Archive::open)
+            .map(Archive::open_marked)
             .transpose()?
             .map(Arc::new),
         disk_budget: config.disk_budget.map(|size| size.as_u64()),
+        leader_timeout: config.leader_timeout.unwrap_or_default(),
         import: None,
         hold: false,
         drill: DrillRole::Host(Arc::new(drill::Folders::of(config, keys))),

@@ -1,11 +1,12 @@
 //! Keeps the operator's lists of nodes true as nodes are seated, moved, removed or lost:
 //! `operator.toml`, the `cluster.toml` that it names, and a local cluster's `cluster.json`.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kedge_books::Member;
-use kedge_node::config::{ClusterConfig, Machine, OperatorConfig};
+use kedge_node::config::{ClusterConfig, Machine, NodeRole, OperatorConfig};
 use kedge_recovery::Outcome;
 use toml_edit::{ArrayOfTables, DocumentMut, Item, Table, value};
 
@@ -18,8 +19,20 @@ use crate::cluster::Listing;
 pub enum List {
     Replicas,
     Spares,
+    Keepers,
     Mirrors,
     Removed,
+}
+
+impl From<NodeRole> for List {
+    fn from(role: NodeRole) -> Self {
+        match role {
+            NodeRole::Replica => Self::Replicas,
+            NodeRole::Spare => Self::Spares,
+            NodeRole::Keeper => Self::Keepers,
+            NodeRole::Mirror => Self::Mirrors,
+        }
+    }
 }
 
 /// The lost nodes go, the spares that took their seats become replicas, and all get the ledger's sites.
@@ -50,6 +63,7 @@ pub fn refile<'a>(
         for (list, nodes) in [
             (List::Replicas, &mut operator.replicas),
             (List::Spares, &mut operator.spares),
+            (List::Keepers, &mut operator.keepers),
             (List::Mirrors, &mut operator.mirrors),
             (List::Removed, &mut operator.removed),
         ] {
@@ -74,6 +88,42 @@ pub fn refile<'a>(
     })
 }
 
+/// Makes `operator.toml` agree with `cluster`, which the service now matches. The nodes that it has
+/// `removed` are filed as such.
+pub fn adopt(config: &Path, cluster: &ClusterConfig, removed: &[String]) -> anyhow::Result<()> {
+    let before = OperatorConfig::load(config)?;
+    let mut operator = before.clone();
+    let OperatorConfig {
+        replicas,
+        spares,
+        keepers,
+        mirrors,
+        removed: gone,
+        sites,
+        ..
+    } = &mut operator;
+    let machines = BTreeMap::from_iter(cluster.machines().map(|(_, it)| (&it.name, it)));
+    for node in [replicas, spares, keepers, mirrors, gone]
+        .into_iter()
+        .flatten()
+    {
+        if let Some(machine) = machines.get(&node.name) {
+            node.url.clone_from(&machine.url);
+            sites.extend(machine.site.clone().map(|site| (node.name.clone(), site)));
+        }
+    }
+    if operator != before {
+        init::write_operator_config(config, operator)?;
+    }
+    let listed = cluster
+        .machines()
+        .map(|(role, it)| (it.name.as_str(), role.into()));
+    refile(
+        config,
+        listed.chain(removed.iter().map(|name| (name.as_str(), List::Removed))),
+    )
+}
+
 /// Notes each named node's site. A recovery's plan takes sites from `operator.toml`, and would
 /// otherwise put a node that has moved back where it was prepared.
 pub fn set_sites(config: &Path, sites: &[(&String, &String)]) -> anyhow::Result<()> {
@@ -87,7 +137,7 @@ pub fn set_sites(config: &Path, sites: &[(&String, &String)]) -> anyhow::Result<
     let folder = Folder::new(&config.with_file_name("."))?;
     edit_description(&folder, &operator, |document| {
         let mut is_changed = false;
-        for key in ["replicas", "spares", "mirrors"] {
+        for key in ["replicas", "spares", "keepers", "mirrors"] {
             let mut tables = tables_of(document, key);
             let mut has_moved = false;
             for &(name, site) in sites {
@@ -106,7 +156,7 @@ pub fn set_sites(config: &Path, sites: &[(&String, &String)]) -> anyhow::Result<
 
 /// Saves `cluster.toml` if `edit` says that it changed it. The operator wrote this file, so all else
 /// in it stays as it is, comments included.
-fn edit_description(
+pub(super) fn edit_description(
     folder: &Folder,
     operator: &OperatorConfig,
     edit: impl FnOnce(&mut DocumentMut) -> bool,
@@ -125,7 +175,7 @@ fn edit_description(
 }
 
 /// Release 0.2.0 and local clusters name none. Theirs is in the folder or, as in the runbook, beside it.
-fn find_description(folder: &Folder, operator: &OperatorConfig) -> Option<PathBuf> {
+pub fn find_description(folder: &Folder, operator: &OperatorConfig) -> Option<PathBuf> {
     if let Some(named) = &operator.description {
         return named.exists().then(|| named.clone());
     }
@@ -149,6 +199,7 @@ fn move_tables(
     let mut lists = [
         (List::Replicas, "replicas"),
         (List::Spares, "spares"),
+        (List::Keepers, "keepers"),
         (List::Mirrors, "mirrors"),
     ]
     .map(|(list, key)| (list, key, tables_of(document, key), false));
@@ -173,12 +224,12 @@ fn move_tables(
     is_changed
 }
 
-fn tables_of(document: &DocumentMut, key: &str) -> Vec<Table> {
+pub(super) fn tables_of(document: &DocumentMut, key: &str) -> Vec<Table> {
     let tables = (document.get(key).cloned()).and_then(|item| item.into_array_of_tables().ok());
     Vec::from_iter(tables.unwrap_or_default())
 }
 
-fn put_tables(document: &mut DocumentMut, key: &str, tables: Vec<Table>) {
+pub(super) fn put_tables(document: &mut DocumentMut, key: &str, tables: Vec<Table>) {
     document.insert(key, Item::ArrayOfTables(ArrayOfTables::from_iter(tables)));
 }
 

@@ -1,6 +1,7 @@
 //! `kedge recover`: turns the operator's files and flags into a recovery [`Plan`], and runs it.
 
 mod plan_file;
+mod unattended;
 
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -40,6 +41,9 @@ pub struct Arguments {
     /// End a drill on every machine in the operator's file, and do nothing else
     #[arg(long, conflicts_with_all = ["drill", "import", "onto", "dry_run", "approved"])]
     end_drill: bool,
+    /// Give up a recovery that was begun by hand, so that the service may recover by itself
+    #[arg(long, conflicts_with_all = ["drill", "import", "onto", "dry_run", "end_drill"])]
+    withdraw: bool,
     #[command(flatten)]
     flags: Flags,
 }
@@ -74,6 +78,10 @@ pub struct Flags {
     /// their word against it
     #[arg(long)]
     pub without_archive: bool,
+    /// Go on although too few keepers are left. This records a possible loss, and the service
+    /// reopens with no keepers
+    #[arg(long)]
+    pub without_keepers: bool,
     /// Abandon this earlier successor of the identity, or the earlier plan with this hash
     #[arg(long, value_name = "FINGERPRINT")]
     pub supersede: Vec<Fingerprint>,
@@ -89,12 +97,12 @@ pub struct Flags {
     /// Say what the recovery would do and whom it would stop, and change nothing
     #[arg(long)]
     pub dry_run: bool,
-    /// Save the dry run's plan in this file, for `kedge approve`
+    /// Save the dry run's plan in this file, for `kedge approve`, and have empty machines restore the state
     #[arg(long, value_name = "FILE", requires = "dry_run")]
     pub plan: Option<PathBuf>,
-    /// Carry out this plan, which enough operators have approved
+    /// Carry out this plan, which enough operators have approved; repeat it for copies signed apart
     #[arg(long, value_name = "FILE")]
-    pub approved: Option<PathBuf>,
+    pub approved: Vec<PathBuf>,
     /// For drills: kill this command after that step, as a power cut would
     #[arg(long, value_name = "STEP")]
     pub die_after: Option<RecoverCommand>,
@@ -125,6 +133,8 @@ pub struct Recovery {
     key: NodeKey,
     config: PathBuf,
     published: Published,
+    /// All that the operator's file names.
+    nodes: Vec<Member>,
 }
 
 impl Arguments {
@@ -133,6 +143,9 @@ impl Arguments {
         let mut recovery = Recovery::onto(&config, &self.onto, &self.flags)?;
         if self.end_drill {
             return recovery.end_drill(out).await;
+        }
+        if self.withdraw {
+            return recovery.withdraw(out).await;
         }
         if let Some(cluster) = &self.import {
             let folder = Folder::new(&self.config.with_file_name("."))?;
@@ -166,6 +179,7 @@ impl Recovery {
         let (certificate, identity) = (operator.identity.clone(), anchor.fingerprint());
         let note = read_note(&certificate, &identity)?.unwrap_or_default();
         let parents = published.parents()?;
+        let nodes = operator.nodes().cloned().collect();
         let placed = Vec::from_iter(flags.site.iter().map(|(name, _)| name.clone()));
         named(&operator, &placed)?;
         let mut plan = Plan {
@@ -188,6 +202,8 @@ impl Recovery {
                 .transpose()?,
             spares: operator.spares,
             mirrors: operator.mirrors,
+            keepers: operator.keepers,
+            succession: note.succession,
             removed: operator.removed,
             sites: operator
                 .sites
@@ -209,6 +225,7 @@ impl Recovery {
             proposes_loss: flags.accept_loss,
             floor: flags.floor,
             without_archive: flags.without_archive,
+            without_keepers: flags.without_keepers,
             supersedes: flags.supersede.iter().copied().collect(),
             passed: Arc::new(move |milestone| {
                 if Some(milestone) == fatal {
@@ -217,11 +234,12 @@ impl Recovery {
             }),
             ..Plan::new(anchor, operator.replicas, 0)
         };
-        if let Some(path) = &flags.approved {
-            plan_file::adopt(&mut plan, path)?;
+        if let Some((path, file)) = approve::read_copies(&flags.approved)? {
+            plan_file::adopt(&mut plan, path, file.proposal)?;
         }
         Ok(Self {
             published,
+            nodes,
             plan,
             config: config.into(),
             key,
@@ -258,14 +276,19 @@ impl Recovery {
         }
     }
 
-    /// Recovers the service, and brings the operator's file up to date.
-    pub async fn run(&self) -> Result<Outcome, Refused> {
-        let plan = Plan {
+    fn fresh_plan(&self) -> Plan {
+        Plan {
             attempt: rand::random(),
             ..self.plan.clone()
-        };
+        }
+    }
+
+    /// Recovers the service, and brings the operator's file up to date.
+    pub async fn run(&self) -> Result<Outcome, Refused> {
         let attempt = |plan| recovery::recover(plan, self.network(), &self.published);
-        let (mut outcome, handed_in) = self.with_opening(&plan, attempt).await?;
+        let attempt = |plan| self.with_opening(plan, attempt);
+        let (mut outcome, handed_in) =
+            (self.across_unattended_links(self.fresh_plan(), attempt)).await?;
         outcome.report.warnings.extend(handed_in);
         if !self.plan.drill
             && let Err(error) = node_lists::after_recovery(&self.config, &outcome)
@@ -289,17 +312,35 @@ impl Recovery {
     /// Says what it would do, and saves that as a plan if `flags` ask for one.
     pub async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
         let attempt = |plan| recovery::dry_run(plan, self.network());
-        let (mut preview, handed_in) = self.with_opening(&self.plan, attempt).await?;
+        let attempt = |plan| self.with_opening(plan, attempt);
+        let (mut preview, handed_in) =
+            (self.across_unattended_links(self.plan.clone(), attempt)).await?;
         preview.warnings.extend(handed_in);
         self.published.check_folder()?;
         if let Some(path) = &flags.plan {
             let proposal = self.plan.proposal(&preview);
-            preview.warnings.extend(approve::save(path, proposal)?);
+            preview
+                .warnings
+                .extend(approve::save(path, proposal.into())?);
+            if preview.to_stage.is_some() {
+                let path = path.display();
+                tracing::info!("{path} can be approved now, while the empty machines restore");
+            }
+            preview.staged = recovery::stage(&preview, self.network()).await;
         }
-        out.print(&preview, format_args!("{preview}\nNothing was changed."))
+        let text = format_args!("{preview}\n{}Nothing was changed.", preview.staged);
+        out.print(&preview, text)
+    }
+
+    /// A slow name server must not make a machine pass for lost.
+    async fn look_up_names(&self) {
+        let nodes = self.nodes.iter();
+        let hosts = nodes.filter_map(|node| kedge_peer::tls::host_and_port(&node.url).ok());
+        kedge_client::wire::tcp::look_up(Vec::from_iter(hosts.map(|(host, _)| host))).await;
     }
 
     async fn end_drill(&self, out: Output) -> anyhow::Result<()> {
+        self.look_up_names().await;
         let network = Arc::new(TlsNetwork::new(&self.key));
         let (mut ended, mut unreached) = (Vec::new(), Vec::new());
         for (name, answer) in recovery::end_drill(&self.plan, network).await {
@@ -328,7 +369,7 @@ impl Recovery {
     /// sources lack that or some of the history before it.
     async fn with_opening<T, F: Future<Output = Result<T, Refused>>>(
         &self,
-        plan: &Plan,
+        plan: Plan,
         attempt: impl Fn(Plan) -> F,
     ) -> Result<(T, Option<Warning>), Refused> {
         let identity = plan.anchor.fingerprint();
@@ -351,7 +392,7 @@ impl Recovery {
             .published
             .opening_of(&identity)
             .map_err(Refusal::from)?;
-        let taker = recovery::hand_in(plan, self.network(), &files).await?;
+        let taker = recovery::hand_in(&plan, self.network(), &files).await?;
         let copied = taker.as_ref().map(|taker| {
             let taker = &taker.peer().name;
             let message = format!(
@@ -367,7 +408,12 @@ impl Recovery {
     /// Adds to a refusal what only the operator's files show.
     fn explain(&self, refused: Refused) -> Refused {
         let refusal = &refused.refusal;
-        let is_short = refusal.is(Code::TooFewLedgers) || refusal.is(Code::LedgerDamaged);
+        let is_short = [
+            Code::TooFewLedgers,
+            Code::TooFewKeepers,
+            Code::LedgerDamaged,
+        ]
+        .contains(&refusal.code);
         // Disks that have moved on to a rival's identity no longer count for this one. The
         // operator must not be advised to accept a loss for that.
         if is_short && self.published.is_a_rivals() {
@@ -407,7 +453,7 @@ pub fn print_report(out: Output, outcome: &Outcome, identity: &Path) -> anyhow::
     let mut value = serde_json::to_value(outcome)?;
     value["fingerprint"] = fingerprint.to_string().into();
     value["certificate"] = identity.display().to_string().into();
-    let what = if outcome.completeness.is_drill() {
+    let what = if outcome.grounds.completeness.is_drill() {
         "drill"
     } else {
         "service"

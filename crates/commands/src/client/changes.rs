@@ -1,7 +1,7 @@
 //! How the commands that change the directory save a plan, or carry one out.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::ensure;
@@ -14,7 +14,8 @@ use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
 use super::connection::Connection;
-use crate::admin::approve;
+use crate::admin::approve::{self, Notes, PlanFile};
+use crate::admin::settings;
 use crate::output::{Output, Refusal};
 
 /// A connection, and the flags for a change that several operators must approve.
@@ -26,9 +27,9 @@ pub struct Changer {
     /// Save the change in this file for `kedge approve`, instead of making it
     #[arg(long, value_name = "FILE", conflicts_with = "approved")]
     plan: Option<PathBuf>,
-    /// The same change's plan, once enough operators have approved it
+    /// The same change's plan, once enough operators have approved it; repeat it for copies signed apart
     #[arg(long, value_name = "FILE")]
-    approved: Option<PathBuf>,
+    approved: Vec<PathBuf>,
     #[command(flatten)]
     pub connection: Connection,
     #[arg(skip)]
@@ -44,7 +45,27 @@ impl Changer {
     }
 
     pub fn is_approved(&self) -> bool {
-        self.approved.is_some()
+        !self.approved.is_empty()
+    }
+
+    /// The plan with the signatures of all its copies, and the first copy's path.
+    pub fn approved(&self) -> anyhow::Result<Option<(&Path, PlanFile)>> {
+        approve::read_copies(&self.approved)
+    }
+
+    /// Whether an unattended recovery may have seated or unseated a node since the plan was made.
+    pub fn may_find_moved(&self, now: &Listing) -> bool {
+        self.is_approved() && !now.automatic_ancestors.is_empty()
+    }
+
+    /// [`Self::apply`] for settings, which the operator's files then follow.
+    pub async fn set(&self, changes: &[Change], done: &str, out: Output) -> anyhow::Result<()> {
+        self.apply(changes, done, out).await?;
+        if !self.only_plans() {
+            let note = |config: &_| settings::note(config, changes);
+            self.connection.update_files(note, out).await;
+        }
+        Ok(())
     }
 
     /// Makes `changes` and says `done`, or else plans them.
@@ -53,6 +74,11 @@ impl Changer {
             self.make(changes).await?;
             return out.print(&json!({ "applied": changes }), done);
         }
+        self.plan(changes, Notes::new(), out).await
+    }
+
+    /// Shows `changes` as a plan, and saves that if asked to.
+    pub async fn plan(&self, changes: &[Change], notes: Notes, out: Output) -> anyhow::Result<()> {
         let client = self.connection.client()?;
         let (version, holders) = match self.leader_short_of_sites(&client, changes).await? {
             Some((_, version)) => (version, BTreeMap::new()),
@@ -63,19 +89,20 @@ impl Changer {
             holders,
             ..Proposal::new(identity, version, Plan::Changes(changes.to_vec()))
         };
+        let file = PlanFile { proposal, notes };
         if let Some(path) = &self.plan
-            && let Some(warning) = approve::save(path, proposal.clone())?
+            && let Some(warning) = approve::save(path, file.clone())?
         {
             out.say(warning.message);
         }
-        let words = approve::in_words(&proposal);
-        out.print(&proposal, format_args!("{words}\nNothing was changed."))
+        let words = file.in_words();
+        out.print(&file, format_args!("{words}\nNothing was changed."))
     }
 
     /// Once a command has made one change, no error of its next says that nothing was applied.
     pub async fn make(&self, changes: &[Change]) -> anyhow::Result<()> {
         let is_later = self.has_changed.swap(true, Relaxed);
-        let made = self.request(changes).await;
+        let made = self.request(changes, false).await;
         made.map_err(|error| match error.downcast_ref::<Error>() {
             Some(Error::Unavailable { .. } | Error::Halted(_)) if is_later => {
                 let error = error.downcast::<Error>().expect("it is one");
@@ -86,32 +113,34 @@ impl Changer {
     }
 
     /// Asks for `changes` that hold already, so that no earlier attempt at their opposite can be made.
-    /// The leader's answer does that even if it is a refusal, as for want of approvals.
+    /// An approved plan does that by itself.
     ///
     /// `replica add` gives up while its attempt is stuck on the way. `replica remove` finds nothing to
     /// do, and succeeds. The attempt arrives, and the machine is given the service key.
     pub async fn restate(&self, changes: &[Change]) -> anyhow::Result<()> {
-        if self.only_plans() || changes.is_empty() {
+        if self.only_plans() || self.is_approved() || changes.is_empty() {
             return Ok(());
         }
-        match self.connection.client()?.change(changes).await {
-            Err(error) if error.code() != Code::ChangeRefused => Err(error.into()),
-            _ => Ok(()),
-        }
+        Ok(self.connection.client()?.change(changes).await?)
     }
 
-    async fn request(&self, changes: &[Change]) -> anyhow::Result<()> {
+    /// Makes `changes` that hold already. Their plan may be the last that was carried out.
+    pub async fn make_again(&self, changes: &[Change]) -> anyhow::Result<()> {
+        self.request(changes, true).await
+    }
+
+    async fn request(&self, changes: &[Change], may_repeat: bool) -> anyhow::Result<()> {
         let client = self.connection.client()?.forcing(self.is_forced);
         let short = self.leader_short_of_sites(&client, changes).await?;
         let mut request = changes.to_vec();
-        if let Some(path) = &self.approved {
+        if let Some((path, PlanFile { proposal, .. })) = self.approved()? {
             let now = match &short {
                 Some((_, version)) => *version,
                 None => client.directory().await?.version,
             };
-            let proposal = approve::read(path)?;
             let used = Refusal::new(Code::NotApproved, outdated(proposal.version, now));
-            ensure!(proposal.version == now, used);
+            let is_repeat = may_repeat && now.checked_sub(1) == Some(proposal.version);
+            ensure!(proposal.version == now || is_repeat, used);
             let is_same = proposal.plan == Plan::Changes(changes.to_vec());
             ensure!(is_same, approve::differs(path, &proposal));
             request.insert(0, Change::Approved(proposal.approval().into()));

@@ -86,13 +86,16 @@ impl Connection {
         Ok(settings)
     }
 
+    pub fn folder(&self) -> anyhow::Result<Folder> {
+        let dir = self.dir.as_ref();
+        Ok(Folder::new(dir.context(
+            "give --dir, the folder in which the nodes were prepared",
+        )?)?)
+    }
+
     /// The nodes that have been prepared in the operator's folder.
     pub fn prepared(&self) -> anyhow::Result<OperatorConfig> {
-        let dir = self
-            .dir
-            .as_ref()
-            .context("give --dir, the folder in which the node was prepared")?;
-        Ok(OperatorConfig::load(&Folder::new(dir)?.config())?)
+        Ok(OperatorConfig::load(&self.folder()?.config())?)
     }
 
     /// A node of that name that may become a replica or a spare, even if it was removed before.

@@ -1,4 +1,4 @@
-//! `kedge bank` and `kedge key`: whose keys the service accepts.
+//! `kedge key`: whose keys the service accepts.
 
 use std::path::{Path, PathBuf};
 
@@ -11,19 +11,6 @@ use serde_json::json;
 use super::changes::{Changer, holders};
 use crate::admin::folder::{KeyFiles, key_in_certificate, usable_key_in};
 use crate::output::{Output, Refusal};
-
-#[derive(clap::Subcommand)]
-pub enum Bank {
-    /// Add a bank, with its first key
-    Add {
-        name: String,
-        /// The bank's certificate, or its key's fingerprint
-        #[arg(value_name = "CERTIFICATE")]
-        first_key: String,
-        #[command(flatten)]
-        changer: Changer,
-    },
-}
 
 #[derive(clap::Subcommand)]
 pub enum Key {
@@ -75,21 +62,6 @@ pub enum Key {
     },
 }
 
-impl Bank {
-    pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let Self::Add {
-            name,
-            first_key,
-            changer,
-        } = self;
-        let key = new_key(&first_key)?;
-        let text = format!("The bank {name} may call with the key {key}.");
-        changer
-            .apply(&[Change::AddBank { name, key }], &text, out)
-            .await
-    }
-}
-
 impl Key {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         match self {
@@ -137,14 +109,11 @@ impl Key {
             Self::Require { operators, changer } => {
                 let done = format!("Operators who must approve: {operators}.");
                 changer
-                    .apply(&[Change::OperatorsNeeded(operators)], &done, out)
+                    .set(&[Change::OperatorsNeeded(operators)], &done, out)
                     .await
             }
             Self::Revoke { keys, changer } => {
-                let named: Result<Vec<_>, _> = keys.iter().map(|key| fingerprint(key)).collect();
-                let named = named?;
-                holders_to_revoke(&changer, &named).await?;
-                let changes = Vec::from_iter(named.iter().map(|&key| Change::RevokeKey { key }));
+                let changes = revocations(&changer, &keys).await?;
                 changer
                     .apply(&changes, &format!("Revoked {}.", keys.join(", ")), out)
                     .await
@@ -159,6 +128,13 @@ fn grant(holder: Principal, key: Fingerprint) -> Change {
         Principal::Operator => Change::AddOperator { key },
         _ => Change::AddAuditor { key },
     }
+}
+
+/// The changes that revoke `keys`, each a certificate or a fingerprint.
+pub async fn revocations(changer: &Changer, keys: &[String]) -> anyhow::Result<Vec<Change>> {
+    let named = Result::<Vec<_>, _>::from_iter(keys.iter().map(|key| fingerprint(key)))?;
+    holders_to_revoke(changer, &named).await?;
+    Ok(named.iter().map(|&key| Change::RevokeKey { key }).collect())
 }
 
 /// Refuses if nobody holds one of `keys`: a mistyped fingerprint must not pass for a revocation.
@@ -184,7 +160,7 @@ fn fingerprint(argument: &str) -> anyhow::Result<Fingerprint> {
 }
 
 /// The same for a key that is to be let in, whose certificate must be able to connect.
-fn new_key(argument: &str) -> anyhow::Result<Fingerprint> {
+pub fn new_key(argument: &str) -> anyhow::Result<Fingerprint> {
     named_key(argument, usable_key_in)
 }
 

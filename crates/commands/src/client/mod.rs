@@ -1,21 +1,31 @@
 //! Commands that call a running service, through the same client that banks use.
 
 mod accounts;
+mod apply;
+mod banks;
 mod changes;
 pub mod connection;
+mod decide;
 mod follow;
+mod gateway;
+mod keeper_health;
+mod keepers;
 mod keys;
+mod messages;
 mod nodes;
 mod pay;
-mod placement;
+mod payment;
+mod policy;
 mod recoveries;
 pub mod rows;
 mod site_losses;
+mod spares;
 mod statement;
 mod status;
 pub mod table;
 mod transactions;
 mod verdict;
+mod waits;
 
 use crate::output::Output;
 
@@ -28,7 +38,13 @@ pub enum Command {
     /// Change accounts' credit limits, or freeze them (operator)
     ChangeAccounts(accounts::ChangeAccounts),
     /// Make a payment, or a file of them (bank)
-    Pay(pay::Pay),
+    Pay(Box<pay::Pay>),
+    /// Show the payment with an id, or cancel the id (bank)
+    Payment(payment::Payment),
+    /// Confirm or refuse holds (bank)
+    Decide(decide::Decide),
+    /// Take and give ISO 20022 messages over HTTP (bank)
+    Gateway(gateway::Gateway),
     /// Show an account and its balance
     Balance(accounts::Balance),
     /// List accounts in order of id
@@ -49,9 +65,11 @@ pub enum Command {
     Follow(follow::Follow),
     /// List the banks, keys and nodes that the service knows (operator)
     Directory(status::Directory),
-    /// Add banks (operator)
+    /// Make the service's nodes and settings match cluster.toml (operator)
+    Apply(apply::Apply),
+    /// Add banks, and stop or resume their payments
     #[command(subcommand)]
-    Bank(keys::Bank),
+    Bank(banks::Bank),
     /// Make, add, rotate and revoke keys
     #[command(subcommand)]
     Key(keys::Key),
@@ -60,9 +78,12 @@ pub enum Command {
     Replica(nodes::Replica),
     /// List prepared machines as spares, or take them off (operator)
     #[command(subcommand)]
-    Spare(placement::Spare),
-    /// Show or change the sites, and which recoveries banks follow (operator)
-    Policy(placement::Policy),
+    Spare(spares::Spare),
+    /// Add and remove keepers (operator)
+    #[command(subcommand)]
+    Keeper(keepers::Keeper),
+    /// Show or change the sites, the rules for recoveries and the caps on credit (operator)
+    Policy(policy::Policy),
     /// Admit and revoke mirrors (operator)
     #[command(subcommand)]
     Mirror(nodes::Mirror),
@@ -84,14 +105,19 @@ impl Command {
                 Self::Follow(command) => command.run(out).await,
                 Self::Statement(command) => command.run(out).await,
                 Self::Pay(command) => command.run(out).await,
+                Self::Payment(command) => command.run(out).await,
+                Self::Decide(command) => command.run(out).await,
+                Self::Gateway(command) => command.run(out).await,
                 Self::Balance(command) => command.run(out).await,
                 Self::Transactions(command) => command.run(out).await,
                 Self::Receipt(command) => command.run(out).await,
                 Self::Directory(command) => command.run(out).await,
+                Self::Apply(command) => command.run(out).await,
                 Self::Bank(command) => command.run(out).await,
                 Self::Key(command) => command.run(out).await,
                 Self::Replica(command) => command.run(out).await,
                 Self::Spare(command) => command.run(out).await,
+                Self::Keeper(command) => command.run(out).await,
                 Self::Policy(command) => command.run(out).await,
                 Self::Mirror(command) => command.run(out).await,
                 Self::Openapi => {

@@ -4,24 +4,17 @@
 //! after an interruption finishes the job.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::join_all;
-use kedge_client::wire::{Role, Status};
 use kedge_client::{Change, Client, Member};
 use kedge_trust::Code;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
 
 use super::changes::Changer;
 use super::rows;
+use super::waits::{wait_for_history, wait_for_leader};
 use crate::admin::node_lists::List;
 use crate::output::{Output, Refusal};
-
-const POLL_GAP: Duration = Duration::from_millis(100);
-/// A removed replica that may hold history which the others lack is waited for this long.
-const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Replica {
@@ -105,15 +98,13 @@ impl Replica {
         let connection = &changer.connection;
         anyhow::ensure!(old != new, "a replica cannot replace itself");
         let listing = connection.client()?.directory().await?;
-        let listed = listing.replicas;
+        let listed = listing.replicas.clone();
         if let Some(old) = &old
             && find(&listed, old).is_err()
         {
             // Removed already, unless the name is mistyped.
-            let name = old.clone();
-            changer.restate(&[Change::RemoveReplica { name }]).await?;
             connection.prepared_node(old)?;
-            if find(&listing.spares, old).is_ok() {
+            if find(&listing.spares, old).is_ok() && !changer.may_find_moved(&listing) {
                 let message = format!("{old} is a spare; use `kedge spare remove`");
                 anyhow::bail!(Refusal::new(Code::NotFound, message));
             }
@@ -124,7 +115,7 @@ impl Replica {
             let member = connection.prepared_node(name)?;
             newcomer = Some(member.url.clone());
             if listed.contains(&member) {
-                changer.restate(&[Change::AddReplica(member)]).await?;
+                adding.push(Change::AddReplica(member));
             } else {
                 connection.check_prepared(&member)?;
                 adding.push(Change::AddReplica(member));
@@ -136,22 +127,25 @@ impl Replica {
                 );
             }
         }
-        let removing = old.clone().filter(|name| find(&listed, name).is_ok());
-        let mut removing = removing.map(|name| Change::RemoveReplica { name });
+        let is_listed = |name: &String| find(&listed, name).is_ok();
+        let holds = new.iter().all(is_listed) && !old.iter().any(is_listed);
+        let mut removing = old.clone().map(|name| Change::RemoveReplica { name });
         // One approval serves one request, so an approved replacement is asked for all at once.
         let at_once = changer.only_plans() || changer.is_approved();
         let first = Vec::from_iter(adding.into_iter().chain(removing.take_if(|_| at_once)));
         if changer.only_plans() {
             return changer.apply(&first, "", out).await;
         }
-        if !first.is_empty() {
+        if holds && at_once {
+            changer.make_again(&first).await?;
+        } else if !first.is_empty() {
             changer.make(&first).await?;
         }
         // The replica that leaves may be the only one that the client knows.
         let mut settings = connection.settings()?;
         let newcomer = newcomer.filter(|url| !settings.urls.contains(url));
         settings.urls.extend(newcomer);
-        let client = Client::new(settings)?.forcing(is_forced);
+        let client = Client::new(settings)?;
         let mut voters = Vec::new();
         if let Some(name) = &new {
             out.say(format_args!(
@@ -167,13 +161,14 @@ impl Replica {
             if let Some(removal) = removing {
                 changer.make(&[removal]).await?;
             }
-            let leader = if is_forced && new.is_none() {
-                out.say(format_args!("Waiting until {name} no longer votes. If that lasts, start or remove any replica that is listed and does not vote."));
-                force_out(&client, name).await?
-            } else {
-                out.say(format_args!("Waiting until {name} no longer votes. Any replica that was added must vote first, and the others must have its history."));
-                wait_for_leader(&client, |it| !it.voters.contains(name)).await?
+            let first = match is_forced && new.is_none() {
+                true => "",
+                false => {
+                    " Any replica that was added must vote first, and the others must have its history."
+                }
             };
+            out.say(format_args!("Waiting until {name} no longer votes.{first}"));
+            let leader = wait_for_leader(&client, |it| !it.voters.contains(name)).await?;
             connection
                 .refile(std::slice::from_ref(name), List::Removed, out)
                 .await;
@@ -188,85 +183,6 @@ impl Replica {
             format_args!("The voters are {}.", voters.join(", ")),
         )
     }
-}
-
-/// Of the listed replicas that serve.
-async fn statuses(client: &Client) -> anyhow::Result<Vec<Status>> {
-    let replicas = listed_replicas(client).await?;
-    let statuses = join_all(replicas.iter().map(|replica| client.status(&replica.url))).await;
-    Ok(Vec::from_iter(
-        statuses.into_iter().flatten().filter(Status::serves),
-    ))
-}
-
-/// Waits until the removed replica `name` no longer votes. The ledger does not record that a removal
-/// was forced, so each leader that awaits a newcomer is told.
-async fn force_out(client: &Client, name: &String) -> anyhow::Result<Status> {
-    let mut told = None;
-    loop {
-        let is_news = |it: &Status| !it.voters.contains(name) || told != Some((it.epoch, it.term));
-        let leader = wait_for_leader(client, is_news).await?;
-        if !leader.voters.contains(name) {
-            return Ok(leader);
-        }
-        let listed = listed_replicas(client).await?;
-        let awaits_newcomer = listed.iter().any(|it| !leader.voters.contains(&it.name));
-        if awaits_newcomer
-            && find(&listed, name).is_err()
-            && let Err(error) = client
-                .change(&[Change::RemoveReplica { name: name.clone() }])
-                .await
-            && error.code() != Code::ChangeRefused
-        {
-            return Err(error.in_doubt().into());
-        }
-        told = Some((leader.epoch, leader.term));
-    }
-}
-
-/// For a command that has made its change.
-async fn listed_replicas(client: &Client) -> anyhow::Result<Vec<Member>> {
-    let listing = client.directory().await;
-    Ok(listing.map_err(kedge_client::Error::in_doubt)?.replicas)
-}
-
-/// Waits until the leader's status is as wanted, and gives it. Catching up takes as long as it takes.
-async fn wait_for_leader(
-    client: &Client,
-    wanted: impl Fn(&Status) -> bool,
-) -> anyhow::Result<Status> {
-    loop {
-        let leader = (statuses(client).await?.into_iter())
-            .filter(|status| status.role == Role::Leader)
-            .max_by_key(|status| (status.epoch, status.term));
-        match leader {
-            Some(leader) if wanted(&leader) => return Ok(leader),
-            _ => sleep(POLL_GAP).await,
-        }
-    }
-}
-
-/// Waits until some replica that is as far as `leader` was has seen that the history of `old` is
-/// handed over. One that is silent for a moment loses its vote before that.
-async fn wait_for_history(client: &Client, old: &Member, leader: &Status) -> anyhow::Result<()> {
-    let (name, mut last_hope) = (&old.name, Instant::now());
-    while last_hope.elapsed() < LONGEST_SILENCE {
-        let statuses = statuses(client).await?;
-        let knows =
-            |status: &&Status| status.commit >= leader.commit && status.epoch == leader.epoch;
-        if (statuses.iter().filter(knows)).any(|status| !status.leaving.contains(name)) {
-            return Ok(());
-        }
-        if statuses.iter().any(|status| status.refilling) || client.status(&old.url).await.is_ok() {
-            last_hope = Instant::now();
-        }
-        sleep(POLL_GAP).await;
-    }
-    let message = format!(
-        "{name} no longer votes, but it does not answer, and may hold history that the others lack. \
-         Keep its disk, start it, and repeat this command. If its disk is lost, nothing is left to do"
-    );
-    Err(Refusal::new(Code::HistoryIncomplete, message).into())
 }
 
 impl Mirror {

@@ -10,13 +10,17 @@ use anyhow::{Context, anyhow, bail, ensure};
 use csv::StringRecord;
 use kedge_client::{AccountChange, Member, NewAccount, Payment};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
+use super::pay::tries::Try;
 use crate::admin::folder;
 
 /// Room for a few million rows.
 const LARGEST_FILE: usize = 256 << 20;
 const SEPARATORS: &[u8] = b",;\t|";
+/// How many rows may stand above the header.
+const TITLE_ROWS: usize = 20;
 /// How much of a cell a message quotes.
 const QUOTED_CHARS: usize = 80;
 
@@ -25,8 +29,9 @@ pub trait Row: DeserializeOwned {
     /// The API's field names. A file has them in any order, and may leave out those with defaults.
     const COLUMNS: &[(&str, Cell)];
     /// Those in which the beginning of a cell, taken for all of it, is valid and means something else.
-    /// A row whose reference was cut is also paid again when the whole file comes.
     const NEVER_CUT: &[&str] = &[];
+    /// The fewest cells that a row fills. A line above the header that fills fewer is a title.
+    const FEWEST_CELLS: usize = 3;
 
     fn check(&self) -> anyhow::Result<()> {
         Ok(())
@@ -40,18 +45,31 @@ pub enum Cell {
     YesOrNo,
 }
 
-impl Row for Payment {
+/// A payment as a file has it.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    pub id: Option<Try>,
+    #[serde(flatten)]
+    pub payment: Payment,
+}
+
+impl Row for Order {
     const COLUMNS: &[(&str, Cell)] = &[
+        ("id", Cell::Text),
         ("from", Cell::Text),
         ("to", Cell::Text),
         ("amount", Cell::Amount),
         ("currency", Cell::Text),
         ("reference", Cell::Text),
     ];
-    const NEVER_CUT: &[&str] = &["from", "to", "amount", "reference"];
+    const NEVER_CUT: &[&str] = &["id", "from", "to", "amount", "reference"];
+    const FEWEST_CELLS: usize = 4;
 
     fn check(&self) -> anyhow::Result<()> {
-        Ok(self.borrowed().check()?)
+        let mut payment = self.payment.borrowed();
+        payment.id = self.id.map(|it| it.first);
+        Ok(payment.check()?)
     }
 }
 
@@ -86,6 +104,7 @@ impl Row for AccountChange {
         ("frozen", Cell::YesOrNo),
     ];
     const NEVER_CUT: &[&str] = &["id", "credit_limit", "frozen"];
+    const FEWEST_CELLS: usize = 2;
 
     fn check(&self) -> anyhow::Result<()> {
         Ok(AccountChange::check(self)?)
@@ -128,6 +147,10 @@ pub fn read_numbered<T: Row>(path: &Path) -> anyhow::Result<Vec<Numbered<T>>> {
 
 fn parse<T: Row>(path: &Path, bytes: &[u8]) -> anyhow::Result<Vec<Numbered<T>>> {
     let text = decode(bytes)?;
+    ensure!(
+        !(text.trim_start().starts_with('<') && text.trim_end().ends_with('>')),
+        "it is XML; `kedge pay` takes an ISO 20022 message with --agents FILE"
+    );
     match is_json(path) || text.starts_with('[') {
         true => json_rows(&text),
         false => csv_rows(&text),
@@ -136,12 +159,13 @@ fn parse<T: Row>(path: &Path, bytes: &[u8]) -> anyhow::Result<Vec<Numbered<T>>> 
 
 /// A file from which [`read`] gives exactly these payments. CSV cannot always be that, since it
 /// drops the spaces around a cell and refuses one that looks like rows.
-pub fn payments_file(path: &Path, payments: &[Payment]) -> anyhow::Result<Vec<u8>> {
+pub fn payments_file(path: &Path, payments: &[Order]) -> anyhow::Result<Vec<u8>> {
     let mut file = csv_writer(Vec::new())?;
-    file.write_record(Payment::COLUMNS.iter().map(|(name, _)| name))?;
-    for each in payments {
+    file.write_record(Order::COLUMNS.iter().map(|(name, _)| name))?;
+    for Order { id, payment: each } in payments {
         let amount = each.amount.to_string();
         file.write_record([
+            &id.map(|it| it.to_string()).unwrap_or_default(),
             &each.from,
             &each.to,
             &amount,
@@ -150,7 +174,7 @@ pub fn payments_file(path: &Path, payments: &[Payment]) -> anyhow::Result<Vec<u8
         ])?;
     }
     let bytes = file.into_inner()?;
-    match parse::<Payment>(path, &bytes) {
+    match parse::<Order>(path, &bytes) {
         Ok(rows) if rows.iter().map(|each| &each.row).eq(payments) => Ok(bytes),
         _ => Ok(serde_json::to_vec_pretty(payments)?),
     }
@@ -225,17 +249,40 @@ fn json_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
     (1..).zip(rows).map(check).collect()
 }
 
-fn csv_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
-    // No column's name holds a separator, so the first in the file is the header's, or the one
-    // that a `sep=` line names.
-    let separator = text.bytes().find(|byte| SEPARATORS.contains(byte));
-    let separator = separator.unwrap_or(b',');
-    let mut reader = csv::ReaderBuilder::new()
+fn csv_reader(text: &str, separator: u8) -> csv::Reader<&[u8]> {
+    csv::ReaderBuilder::new()
         .delimiter(separator)
         .has_headers(false)
         .flexible(true)
-        .from_reader(text.as_bytes());
+        .from_reader(text.as_bytes())
+}
+
+/// How many bytes precede the header, if with this separator there is one below nothing but titles.
+///
+/// A file is sorted with its header, which lands in the middle. The rows above it are no title.
+fn title_bytes<T: Row>(text: &str, separator: u8) -> Option<usize> {
+    let records = csv_reader(text, separator).into_records();
+    for record in records.take(TITLE_ROWS + 1).map_while(Result::ok) {
+        let named = header::<T>(&record).map_or(0, |it| it.iter().flatten().count());
+        if named >= 2 {
+            return Some(record.position()?.byte() as usize);
+        }
+        if record.iter().filter(|it| !it.trim().is_empty()).count() >= T::FEWEST_CELLS {
+            break;
+        }
+    }
+    None
+}
+
+fn csv_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
+    let found = (SEPARATORS.iter()).filter_map(|&it| Some((title_bytes::<T>(text, it)?, it)));
+    // With no header anywhere, the first row is taken for one, so that the refusal says what is wrong.
+    let first = || text.bytes().find(|byte| SEPARATORS.contains(byte));
+    let (title_bytes, separator) = found.min().unwrap_or_else(|| (0, first().unwrap_or(b',')));
+    let mut reader = csv_reader(text, separator);
     let (mut columns, mut rows) = (None, Vec::new());
+    // A list that grows by doubling needs up to three times the memory.
+    let _ = rows.try_reserve_exact(text.lines().filter(|line| !line.is_empty()).count());
     let (mut record, mut line, mut start, mut end) = (StringRecord::new(), 1, 0, 0);
     while reader.read_record(&mut record)? {
         // The reader's own line numbers count neither empty lines nor the second half of a CRLF.
@@ -244,7 +291,7 @@ fn csv_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
         (start, end) = (next, reader.position().byte() as usize);
         let raw = &text[start..end];
         let is_hint = columns.is_none() && raw.trim_start_matches('"').starts_with("sep=");
-        if is_hint {
+        if is_hint || end <= title_bytes {
             continue;
         }
         check_quotes(&record, raw, separator.into()).with_context(|| format!("line {line}"))?;
@@ -308,8 +355,19 @@ fn check_is_ended<T: Row>(
         // In text, that quote may be an inch mark, or the first of the two in `"27"" wide"`.
         let is_closed =
             !matches!(kind, Cell::Text) && !cell.trim().is_empty() && raw.trim_end().ends_with('"');
+        let is_filled = |name| {
+            let mut cells = columns.iter().zip(record);
+            cells.any(|(it, cell)| it.is_some_and(|it| it.0 == name) && !cell.trim().is_empty())
+        };
+        let is_harmless = match *name {
+            // Otherwise the id comes from the reference, and the whole file would pay the row again.
+            "reference" => is_filled("id"),
+            // No word for yes or no begins another.
+            "frozen" => is_filled("frozen"),
+            _ => !T::NEVER_CUT.contains(name),
+        };
         ensure!(
-            !T::NEVER_CUT.contains(name) || raw.ends_with(['\r', '\n']) || is_closed,
+            is_harmless || raw.ends_with(['\r', '\n']) || is_closed,
             "the file stops in the column {name}, at {}, so it may have been cut short. If it is \
              whole, end its last line, as by pressing Enter there",
             quoted(cell)
@@ -410,124 +468,4 @@ fn quoted(text: &str) -> String {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn payments(text: &str) -> Result<Vec<Payment>, String> {
-        let rows = csv_rows(text).map_err(|error| format!("{error:#}"))?;
-        Ok(rows.into_iter().map(|each| each.row).collect())
-    }
-
-    #[test]
-    fn a_file_means_the_same_however_it_was_saved() {
-        let plain = payments("from,to,amount,currency,reference\n007,B,1250,EUR,\"a, b\"\n");
-        assert_eq!(plain.as_ref().unwrap()[0].from, "007");
-        for saved in [
-            "FROM;To;Amount;CURRENCY;Reference\r\n007;B;1250;EUR;a, b\r\n;;;;\r\n",
-            "sep=;\r\nfrom;to;amount;currency;reference\r\n007;B;1250;EUR;\"a, b\"\r\n",
-            "from\tto\tamount\tcurrency\treference\n007\tB\t0001250\tEUR\ta, b\n",
-            ",,,,\n\nfrom, to, amount, currency,reference\n007 , B\u{a0}, 1250, EUR,\"a, b\"\n,,\n",
-            ",reference,currency,amount,to,from,\r,\"a, b\",EUR,\"1250\",B,007,\r",
-        ] {
-            assert_eq!(payments(saved), plain, "{saved:?}");
-        }
-    }
-
-    #[test]
-    fn a_row_that_could_mean_two_things_is_refused_by_its_line() {
-        for (row, cause) in [
-            ("A,B,EUR,1,000,", "6 cells"),
-            ("A,B,EUR,1", "4 cells"),
-            ("A,B,EUR,,", "amount"),
-            ("A,B,eur,1,", "currency"),
-            ("A, \"B\",EUR,1,", "space before"),
-            ("A,B,EUR,1,\"open\nA,B,EUR,2,", "never closed"),
-            ("A,B,EUR,1,\"", "never closed"),
-            ("A,B,EUR,\"1\"0,", "follows a closing quote"),
-            ("A,B,EUR,1,\"ACME\" invoice", "follows a closing quote"),
-            ("A,B,EUR,1,\"a\" \"b\"", "follows a closing quote"),
-            ("A,B,EUR,1,\"\nA,B,EUR,2,\"", "stray quotes"),
-            ("A,B,EUR,1,\"big\nA,B,EUR,2,pipe of 12\"", "stray quotes"),
-        ] {
-            let file = format!("from,to,currency,amount,reference\nA,B,EUR,1,\n{row}\n");
-            let error = payments(&file).unwrap_err();
-            assert!(error.contains("line 3") && error.contains(cause), "{error}");
-        }
-        assert!(
-            payments("from,to,amount,Amount\n")
-                .unwrap_err()
-                .contains("two columns")
-        );
-    }
-
-    #[test]
-    fn a_cell_is_never_read_in_part() {
-        for file in [
-            "from,to,currency,amount\r\nA,B,EUR,1250\r\n",
-            "from,to,amount,currency,reference\nA,B,1,EUR,monitor 27\" wide\n",
-            "from,to,amount,currency,reference\nA,B,1,EUR,\"monitor 27\"\" wide\"\n",
-            "amount,currency,from,to\n1,EUR,A,B12\n",
-            "amount;currency;to;from\r1;EUR;\"B\";A12\r",
-        ] {
-            let whole = payments(file).unwrap();
-            for end in 0..file.len() {
-                let read = payments(&file[..end]).unwrap_or_default();
-                assert!(read.is_empty() || read == whole, "{:?}", &file[..end]);
-            }
-        }
-        assert!(payments("from,to,currency,amount\nA,B,EUR,\"12\"").is_ok());
-    }
-
-    #[test]
-    fn a_quoted_file_that_is_cut_short_never_gives_another_row() {
-        let file = "from,to,reference,currency,amount\n\"A\" ,B,\"é \"\"x\"\"\",\"EUR\",\"1250\"\n";
-        let whole = payments(file).unwrap();
-        assert_eq!((whole[0].amount, &*whole[0].reference), (1250, "é \"x\""));
-        for (end, _) in file.char_indices() {
-            let read = payments(&file[..end]).unwrap_or_default();
-            assert!(read.is_empty() || read == whole, "{:?}", &file[..end]);
-        }
-    }
-
-    #[test]
-    fn saved_payments_are_read_back_unchanged() {
-        for reference in [
-            "",
-            "a, \"b\"\r\nc",
-            " 007 ",
-            "Acme, Inc.\n1, High St, Leeds",
-        ] {
-            let mut rows = payments("from,to,amount,currency\nA,B,1,EUR").unwrap();
-            rows[0].reference = reference.into();
-            for path in ["rejected.csv", "rejected.json"].map(Path::new) {
-                let read = parse::<Payment>(path, &payments_file(path, &rows).unwrap()).unwrap();
-                assert_eq!(read[0].row, rows[0]);
-            }
-        }
-    }
-
-    #[test]
-    fn text_is_changed_only_where_it_could_run_as_a_formula() {
-        for (text, inert) in [
-            ("DE44-5001; it's, =1", "DE44-5001; it's, =1"),
-            ("=1+1", "'=1+1"),
-            ("'=1+1", "''=1+1"),
-            ("\tx", "'\tx"),
-            ("x;=1;'y; \"@z", "x;'=1;''y;' \"@z"),
-            ("x\n+1\t-1", "x\n'+1\t'-1"),
-        ] {
-            let mut text = text.to_owned();
-            make_inert(&mut text);
-            assert_eq!(text, inert);
-        }
-    }
-
-    #[test]
-    fn lines_are_counted_as_an_editor_shows_them() {
-        for end in ["\n", "\r\n", "\r"] {
-            let file = "\nfrom,to,amount,currency,reference\nA,B,1,EUR,\"x,\ny\"\n\n\nA,B,2,EUR,\n";
-            let rows = csv_rows::<Payment>(&file.replace('\n', end)).unwrap();
-            assert_eq!(Vec::from_iter(rows.iter().map(|each| each.line)), [3, 7]);
-        }
-    }
-}
+mod tests;

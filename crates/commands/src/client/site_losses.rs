@@ -52,7 +52,8 @@ pub fn foresee(listing: &Listing, voters: &[String], works: impl Fn(&str) -> boo
         .copied()
         .filter(|id| voters.contains(nodes[id])))
     .collect()]);
-    let named = BTreeSet::from_iter(nodes.values().filter_map(|name| listing.sites.get(*name)));
+    let placed = nodes.values().copied().chain(&listing.listed_keepers);
+    let named = BTreeSet::from_iter(placed.filter_map(|name| listing.sites.get(name)));
     let mut losses = Vec::from_iter(named.iter().map(|site| vec![*site]));
     if (3..=MOST_FOR_PAIRS).contains(&named.len()) {
         let pairs = named
@@ -62,8 +63,15 @@ pub fn foresee(listing: &Listing, voters: &[String], works: impl Fn(&str) -> boo
     }
     let judge = |lost: Vec<&String>| {
         let remains = |id: &ReplicaId| works(nodes[id]) && !lost.contains(&site_of(id));
-        let outcome = if quorum.may_commit(remains) && sites.suffice(remains) {
+        let keepers_suffice =
+            listing.listed_keepers.is_empty() || keepers_remain(listing, &lost, &works);
+        let outcome = if quorum.may_commit(remains) && sites.suffice(remains) && keepers_suffice {
             Outcome::RiddenOut
+        } else if !listing.listed_keepers.is_empty() {
+            match keepers_remain(listing, &lost, |_| true) {
+                true => Outcome::Recovered,
+                false => Outcome::MayLose,
+            }
         } else if quorum.meets_every_commit(remains) || sites.meet_every_release(remains) {
             Outcome::Recovered
         } else {
@@ -76,6 +84,14 @@ pub fn foresee(listing: &Listing, voters: &[String], works: impl Fn(&str) -> boo
         losses: losses.into_iter().map(judge).collect(),
         failures_survived: sites.failures_survived(|id| works(nodes[id])),
     }
+}
+
+/// Whether a majority of the keepers stands outside the `lost` sites, and `works`.
+fn keepers_remain(listing: &Listing, lost: &[&String], works: impl Fn(&str) -> bool) -> bool {
+    let keepers = &listing.listed_keepers;
+    let is_lost = |name| listing.sites.get(name).is_some_and(|it| lost.contains(&it));
+    let remaining = keepers.iter().filter(|name| works(name) && !is_lost(*name));
+    remaining.count() >= kedge_trust::majority(keepers.len())
 }
 
 pub fn in_words(losses: &[SiteLoss]) -> Option<String> {

@@ -6,10 +6,11 @@ use anyhow::Context;
 use kedge_client::Movement;
 use kedge_client::wire::{files, parse_time};
 use kedge_trust::Time;
-use serde_json::json;
+use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use super::connection::Connection;
+use super::messages;
 use super::rows::{csv_writer, make_inert};
 use super::table::{layout, word};
 use crate::output::Output;
@@ -37,6 +38,9 @@ pub struct Statement {
     /// Write the statement to this file, and print only its totals
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
+    /// The same, as ISO 20022's camt.053
+    #[arg(long, value_name = "FILE", conflicts_with = "csv")]
+    camt053: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -60,6 +64,18 @@ impl Statement {
             "{:?} in minor units of {}, up to seqno {}",
             closing.id, closing.currency, closing.as_of
         );
+        let saved = |mut report: Value, path: &Path, count: usize| {
+            (report["file"], report["count"]) = (json!(path.to_string_lossy()), count.into());
+            let totals = format!("{count} movements from {opening} to {}", closing.balance);
+            out.print(
+                &report,
+                format!("{title}: {totals}, saved as {}.", path.display()),
+            )
+        };
+        if let Some(path) = &self.camt053 {
+            let count = messages::save_statement(statement, (self.since, self.until), path).await?;
+            return saved(report, path, count);
+        }
         let Some(path) = &self.csv else {
             let mut movements = Vec::new();
             while let Some(more) = statement.next().await? {
@@ -90,12 +106,7 @@ impl Statement {
         draft
             .and_then(|draft| files::publish(draft, path))
             .with_context(unwritable)?;
-        (report["file"], report["count"]) = (json!(path.to_string_lossy()), count.into());
-        let totals = format!("{count} movements from {opening} to {}", closing.balance);
-        out.print(
-            &report,
-            format!("{title}: {totals}, saved as {}.", path.display()),
-        )
+        saved(report, path, count)
     }
 }
 

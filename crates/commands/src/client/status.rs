@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::connection::Connection;
 use super::table::{layout, printable, word};
-use super::verdict::{Verdict, Witness};
+use super::verdict::{StatusSummary, Witness};
 use crate::output::{Output, Refusal};
 
 const NODES_AT_ONCE: usize = 256;
@@ -27,7 +27,7 @@ pub struct Status {
 #[derive(Serialize)]
 struct Report<'a> {
     #[serde(flatten)]
-    verdict: &'a Verdict,
+    verdict: &'a StatusSummary,
     /// `None` if no node could list them.
     recoveries: Option<&'a [wire::Recovery]>,
     nodes: &'a [Node],
@@ -58,6 +58,7 @@ enum Answer {
 struct Members {
     replicas: Vec<Member>,
     spares: Vec<Member>,
+    keepers: Vec<Member>,
     mirrors: Vec<Member>,
 }
 
@@ -68,24 +69,29 @@ impl Status {
         let prepared = self.connection.prepared().map(|prepared| Members {
             replicas: prepared.replicas,
             spares: prepared.spares,
+            keepers: prepared.keepers,
             mirrors: prepared.mirrors,
         });
         let mut members = prepared.unwrap_or_default();
         let mut nodes = ask(&client, &settings.urls, &members).await;
+        if working(&nodes, &settings)?.is_none() {
+            // The spares may have taken over.
+            nodes.extend(ask(&client, &members.apart_from(&nodes), &members).await);
+        }
         let (mut recoveries, mut directory) = (None, None);
         if let Some(working) = working(&nodes, &settings)? {
             let (listing, listed) = tokio::join!(working.directory(), working.recoveries());
             if let Ok(listing) = listing {
                 directory = Some(listing.clone());
                 (members.replicas, members.mirrors) = (listing.replicas, listing.mirrors);
-                members.spares = listing.spares;
+                (members.spares, members.keepers) = (listing.spares, listing.keepers);
             }
             recoveries = listed.ok();
         }
         let others = members.apart_from(&nodes);
         nodes.extend(ask(&client, &others, &members).await);
 
-        let verdict = Verdict::of(
+        let verdict = StatusSummary::of(
             &Vec::from_iter(nodes.iter().map(Node::witness)),
             recoveries.as_deref(),
             directory.as_ref(),
@@ -154,6 +160,7 @@ impl Members {
         let lists = [
             (Role::Follower, &self.replicas),
             (Role::Spare, &self.spares),
+            (Role::Keeper, &self.keepers),
             (Role::Mirror, &self.mirrors),
         ];
         (lists.into_iter()).flat_map(|(role, list)| list.iter().map(move |member| (role, member)))
@@ -257,7 +264,8 @@ fn notes(status: &wire::Status) -> String {
             )
         });
     let alarms = status.alarms.iter().map(|alarm| format!("ALARM: {alarm}"));
-    let is_stuck = status.state == wire::Readiness::Open && !status.can_commit;
+    let is_stuck =
+        status.state == wire::Readiness::Open && !status.can_commit && status.role != Role::Keeper;
     let notes: Vec<_> = status
         .message
         .iter()
@@ -301,6 +309,7 @@ impl Directory {
         for (role, nodes) in [
             ("replica", &listing.replicas),
             ("spare", &listing.spares),
+            ("keeper", &listing.keepers),
             ("mirror", &listing.mirrors),
         ] {
             rows.extend(

@@ -25,6 +25,15 @@ pub fn layout<const N: usize>(
     rows.iter().map(line).collect::<Vec<_>>().join("\n")
 }
 
+/// Lines up those fields of some objects' JSON.
+pub fn fields<const N: usize>(
+    names: [&str; N],
+    objects: impl IntoIterator<Item = impl serde::Serialize>,
+) -> String {
+    let objects = objects.into_iter().map(|it| serde_json::json!(it));
+    layout(names, objects.map(|it| names.map(|name| word(&it[name]))))
+}
+
 /// The name that a value has in the API's JSON, or nothing for `None`.
 pub fn word(value: impl serde::Serialize) -> String {
     match serde_json::to_value(value) {

@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kedge_client::wire::{Kinds, MAX_PAGE, PageParameters, parse_time};
-use kedge_client::{Client, Error};
+use kedge_client::{Client, Error, PaymentId};
 use kedge_trust::{Code, Completeness, Hash, Seqno, Sidecar, Time, merkle};
 use serde_json::json;
 
 use super::connection::Connection;
-use super::table::{layout, word};
+use super::table::{fields, layout, word};
 use crate::admin::folder;
 use crate::output::Output;
 
@@ -34,6 +34,9 @@ pub struct Transactions {
     /// Only the payments with exactly this reference
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     reference: Option<String>,
+    /// Only the payments and holds with this id, of any bank
+    #[arg(long)]
+    id: Option<PaymentId>,
     /// Only those from this time on, or from the start of this day in UTC
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<Time>,
@@ -41,7 +44,7 @@ pub struct Transactions {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Time>,
     /// With `all`, a bank also sees the changes to its keys and accounts
-    #[arg(long, value_parser = ["payments", "settled", "all"])]
+    #[arg(long, value_parser = ["payments", "settled", "holds", "all"])]
     kinds: Option<String>,
     /// If there is none yet, wait this long for one
     #[arg(long, value_name = "SECONDS")]
@@ -54,6 +57,7 @@ impl Transactions {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let (client, limit) = (self.connection.client()?, usize::from(self.limit));
         let mut which = PageParameters {
+            id: self.id,
             reference: self.reference,
             from: self.from.map(Seqno),
             cursor: self.cursor,
@@ -64,6 +68,7 @@ impl Transactions {
             kinds: self.kinds.map(|kinds| match kinds.as_str() {
                 "all" => Kinds::All,
                 "settled" => Kinds::Settled,
+                "holds" => Kinds::Holds,
                 _ => Kinds::Payments,
             }),
             wait: self.wait,
@@ -141,7 +146,7 @@ async fn unless_lost<T>(
     }
 }
 
-fn table(transactions: &[kedge_client::Transaction]) -> String {
+pub(super) fn table(transactions: &[kedge_client::Transaction]) -> String {
     let header = [
         "seqno",
         "time",
@@ -153,12 +158,11 @@ fn table(transactions: &[kedge_client::Transaction]) -> String {
         "status",
         "reason",
         "reference",
+        "id",
+        "bank",
+        "expires",
     ];
-    let rows = transactions.iter().map(|transaction| {
-        let fields = json!(transaction);
-        header.map(|name| word(&fields[name]))
-    });
-    layout(header, rows)
+    fields(header, transactions)
 }
 
 #[derive(clap::Args)]

@@ -1,9 +1,11 @@
 //! What `kedge status` concludes about the whole service, from what its nodes confirmed just now.
 
 use kedge_client::wire::{Listing, Recovery, Role, Status};
+use kedge_node::config::RecoverAfter;
 use kedge_trust::Completeness;
 use serde::Serialize;
 
+use super::keeper_health;
 use super::site_losses::{self, SiteLoss};
 
 /// A node that was asked.
@@ -14,7 +16,7 @@ pub struct Witness<'a> {
 }
 
 #[derive(Serialize)]
-pub struct Verdict {
+pub struct StatusSummary {
     #[serde(rename = "verdict")]
     pub words: String,
     pub can_commit: bool,
@@ -23,9 +25,11 @@ pub struct Verdict {
     pub failures_survived: Option<usize>,
     /// What the loss of each named site, and of each pair, would do now.
     pub site_losses: Vec<SiteLoss>,
+    /// `None` unless the directory could be read.
+    pub recover_after: Option<RecoverAfter>,
 }
 
-impl Verdict {
+impl StatusSummary {
     pub fn of(
         nodes: &[Witness],
         recoveries: Option<&[Recovery]>,
@@ -34,23 +38,41 @@ impl Verdict {
         let with =
             |roles: &[Role]| Vec::from_iter(nodes.iter().filter(|node| roles.contains(&node.role)));
         let replicas = with(&[Role::Leader, Role::Follower]);
+        let heard = keeper_health::heard(nodes);
         let works = |name: &str| {
-            nodes
-                .iter()
-                .any(|node| node.name == name && node.confirming().is_some())
+            heard.is_some_and(|heard| heard.working.iter().any(|it| it == name))
+                || nodes
+                    .iter()
+                    .any(|node| node.name == name && node.confirming().is_some())
         };
         let foresee = |listing| site_losses::foresee(listing, voters(&replicas), works);
         let sites = listing.map(foresee).unwrap_or_default();
+        let by_others = match heard {
+            Some(heard) => Some(Some(keeper_health::margin(heard))),
+            None => listing.map(|_| sites.failures_survived),
+        };
         let can_commit = nodes.iter().any(|node| node.confirming().is_some());
         let (words, failures_survived) = match can_commit {
-            true => margin(&replicas, listing.map(|_| sites.failures_survived)),
+            true => margin(&replicas, by_others),
             false => (stopped(&replicas), None),
         };
+        // While nothing commits, no spare can confirm that it is current, and none falls behind.
+        let is_whole = |status: &Status| status.serves() && status.history_complete;
+        let is_warm = |node: &Witness| {
+            node.confirming().is_some() || !can_commit && node.status.is_some_and(is_whole)
+        };
+        let spares = with(&[Role::Spare]).into_iter();
+        let mirrors = with(&[Role::Mirror]).into_iter();
+        let first = std::iter::once(words).chain(keeper_health::in_words(nodes, listing));
         let sentences = [
-            Some(words),
             site_losses::in_words(&sites.losses),
-            of_others(&with(&[Role::Spare]), "spares are warm"),
-            of_others(&with(&[Role::Mirror]), "mirrors are current"),
+            count_of(spares.map(|it| (it.name, is_warm(it))), "spares are warm"),
+            count_of(
+                mirrors.map(|it| (it.name, it.confirming().is_some())),
+                "mirrors are current",
+            ),
+            of_strength(nodes),
+            listing.and_then(of_stops),
             of_faults(nodes),
             of_departures(nodes),
         ];
@@ -58,10 +80,11 @@ impl Verdict {
             .into_iter()
             .chain(recoveries.into_iter().flatten().map(of_loss));
         Self {
-            words: Vec::from_iter(sentences.flatten()).join(" "),
+            words: Vec::from_iter(first.chain(sentences.flatten())).join(" "),
             can_commit,
             failures_survived,
             site_losses: sites.losses,
+            recover_after: listing.map(|it| RecoverAfter(it.recover_after_ms)),
         }
     }
 }
@@ -79,8 +102,9 @@ fn voters<'a>(replicas: &[&'a Witness]) -> &'a [String] {
     newest.map_or(&[][..], |status| &status.voters)
 }
 
-/// `by_sites` is `None` for a caller who could not read the directory, as no bank may.
-fn margin(replicas: &[&Witness], by_sites: Option<Option<usize>>) -> (String, Option<usize>) {
+/// `by_others` is how many failures the keepers or the sites survive, if they set a limit. It is
+/// `None` for a caller who could not read the directory, as no bank may.
+fn margin(replicas: &[&Witness], by_others: Option<Option<usize>>) -> (String, Option<usize>) {
     let confirming = || replicas.iter().filter_map(|node| node.confirming());
     let voters = voters(replicas);
     let works = |voter: &&String| confirming().any(|status| status.name == **voter);
@@ -88,13 +112,15 @@ fn margin(replicas: &[&Witness], by_sites: Option<Option<usize>>) -> (String, Op
     let spare = working
         .len()
         .checked_sub(kedge_trust::majority(voters.len()));
-    let (Some(spare), true) = (spare, replicas.len() >= voters.len()) else {
+    // Only the leader knows which keepers work.
+    let has_leader = replicas.iter().any(|node| node.role == Role::Leader);
+    let (Some(spare), true) = (spare, has_leader && replicas.len() >= voters.len()) else {
         let words = "The service takes payments. Too few of its replicas were asked, or answered, \
             to tell how many failures it survives.";
         return (words.into(), None);
     };
     let has_site = |status: &Status| status.site.as_ref().is_some_and(|it| *it != status.name);
-    if by_sites.is_none() && spare > 0 && confirming().any(has_site) {
+    if by_others.is_none() && spare > 0 && confirming().any(has_site) {
         let words = format!(
             "The service takes payments: {} of {} replicas work. How many failures it survives \
              depends on the sites that a payment needs, which the operator's status can tell.",
@@ -103,9 +129,9 @@ fn margin(replicas: &[&Witness], by_sites: Option<Option<usize>>) -> (String, Op
         );
         return (words, None);
     }
-    let survived = by_sites
+    let survived = by_others
         .flatten()
-        .map_or(spare, |by_sites| by_sites.min(spare));
+        .map_or(spare, |by_others| by_others.min(spare));
     let outlook = match survived {
         0 => "but one more failure stops payments".into(),
         1 => "and survives one more failure".into(),
@@ -154,17 +180,30 @@ fn stopped(replicas: &[&Witness]) -> String {
     words + &said + next
 }
 
-fn of_others(nodes: &[&Witness], what: &str) -> Option<String> {
-    let failed = nodes.iter().filter(|node| node.confirming().is_none());
-    let (all, failures) = (nodes.len(), failed.clone().count());
-    let count = format!("{} of {all} {what}", all - failures);
-    match failures {
-        0 => (all > 0).then(|| count + "."),
-        _ => Some(format!(
+/// Says how many of `nodes` are `what`, and names those that are not.
+pub fn count_of<'a>(nodes: impl Iterator<Item = (&'a str, bool)>, what: &str) -> Option<String> {
+    let (good, failed): (Vec<_>, Vec<_>) = nodes.partition(|(_, is_good)| *is_good);
+    let count = format!("{} of {} {what}", good.len(), good.len() + failed.len());
+    match failed.is_empty() {
+        true => (!good.is_empty()).then(|| count + "."),
+        false => Some(format!(
             "{count} (not {}).",
-            names(failed.map(|node| node.name))
+            names(failed.iter().map(|(name, _)| *name))
         )),
     }
+}
+
+/// The leader knows most.
+fn of_strength(nodes: &[Witness]) -> Option<String> {
+    let confirming = nodes.iter().filter_map(Witness::confirming);
+    let best =
+        confirming.max_by_key(|it| (it.role == Role::Leader, it.below_strength.is_some()))?;
+    Some(format!("ALARM: {}.", best.below_strength.as_ref()?))
+}
+
+fn of_stops(listing: &Listing) -> Option<String> {
+    let stopped = names(listing.stopped_banks.keys().map(String::as_str));
+    (!stopped.is_empty()).then(|| format!("The payments of these banks are stopped: {stopped}."))
 }
 
 fn of_faults(nodes: &[Witness]) -> Option<String> {
@@ -198,7 +237,7 @@ fn of_loss(
     }
 }
 
-fn names<'a>(mut names: impl Iterator<Item = &'a str>) -> String {
+pub fn names<'a>(mut names: impl Iterator<Item = &'a str>) -> String {
     const SHOWN: usize = 5;
     let shown = Vec::from_iter(names.by_ref().take(SHOWN)).join(", ");
     match names.count() {

@@ -34,6 +34,9 @@ pub enum Command {
         /// Make it a spare
         #[arg(long, conflicts_with = "mirror")]
         spare: bool,
+        /// Make it a keeper
+        #[arg(long, conflicts_with_all = ["mirror", "spare"])]
+        keeper: bool,
         /// The site that it stands in
         #[arg(long)]
         site: Option<String>,
@@ -102,12 +105,15 @@ impl Command {
                 place,
                 mirror,
                 spare,
+                keeper,
                 site,
             } => {
                 let role = if mirror {
                     NodeRole::Mirror
                 } else if spare {
                     NodeRole::Spare
+                } else if keeper {
+                    NodeRole::Keeper
                 } else {
                     NodeRole::Replica
                 };

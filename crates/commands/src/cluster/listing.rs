@@ -29,16 +29,21 @@ impl Listing {
         folder.path().join("cluster.json")
     }
 
-    /// A spare that has taken a replica's place is read as a replica.
+    /// `operator.toml` says which nodes are replicas and which spares, since they change places.
     pub fn read(folder: &Folder) -> anyhow::Result<Self> {
         let path = Self::path(folder);
         let mut listing: Self = serde_json::from_slice(&folder::read(&path)?)
             .with_context(|| format!("{} is not as `kedge cluster` wrote it", path.display()))?;
-        if listing.with_role(NodeRole::Spare).next().is_some() {
-            let replicas = OperatorConfig::load(&folder.config())?.replicas;
-            let is_replica = |node: &&mut Node| replicas.iter().any(|one| one.name == node.name);
-            let promoted = listing.nodes.iter_mut().filter(is_replica);
-            promoted.for_each(|node| node.role = NodeRole::Replica);
+        let may_move = |node: &Node| matches!(node.role, NodeRole::Spare | NodeRole::Keeper);
+        if listing.nodes.iter().any(may_move) {
+            let filed = OperatorConfig::load(&folder.config())?;
+            for (role, list) in [
+                (NodeRole::Replica, filed.replicas),
+                (NodeRole::Spare, filed.spares),
+            ] {
+                let is_listed = |node: &&mut Node| list.iter().any(|one| one.name == node.name);
+                (listing.nodes.iter_mut().filter(is_listed)).for_each(|node| node.role = role);
+            }
         }
         Ok(listing)
     }

@@ -20,7 +20,7 @@ pub use command::Command;
 pub use import::Source;
 use kedge_books::Member;
 use kedge_client::{Client, Settings};
-use kedge_node::config::{ClusterConfig, Machine, NodeRole};
+use kedge_node::config::{ClusterConfig, Machine, NodeRole, RecoverAfter};
 use kedge_trust::{BanksFollow, Code};
 pub use listing::{Listing, Node};
 pub use process::Launch;
@@ -39,6 +39,12 @@ pub struct Shape {
     /// Nodes that hold the log with no vote, ready to take a replica's place
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=15))]
     pub spares: u16,
+    /// Nodes of which a majority holds each payment before it is acknowledged: none, or 3 or more
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=15))]
+    pub keepers: u16,
+    /// Recover with nobody acting, once the keepers have missed a leader this long [default: off]
+    #[arg(long, value_name = "TIME")]
+    pub recover_after: Option<RecoverAfter>,
     /// The site of each replica, then of each spare; the last one named has all the rest
     #[arg(long, value_name = "SITE", value_delimiter = ',')]
     pub sites: Vec<String>,
@@ -77,6 +83,8 @@ impl Default for Shape {
         Self {
             replicas: 7,
             spares: 0,
+            keepers: 0,
+            recover_after: None,
             sites: Vec::new(),
             sites_needed: None,
             banks_follow: None,
@@ -140,6 +148,7 @@ impl Cluster {
         let machines = match role {
             NodeRole::Replica => &mut description.replicas,
             NodeRole::Spare => &mut description.spares,
+            NodeRole::Keeper => &mut description.keepers,
             NodeRole::Mirror => &mut description.mirrors,
         };
         let mut numbered = (1..).map(|number| machine(role, number, address));
@@ -207,8 +216,8 @@ impl Cluster {
     }
 
     fn describe(&self, shape: &Shape) -> anyhow::Result<ClusterConfig> {
-        let mut addresses =
-            ports::free((shape.replicas + shape.spares + shape.mirrors).into())?.into_iter();
+        let nodes = shape.replicas + shape.spares + shape.keepers + shape.mirrors;
+        let mut addresses = ports::free(nodes.into())?.into_iter();
         let mut machines = |role, count: u16| -> Vec<_> {
             let numbered = (1..=count.into()).zip(&mut addresses);
             numbered
@@ -217,15 +226,20 @@ impl Cluster {
         };
         let mut description = ClusterConfig {
             banks: (1..=shape.banks).map(bank_name).collect(),
-            snapshot_every: shape.snapshot_every,
+            snapshot_every: Some(shape.snapshot_every),
             archive: shape.archive.clone(),
             disk_budget: shape.disk_budget,
+            leader_timeout: None,
             operators: shape.operators,
             operators_needed: shape.operators_needed,
             banks_follow: shape.banks_follow,
             sites_needed: shape.sites_needed,
+            without_keepers: false,
+            recover_after: shape.recover_after,
+            credit_caps: None,
             replicas: machines(NodeRole::Replica, shape.replicas),
             spares: machines(NodeRole::Spare, shape.spares),
+            keepers: machines(NodeRole::Keeper, shape.keepers),
             mirrors: machines(NodeRole::Mirror, shape.mirrors),
         };
         let mut sites = shape.sites.iter();
@@ -274,6 +288,7 @@ fn machine(role: NodeRole, number: usize, address: std::net::SocketAddr) -> Mach
     let name = match role {
         NodeRole::Replica => format!("replica{number}"),
         NodeRole::Spare => format!("spare{number}"),
+        NodeRole::Keeper => format!("keeper{number}"),
         NodeRole::Mirror => format!("mirror{number}"),
     };
     Machine {

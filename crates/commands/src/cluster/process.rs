@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures::future::{join_all, try_join_all};
 use kedge_node::config::NodeRole;
-use kedge_trust::Code;
+use kedge_trust::{Anchor, Code};
 use rustix::process::{Signal, kill_process};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::sleep;
@@ -100,12 +100,19 @@ impl Cluster {
         matches!(self.holder(name), Ok(Some(Holder { leaving: false, .. })))
     }
 
-    /// Gives a node the cluster's certificate, as an operator would.
+    /// Gives a node the cluster's certificate, as an operator would, unless it has a later one by
+    /// its keepers' word. No operator is given the certificate of an unattended recovery.
     pub(super) fn hand_out_identity(&self, name: &str) -> anyhow::Result<()> {
         let own = self.folder.node(name).identity();
-        let held = folder::anchor_in(&own).ok().map(|held| held.fingerprint());
+        let epoch = |anchor: &Anchor| anchor.minted_for().map(|(_, epoch)| epoch);
+        let has = |anchor: &Anchor| {
+            folder::anchor_in(&own).is_ok_and(|held| {
+                held.fingerprint() == anchor.fingerprint()
+                    || held.keepers().is_some() && epoch(&held) > epoch(anchor)
+            })
+        };
         match folder::anchor_in(&self.folder.identity()) {
-            Ok(anchor) if held != Some(anchor.fingerprint()) => folder::replace(&own, anchor.pem()),
+            Ok(anchor) if !has(&anchor) => folder::replace(&own, anchor.pem()),
             _ => Ok(()),
         }
     }

@@ -17,8 +17,9 @@ const RETRIES: usize = 2;
 impl Cluster {
     /// Returns once the service takes writes under a new identity, whichever nodes were running.
     pub async fn recover(&self, flags: &Flags) -> anyhow::Result<Outcome> {
-        self.listing()?;
+        let keepers = self.listing()?.names(NodeRole::Keeper);
         let recovery = Recovery::new(&self.folder.config(), flags)?;
+        self.start(&keepers, &Launch::Serve).await?;
         self.carry_out(&recovery, &Launch::Hold { from: None })
             .await
     }
@@ -70,8 +71,11 @@ impl Cluster {
         replicas
             .iter()
             .try_for_each(|name| self.hand_out_identity(name))?;
-        // One that was held, and too slow to be reached, would end with this command.
-        let unreached = held.iter().map(|node| node.name.clone());
+        // One that was held, and too slow to be reached, would end with this command. One that a
+        // rival held has ended with the rival.
+        let is_missed = |name: &String| !self.is_running(name) && !report.lost.contains(name);
+        let ends = |name: &&String| held.iter().any(|it| it.name == **name) || is_missed(name);
+        let unreached = replicas.iter().filter(ends).cloned();
         let unreached = Vec::from_iter(unreached.filter(|name| !report.stopped.contains(name)));
         if !unreached.is_empty() {
             self.stop(&unreached).await?;

@@ -1,6 +1,6 @@
 //! An inspection in words and tables, the same for the terminal and the page.
 
-use kedge_restore::{ChainFrom, Inspection, Kinship, Reign, SnapshotVerdict, Verdict, Warning};
+use kedge_restore::{ChainFrom, Inspection, Kinship, Reign, SnapshotVerdict, Usability, Warning};
 use kedge_trust::{Code, Completeness, Seqno};
 
 use super::Record;
@@ -185,7 +185,7 @@ pub fn snapshots(found: &Inspection) -> Table<4> {
     let verified = found
         .snapshots
         .iter()
-        .filter(|one| matches!(one.verdict, Verdict::Verified { .. }));
+        .filter(|one| matches!(one.verdict, Usability::Verified { .. }));
     let row = |snapshot: &SnapshotVerdict| {
         let (tone, verdict, reason) = verdict_of(found, snapshot);
         let name = snapshot
@@ -234,7 +234,7 @@ pub fn verdict_of<'a>(
         .and_then(|report| report.snapshot.as_ref());
     let is_used = used.is_some_and(|used| used.file == snapshot.file);
     match &snapshot.verdict {
-        Verdict::Verified {
+        Usability::Verified {
             chain_links,
             chain_from,
         } => {
@@ -251,7 +251,7 @@ pub fn verdict_of<'a>(
                 (Tone::Plain, "verified", how)
             }
         }
-        Verdict::Rejected(reason) if is_used => {
+        Usability::Rejected(reason) if is_used => {
             let last_resort =
                 "; with no other way left, it would be used with the ledger's own chain";
             (
@@ -260,13 +260,13 @@ pub fn verdict_of<'a>(
                 reason.message.clone() + last_resort,
             )
         }
-        Verdict::Rejected(reason) => (Tone::Bad, reason.code.name(), reason.message.clone()),
-        Verdict::Ahead => (
+        Usability::Rejected(reason) => (Tone::Bad, reason.code.name(), reason.message.clone()),
+        Usability::Ahead => (
             Tone::Harmless,
             "ahead",
             "it is newer than the start of this log".into(),
         ),
-        Verdict::NotChecked => (
+        Usability::NotChecked => (
             Tone::Harmless,
             "not checked",
             "it is older than --newest allows".into(),
@@ -278,7 +278,7 @@ fn rejected(found: &Inspection) -> usize {
     found
         .snapshots
         .iter()
-        .filter(|one| matches!(one.verdict, Verdict::Rejected(_)))
+        .filter(|one| matches!(one.verdict, Usability::Rejected(_)))
         .count()
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use kedge_books::{Transaction, changes_bank, parties};
+use kedge_books::{Transaction, changes_bank, readers};
 use kedge_local::lost::{Kept, Listing, Log, goes_on_from};
 use kedge_store::{LEDGER, LocalDisk, SET_ASIDE};
 use kedge_trust::{Code, Fingerprint, Seqno};
@@ -81,12 +81,12 @@ struct Lost {
     committed: bool,
     /// The identity that recorded it. Its seqno has been used again since.
     identity: Fingerprint,
-    verdict: Verdict,
+    verdict: LossVerdict,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
-enum Verdict {
+enum LossVerdict {
     Lost,
     /// Nothing at hand shows that the ledger lacks it.
     MayBeKept,
@@ -141,7 +141,7 @@ impl Arguments {
                 "after": branch.after,
                 "committed": branch.committed,
                 "last": branch.last,
-                "accepted": branch.is_accepted,
+                "accepted": log.is_accepted,
                 "exact": log.doubtful <= branch.after,
                 "unread": unread,
             }));
@@ -170,7 +170,7 @@ impl Arguments {
         }
         let report = json!({"branches": branches, "earlier": earlier, "count": count, "transactions": transactions});
         let (mut code, mut messages) = (Code::NotChecked, Vec::new());
-        let is_unsure = |lost: &&Lost| lost.verdict == Verdict::MayBeKept;
+        let is_unsure = |lost: &&Lost| lost.verdict == LossVerdict::MayBeKept;
         if let unsure @ 1.. = transactions.iter().filter(is_unsure).count() {
             let how = match self.after.is_some() && self.recovery.is_none() {
                 true => "Add --recovery with the operator's folder, or look",
@@ -230,8 +230,8 @@ impl Arguments {
                 if self.bank.as_ref().is_none_or(|bank| concerns(&leaf, bank)) {
                     let committed = transaction.seqno <= branch.committed;
                     let verdict = match transaction.seqno <= log.doubtful {
-                        true => Verdict::MayBeKept,
-                        false => Verdict::Lost,
+                        true => LossVerdict::MayBeKept,
+                        false => LossVerdict::Lost,
                     };
                     found.add(
                         leaf,
@@ -268,19 +268,23 @@ impl Found {
 }
 
 fn concerns(leaf: &[u8], bank: &str) -> bool {
-    parties(leaf).is_some_and(|parties| parties.include(bank)) || changes_bank(leaf, bank)
+    readers(leaf).any(|it| it == bank.as_bytes()) || changes_bank(leaf, bank)
 }
 
 fn describe(
     Log {
-        branch, doubtful, ..
+        branch,
+        doubtful,
+        is_accepted,
+        ..
     }: &Log,
 ) -> String {
     let (first, last, identity): (Seqno, _, _) =
         (branch.after.next(), branch.last, branch.identity);
-    let how = match branch.is_accepted {
-        true => "The operators accepted their loss.",
-        false => "NO RECOVERY ADMITS THEIR LOSS.",
+    let how = match is_accepted {
+        Some(true) => "The operators accepted their loss.",
+        Some(false) => "NO RECOVERY ADMITS THEIR LOSS.",
+        None => "Nothing here shows that a recovery gave them up.",
     };
     let are = if *doubtful < first { "are" } else { "may be" };
     format!("Seqnos {first} to {last} of identity {identity} {are} lost. {how}")

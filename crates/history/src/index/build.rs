@@ -14,7 +14,8 @@ use kedge_store::{Disk, ThrottledDisk};
 use kedge_trust::Seqno;
 
 use super::file::{BUCKETS, NodeFile};
-use super::{LEVELS, Node, Posting, Recent, Shared, memo, seqnos_of, tile_of};
+use super::spill::Limits;
+use super::{LEVELS, Node, Posting, Recent, Shared, Upload, memo, seqnos_of, tile_of};
 use crate::{Error, History, Pace, Worker};
 
 /// The tiles that are read at a time.
@@ -32,8 +33,12 @@ pub(super) struct Builder {
     shared: Arc<Shared>,
     disk: ThrottledDisk,
     kept_runs: u64,
-    /// Runs before this one have no files, if the last pass removed them.
-    oldest_kept: Option<u64>,
+    budget: Option<u64>,
+    upload: Option<Upload>,
+    /// When its files are next counted, unless none has been written since.
+    spill_after: Option<Duration>,
+    /// Runs before this one keep no files.
+    oldest_kept: u64,
     /// The last is next.
     tasks: Vec<Task>,
     /// The tile from which passes cover the ledger, once the first has begun.
@@ -91,12 +96,19 @@ impl Worker for Builder {
         if self.tasks.is_empty() && now >= self.pass_after {
             self.begin_pass(history);
         }
+        if self.spill(history, now) {
+            return if is_wanted { Pace::Hurry } else { Pace::Yield };
+        }
         let Some(task) = self.tasks.pop() else {
             let is_whole = self.passed.as_ref().is_some_and(|tiles| tiles.start == 0);
             self.shared.is_wanted.store(false, Ordering::Relaxed);
             self.shared.is_complete.store(is_whole, Ordering::Relaxed);
             return Pace::Idle;
         };
+        // A pass over a long ledger takes hours, so its files are counted after each merge too.
+        if self.tasks.is_empty() || task.rounds > 0 {
+            self.spill_after.get_or_insert(now);
+        }
         if let Err(failure) = self.attempt(history, task) {
             // Those that wait for it would only fail in turn.
             let shape = self.shared.shape;
@@ -110,12 +122,20 @@ impl Worker for Builder {
 }
 
 impl Builder {
-    pub fn new(shared: Arc<Shared>, disk: Arc<dyn Disk>, disk_budget: Option<u64>) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        disk: Arc<dyn Disk>,
+        disk_budget: Option<u64>,
+        upload: Option<Upload>,
+    ) -> Self {
         Self {
             shared,
             disk: ThrottledDisk(disk),
             kept_runs: disk_budget.map_or(u64::MAX, |bytes| bytes / BUDGET_PER_RUN),
-            oldest_kept: None,
+            budget: disk_budget,
+            upload,
+            spill_after: Some(Duration::ZERO),
+            oldest_kept: 0,
             tasks: Vec::new(),
             first_tile: None,
             passed: None,
@@ -123,6 +143,27 @@ impl Builder {
             pass_after: Duration::ZERO,
             memo: disk_budget.map(|_| MemoState::default()),
         }
+    }
+
+    /// Holds the files to the budget, and says whether that was due.
+    fn spill(&mut self, history: &History, now: Duration) -> bool {
+        let Some((budget, _)) = self.budget.zip(self.spill_after.take_if(|at| now >= *at)) else {
+            return false;
+        };
+        let limits = Limits {
+            budget,
+            oldest_kept: self.oldest_kept,
+            unmade: self.tasks.iter().map(|task| task.node).collect(),
+        };
+        self.spill_after =
+            match (self.shared).spill(history, &self.disk, &limits, self.upload.as_ref()) {
+                Ok(has_moved) => has_moved.then_some(now),
+                Err(cause) => {
+                    tracing::debug!("the index stays on this disk for now: {cause}");
+                    Some(now + RETRY_GAP)
+                }
+            };
+        true
     }
 
     /// At the first step only.
@@ -242,9 +283,7 @@ impl Builder {
         let runs = shape.node_over(history.seqno().0 / TILE, 0).position;
         // A run's file is needed until its parent is made.
         let oldest_kept = runs.saturating_sub(self.kept_runs.max(2 << shape.fan_bits));
-        for position in self.oldest_kept.replace(oldest_kept).unwrap_or(oldest_kept)..oldest_kept {
-            self.remove(Node { level: 0, position });
-        }
+        self.oldest_kept = oldest_kept;
         let end = runs << shape.run_bits;
         let Shared {
             is_wanted,
@@ -274,7 +313,7 @@ impl Builder {
     fn attempt(&mut self, history: &History, task: Task) -> Result<(), Failure> {
         let (Task { node, bucket, .. }, shape) = (task, self.shared.shape);
         let file = NodeFile::open(&self.shared, history, node);
-        if file.is_some_and(|file| file.postings(&self.disk, bucket).is_some()) {
+        if file.is_some_and(|file| file.postings(bucket).is_some()) {
             return Ok(());
         }
         if node.level == 0 {
@@ -319,7 +358,7 @@ impl Builder {
         NodeFile::write(shared, history, &self.disk, node, |bucket| {
             let mut merged = Vec::new();
             for (number, (child, file)) in (0..).zip(&children) {
-                let postings = file.postings(&self.disk, bucket);
+                let postings = file.postings(bucket);
                 let mut postings = postings.ok_or(Failure::Child(*child, bucket))?;
                 postings.retain(|(key, _)| node.level < key.levels());
                 postings.dedup_by_key(|(key, _)| *key);
@@ -328,18 +367,7 @@ impl Builder {
             Ok::<_, Failure>(merged)
         })?;
         *shared.write_failure.lock() = None;
-        let is_old = |child: &Node| child.level == 0 && Some(child.position) < self.oldest_kept;
-        shared
-            .shape
-            .children(node)
-            .filter(is_old)
-            .for_each(|child| self.remove(child));
         Ok(())
-    }
-
-    fn remove(&self, node: Node) {
-        // One that stays only takes up room.
-        let _ = self.disk.remove(&node.name());
     }
 }
 

@@ -5,6 +5,7 @@
 //! fails like any other, and is made again.
 
 use std::io;
+use std::sync::Arc;
 
 use kedge_store::{Disk, FileSource};
 use kedge_trust::Hash;
@@ -32,6 +33,8 @@ pub(super) struct NodeFile<'a> {
     root: Hash,
     secret: &'a [u8; 32],
     ends: Vec<u64>,
+    /// Where it lies, and its name there.
+    place: (Arc<dyn FileSource>, String),
 }
 
 impl Key {
@@ -41,6 +44,28 @@ impl Key {
 }
 
 impl Node {
+    /// The files of a level that has `count` nodes, with their lengths.
+    pub(super) fn list(disk: &dyn Disk, level: u8, count: u64) -> io::Result<Vec<(Self, u64)>> {
+        let parse = |(name, length): (String, u64)| {
+            let position = name
+                .rsplit_once('/')?
+                .1
+                .strip_suffix(".accounts")?
+                .parse()
+                .ok()?;
+            Some((Self { level, position }, length))
+        };
+        let mut files = Vec::new();
+        for folder in 0..count.div_ceil(FILES_IN_A_FOLDER) {
+            files.extend(
+                disk.list(&format!("index/{level}-{folder}"))?
+                    .into_iter()
+                    .filter_map(parse),
+            );
+        }
+        Ok(files)
+    }
+
     pub(super) fn name(self) -> String {
         let Self { level, position } = self;
         format!(
@@ -65,11 +90,13 @@ impl<'a> NodeFile<'a> {
             root,
             secret: &shared.secret,
             ends: Vec::new(),
+            place: (history.disk().clone(), node.name()),
         })
     }
 
     pub fn open(shared: &'a Shared, history: &History, node: Node) -> Option<Self> {
-        let (table, _) = history.disk().read_end(&node.name(), TABLE_BYTES).ok()?;
+        let place = shared.locate(history, node)?;
+        let (table, _) = place.0.read_end(&place.1, TABLE_BYTES).ok()?;
         let ends = table
             .as_chunks()
             .0
@@ -77,6 +104,7 @@ impl<'a> NodeFile<'a> {
             .map(|end| u64::from_le_bytes(*end));
         Some(Self {
             ends: ends.collect(),
+            place,
             ..Self::new(shared, history, node).ok()?
         })
     }
@@ -88,12 +116,12 @@ impl<'a> NodeFile<'a> {
     }
 
     /// `None` unless they are what this node wrote there.
-    pub fn postings(&self, disk: &dyn FileSource, bucket: usize) -> Option<Vec<Posting>> {
+    pub fn postings(&self, bucket: usize) -> Option<Vec<Posting>> {
         let end = *self.ends.get(bucket)?;
         let start = bucket.checked_sub(1).map_or(0, |before| self.ends[before]);
         end.checked_sub(start)
             .filter(|length| *length <= LARGEST_BUCKET)?;
-        let bytes = disk.read(&self.node.name(), start..end).ok()?;
+        let bytes = self.place.0.read(&self.place.1, start..end).ok()?;
         let (packed, code) = bytes.split_last_chunk()?;
         (self.code(bucket, packed) == *code).then_some(())?;
         let gaps: Vec<u32> = postcard::from_bytes(packed).ok()?;

@@ -18,7 +18,7 @@ use super::{Key, Recent, Shared};
 use crate::History;
 
 const FOLDER: &str = "index/memo";
-const NAME: &str = "index/memo/newest";
+pub(super) const NAME: &str = "index/memo/newest";
 /// Several times that of a run which is all but whole.
 const LARGEST: u64 = 32 << 20;
 

@@ -201,7 +201,7 @@ impl<'a> Search<'a> {
         let (keys, mut children) = (Vec::from_iter(keys), Vec::new());
         for keys in keys.chunk_by(|one, next| one.0.bucket() == next.0.bucket()) {
             let bucket = keys[0].0.bucket();
-            let postings = file.postings(&**self.history.disk(), bucket);
+            let postings = file.postings(bucket);
             let postings = postings.ok_or(bucket)?;
             for (key, wanted) in keys {
                 let later = &postings[postings.partition_point(|it| it.0 < *key)..];

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 
-use kedge_books::{Mention, Payment, mention};
+use kedge_books::{Mention, Payment, mention, parties};
 
 /// Only requests on the channels of files are indexed, since a gateway's may be one for each payment.
 pub const FILE_CHANNELS: &str = "file-";
@@ -45,7 +45,7 @@ impl Sought {
 
     pub(crate) fn is_in(&self, leaf: &[u8]) -> bool {
         let (bank, mut bytes) = (self.bank.as_bytes(), Vec::new());
-        mention(leaf).is_some_and(|mention| {
+        parties(leaf).and(mention(leaf)).is_some_and(|mention| {
             matches!(mention, Mention::Payment { sender, .. } if sender == bank)
                 && Name::senders(&mention).any(|it| self.names.contains(it.bytes(bank, &mut bytes)))
         })

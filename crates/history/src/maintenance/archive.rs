@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_ledger::{Reader, Window, prefetch};
+use kedge_reader::{Reader, Window, prefetch};
 use kedge_store::{Disk, InFile, LEDGER, SegmentName, snapshot};
 use kedge_trust::Seqno;
 
@@ -79,7 +79,8 @@ impl Worker for ArchiveWorker {
             return Pace::Idle;
         }
         let is_drill = history.chain().is_drill();
-        if !is_drill {
+        let writes = !is_drill && self.archive.may_write();
+        if writes {
             self.snapshots.tend(&self.archive, history, now);
         }
         self.failure = None;
@@ -92,7 +93,7 @@ impl Worker for ArchiveWorker {
         }
         let mut jobs = JOBS
             .into_iter()
-            .filter(|job| !is_drill || *job == Job::Lean);
+            .filter(|job| (!is_drill || *job == Job::Lean) && (writes || *job != Job::Fill));
         let pace = jobs.find_map(|job| self.work_at(job, history, now));
         let problem = self
             .backlogs
@@ -182,8 +183,14 @@ impl ArchiveWorker {
                 // Only up to the newest known upload would an older copy of the archive be noticed.
                 let newest = own.known.as_ref().and_then(|known| known.newest.as_ref());
                 let guarded = Seqnos::up_to(newest.map_or(Seqno(0), |newest| newest.reach.sealed));
-                let local = (guarded & &state.inventory.disk.verified & &own.archived)
-                    - &state.archive().cold;
+                let archived = match state.settings.only_reads_archive {
+                    // It hears of no upload, and finds out by reading.
+                    true => sealed,
+                    false => guarded & &own.archived,
+                };
+                let derived = Seqnos::up_to(state.derived.unwrap_or(history.seqno()));
+                let local =
+                    (archived & &derived & &state.inventory.disk.verified) - &state.archive().cold;
                 drop(guard);
                 // The segment that ends at the newest snapshot's cut stays, with all after it.
                 let snapshots = snapshot::list(&**history.disk()).unwrap_or_default();

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
-use kedge_ledger::{ProvenSegment, Reader, Walk};
+use kedge_reader::{ProvenSegment, Reader, Walk};
 use kedge_store::{Entry, Index};
 use kedge_trust::{Evidence, Seqno, leaf};
 

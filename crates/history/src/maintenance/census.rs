@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
 
-use kedge_ledger::Reader;
+use kedge_reader::Reader;
 use kedge_store::{FileSource, LEDGER, SegmentFile, SegmentName};
 use kedge_trust::{Hash, Seqno};
 

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_books::{Delta, parties};
-use kedge_ledger::{SegmentCopy, WholeFile};
+use kedge_books::{Delta, readers};
+use kedge_reader::{SegmentCopy, WholeFile};
 use kedge_store::{Entry, FileSource, Index, Manifest, Parts, Sealed, Stripe, Stripes, TILE};
 use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{BlockHeader, Chain, Evidence, Hash, Seqno};
@@ -224,11 +224,9 @@ fn names_its_banks(stripes: &Stripes, stripe: &Stripe, entries: &[Entry]) -> boo
         .filter_map(Entry::block)
         .flat_map(|block| block.records());
     let mut banks: Vec<&[u8]> = Vec::new();
-    for parties in leaves.filter_map(parties) {
-        for bank in [parties.sender].into_iter().chain(parties.payee) {
-            if !banks.contains(&bank) {
-                banks.push(bank);
-            }
+    for bank in leaves.flat_map(readers) {
+        if !banks.contains(&bank) {
+            banks.push(bank);
         }
     }
     let mut names = banks

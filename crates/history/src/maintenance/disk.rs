@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_ledger::{Reader, SegmentCopy, Window, prefetch};
+use kedge_reader::{Reader, SegmentCopy, Window, prefetch};
 use kedge_store::{Disk, FileSource, Sealed, SegmentName, ThrottledDisk, write_all_atomic};
 use kedge_trust::Seqno;
 
@@ -363,7 +363,7 @@ impl State {
         let must_fetch = match archive.recognition(now) {
             // Peers are asked for what a failing archive should hold, but not until the disk is full.
             Recognition::Refused(_) | Recognition::Failing(_) if self.is_over_budget() => {
-                self.disk.damaged.clone()
+                self.to_take_over() | &self.disk.damaged
             }
             Recognition::Refused(_) => lacking.clone(),
             Recognition::Failing(_) => lacking.clone() - leaned_on,
@@ -375,6 +375,14 @@ impl State {
             (lacking - leaned_on - &self.disk.absent) | &must_fetch,
             must_fetch,
         ))
+    }
+
+    /// What a newcomer must fetch before it may take a peer's place.
+    fn to_take_over(&self) -> Seqnos {
+        let theirs = (self.members().filter(|_| self.is_newcomer))
+            .filter_map(|peer| peer.holdings.as_ref())
+            .fold(Seqnos::default(), |all, theirs| all | &theirs.on_disk);
+        theirs & &self.missing()
     }
 
     /// Whether payments need not wait for this replica: a majority without it has its history.

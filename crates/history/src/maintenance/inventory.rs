@@ -127,6 +127,11 @@ pub struct Holdings {
 }
 
 impl Holdings {
+    /// Whether it has verified any of `wanted` on its disk.
+    pub fn has_any(&self, wanted: &Seqnos) -> bool {
+        !(self.on_disk.clone() & wanted).is_empty()
+    }
+
     /// Of a replica that has not said.
     pub fn unknown() -> Self {
         Self {

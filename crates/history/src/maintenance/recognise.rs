@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_ledger::Reader;
+use kedge_reader::Reader;
 use kedge_store::{Archive, FileSource, InFile, LEDGER, Marker, SegmentName};
 use kedge_trust::{Seqno, Time};
 use parking_lot::MutexGuard;
@@ -44,10 +44,15 @@ impl GuardedArchive {
         self.maintenance.state.lock()
     }
 
+    pub fn may_write(&self) -> bool {
+        !self.state().settings.only_reads_archive
+    }
+
     /// Looks at the marker, writing it at the archive's first use.
     pub fn look(&self, history: &History, now: Duration) -> Recognition {
         self.state().archive().asked_at = Some(now);
         let recognition = match self.recognise() {
+            Ok(None) if !self.may_write() => Ok(Recognition::Refused(NO_MARKER.into())),
             Ok(None) => self.adopt(history),
             other => other.map(Option::unwrap_or_default),
         };
@@ -201,6 +206,9 @@ impl GuardedArchive {
     }
 
     fn mark(&self, marker: Marker) -> Result<(), Error> {
+        if !self.may_write() {
+            return Ok(());
+        }
         (marker.write(&self.archive)).map_err(|error| Error::storage(&*self.archive, error))
     }
 
@@ -282,6 +290,10 @@ impl GuardedArchive {
                 let is_repair = was_there || matches!(found, Found::Damaged);
                 (is_repair, [disk].into_iter().chain(peers).collect())
             };
+            if !self.may_write() {
+                let (seqno, places) = (name.first(), self.archive.label());
+                return Err(Error::NotHeld { seqno, places });
+            }
             let bytes = fetch(history, wanted, sources)
                 .inspect_err(|_| self.state().archive().lost.insert(seqnos.clone()))?;
             if history.chain().is_drill() {

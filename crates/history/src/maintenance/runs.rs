@@ -26,13 +26,13 @@ const NAMES_LISTED: usize = 16;
 pub(super) struct Runs {
     count: u64,
     /// The peers' runs, on which this replica's first builds.
-    base: Vec<Run>,
+    base: Vec<CheckedRun>,
     /// One for each bit of `count`.
-    own: Vec<Run>,
+    own: Vec<CheckedRun>,
 }
 
 /// A run that was read from the archive, and found right.
-struct Run {
+struct CheckedRun {
     name: String,
     indexes: Range<u64>,
     length: u64,
@@ -61,7 +61,8 @@ impl Runs {
             _ => Some(Vec::new()),
         };
         let before = base.as_deref().unwrap_or(&self.own[..kept]).last();
-        let (run, bytes) = Run::of(open, before.map_or(start, |it| it.indexes.end)..end.0, now);
+        let (run, bytes) =
+            CheckedRun::of(open, before.map_or(start, |it| it.indexes.end)..end.0, now);
         keep_rival(archive, &run.name, &bytes)?;
         archive.put(&run.name, bytes)?;
         archive.confirm()?;
@@ -88,7 +89,7 @@ impl Runs {
                 if !run.is_there(archive)? {
                     return Ok(false);
                 }
-            } else if let Some(again) = Run::read(archive, open, run.indexes.clone(), now)? {
+            } else if let Some(again) = CheckedRun::read(archive, open, run.indexes.clone(), now)? {
                 *run = again;
             } else {
                 return Ok(false);
@@ -98,7 +99,7 @@ impl Runs {
     }
 }
 
-impl Run {
+impl CheckedRun {
     /// The run of these entries, and its bytes.
     fn of(open: &OpenPart, indexes: Range<u64>, now: Duration) -> (Self, Bytes) {
         let entries = open.entries_from(Index(indexes.start));
@@ -141,7 +142,7 @@ impl Run {
 ///
 /// Every disk is rolled back, and the archive alone has the last payments. The service pays on under
 /// the same identity, and its runs get the same names.
-fn keep_rival(archive: &GuardedArchive, name: &str, bytes: &Bytes) -> Result<(), Error> {
+pub(super) fn keep_rival(archive: &GuardedArchive, name: &str, bytes: &Bytes) -> Result<(), Error> {
     let parsed = UnsealedName::parse(name).expect("it is a run's own name");
     let held = match Unsealed::read(&*archive.archive, &parsed) {
         Ok(held) => held.encode(),
@@ -162,7 +163,7 @@ fn cover(
     open: &OpenPart,
     mut indexes: Range<u64>,
     now: Duration,
-) -> Result<Vec<Run>, Error> {
+) -> Result<Vec<CheckedRun>, Error> {
     let (head, mut runs) = (open.head(), Vec::new());
     while !indexes.is_empty() {
         let ending = |indexes| UnsealedName {
@@ -180,7 +181,7 @@ fn cover(
                 && *name == ending(name.indexes.start..indexes.end)
         };
         let mut names = names.iter().filter_map(|name| UnsealedName::parse(name));
-        let run = (names.find(fits)).map(|name| Run::read(archive, open, name.indexes, now));
+        let run = (names.find(fits)).map(|name| CheckedRun::read(archive, open, name.indexes, now));
         let Some(run) = run.transpose()?.flatten() else {
             return Ok(Vec::new());
         };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_ledger::SegmentCopy;
+use kedge_reader::SegmentCopy;
 use kedge_store::{FileSource, InFile, LEDGER, SegmentName, write_atomic};
 
 use super::census::sealed_names;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kedge_ledger::ProvenSegment;
+use kedge_reader::ProvenSegment;
 
 use super::backlog::Batch;
 use super::inventory::ScrubPlace;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_ledger::{Window, prefetch};
+use kedge_reader::{Window, prefetch};
 use kedge_store::FileSource;
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
 use kedge_trust::{Evidence, Hash, leaf};

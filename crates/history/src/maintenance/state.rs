@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use kedge_store::{FileSource, ReplicaId, SegmentName};
@@ -35,6 +36,10 @@ pub(super) struct State {
     pub recent_tops: [Seqno; 2],
     noted_at: Duration,
     pub snapshot: Option<Evidence>,
+    /// What this node is not meant to hold.
+    pub forgone: Seqnos,
+    /// Whether nothing relies on this node yet, nor will until it holds what its peers do.
+    pub is_newcomer: bool,
     /// Damaged copies replaced since the start.
     pub repaired: u64,
     /// Where the ledger has had an archive, for all that this disk knows.
@@ -44,8 +49,14 @@ pub(super) struct State {
     /// When a majority was last asked for the commit point, and what it confirmed.
     pub confirmed: Option<(Duration, Seqno)>,
     pub wants_confirmation: bool,
+    /// The part of the disk budget that segments cannot have.
+    pub reserved: u64,
+    /// How far the files that take that part have been made, if there are any.
+    pub derived: Option<Seqno>,
     pub clock: Time,
     pub disk: DiskState,
+    /// What the index takes of the disk budget.
+    pub index_bytes: Arc<AtomicU64>,
     /// `None` if there is no archive.
     pub archive: Option<ArchiveState>,
 }
@@ -161,13 +172,18 @@ impl State {
             recent_tops: [head.start.seqno(); 2],
             noted_at: Duration::ZERO,
             snapshot: None,
+            forgone: Seqnos::default(),
+            is_newcomer: false,
             repaired: 0,
             former_archive: None,
             former_members: Vec::new(),
             confirmed: None,
             wants_confirmation: false,
+            reserved: 0,
+            derived: None,
             clock: Time::UNSET,
             disk: DiskState::default(),
+            index_bytes: Arc::default(),
             archive: archive.map(|_| ArchiveState {
                 has_answered: recognition == Recognition::Recognised,
                 work: Progress {
@@ -185,9 +201,9 @@ impl State {
         self.archive.as_mut().expect("there is an archive")
     }
 
-    /// All sealed history.
+    /// All sealed history that this node answers for.
     pub fn sealed(&self) -> Seqnos {
-        Seqnos::up_to(self.inventory.tree.0)
+        Seqnos::up_to(self.inventory.tree.0) - &self.forgone
     }
 
     /// Whether the archive may stand in for the disk.
@@ -197,7 +213,9 @@ impl State {
 
     pub fn is_over_budget(&self) -> bool {
         let budget = self.settings.disk_budget;
-        budget.is_some_and(|budget| self.inventory.disk.bytes > budget)
+        budget.is_some_and(|budget| {
+            self.inventory.disk.bytes + self.reserved + self.index_bytes.load(Relaxed) > budget
+        })
     }
 
     /// The sealed history of which this replica has verified no copy that counts.
@@ -377,7 +395,10 @@ impl State {
     /// last week's word for it; and the peer, whose disk had the last good copy, is then retired.
     fn lean_on_peers_checks(&mut self) {
         let own = self.inventory.archive.generation();
-        let is_ready = self.may_lean() && self.disk.work.is_listed && own.is_some();
+        let is_ready = self.may_lean()
+            && self.disk.work.is_listed
+            && own.is_some()
+            && !self.settings.only_reads_archive;
         let generation =
             |theirs: &ArchiveHoldings| theirs.known.as_ref().map(|known| known.generation);
         let same = self

@@ -5,10 +5,9 @@
 //! the others steps in, in turn, once the archive has not moved for a while.
 
 use std::io;
-use std::iter::successors;
 use std::time::Duration;
 
-use kedge_ledger::{ProvenSegment, Reader, Tree};
+use kedge_reader::{ProvenSegment, Reader};
 use kedge_store::{Index, UNSEALED};
 
 use super::backlog::with_evidence;
@@ -46,10 +45,10 @@ impl Worker for Uploader {
         if !self.archive.state().has_started {
             return Pace::Idle;
         }
-        let mut looked = Ok(());
+        let (mut looked, writes) = (Ok(()), self.archive.may_write());
         if now >= self.next_look {
             let recognition = self.archive.look(history, now);
-            if recognition == Recognition::Recognised {
+            if recognition == Recognition::Recognised && writes {
                 self.watch_runs(history, now);
                 looked = self.rivals.look(&self.archive, history, now);
             }
@@ -60,6 +59,9 @@ impl Worker for Uploader {
                     // It waits to hear from its peers.
                     Recognition::Unknown => RETRY_INTERVAL.min(now / 2),
                 };
+        }
+        if !writes {
+            return Pace::Idle;
         }
         if let Err(error) = looked.and(self.rivals.judge(&self.archive, history)) {
             tracing::debug!("the archive was not searched for another history: {error}");
@@ -204,12 +206,14 @@ impl Uploader {
                 break;
             }
         }
-        self.see_to(history, &reader, lacking)?;
+        self.archive.see_to(history, &reader, lacking)?;
         Ok(newest)
     }
+}
 
+impl GuardedArchive {
     /// Verifies the archive's copies of `segments`, given newest first, and uploads what it lacks.
-    fn see_to(
+    pub fn see_to(
         &self,
         history: &History,
         reader: &Reader,
@@ -217,41 +221,14 @@ impl Uploader {
     ) -> Result<(), Error> {
         segments.reverse();
         for segment in with_evidence(history, reader, segments, []) {
-            let found = self.archive.examine(history, &segment)?;
+            let found = self.examine(history, &segment)?;
             // An old segment with no good copy must not keep new payments out of the archive.
-            if let Err(error @ Error::Storage { .. }) =
-                self.archive.mend(history, reader, &segment, found)
+            if let Err(error @ Error::Storage { .. }) = self.mend(history, reader, &segment, found)
             {
                 return Err(error);
             }
         }
         Ok(())
-    }
-}
-
-/// The uploader of a replica whose other workers have stopped, and which hears no peer any more.
-///
-/// A peer uploads two segments, and the fence comes before word of that. This replica finds the
-/// newer in the archive and looks no further back, so it calls the older unarchived for ever.
-pub(super) struct LastUploader(pub Uploader);
-
-impl Worker for LastUploader {
-    fn step(&mut self, history: &History, now: Duration) -> Pace {
-        let pace = self.0.step(history, now);
-        let (reach, archived) = {
-            let state = self.0.archive.state();
-            (state.reach(), state.inventory.archive.archived.clone())
-        };
-        if reach >= Some(reach_of(history, true)) {
-            let reader = history.reader();
-            let ending =
-                |tree: &Tree| (tree.seqno().0 > 0).then(|| reader.last_segment(tree).ok())?;
-            let back = successors(ending(&history.sealed_top()), |later| ending(later.start()));
-            let unknown = (back.take(MOST_SEGMENTS)).filter(|one| !archived.contains(one.last()));
-            let failure = self.0.see_to(history, &reader, unknown.collect()).err();
-            self.0.archive.state().archive().upload_failure = failure.as_ref().map(cause);
-        }
-        pace
     }
 }
 

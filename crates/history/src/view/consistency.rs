@@ -22,7 +22,15 @@ pub enum Consistency {
 
 impl History {
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint::of(&self.open.frontier())
+        let now = Checkpoint::of(&self.open.frontier());
+        self.files.roots.lock().put(now.seqno, now.root);
+        now
+    }
+
+    /// Whether this view or an earlier one lately gave that checkpoint, which then needs no proof.
+    pub fn recalls(&self, earlier: Checkpoint) -> bool {
+        self.holds(earlier.seqno)
+            && self.files.roots.lock().peek(&earlier.seqno) == Some(&earlier.root)
     }
 
     /// Whether the ledger had that very root at that size.

@@ -62,15 +62,20 @@ pub struct Page {
 impl History {
     /// Up to `limit` transactions from `from` on. With `bank`, only the payments that it may read.
     pub fn page(&self, from: Seqno, limit: usize, bank: Option<&str>) -> Result<Page, Error> {
-        self.page_in(from..=self.seqno(), limit, bank)
+        let may_read = |leaf: &[u8]| {
+            bank.is_none_or(|bank| parties(leaf).is_some_and(|parties| parties.include(bank)))
+        };
+        self.page_in(from..=self.seqno(), limit, bank, &may_read)
     }
 
-    /// The same, which reads nothing beyond `seqnos`. `next` is `None` at their end.
+    /// Those of `seqnos` that are `wanted`. `next` is `None` at their end. With `bank`, only its
+    /// payments and holds may be wanted. What `wanted` is shown may lack its trailer.
     pub fn page_in(
         &self,
         seqnos: RangeInclusive<Seqno>,
         limit: usize,
         bank: Option<&str>,
+        wanted: &dyn Fn(&[u8]) -> bool,
     ) -> Result<Page, Error> {
         let mut scan = Scan {
             next: Seqno(1).max(*seqnos.start()),
@@ -78,6 +83,7 @@ impl History {
             leaves: Vec::new(),
             room: Room::new(limit),
             bank,
+            wanted,
             work: 0,
         };
         while !scan.is_done() {
@@ -100,6 +106,7 @@ struct Scan<'a> {
     leaves: Vec<Bytes>,
     room: Room,
     bank: Option<&'a str>,
+    wanted: &'a dyn Fn(&[u8]) -> bool,
     work: u64,
 }
 
@@ -108,29 +115,22 @@ impl Scan<'_> {
         self.next > self.last || !self.room.is_left() || self.work >= WORK_BYTES
     }
 
-    /// Examines the transaction at `seqno`, unless the page is full. A kept leaf is copied, so
-    /// that it does not pin the whole read.
-    fn offer(&mut self, seqno: Seqno, leaf: &[u8]) {
+    /// Examines the transaction at `seqno`, unless the page is full. Gives whether it is to be listed.
+    fn admits(&mut self, seqno: Seqno, leaf: &[u8]) -> bool {
         if !(self.next..=self.last).contains(&seqno) || !self.room.is_left() {
-            return;
+            return false;
         }
         self.next = seqno.next();
         self.work += leaf.len() as u64;
-        if self
-            .bank
-            .is_none_or(|bank| parties(leaf).is_some_and(|parties| parties.include(bank)))
-        {
-            self.room.take(leaf);
-            self.leaves.push(Bytes::copy_from_slice(leaf));
-        }
+        (self.wanted)(leaf) && self.room.take(leaf)
     }
 
     fn read_open(&mut self, part: &OpenPart) {
         for stripe in part.stripes().from_seqno(self.next, self.bank) {
             for block in part.entries_of(stripe).filter_map(Entry::block) {
-                (block.first.0..)
-                    .zip(block.leaves())
-                    .for_each(|(seqno, leaf)| self.offer(Seqno(seqno), &leaf));
+                let mut leaves = std::mem::take(&mut self.leaves);
+                leaves.extend(block.leaves_where(|seqno, record| self.admits(seqno, record)));
+                self.leaves = leaves;
             }
             give_way();
             if self.is_done() {
@@ -163,7 +163,10 @@ impl Scan<'_> {
                 &segment,
                 self.next..=self.last.min(*run.end()),
                 |seqno, leaf| {
-                    self.offer(seqno, leaf);
+                    if self.admits(seqno, leaf) {
+                        // A copy does not pin the whole read.
+                        self.leaves.push(Bytes::copy_from_slice(leaf));
+                    }
                     self.room.is_left()
                 },
             )?;

@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use kedge_books::{Limit, Mention, Origin, mention};
-use kedge_ledger::ProvenSegment;
+use kedge_reader::ProvenSegment;
 use kedge_trust::Seqno;
 
 use super::History;

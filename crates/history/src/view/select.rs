@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kedge_books::{Block, TILE};
-use kedge_ledger::{ProvenSegment, Reader};
+use kedge_books::TILE;
+use kedge_reader::{ProvenSegment, Reader};
 use kedge_trust::Seqno;
 
 use super::History;
@@ -31,7 +31,9 @@ impl History {
                     .blocks_from(next)
                     .take_while(|block| block.first <= last)
                 {
-                    select_in(block, next..=last, &mut wanted, &mut leaves);
+                    leaves.extend(block.leaves_where(|seqno, record| {
+                        (next..=last).contains(&seqno) && wanted(seqno, record)
+                    }));
                 }
                 next = part.seqno().next();
                 continue;
@@ -74,22 +76,4 @@ pub(super) fn read_in_parts(
         next = part.end().next();
     }
     Ok(())
-}
-
-/// Makes whole leaves, which costs a hash each, only between the first and last that are wanted.
-fn select_in(
-    block: &Block,
-    seqnos: RangeInclusive<Seqno>,
-    wanted: &mut impl FnMut(Seqno, &[u8]) -> bool,
-    leaves: &mut Vec<Bytes>,
-) {
-    let records = (block.first.0..).map(Seqno).zip(block.records());
-    let accepted =
-        records.filter(|(seqno, record)| seqnos.contains(seqno) && wanted(*seqno, record));
-    let accepted = Vec::from_iter(accepted.map(|(seqno, _)| seqno));
-    if let (Some(first), Some(last)) = (accepted.first(), accepted.last()) {
-        let whole = (first.0..=last.0).map(Seqno).zip(block.leaves_from(*first));
-        let whole = whole.filter(|(seqno, _)| accepted.binary_search(seqno).is_ok());
-        leaves.extend(whole.map(|(_, leaf)| leaf));
-    }
 }

@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 
 use kedge_books::{Limit, Mention, Origin, Trace, mention};
-use kedge_ledger::{ProvenSegment, Window, prefetch};
+use kedge_reader::{ProvenSegment, Window, prefetch};
 use kedge_trust::Seqno;
 
 use super::statement::STRETCH;

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use kedge_books::{Mention, mention};
-use kedge_ledger::{Window, prefetch};
+use kedge_reader::{Window, prefetch};
 use kedge_trust::{Seqno, leaf};
 
 use super::page::Room;

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use kedge_books::{TILE, Transaction};
-use kedge_trust::{Code, Seqno, Time};
+use kedge_trust::{Seqno, Time};
 
 use super::History;
 use crate::Error;
@@ -44,7 +44,7 @@ impl History {
     pub fn first_at(&self, time: Time, from: Seqno) -> Result<Seqno, Error> {
         let mut bounds = from.0..self.seqno().0 + 1;
         match self.first_within(&mut bounds, time) {
-            Err(lost) if lost.code() == Code::LedgerDamaged => {
+            Err(lost) => {
                 let beside =
                     |lost_is_early| self.first_beside_gap(bounds.clone(), time, lost_is_early);
                 beside(false).or_else(|| beside(true)).ok_or(lost)
@@ -67,8 +67,7 @@ impl History {
             let seqno = Seqno(bounds.start.midpoint(bounds.end - 1));
             let (is_early, is_read) = match self.time_of(seqno) {
                 Ok(found) => (found < Some(time), true),
-                Err(lost) if lost.code() == Code::LedgerDamaged => (lost_is_early, false),
-                Err(_) => return None,
+                Err(_) => (lost_is_early, false),
             };
             narrow(&mut bounds, seqno, is_early);
             was_read[usize::from(is_early)] = is_read;

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use kedge_history::Coverage;
 use kedge_store::{
-    Archive, Disk, FileSource, Index, Marker, Payload, UNSEALED, Unsealed, UnsealedName,
-    write_atomic,
+    Archive, Disk, FileSource, Index, Marker, UNSEALED, Unsealed, UnsealedName, write_atomic,
 };
 use kedge_trust::LedgerId;
 
@@ -310,12 +309,7 @@ fn an_outage_in_mid_scrub_takes_nothing_away_from_what_was_verified() {
 fn with_a_false_signature(number: usize) -> Vec<u8> {
     let (sealed, bytes) = (LEDGER.sealed(number), LEDGER.files[number].1.to_vec());
     let mut entries = sealed.split(&bytes.into()).unwrap().entries;
-    let first = entries
-        .iter_mut()
-        .find_map(|entry| match &mut entry.payload {
-            Payload::Block(block) => Some(block),
-            _ => None,
-        });
+    let first = entries.iter_mut().find_map(kedge_store::Entry::block_mut);
     let block = first.unwrap();
     let mut signature = block.signature.to_vec();
     *signature.last_mut().unwrap() ^= 1;

@@ -118,7 +118,7 @@ impl Writer {
         };
         self.feed(Entry {
             id,
-            payload: Payload::Block(block),
+            payload: Payload::Block(block.into()),
         });
     }
 
@@ -172,6 +172,7 @@ fn payments(round: u64, seed: u64) -> Request {
         amount: seed,
         currency: if number % 7 == 3 { "USD" } else { "EUR" }.into(),
         reference: "x".repeat(number % 200),
+        ..Default::default()
     };
     let payments: Vec<_> = (0..random.random_range(1..150)).map(payment).collect();
     Request::Payments(Batch::new(sender, &format!("channel{round}"), 1, &payments).unwrap())
@@ -243,6 +244,7 @@ impl Ledger {
                         amount: 1,
                         currency: "EUR".into(),
                         reference: "x".repeat(1024),
+                        ..Default::default()
                     };
                     let batch = Batch::new("busy", "bulky", 1, &vec![bulky; 8192]);
                     writer.execute(epoch, Request::Payments(batch.unwrap()));

@@ -1,4 +1,4 @@
-//! A segment in format 1 or 2 is lost from every place, after the ledger was upgraded.
+//! Segments are lost from every place.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,9 +103,12 @@ fn an_emptied_disk_has_all_there_is_only_with_the_files_that_nobody_can_prove() 
 }
 
 #[test]
-fn a_ledger_that_began_in_format_3_gets_no_files_of_ranges() {
+fn a_long_gap_in_the_newest_format_hides_only_its_own_transactions() {
     let ledger = &crate::fixture::LEDGER;
     let disk = ledger.disk(|_| true);
     tended(ledger, &disk, None);
-    assert_eq!(disk.list(RANGES).unwrap(), []);
+    let lost = Vec::from_iter(2..ledger.files.len() - 2);
+    let rest = with_ranges_of(&disk, ledger.disk(|number| !lost.contains(&number)));
+    assert!(lost.len() > 8);
+    assert_eq!(unprovable(ledger, &ledger.history(&rest, None)), lost);
 }

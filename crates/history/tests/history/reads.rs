@@ -204,3 +204,30 @@ fn readers_of_a_large_block_take_turns_whatever_they_want_of_it() {
         "{at_once:?}"
     );
 }
+
+#[test]
+fn a_view_recalls_only_true_checkpoints_that_it_has_reached() {
+    let history = LEDGER.history(&LEDGER.disk(|_| true), None);
+    let earlier = history.at(LEDGER.earlier.clone());
+    let (then, now) = (earlier.checkpoint(), history.checkpoint());
+    assert!(history.recalls(then) && history.recalls(now));
+    assert!(!earlier.recalls(now));
+    let mut forged = then;
+    forged.root = now.root;
+    assert!(!history.recalls(forged));
+}
+
+#[test]
+fn a_leaf_has_its_own_salt_however_many_are_passed_over() {
+    let history = LEDGER.history(&LEDGER.disk(|_| true), None);
+    let blocks = history
+        .blocks_from(LEDGER.sealed(3).first(), 1 << 20)
+        .unwrap();
+    let block = blocks.iter().max_by_key(|block| block.count).unwrap();
+    assert!(block.stamp.is_some() && block.count > 70);
+    for step in 1..=70 {
+        let leaves = block.leaves_where(|seqno, _| (seqno.0 - block.first.0) % step == 0);
+        let hashes = leaves.map(|leaf| kedge_trust::merkle::leaf_hash(&leaf));
+        assert!(hashes.eq(block.leaf_hashes().into_iter().step_by(step as usize)));
+    }
+}

@@ -34,8 +34,21 @@ impl Rig {
             disk_budget,
             counts: true,
             is_first_epoch: true,
+            only_reads_archive: false,
         };
         Self::with(settings, disk, history)
+    }
+
+    /// A node with no room, which only reads the archive.
+    pub fn keeper(disk: &Arc<Probe>, archive: &Arc<Probe>) -> Self {
+        let settings = Settings {
+            id: ReplicaId(7),
+            disk_budget: Some(0),
+            counts: true,
+            is_first_epoch: true,
+            only_reads_archive: true,
+        };
+        Self::with(settings, disk, LEDGER.history(disk, Some(archive)))
     }
 
     /// A replica whose disk was replaced.
@@ -49,6 +62,7 @@ impl Rig {
             disk_budget: None,
             counts: false,
             is_first_epoch: true,
+            only_reads_archive: false,
         };
         Self::with(settings, disk, history)
     }

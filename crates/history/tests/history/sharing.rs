@@ -62,3 +62,18 @@ fn a_days_scrub_covers_the_whole_archive_though_a_replica_has_restarted() {
     run_together(&mut rigs, minute);
     assert!(archive.files() == LEDGER.files);
 }
+
+#[test]
+fn a_keeper_writes_nothing_to_the_archive_and_drops_only_what_it_has_read_there() {
+    use kedge_store::Disk;
+
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| false));
+    Rig::new(&LEDGER.disk(|_| true), Some(&archive), None).settle();
+    archive.remove(&LEDGER.files[3].0).unwrap();
+    let before = archive.files();
+    crate::rig::has_snapshot_at(&disk, 8);
+    Rig::keeper(&disk, &archive).settle();
+    let kept = (0..10).filter(|number| disk.length(&LEDGER.files[*number].0).is_ok());
+    assert_eq!(Vec::from_iter(kept), [3, 8, 9]);
+    assert!(archive.files() == before);
+}

@@ -235,6 +235,33 @@ fn under_a_budget_only_the_newest_runs_keep_their_files() {
 }
 
 #[test]
+fn under_a_budget_old_index_files_move_to_the_archive_and_still_serve() {
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| false));
+    let mut rig = crate::rig::Rig::new(&disk, Some(&archive), Some(0));
+    rig.settle();
+    let (history, index) = (rig.history.clone(), AccountIndex::new([1; 32], SHAPE));
+    index.note_verified(true);
+    let mut worker = rig.maintenance.indexer(&index, Some(0));
+    let files = || disk.list("index/1-0").unwrap();
+    let kept = || files().iter().filter(|(_, length)| *length > 0).count();
+    while worker.step(&history, Duration::from_secs(60)) != Pace::Idle {
+        assert!(kept() < 8, "{} wait for the end of the pass", kept());
+    }
+    let (kept, files) = (kept(), files());
+    assert!(files.len() >= 16 && kept < 4, "{kept} of {}", files.len());
+
+    let indexed = Indexed {
+        disk,
+        history,
+        index,
+    };
+    indexed.agrees_with_a_plain_scan(0);
+    // A file that a search had missed would now be made again, and stay.
+    indexed.work(Some(0));
+    assert_eq!(indexed.disk.list("index/1-0").unwrap(), files);
+}
+
+#[test]
 fn the_index_of_a_lost_branch_of_the_same_identity_hides_nothing() {
     let (lost, indexed) = (Indexed::new(&BRANCH, 1), Indexed::new(&LEDGER, 1));
     lost.build(None);
@@ -342,4 +369,15 @@ fn a_reference_is_found_with_no_index_and_cheaply_with_one() {
     let scanning = cost();
     indexed.build(None);
     assert!(cost() < scanning / 4, "{} against {scanning}", cost());
+}
+
+#[test]
+fn a_budget_that_is_set_later_takes_in_the_files_from_before() {
+    let (fresh, late) = (Indexed::new(&LEDGER, 1), Indexed::new(&LEDGER, 1));
+    fresh.build(Some(0));
+    late.build(None);
+    assert!(late.files().len() > fresh.files().len());
+    late.build(Some(0));
+    assert!(late.files() == fresh.files());
+    late.agrees_with_a_plain_scan(0);
 }

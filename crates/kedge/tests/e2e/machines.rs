@@ -13,7 +13,7 @@ use std::process::Child;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Backup, Cluster, Kedge, Witness, eventually, kedge, scratch};
+use crate::harness::{Backup, Caller, Cluster, Kedge, Witness, eventually, kedge, scratch};
 
 /// A service whose nodes are this test's own children.
 struct Site {
@@ -86,6 +86,20 @@ impl Site {
         fs::remove_dir_all(self.machine(number)).unwrap();
     }
 
+    /// Waits until every node has synced `seqno`. A majority can acknowledge it while the rest start.
+    fn until_all_hold(&self, seqno: u64) {
+        let office = self.office();
+        let operator = Caller::new(&office.join("service.pem"), &office.join("operator"));
+        for &number in self.nodes.keys() {
+            eventually("it is current", || {
+                let status = operator.get(&self.urls[number], "/v1/status").ok()?.json();
+                let is_synced = status["unsynced"].as_u64().unwrap_or(0) == 0;
+                (status["state"] == "open" && status["commit"].as_u64() >= Some(seqno) && is_synced)
+                    .then_some(())
+            });
+        }
+    }
+
     /// `kedge recover`, once the nodes that were started listen.
     fn recover(&self, flags: &str) -> Kedge {
         for number in self.nodes.keys() {
@@ -119,7 +133,7 @@ fn a_service_is_recovered_onto_new_machines_and_outlives_the_old_ones() {
     site.prepare("", 0..3);
     let witness = Witness::at(&site.office(), site.urls[..3].to_vec());
     witness.pay(100);
-    witness.pay(5);
+    site.until_all_hold(witness.pay(5));
 
     assert_eq!(site.stop(0, Signal::TERM), Some(0));
     fs::remove_dir_all(site.machine(0)).unwrap();
@@ -211,7 +225,7 @@ fn init_takes_the_sample_file_and_never_replaces_a_service() {
             .as_array()
             .unwrap()
             .len(),
-        12
+        17
     );
     let before = Backup::of(dir.path());
     assert_eq!(

@@ -57,7 +57,7 @@ fn the_seed_fixes_the_payments_on_any_number_of_threads_and_keys_are_fresh() {
 
 #[test]
 fn a_history_can_begin_in_format_1_and_every_path_restores_it_alike() {
-    for (part, formats) in [("1MB", &[1, 3][..]), ("0", &[1, 3]), ("2MB", &[1])] {
+    for (part, formats) in [("1MB", &[1, 4][..]), ("0", &[1, 4]), ("2MB", &[1])] {
         let flags = format!("--size 2MB --snapshot-every 100 --recoveries 4 --format-1 {part}");
         let history = History::synth(&flags);
         let segments = history.segments();
@@ -113,8 +113,9 @@ fn the_traffic_is_skewed_and_varied_and_accounts_open_over_time() {
             .count()
     };
     assert!(count(Outcome::Settled) > payments.len() * 9 / 10);
-    for reason in Reason::ALL
-        .into_iter()
+    for reason in Reason::PLAIN
+        .iter()
+        .copied()
         .filter(|&reason| !matches!(reason, Reason::Overflow | Reason::AccountFrozen))
     {
         assert!(count(Outcome::Rejected(reason)) > 0, "{reason:?}");

@@ -36,6 +36,8 @@ struct Revocation {
 enum Subject {
     Key(Fingerprint),
     Node(String),
+    /// A bank's leave to pay, which a stop revokes.
+    Paying(String),
 }
 
 impl Alarms {
@@ -179,10 +181,14 @@ fn subject(change: &Change) -> Option<(Subject, bool)> {
         }
         Change::RemoveReplica { name }
         | Change::RemoveSpare { name }
+        | Change::RemoveKeeper { name }
         | Change::RemoveMirror { name } => (Subject::Node(name.clone()), true),
-        Change::AddReplica(node) | Change::AddSpare(node) | Change::AddMirror(node) => {
-            (Subject::Node(node.name.clone()), false)
-        }
+        Change::AddReplica(node)
+        | Change::AddSpare(node)
+        | Change::AddKeeper(node)
+        | Change::AddMirror(node) => (Subject::Node(node.name.clone()), false),
+        Change::Stop { bank } => (Subject::Paying(bank.clone()), true),
+        Change::LiftStop { bank, .. } => (Subject::Paying(bank.clone()), false),
         _ => return None,
     })
 }
@@ -193,6 +199,9 @@ impl Revocation {
         let is_listed = match &self.of {
             Subject::Key(key) => directory.principal(key).is_some(),
             Subject::Node(name) => directory.node(name).is_some(),
+            Subject::Paying(bank) => {
+                directory.banks().contains(bank) && !directory.is_stopped(bank)
+            }
         };
         let agrees = |again: &Change| directory.clone().apply(again) == Ok(false);
         !is_listed || self.undone_by.as_ref().is_some_and(agrees)
@@ -215,6 +224,7 @@ fn unless_revoked(
     let names = Vec::from_iter(due.iter().map(|it| match &it.of {
         Subject::Key(key) => format!("the key {key}"),
         Subject::Node(name) => format!("the node {name}"),
+        Subject::Paying(bank) => format!("the leave of {bank} to pay (`kedge bank stop`)"),
     }));
     Ok((!names.is_empty()).then(|| {
         format!(

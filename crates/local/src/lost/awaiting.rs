@@ -3,22 +3,24 @@
 //! Without this: a machine returns with lost payments, and is given the new certificate. Nobody whom
 //! it knows is left to ask, so it sets nothing aside; `kedge lost` lists nothing; and it is wiped.
 
-use std::collections::BTreeSet;
-
-use kedge_store::{Disk, FileSource, LostBranch, Result, SegmentName, read_note, write_note};
+use kedge_store::{
+    Disk, FileSource, InFile, LostBranch, Result, SegmentName, if_present, if_sound, read_note,
+    write_note,
+};
 use kedge_trust::{Fingerprint, Link};
 use serde::{Deserialize, Serialize};
 
 use super::{EndedLog, is_a_mirrors};
 
 const NOTE: &str = "uncompared";
-const GIVEN_UP: &str = "set-aside/uncompared";
+/// On a mirror, says that all that it holds has been compared with the ledger.
+const COMPARED: &str = "compared";
 
 /// The fields are frozen: they are the note's format.
 #[derive(Serialize, Deserialize)]
 struct Awaiting {
     under: Fingerprint,
-    /// The names of open segments: those of other identities, and those of a mirror's own.
+    /// The names of open segments of other identities. A mirror of 0.4.0 also put its own here.
     files: Vec<String>,
 }
 
@@ -44,30 +46,28 @@ pub fn await_comparison(disk: &dyn Disk, identity: Fingerprint) -> Result<()> {
     }
 }
 
-/// Notes which `files` of `identity`'s own log have yet to be compared with its ledger. Blocks.
-pub fn await_answers(
-    disk: &dyn Disk,
-    identity: Fingerprint,
-    files: &BTreeSet<String>,
-) -> Result<()> {
-    let noted = read_note::<Awaiting>(disk, NOTE).ok().flatten();
-    let before = BTreeSet::from_iter(noted.into_iter().flat_map(|it| it.files));
-    let others = before.iter().filter(|file| !is_under(file, &identity));
-    let all = BTreeSet::from_iter(others.chain(files).cloned());
-    if all == before {
-        return Ok(());
+/// Puts all of a mirror's log in doubt, in a way that takes no room. Blocks.
+///
+/// Every other disk is rolled back, and this one is full. It takes no note of the doubt; `kedge lost`
+/// goes by the old one; and the mirror is wiped.
+pub fn note_uncompared(disk: &dyn Disk) -> Result<()> {
+    match if_present(disk.remove(COMPARED).in_file(COMPARED))? {
+        Some(()) => disk.sync_folder("").in_file(COMPARED),
+        None => Ok(()),
     }
-    let (under, files) = (identity, Vec::from_iter(all));
-    write_note(disk, NOTE, &Awaiting { under, files })
 }
 
-/// Notes that a mirror is about to move files aside that no replica could compare. Blocks.
-pub fn give_up_comparing(disk: &dyn Disk) -> Result<()> {
-    write_note(disk, GIVEN_UP, &())
+/// Notes that a mirror has compared all that it holds. Blocks.
+pub fn note_all_compared(disk: &dyn Disk) -> Result<()> {
+    if_present(disk.remove(NOTE).in_file(NOTE))?;
+    write_note(disk, COMPARED, &())
 }
 
-pub(super) fn has_given_up(disk: &dyn FileSource) -> Result<bool> {
-    Ok(read_note::<()>(disk, GIVEN_UP)?.is_some())
+/// Whether a mirror's `disk` has that note. Blocks.
+pub fn is_compared(disk: &dyn FileSource) -> Result<bool> {
+    Ok(if_sound(read_note::<()>(disk, COMPARED))?
+        .flatten()
+        .is_some())
 }
 
 fn is_under(file: &str, identity: &Fingerprint) -> bool {

@@ -9,7 +9,7 @@ use std::iter::successors;
 use std::sync::Arc;
 
 use kedge_books::Block;
-use kedge_restore::{Identity, identities};
+use kedge_restore::{Backup, Identity, identities};
 use kedge_store::{
     Ancestry, COMMIT, Entry, Error, FileSource, Head, HighWaterMark, LEDGER, LostBranch, LostLogs,
     MovedLog, OpenSegment, Result, SET_ASIDE, Sealed, SegmentFile, SegmentName, Tail, block_ends,
@@ -35,6 +35,8 @@ pub struct Log {
     pub branch: LostBranch,
     /// Up to this seqno the ledger may have kept the branch after all.
     pub doubtful: Seqno,
+    /// Whether a recovery accepted its loss; `None` if nothing at hand tells.
+    pub is_accepted: Option<bool>,
     source: Arc<dyn FileSource>,
     tail: Tail,
     /// A mirror's files from before a gap in its log, in order.
@@ -108,6 +110,7 @@ impl Listing {
                     } else {
                         branch.last
                     },
+                    is_accepted: Some(branch.is_accepted),
                     branch,
                     source: source.clone(),
                     tail,
@@ -132,12 +135,12 @@ impl Listing {
                 "this node has not been able to compare its log with the ledger of identity \
                  {identity}, so give --after"
             ));
-        }
-        if awaiting::has_given_up(&*disk)? {
-            listing.unread.push(format!(
-                "this mirror has files in {SET_ASIDE}/ that no replica could compare with the \
-                 ledger, so if disks were rolled back, give --after the last seqno from before that"
-            ));
+        } else if is_a_mirrors(&*disk) && !awaiting::is_compared(&*disk)? {
+            listing.unread.push(
+                "nothing shows that this mirror has compared its log with the ledger, so run it, \
+                 with room on its disk, while the service is open, or give --after"
+                    .into(),
+            );
         }
         if has_forked(&*disk)? {
             listing.unread.push(format!(
@@ -178,7 +181,7 @@ impl Listing {
         // Before the logs, which a running mirror writes first.
         let executed = executed_by_a_mirror(&*disk);
         let (mut reached, mut furthest) = (None, after);
-        let mut compared = Compared::default();
+        let (mut compared, mut newest) = (Compared::default(), None::<Tail>);
         // A node that has run since may have only the copies of a log that it set aside.
         let copies: Arc<dyn FileSource> = Arc::new(LostLogs(disk.clone()));
         for source in with_moved_logs(&disk)?.into_iter().chain([copies]) {
@@ -191,6 +194,11 @@ impl Listing {
                     continue;
                 }
                 compared.add(&*source, &tail, link)?;
+                if Arc::ptr_eq(&source, &disk)
+                    && compared.newest == Some((tail.head().epoch, tail.last_seqno()))
+                {
+                    newest = Some(tail.clone());
+                }
                 if tail.last_seqno() <= after {
                     continue;
                 }
@@ -232,11 +240,14 @@ impl Listing {
                     after,
                     committed: committed(&*source, &tail),
                     last,
-                    is_accepted: true,
+                    is_accepted: !is_living
+                        && link.is_some_and(|it| it.claims().lost_after().is_some()),
                     is_exact: false,
                 };
                 let mut log = Log {
                     doubtful: branch.last,
+                    // Some recovery that is unknown here may have.
+                    is_accepted: branch.is_accepted.then_some(true),
                     branch,
                     source: source.clone(),
                     tail,
@@ -272,6 +283,16 @@ impl Listing {
                 mark.identity, mark.seqno
             ));
         }
+        if let Some(log) = newest
+            && (Backup::lacks_next_segment(&*disk, &log)
+                || log.torn.is_some() && Backup::has_unknown_end(&*disk, &log))
+        {
+            listing.unread.push(format!(
+                "this copy of the log of identity {} is cut short after seqno {}",
+                log.head().key.fingerprint(),
+                log.last_seqno()
+            ));
+        }
         if let Some(executed) = executed.filter(|seqno| *seqno > furthest) {
             listing.unread.push(format!(
                 "this mirror's log once reached seqno {executed}, and no longer does"
@@ -284,7 +305,7 @@ impl Listing {
         Ok(listing)
     }
 
-    /// A mirror seals nothing, so what precedes one identity's log is in its parent's, or nowhere.
+    /// On a mirror, what precedes one identity's log may be in its parent's, still unsealed.
     fn join_logs(&mut self) {
         let ends_of = |log: &Log| {
             let ends = block_ends(log.tail.head(), log.tail.entries()).into_iter();

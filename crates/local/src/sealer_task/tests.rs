@@ -1,4 +1,4 @@
-use kedge_books::{Change, Directory, Executor, Request, Signer};
+use kedge_books::{Change, Directory, Executor, Request, Signer, State};
 use kedge_store::{EntryId, Head, Log, MemoryDisk, Payload};
 use kedge_trust::{Chain, Epoch, Format, LedgerId, ServiceKey, Term};
 use parking_lot::Mutex;
@@ -42,7 +42,10 @@ async fn readers_do_not_wait_for_an_epochs_first_snapshot() {
     let mut commit = |request: Request| {
         let (block, _) = executor.execute(&[request], &signer, Term(1));
         let (term, index) = (Term(1), Index::after(last));
-        let (id, payload) = (*last.insert(EntryId { term, index }), Payload::Block(block));
+        let (id, payload) = (
+            *last.insert(EntryId { term, index }),
+            Payload::Block(block.into()),
+        );
         (Entry { id, payload }, executor.commit())
     };
     let head = Head::genesis(Format::NEWEST, ledger, key);
@@ -55,11 +58,12 @@ async fn readers_do_not_wait_for_an_epochs_first_snapshot() {
     let cut = feed_with(Request::Changes(vec![Change::SnapshotEvery(2)])).unwrap();
     let (disk, identity) = (Arc::new(MemoryDisk::new(0)), head.key.fingerprint());
     let log = Log::create(disk.clone(), head).unwrap();
+    let resting = CancellationToken::new();
     let around = Surroundings {
         writer: Writer::spawn(disk.clone(), Arc::new(Node), identity, log),
         window: Arc::new(Window::new(sealer.open_part().head()).into()),
         owner: Arc::new(Node),
-        resting: CancellationToken::new(),
+        resting: resting.clone(),
         divergence: watch::Sender::new(None),
         disk,
         identity,
@@ -78,10 +82,22 @@ async fn readers_do_not_wait_for_an_epochs_first_snapshot() {
     feed.send(entry, Some(committed), room.unwrap());
     let shown = progress.wait_for(|progress| progress.open.seqno() == end);
     let is_shown = timeout(Duration::from_secs(60), shown).await.is_ok();
+    let (open_end, mut end) = (end, end);
+    for every in [1, 100] {
+        let (entry, committed) = commit(Request::Changes(vec![Change::SnapshotEvery(every)]));
+        assert_eq!(entry.closes(), every == 1);
+        let room = feed.reserve(&entry).await.unwrap();
+        end = entry.block().unwrap().last();
+        feed.send(entry, Some(committed), room);
+    }
+    let fed = progress.wait_for(|it| (it.open.seqno(), it.ahead.seqno()) == (open_end, end));
+    let is_fed = timeout(Duration::from_secs(60), fed).await.is_ok();
+    resting.cancel();
     drop(release);
     assert!(is_shown, "readers waited for the snapshot");
+    assert!(is_fed, "feeds waited at a cut");
 
     drop(feed);
     let (sealer, backlog) = running.await.unwrap().unwrap().into_backlog();
-    assert_eq!((sealer.state().seqno(), backlog.len()), (end, 0));
+    assert_eq!((sealer.state().seqno(), backlog.len()), (Seqno(2), 3));
 }

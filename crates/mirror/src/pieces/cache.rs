@@ -4,8 +4,8 @@
 //! a snapshot from any earlier identity, both spare the next fetch whatever still serves. Every
 //! piece is checked when it is read.
 //!
-//! A snapshot with its manifest is a [base](crate::base), which may be all that is left of the
-//! state after a disaster. So an older one goes only once a newer is durable.
+//! A mirror that keeps a [ledger](crate::ledger) leaves the saving to that. Any other saves its snapshot
+//! here, unsynced, since nothing is lost with it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,9 +13,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::State;
 use kedge_store::snapshot::{self, Packing, PieceFile, SnapshotFile};
-use kedge_store::{Disk, PIECES, SegmentName};
+use kedge_store::{Disk, InFile, LEDGER, Miss, PIECES, if_present};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Evidence, Receipt, Seqno, leaf};
+use kedge_trust::{Anchor, Receipt};
 use tokio::sync::{mpsc, oneshot};
 
 use super::held_snapshot::{Checked, Form};
@@ -33,11 +33,8 @@ const ON_THEIR_WAY: usize = 24;
 
 enum CacheWrite {
     Write(PieceFile, Bytes),
-    Save(
-        Arc<HeldSnapshot>,
-        Option<Bytes>,
-        oneshot::Sender<Outcome<Option<Seqno>>>,
-    ),
+    Save(Arc<HeldSnapshot>, oneshot::Sender<bool>),
+    Sync(oneshot::Sender<Outcome>),
 }
 
 pub struct Cache {
@@ -81,29 +78,19 @@ impl Cache {
         let _ = self.jobs.send(CacheWrite::Write(file, bytes));
     }
 
-    /// Makes a whole snapshot the newest on the disk, and gives the cut of the newest base there.
-    pub async fn save(
-        &self,
-        held_snapshot: Arc<HeldSnapshot>,
-        manifest: Option<Bytes>,
-    ) -> Outcome<Option<Seqno>> {
+    /// Makes a whole snapshot the only one on the disk, unless that still holds a ledger. Says if it did.
+    pub async fn save(&self, held_snapshot: Arc<HeldSnapshot>) -> bool {
+        let (done, is_saved) = oneshot::channel();
+        let _ = self.jobs.send(CacheWrite::Save(held_snapshot, done));
+        is_saved.await.unwrap_or(false)
+    }
+
+    /// Makes durable the pieces that have been written.
+    pub async fn sync(&self) -> Result<(), String> {
         let (done, outcome) = oneshot::channel();
-        let _ = (self.jobs).send(CacheWrite::Save(held_snapshot, manifest, done));
-        outcome.await?
-    }
-
-    pub async fn may_have_later_than(&self, cut: Seqno) -> bool {
-        let disk = self.disk.clone();
-        let listed = offload(move || snapshot::list(&*disk)).await;
-        !listed.is_ok_and(|listed| listed.iter().all(|it| it.seqno <= cut))
-    }
-
-    /// The manifest that `evidence` names, if the disk has it.
-    pub async fn manifest(&self, evidence: Evidence) -> Option<Bytes> {
-        let disk = self.disk.clone();
-        let file = offload(move || SnapshotFile::read(&*disk, &snapshot::name(evidence.seqno)));
-        let manifest = file.await.ok()?.packing.manifest_in(&evidence)?;
-        Some(manifest.bytes().clone())
+        let _ = self.jobs.send(CacheWrite::Sync(done));
+        let synced: Outcome = outcome.await.unwrap_or_else(|ended| Err(ended.into()));
+        synced.map_err(|error| error.to_string())
     }
 
     /// The disk's snapshot with its receipt, if the anchor vouches for it.
@@ -119,10 +106,17 @@ impl Cache {
                 snapshot::load(&[&*disk], &file.packing, &evidence)?,
             ))
         };
-        offload(load)
-            .await
-            .inspect_err(|error| tracing::debug!("no snapshot from the disk: {error}"))
-            .ok()
+        let loaded = offload(load).await;
+        match loaded
+            .as_ref()
+            .err()
+            .map(|it| (it, it.downcast_ref().map(kedge_store::Error::miss)))
+        {
+            Some((error, Some(Miss::Unread | Miss::Damaged))) => tracing::warn!("{error}"),
+            Some((error, _)) => tracing::debug!("no snapshot from the disk: {error}"),
+            None => {}
+        }
+        loaded.ok()
     }
 }
 
@@ -154,7 +148,7 @@ async fn work(disk: Arc<dyn Disk>, mut queue: mpsc::UnboundedReceiver<CacheWrite
     let mut writer = Writer {
         disk,
         cached: VecDeque::new(),
-        synced: BTreeSet::new(),
+        unsynced: BTreeSet::new(),
         failing: false,
     };
     let mut jobs = Vec::new();
@@ -176,8 +170,7 @@ struct Writer {
     disk: Arc<dyn Disk>,
     /// The newest files, which are still on their way to the disk.
     cached: VecDeque<String>,
-    /// The files of the last snapshot that are known to be durable.
-    synced: BTreeSet<String>,
+    unsynced: BTreeSet<String>,
     failing: bool,
 }
 
@@ -188,10 +181,15 @@ impl Writer {
                 let written = self.write(file, &bytes);
                 self.note(&written);
             }
-            CacheWrite::Save(held_snapshot, manifest, done) => {
-                let saved = self.save(&held_snapshot, manifest);
+            CacheWrite::Save(held_snapshot, done) => {
+                let saved = self.save(&held_snapshot);
                 self.note(&saved);
-                let _ = done.send(saved);
+                let _ = done.send(saved.unwrap_or(false));
+            }
+            CacheWrite::Sync(done) => {
+                let synced = self.sync();
+                self.note(&synced);
+                let _ = done.send(synced);
             }
         }
     }
@@ -207,7 +205,7 @@ impl Writer {
     /// In a virtual machine, touching new memory can cost more than fetching what goes into it.
     fn write(&mut self, file: PieceFile, bytes: &[u8]) -> Outcome {
         let name = file.name();
-        self.synced.remove(&name);
+        self.unsynced.insert(name.clone());
         self.disk.create(&name)?.append(bytes)?;
         self.disk.uncache(&name);
         self.cached.push_back(name);
@@ -218,105 +216,56 @@ impl Writer {
         Ok(())
     }
 
-    fn save(
-        &mut self,
-        held_snapshot: &HeldSnapshot,
-        manifest: Option<Bytes>,
-    ) -> Outcome<Option<Seqno>> {
-        let disk = self.disk.clone();
+    fn save(&mut self, held_snapshot: &HeldSnapshot) -> Outcome<bool> {
+        let (disk, outline) = (self.disk.clone(), held_snapshot.outline());
+        if !disk.list_after(LEDGER, "", 1)?.is_empty() {
+            return Ok(false);
+        }
         let present = present(&*disk)?;
-        for (number, file) in PieceFile::all_in(held_snapshot.outline()).enumerate() {
+        for (number, file) in PieceFile::all_in(outline).enumerate() {
             if !present.contains(&(file.name(), file.length.into())) {
-                self.write(
-                    file,
-                    &held_snapshot
-                        .piece(number)
-                        .ok_or("the snapshot is not whole")?,
-                )?;
+                let piece = held_snapshot.piece(number);
+                self.write(file, &piece.ok_or("the snapshot is not whole")?)?;
             }
         }
         let offer = held_snapshot.offer();
-        let outline = PieceFile::of(&offer.outline);
-        if outline.read(&*disk).is_err() {
-            self.write(outline, &offer.outline)?;
-        }
         let packing = Packing {
-            manifest,
-            outline,
+            outline: PieceFile::of(&offer.outline),
             deltas: Vec::new(),
-            end: held_snapshot.outline().frontier.clone(),
+            end: outline.frontier.clone(),
+            manifest: None,
         };
-        let mut needed: BTreeSet<String> = packing
-            .files(held_snapshot.outline())
-            .map(|file| file.name())
-            .collect();
-        let file = SnapshotFile {
-            receipt: Receipt::from_bytes(&offer.receipt)?,
-            packing,
-        };
+        self.write(packing.outline, &offer.outline)?;
+        let needed = BTreeSet::from_iter(packing.files(outline).map(|file| file.name()));
+        let receipt = Receipt::from_bytes(&offer.receipt)?;
+        let file = SnapshotFile { receipt, packing };
         kedge_store::write_atomic(&*disk, &file.name(), &file.encode())?;
-        self.sync(&needed)?;
 
-        let listed = snapshot::list(&*disk)?;
-        let read = |listed: &snapshot::Listed| SnapshotFile::read(&*disk, &listed.name).ok();
-        let older = listed.iter().filter_map(read);
-        let older = Vec::from_iter(older.filter(|older| leads_to(&*disk, older, &file)));
-        // The oldest saves the most history, and the newest is the likeliest to lead to the log's end.
-        let newest = older.last().filter(|_| !is_base(&file));
-        let mut kept = Vec::new();
-        for older in older.first().into_iter().chain(newest) {
-            if let Ok(outline) = older.packing.read_outline(&[&*disk]) {
-                needed.extend(older.packing.files(&outline).map(|file| file.name()));
-                kept.push(older);
-            }
-        }
-        kept.push(&file);
-        let others = listed.into_iter().map(|listed| listed.name);
-        let others = others.filter(|name| kept.iter().all(|kept| kept.name() != *name));
-        let unused = present
-            .into_iter()
-            .map(|(name, _)| name)
-            .filter(|name| !needed.contains(name));
-        others
-            .chain(unused)
+        self.unsynced.retain(|name| needed.contains(name));
+        let snapshots = snapshot::list(&*disk)?.into_iter().map(|it| it.name);
+        let pieces = present.into_iter().map(|(name, _)| name);
+        (snapshots.filter(|name| *name != file.name()))
+            .chain(pieces.filter(|name| !needed.contains(name)))
             .try_for_each(|name| disk.remove(&name))?;
-        let base = kept.into_iter().rfind(|kept| is_base(kept));
-        Ok(base.map(|base| base.packing.end.seqno()))
+        Ok(true)
     }
 
-    fn sync(&mut self, names: &BTreeSet<String>) -> Outcome {
+    fn sync(&mut self) -> Outcome {
         let disk = &*self.disk;
-        for batch in Vec::from_iter(names.difference(&self.synced)).chunks(BATCH) {
+        for batch in Vec::from_iter(&self.unsynced).chunks(BATCH) {
             let open = |name: &&String| {
                 // A failed sync may have left the bytes in memory only, and marked as written.
-                if self.failing {
-                    disk.rewrite(name)?;
-                }
-                disk.open(name)
+                let rewritten = if self.failing {
+                    disk.rewrite(name)
+                } else {
+                    Ok(())
+                };
+                if_present(rewritten.and_then(|()| disk.open(name)).in_file(name)).transpose()
             };
-            let files = batch.iter().map(open).collect::<Result<_, _>>()?;
+            let files = batch.iter().filter_map(open).collect::<Result<_, _>>()?;
             (disk.sync_each(files).into_iter()).collect::<Result<(), _>>()?;
         }
-        disk.sync_folder(PIECES)?;
-        self.synced.clone_from(names);
+        self.unsynced.clear();
         Ok(())
     }
-}
-
-fn is_base(file: &SnapshotFile) -> bool {
-    let evidence = Evidence::decode(leaf::body(file.receipt.leaf()));
-    evidence.is_ok_and(|it| it.manifest.is_none() || file.packing.manifest_in(&it).is_some())
-}
-
-/// Whether `older` is an earlier base of the identity of `newest`, and the log goes on from it.
-fn leads_to(disk: &dyn Disk, older: &SnapshotFile, newest: &SnapshotFile) -> bool {
-    let (cut, signer) = (older.packing.end.seqno(), newest.receipt.signer());
-    let next = SegmentName::Open {
-        first: cut.next(),
-        identity: (&signer.fingerprint()).into(),
-    };
-    cut < newest.packing.end.seqno()
-        && older.receipt.signer() == signer
-        && is_base(older)
-        && disk.length(&next.to_string()).is_ok()
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_books::{Outline, Piece, PieceEntry, PieceId, State, StateError, Unverified};
+use kedge_books::{Outline, Past, Piece, PieceEntry, PieceId, State, StateError, Unverified};
 use kedge_store::snapshot::PieceFile;
-use kedge_tasks::{offload, watch};
+use kedge_tasks::watch;
 use kedge_trust::{Anchor, Hash, ProvenEvidence, Receipt, Seqno};
 use parking_lot::RwLock;
 
@@ -35,6 +35,8 @@ pub fn proven_evidence(receipt: &[u8], anchor: &Anchor) -> Result<ProvenEvidence
 enum Content {
     Fetched(RwLock<Vec<Option<HeldPiece>>>),
     State(State),
+    /// All but the balances, which the replica's ledger gives.
+    Past(Arc<Past>),
 }
 
 #[derive(Clone)]
@@ -99,6 +101,13 @@ impl HeldSnapshot {
         let outline = state.outline();
         let all = (0..outline.pieces.len()).collect();
         Self::new(receipt, outline, Content::State(state), all)
+    }
+
+    /// `receipt` is for the evidence of `past`.
+    pub fn of_past(receipt: Bytes, past: Arc<Past>) -> Self {
+        let outline = past.outline().clone();
+        let all = (0..outline.pieces.len()).collect();
+        Self::new(receipt, outline, Content::Past(past), all)
     }
 
     fn new(receipt: Bytes, outline: Outline, content: Content, held: Vec<PieceNumber>) -> Self {
@@ -181,6 +190,7 @@ impl HeldSnapshot {
                 form.or_else(|| shared?.terms().map(Form::Plain))
             }
             Content::State(state) => state.piece(self.entry(number)?.id).map(Form::Plain),
+            Content::Past(past) => past.piece(self.entry(number)?.id).map(Form::Plain),
         }
     }
 
@@ -196,12 +206,31 @@ impl HeldSnapshot {
         self.plain(number, self.form(number)?)
     }
 
-    /// A piece as it travels.
-    pub async fn packed(&self, number: PieceNumber) -> Option<Bytes> {
+    /// A piece as it travels. Blocks.
+    pub fn packed(&self, number: PieceNumber) -> Option<Bytes> {
         Some(match self.form(number)? {
             Form::Packed(packed) => packed,
-            Form::Plain(bytes) => offload(move || pack(&bytes)).await,
+            Form::Plain(bytes) => pack(&bytes),
         })
+    }
+
+    /// The same, if it is still here as it came.
+    pub fn as_received(&self, number: PieceNumber) -> Option<Bytes> {
+        let Content::Fetched(pieces) = &self.content else {
+            return None;
+        };
+        match &pieces.read().get(number)?.as_ref()?.form {
+            Some(Form::Packed(packed)) => Some(packed.clone()),
+            _ => None,
+        }
+    }
+
+    /// The cut and the chunk to ask the replica's ledger for, if only that can give the piece.
+    pub fn in_ledger(&self, number: PieceNumber) -> Option<(Arc<Past>, u32)> {
+        match (&self.content, self.entry(number)?.id) {
+            (Content::Past(past), PieceId::Balances(chunk)) => Some((past.clone(), chunk)),
+            _ => None,
+        }
     }
 
     /// `None` unless `form` holds that piece of this snapshot.

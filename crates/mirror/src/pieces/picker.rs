@@ -5,8 +5,9 @@
 //! - Replicas are asked only for this mirror's share, and only for what no neighbour has. The
 //!   share widens while neighbours have little to give, which covers for gateways that are slow or
 //!   have died.
-//! - A source owes at most [`WINDOW`] bytes and one piece. What it owes for too long is asked of
-//!   others too, so a source that crawls or stalls delays nothing.
+//! - A source owes at most its window and one piece. The window grows while it answers promptly, so
+//!   that distance does not limit it. What it owes for too long is asked of others too, so a source
+//!   that crawls or stalls delays nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +16,11 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
+/// A source's first and least window, in plain bytes.
 const WINDOW: u64 = 1 << 20;
+const WIDEST_WINDOW: u64 = 8 << 20;
+/// An answer that takes longer has stood in a queue, which a wider window would only lengthen.
+const PROMPT: Duration = Duration::from_millis(60);
 /// How many of a source's pieces are compared for rarity, which keeps a choice O(1).
 const SAMPLE: usize = 24;
 /// A request is overdue after this long, or after several times the usual wait if that is longer.
@@ -79,6 +84,7 @@ struct Source {
     /// Includes every wanted piece that the source has. Others are weeded out when met.
     candidates: Vec<PieceNumber>,
     owed: Vec<Request>,
+    window: u64,
 }
 
 pub struct Picker {
@@ -154,6 +160,7 @@ impl Picker {
                 has: vec![false; self.pieces.len()],
                 candidates: Vec::new(),
                 owed: Vec::new(),
+                window: WINDOW,
             }
         });
         if matches!(id, SourceId::Replica(_)) {
@@ -176,6 +183,11 @@ impl Picker {
                 .position(|request| request.piece == piece)
         {
             let request = source.owed.swap_remove(index);
+            let size = self.pieces[piece].size;
+            source.window = match now - request.at < PROMPT {
+                true => WIDEST_WINDOW.min(source.window + size),
+                false => WINDOW.max(source.window.saturating_sub(size)),
+            };
             self.usual_wait = (self.usual_wait * 7 + (now - request.at)) / 8;
         }
         let new =
@@ -230,12 +242,12 @@ impl Picker {
     }
 
     fn ask(&mut self, id: SourceId, now: Instant) -> Option<PieceNumber> {
-        let owed = &self.sources[&id].owed;
+        let Source { owed, window, .. } = &self.sources[&id];
         let bytes: u64 = owed
             .iter()
             .map(|request| self.pieces[request.piece].size)
             .sum();
-        if bytes >= WINDOW || owed.iter().any(|request| request.overdue) {
+        if bytes >= *window || owed.iter().any(|request| request.overdue) {
             return None;
         }
         let piece = match id {
@@ -331,6 +343,21 @@ mod tests {
         picker.offered(A, &[0, 1, 2], now);
         picker.offered(B, &[0, 1, 3], now);
         assert_eq!(picker.requests(now), [(A, 2), (B, 3)]);
+    }
+
+    #[test]
+    fn a_distant_source_is_asked_for_more_at_once_and_a_slow_one_for_less() {
+        let (mut picker, mut now) = picker(200, WINDOW, Share::new(0, 1));
+        picker.offered(REPLICA, &[], now);
+        let asked = [30, 30, 30, 30, 30, 200, 200].map(|round_trip| {
+            let requests = picker.requests(now);
+            now += Duration::from_millis(round_trip);
+            for (source, piece) in &requests {
+                picker.received(Some(*source), *piece, now);
+            }
+            requests.len()
+        });
+        assert_eq!(asked, [1, 2, 4, 8, 8, 8, 1]);
     }
 
     #[test]

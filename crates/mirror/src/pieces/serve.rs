@@ -1,9 +1,12 @@
 //! Serving one peer's stream of pieces, on a mirror or a replica.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
+use kedge_tasks::offload;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -15,16 +18,25 @@ const ANNOUNCE_EVERY: Duration = Duration::from_millis(15);
 /// How long a peer may wait for a snapshot that this node is about to have.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Decides when a piece may go, given its size packed and plain.
+/// Gives a piece as it travels, once it may go.
 pub trait Gate: Sync {
-    fn pass(&self, packed: u64, plain: u64, of: &HeldSnapshot) -> impl Future<Output = ()> + Send;
+    fn pass(
+        &self,
+        of: Arc<HeldSnapshot>,
+        number: PieceNumber,
+    ) -> impl Future<Output = Option<Bytes>> + Send;
 }
 
 /// A mirror sends as fast as it can.
 pub struct Ungated;
 
 impl Gate for Ungated {
-    async fn pass(&self, _packed: u64, _plain: u64, _of: &HeldSnapshot) {}
+    async fn pass(&self, of: Arc<HeldSnapshot>, number: PieceNumber) -> Option<Bytes> {
+        match of.as_received(number) {
+            Some(packed) => Some(packed),
+            None => offload(move || of.packed(number)).await,
+        }
+    }
 }
 
 /// Offers a snapshot, and then serves the one that the peer chooses until the stream ends.
@@ -61,7 +73,7 @@ async fn listen(mut reader: Reader, asks: mpsc::Sender<PieceNumber>) -> io::Resu
 
 async fn give(
     mut writer: Writer,
-    held_snapshot: &HeldSnapshot,
+    held_snapshot: &Arc<HeldSnapshot>,
     mut asked: mpsc::Receiver<PieceNumber>,
     gate: &impl Gate,
 ) -> io::Result<()> {
@@ -92,21 +104,20 @@ async fn give(
 
 async fn give_piece(
     writer: &mut Writer,
-    held_snapshot: &HeldSnapshot,
+    held_snapshot: &Arc<HeldSnapshot>,
     number: PieceNumber,
     news: Vec<PieceNumber>,
     gate: &impl Gate,
 ) -> io::Result<()> {
-    let (bytes, plain) = held_snapshot
-        .packed(number)
-        .await
-        .zip(held_snapshot.size(number))
-        .ok_or_else(|| lie(format!("piece {number} was not offered")))?;
+    let mut pass = std::pin::pin!(gate.pass(held_snapshot.clone(), number));
+    let bytes = loop {
+        match timeout(HEARTBEAT, &mut pass).await {
+            Ok(bytes) => break bytes,
+            Err(_) => writer.send(&Give::Have(Vec::new())).await?,
+        }
+    };
+    let bytes = bytes.ok_or_else(|| lie(format!("piece {number} was not offered")))?;
     let size = bytes.len();
-    let mut pass = std::pin::pin!(gate.pass(size as u64, plain, held_snapshot));
-    while timeout(HEARTBEAT, &mut pass).await.is_err() {
-        writer.send(&Give::Have(Vec::new())).await?;
-    }
     if !news.is_empty() {
         writer.put(&Give::Have(news), &[]).await?;
     }

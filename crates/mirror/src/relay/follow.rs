@@ -1,6 +1,6 @@
 //! Staying attached to the relay tree, and filling the mirror's backlog from it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,6 +12,7 @@ use kedge_peer::Network;
 use kedge_peer::Race;
 use kedge_tasks::watch;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,6 +36,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 const DEFERENCE: Duration = Duration::from_millis(300);
 /// How often an orphan asks whether its own parent is back.
 const HOMESICK: Duration = Duration::from_secs(10);
+const RECEIPTS_KEPT: usize = 32;
 
 /// A mirror's upstream end.
 pub struct Follower {
@@ -49,6 +51,10 @@ pub struct Follower {
     pub hurries_until: Option<Instant>,
     /// The highest commit point that a read has waited for.
     pub awaited: AtomicU64,
+    /// The node that feeds this one, or last did.
+    pub parent: Mutex<Option<Member>>,
+    /// Those of the last snapshots, oldest first. The disk's ledger may be a few cuts behind the feed.
+    pub receipts: Mutex<VecDeque<Bytes>>,
 }
 
 /// Tells the mirror's position, which changes with the ledger's list of mirrors.
@@ -162,6 +168,7 @@ impl Follower {
     ) -> (Member, Parting) {
         loop {
             tracing::info!("following {}", parent.name);
+            *self.parent.lock() = Some(parent.clone());
             (parent, reader) = tokio::select! {
                 home = self.go_home(&parent, position, shunned) => home,
                 () = self.starved.notified() => {
@@ -252,6 +259,11 @@ impl Follower {
 
     fn note(&self, receipt: Bytes) -> io::Result<()> {
         let seqno = proven_evidence(&receipt, &self.anchor).map_err(lie)?.seqno;
+        let mut receipts = self.receipts.lock();
+        receipts.push_back(receipt.clone());
+        if receipts.len() > RECEIPTS_KEPT {
+            receipts.pop_front();
+        }
         self.relay
             .send_modify(|relayed| relayed.publish(seqno, receipt));
         Ok(())

@@ -29,7 +29,7 @@ pub struct Place {
 
 impl Logged {
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
-        let (id, payload) = (self.place.id, Payload::Block(self.block.clone()));
+        let (id, payload) = (self.place.id, Payload::Block(self.block.clone().into()));
         (self.place.before.iter().cloned()).chain([Entry { id, payload }])
     }
 }

@@ -26,11 +26,18 @@ pub struct Run {
     body: Bytes,
 }
 
-/// What a run says besides its blocks. A replica of 0.2.0 sends none, and its mirrors skip it.
+/// What a run says besides its blocks.
 #[derive(Serialize, Deserialize)]
-pub struct Preface {
+struct Preface {
     /// One for each block.
-    pub places: Vec<Place>,
+    places: Vec<Place>,
+    checkpoint: (Checkpoint, Bytes),
+    archived: Archived,
+}
+
+/// All that a run holds.
+pub struct Opened {
+    pub blocks: Vec<Logged>,
     /// The run's end, and the service's signature on it.
     pub checkpoint: (Checkpoint, Bytes),
     pub archived: Archived,
@@ -59,20 +66,20 @@ impl Run {
             body.extend_from_slice(&(block.encoded_len() as u32).to_be_bytes());
             block.encode(&mut body);
         }
-        let (unpacked, mut body, last) =
-            (body.len() as u64, pack(&body), &blocks[blocks.len() - 1]);
+        let (unpacked, last) = (body.len() as u64, &blocks[blocks.len() - 1]);
         // A damaged header is for the mirror to refuse, as it executes the block.
-        if let Ok(BlockHeader { size, root, .. }) = BlockHeader::peek(&last.signature) {
-            let end = Checkpoint { seqno: size, root };
-            let checkpoint = (end, end.sign(&signer.key, signer.ledger, signer.epoch));
-            let preface = Preface {
-                places,
-                checkpoint,
-                archived,
-            };
-            let preface = postcard::to_stdvec(&preface).expect("it has a postcard form");
-            body = with_preface(&preface, &body);
-        }
+        let root = BlockHeader::peek(&last.signature).map_or(Hash([0; 32]), |it| it.root);
+        let end = Checkpoint {
+            seqno: last.last(),
+            root,
+        };
+        let preface = Preface {
+            checkpoint: (end, end.sign(&signer.key, signer.ledger, signer.epoch)),
+            places,
+            archived,
+        };
+        let preface = postcard::to_stdvec(&preface).expect("it has a postcard form");
+        let body = with_preface(&preface, &pack(&body));
         let dispatch = Dispatch {
             ledger: signer.ledger,
             epoch: signer.epoch,
@@ -117,9 +124,17 @@ impl Run {
         self.dispatch.epoch
     }
 
-    pub fn preface(&self) -> io::Result<Option<Preface>> {
-        let decode = |bytes| postcard::from_bytes(bytes).map_err(lie);
-        preface(&self.body).map(decode).transpose()
+    pub fn open(&self) -> io::Result<Opened> {
+        let preface = preface(&self.body).ok_or_else(|| lie("a run lacks its preface"))?;
+        let preface: Preface = postcard::from_bytes(preface).map_err(lie)?;
+        let placed = preface.places.into_iter().zip(self.blocks()?);
+        Ok(Opened {
+            blocks: placed
+                .map(|(place, block)| Logged { place, block })
+                .collect(),
+            checkpoint: preface.checkpoint,
+            archived: preface.archived,
+        })
     }
 
     /// Whether it revokes a mirror, or cannot be read.

@@ -7,7 +7,7 @@ use kedge_api::feed::ReplicaStatus;
 use kedge_books::{Member, Principal};
 use kedge_peer::tls::host_and_port;
 use kedge_peer::{self as peer, Stream};
-use kedge_protocol::{Refusal, Trailing};
+use kedge_protocol::Refusal;
 use kedge_tasks::offload;
 use kedge_tasks::pool::Pool;
 use kedge_trust::{Admission, Code, Evidence, Fingerprint};
@@ -49,7 +49,7 @@ impl Visit {
             Call::Certify { spki } => Reply::Certificate(certify(&self.mirror, &replica, &spki)?),
             Call::Confirm => {
                 let point = self.source.confirm().await?;
-                Reply::Confirmed(point.seqno, Trailing(Some(point.root)))
+                Reply::Confirmed(point.seqno, Some(point.root))
             }
             Call::Admission(challenge) => {
                 self.source.confirm().await?;

@@ -14,11 +14,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use kedge_api::feed::{ReplicaStatus, Served, Snapshot, Source, Subscriber};
+use bytes::Bytes;
+use kedge_api::feed::{ReplicaStatus, Served, Snapshot, SnapshotState, Source, Subscriber};
 use kedge_books::Member;
 use kedge_peer::Stream;
 use kedge_store::{Entry, Head};
-use kedge_tasks::offload;
+use kedge_tasks::{in_background, offload};
 use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -26,9 +27,11 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use self::budget::{Budget, cost};
-use super::pieces::{self, Gate, HeldSnapshot, Stock};
+use super::packing::pack;
+use super::pieces::{self, Gate, HeldSnapshot, PieceNumber, Stock};
 use super::position::GATEWAYS;
 use super::relay::{self, Backlog, Gatherer, Logged, Relay, Span};
+use super::segments::Donor;
 use super::slots::{Claim, StreamSlots};
 use super::wire::{self, Feed, Meter, Reader, StreamPurpose, Writer};
 
@@ -36,6 +39,8 @@ use super::wire::{self, Feed, Meter, Reader, StreamPurpose, Writer};
 const FEEDS: usize = 8;
 /// Streams of pieces from one replica: the gateways, and a few that starve.
 const PIECE_SLOTS: usize = GATEWAYS + 4;
+/// Pieces that one replica packs at once, at a low priority.
+const PACKERS: usize = 2;
 /// Connections for calls to one replica. Three replicas have room for 1,500 mirrors.
 const CALL_SLOTS: usize = 512;
 /// Reads of history that one replica answers for mirrors at once.
@@ -66,9 +71,11 @@ pub struct Seeder {
     /// Held while the disk is searched for a snapshot.
     loading: tokio::sync::Mutex<()>,
     budget: Budget,
+    packers: Arc<Semaphore>,
     piece_slots: StreamSlots,
     feed_slots: StreamSlots,
     call_slots: StreamSlots,
+    donor: Donor,
     forwarded_reads: Semaphore,
     meter: Arc<Meter>,
     closed: CancellationToken,
@@ -96,9 +103,11 @@ impl Seeder {
             unpublished: AtomicUsize::new(0),
             loading: tokio::sync::Mutex::new(()),
             budget: Budget::new(Instant::now()),
+            packers: Semaphore::new(PACKERS).into(),
             piece_slots: StreamSlots::default(),
             feed_slots: StreamSlots::default(),
             call_slots: StreamSlots::default(),
+            donor: Donor::default(),
             forwarded_reads: Semaphore::new(FORWARDED_READS),
             meter: Arc::default(),
             closed: CancellationToken::new(),
@@ -136,10 +145,11 @@ impl Subscriber for Seeder {
     }
 
     fn published(&self, snapshot: Snapshot) {
-        let held_snapshot = Arc::new(HeldSnapshot::of_state(
-            snapshot.receipt.to_bytes().into(),
-            snapshot.state,
-        ));
+        let receipt = snapshot.receipt.to_bytes().into();
+        let held_snapshot = Arc::new(match snapshot.state {
+            SnapshotState::Past(past) => HeldSnapshot::of_past(receipt, past),
+            SnapshotState::Whole(state) => HeldSnapshot::of_state(receipt, *state),
+        });
         self.stock.add(held_snapshot.clone());
         self.unpublished.store(0, Ordering::Relaxed);
         self.relay.send_modify(|relayed| {
@@ -201,6 +211,7 @@ impl Visit {
         match opening {
             opening if !opening.suits(&replica.signer.key.public().fingerprint()) => Ok(()),
             StreamPurpose::Calls => self.answer_calls(stream).await,
+            StreamPurpose::Segments { .. } => self.give_segments(stream).await,
             StreamPurpose::Pieces { insist: false, .. }
             | StreamPurpose::Feed { insist: false, .. }
                 if spared =>
@@ -214,6 +225,19 @@ impl Visit {
                     .await
             }
         }
+    }
+
+    /// A replica that has just restarted has yet to apply its log, which may revoke the mirror. So it
+    /// gives nothing before it has caught up.
+    async fn give_segments(&self, stream: Stream) -> io::Result<()> {
+        self.source.confirm().await.map_err(io::Error::other)?;
+        let (visit, seeder) = (self.clone(), &self.seeder);
+        let is_admitted = move || visit.while_admitted().is_some();
+        let files = (self.source.files(), seeder.meter.clone());
+        seeder
+            .donor
+            .serve((&self.mirror, stream), files, is_admitted)
+            .await
     }
 
     async fn seed(&self, (reader, writer): (Reader, Writer)) -> io::Result<()> {
@@ -254,10 +278,11 @@ impl Visit {
             return;
         }
         let Self { seeder, source, .. } = self.clone();
+        let terms = source.terms().await;
         let load = async move {
             let _turn = seeder.loading.lock().await;
             if seeder.stock.oldest().is_none()
-                && let Some(snapshot) = offload(move || source.load_snapshot()).await
+                && let Some(snapshot) = offload(move || source.load_snapshot(&terms)).await
             {
                 seeder.published(snapshot);
             }
@@ -268,15 +293,27 @@ impl Visit {
 }
 
 impl Gate for Visit {
-    async fn pass(&self, packed: u64, plain: u64, of: &HeldSnapshot) {
+    async fn pass(&self, of: Arc<HeldSnapshot>, number: PieceNumber) -> Option<Bytes> {
         let replicas = loop {
             match self.while_admitted() {
                 Some(now) if !now.strained => break now.directory.replicas().len(),
                 _ => sleep(RECHECK).await,
             }
         };
-        let (budget, bytes) = (&self.seeder.budget, cost(packed, plain));
-        let booking = budget.book(bytes, of.bytes(), replicas, Instant::now());
+        let (plain, whole) = (of.size(number)?, of.bytes());
+        let balances = match of.in_ledger(number) {
+            Some((past, chunk)) => Some(self.source.balances_at(past, chunk).await?),
+            None => None,
+        };
+        let turn = self.seeder.packers.clone().acquire_owned().await;
+        let packed = in_background(move || {
+            let _until_it_is_packed = turn;
+            balances.map(|it| pack(&it)).or_else(|| of.packed(number))
+        });
+        let packed = packed.await?;
+        let (budget, bytes) = (&self.seeder.budget, cost(packed.len() as u64, plain));
+        let booking = budget.book(bytes, whole, replicas, Instant::now());
         booking.wait().await;
+        Some(packed)
     }
 }

@@ -4,17 +4,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
-use kedge_api::feed::{ReplicaStatus, Snapshot, Source, Subscriber};
+use kedge_api::feed::{ReplicaStatus, Snapshot, SnapshotState, Source, Subscriber};
 use kedge_api::query::{Answer, Query};
 use kedge_books::{
-    Batch, Block, Change, Executor, Member, NewAccount, Payment, Principal, Request, Signer,
+    Batch, Block, Change, Executor, FullTerms, Member, NewAccount, Past, Payment, Principal,
+    Request, Signer,
 };
 use kedge_protocol::Refusal;
-use kedge_store::{Entry, EntryId, Head, Index, Membership, OpenSegment, Payload};
+use kedge_restore::{EpochPlan, FirstSegment};
+use kedge_store::{
+    Cut, Entry, EntryId, FileSource, Head, Index, Membership, OpenSegment, Payload, Sealer,
+};
 use kedge_trust::merkle::Nodes;
 use kedge_trust::{
-    Anchor, Checkpoint, Code, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Seqno,
-    ServiceKey, Term,
+    Anchor, Checkpoint, Code, Completeness, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId,
+    Seqno, ServiceKey, Term,
 };
 use parking_lot::Mutex;
 
@@ -33,6 +37,7 @@ pub fn account(number: u64) -> String {
 
 struct LedgerState {
     executor: Executor,
+    sealer: Sealer,
     tree: Nodes,
     signer: Signer,
     sequence: u64,
@@ -45,6 +50,7 @@ struct LedgerState {
     next: Index,
     /// Every segment that has been closed.
     closed: Vec<OpenSegment>,
+    sealed: Vec<Cut>,
     digests: Vec<(Seqno, Hash)>,
     seeders: Vec<Arc<Seeder>>,
 }
@@ -75,15 +81,18 @@ impl Ledger {
         changes.push(Change::SnapshotEvery(SNAPSHOT_EVERY));
         changes.extend(replicas.iter().cloned().map(Change::AddReplica));
         changes.extend(mirrors.iter().cloned().map(Change::AddMirror));
+        let head = Head::genesis(Format::NEWEST, signer.ledger, signer.key.public());
         let mut books = LedgerState {
+            sealer: Sealer::new(kedge_books::State::empty(), head.clone(), None, None),
             executor: Executor::new(kedge_books::State::empty()),
             tree: Nodes::new(),
             tail: OpenSegment {
-                head: Head::genesis(Format::NEWEST, signer.ledger, signer.key.public()),
-                entries: Vec::new(),
+                head,
+                entries: Default::default(),
             },
             next: Index(0),
             closed: Vec::new(),
+            sealed: Vec::new(),
             signer,
             sequence: 0,
             last_cut: Seqno(0),
@@ -135,11 +144,13 @@ impl Ledger {
         let mut books = self.books.lock();
         books.sequence += 1;
         let payment = |index: u64| Payment {
+            id: None,
             from: account((books.sequence + index * 16_001) % ACCOUNTS),
             to: account(0),
             amount: 1 + index,
             currency: "EUR".into(),
             reference: String::new(),
+            ..Payment::default()
         };
         let payments: Vec<_> = (0..count).map(payment).collect();
         let batch = Batch::new(BANK, "channel", books.sequence, &payments).unwrap();
@@ -152,7 +163,7 @@ impl Ledger {
         let replicas = books.executor.state().directory().replicas().cloned();
         let members = Membership::of(replicas);
         books.log(Payload::Blank);
-        books.log(Payload::Members(members));
+        books.log(Payload::Members(members.into()));
         books.commit(&[]);
     }
 
@@ -160,6 +171,12 @@ impl Ledger {
     pub fn segments(&self) -> Vec<OpenSegment> {
         let books = self.books.lock();
         books.closed.iter().chain([&books.tail]).cloned().collect()
+    }
+
+    /// The sealed files, as a replica has them.
+    pub fn sealed(&self) -> Vec<(String, bytes::Bytes)> {
+        let file = |cut: &Cut| (cut.name().to_string(), cut.bytes());
+        self.books.lock().sealed.iter().map(file).collect()
     }
 
     pub fn change(&self, change: Change) {
@@ -172,6 +189,7 @@ impl Ledger {
         books.seeders.drain(..).for_each(|seeder| seeder.close());
         books.signer.epoch = books.signer.epoch.next();
         books.signer.key = Arc::new(ServiceKey::generate());
+        books.open_epoch();
         drop(books);
         self.pay(SNAPSHOT_EVERY);
     }
@@ -209,11 +227,17 @@ impl Ledger {
 
     /// As the pieces travel.
     pub fn snapshot_bytes(&self) -> u64 {
-        let mut state = self.books.lock().snapshot().unwrap().state;
-        let pieces = state.outline().pieces;
+        let books = self.books.lock();
+        let SnapshotState::Past(past) = books.snapshot().unwrap().state else {
+            unreachable!("this ledger loads no snapshot")
+        };
+        let piece = |id| match id {
+            kedge_books::PieceId::Balances(chunk) => books.sealer.balances_at(&past, chunk),
+            _ => past.piece(id),
+        };
+        let pieces = past.outline().pieces.iter();
         pieces
-            .iter()
-            .map(|piece| pack(&state.piece(piece.id).unwrap()).len() as u64)
+            .map(|it| pack(&piece(it.id).unwrap()).len() as u64)
             .sum()
     }
 }
@@ -221,41 +245,74 @@ impl Ledger {
 impl LedgerState {
     fn commit(&mut self, requests: &[Request]) -> Block {
         let (block, _) = self.executor.execute(requests, &self.signer, Term(1));
-        self.tree
-            .add_leaves(block.first.index(), &self.executor.commit().leaf_hashes);
-        self.log(Payload::Block(block.clone()));
-        if let Some(head) = self.tail.next_head() {
-            let entries = Vec::new();
-            let closed = std::mem::replace(&mut self.tail, OpenSegment { head, entries });
-            self.closed.push(closed);
-            self.publish();
-        }
+        self.log(Payload::Block(block.clone().into()));
         block
     }
 
     fn log(&mut self, payload: Payload) {
-        let id = EntryId {
-            term: Term(1),
-            index: self.next,
-        };
-        let entry = Entry { id, payload };
-        self.next = Index::after(Some(id));
-        (self.seeders.iter()).for_each(|seeder| seeder.committed(&entry));
-        self.tail.entries.push(entry);
+        let (term, index) = (Term(1), self.next);
+        let id = EntryId { term, index };
+        self.take(Entry { id, payload });
     }
 
-    fn publish(&mut self) {
+    /// Commits an entry whose block, if it has one, has just been executed.
+    fn take(&mut self, entry: Entry) {
+        let committed = entry.block().map(|block| {
+            let committed = self.executor.commit();
+            self.tree
+                .add_leaves(block.first.index(), &committed.leaf_hashes);
+            committed
+        });
+        let cut = self.sealer.feed(&entry, committed.as_ref());
+        self.next = Index::after(Some(entry.id));
+        (self.seeders.iter()).for_each(|seeder| seeder.committed(&entry));
+        self.tail.entries.push(entry);
+        if let Some((cut, head)) = cut.zip(self.tail.next_head()) {
+            self.begin_segment(head);
+            self.sealed.push(cut.clone());
+            self.publish(cut.evidence);
+        }
+    }
+
+    fn begin_segment(&mut self, head: Head) {
+        let entries = Vec::new();
+        let closed = std::mem::replace(
+            &mut self.tail,
+            OpenSegment {
+                head,
+                entries: entries.into(),
+            },
+        );
+        self.closed.push(closed);
+    }
+
+    fn open_epoch(&mut self) {
+        let plan = EpochPlan {
+            completeness: Completeness::Quorum { disks: 1, of: 1 },
+            operators_replaced: false,
+            membership: Membership::of(self.executor.state().directory().replicas().cloned()),
+            changes: Vec::new(),
+            evidence: Vec::from_iter(self.sealer.end_epoch().map(|cut| cut.evidence)),
+        };
+        self.executor.begin_epoch();
+        let opening = FirstSegment::after(&mut self.executor, &self.tail.head, &self.signer, plan);
+        let FirstSegment { head, entries } = opening.unwrap();
+        self.sealer.begin_epoch(head.clone());
+        self.begin_segment(head);
+        for entry in entries {
+            entry
+                .block()
+                .inspect(|block| self.executor.replay(block).unwrap());
+            self.take(entry);
+        }
+    }
+
+    fn publish(&mut self, evidence: Evidence) {
         let (seqno, digest) = (self.executor.tip(), self.executor.digest());
-        let state = self.executor.state().clone();
-        self.at_last_cut = Some(Checkpoint::of(state.frontier()));
-        let after = std::mem::replace(&mut self.last_cut, seqno);
-        let block = self.commit(&[Request::Evidence(Evidence {
-            manifest: None,
-            after,
-            seqno,
-            state: digest,
-            delta: digest,
-        })]);
+        let state = SnapshotState::Past(self.sealer.keep().unwrap());
+        self.at_last_cut = Some(Checkpoint::of(self.executor.state().frontier()));
+        self.last_cut = seqno;
+        let block = self.commit(&[Request::Evidence(evidence)]);
         let (size, root) = (block.last(), self.executor.state().frontier().root());
         let path = self.tree.inclusion_proof(size.index(), size.0).unwrap();
         let receipt = self
@@ -293,16 +350,30 @@ impl Source for Ledger {
         })
     }
 
-    fn load_snapshot(&self) -> Option<Snapshot> {
+    async fn terms(&self) -> FullTerms {
+        FullTerms::default()
+    }
+
+    fn load_snapshot(&self, _terms: &FullTerms) -> Option<Snapshot> {
         self.books.lock().snapshot()
+    }
+
+    async fn balances_at(&self, past: Arc<Past>, chunk: u32) -> Option<bytes::Bytes> {
+        self.books.lock().sealer.balances_at(&past, chunk)
     }
 
     fn entries_from(&self, _seqno: Seqno) -> Option<(Head, Vec<Entry>)> {
         None
     }
 
-    fn manifest(&self, _evidence: &Evidence) -> Option<kedge_store::Manifest> {
-        None
+    fn manifest(&self, evidence: &Evidence) -> Option<kedge_store::Manifest> {
+        let books = self.books.lock();
+        let cut = books.sealed.iter().find(|cut| cut.evidence == *evidence)?;
+        cut.manifest().cloned()
+    }
+
+    fn files(&self) -> Arc<dyn FileSource> {
+        unreachable!("these wires carry no reads of files")
     }
 
     fn archived(&self) -> Archived {

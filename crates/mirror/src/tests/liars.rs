@@ -181,7 +181,7 @@ async fn a_lying_introducer_cannot_make_a_read_stale() {
             let answer = |call| {
                 let reply = match call {
                     Call::Introduce { .. } => Reply::Introduction(Box::new(introduction.clone())),
-                    _ => Reply::Confirmed(Seqno(1), kedge_protocol::Trailing(None)),
+                    _ => Reply::Confirmed(Seqno(1), None),
                 };
                 ready(ready(Replied::Ok((identity, reply))))
             };

@@ -6,9 +6,9 @@ use kedge_api::feed::Source;
 use kedge_api::service::Service;
 use kedge_books::{Change, Member};
 use kedge_protocol::{
-    AskSource, Connection, FetchEntries, ListUnsealed, Refusal, Request, SourceReport, TypedCall,
+    AskSource, Connection, ListUnsealed, ReadFile, Refusal, SourceReport, TypedCall,
 };
-use kedge_store::{Disk, FileSource, LEDGER, OpenSegment, Tail};
+use kedge_store::{Disk, FileSource, LEDGER, OpenSegment, SET_ASIDE, Sealed, Tail};
 use kedge_trust::{BlockHeader, Checkpoint, Fingerprint, Seqno};
 use tokio::time::sleep;
 
@@ -22,8 +22,15 @@ const OPERATOR: Fingerprint = Fingerprint([5; 32]);
 const EMPTY_MACHINE: Fingerprint = Fingerprint([6; 32]);
 
 fn kept(running: &Running) -> Vec<OpenSegment> {
-    let read = |(name, _): (String, u64)| Tail::of_file(&*running.disk, &name).unwrap().segments;
-    let files = running.disk.list(LEDGER).unwrap();
+    let disk = &*running.disk;
+    let read = |(name, length): (String, u64)| match Sealed::open(disk, &name, length) {
+        Ok(sealed) => vec![OpenSegment {
+            head: sealed.head().clone(),
+            entries: sealed.entries(disk).unwrap().into(),
+        }],
+        Err(_) => Tail::of_file(disk, &name).unwrap().segments,
+    };
+    let files = disk.list(LEDGER).unwrap();
     files.into_iter().flat_map(read).collect()
 }
 
@@ -77,19 +84,13 @@ async fn every_mirror_keeps_the_replicas_own_entries_until_the_archive_has_them(
     sleep(seconds(3)).await;
     for one in &running {
         assert!(kept(one).len() > 5 && kept(one) == expected(&fleet, one));
+        for (name, bytes) in &fleet.ledger.sealed()[1..] {
+            assert!(one.disk.read(name, 0..u64::MAX).unwrap() == bytes);
+        }
     }
 
     let unarchived = kept(&running[0])[3].head.first();
     *fleet.ledger.archived.lock() = unarchived;
-    go_on(&fleet, &running, 1).await;
-    sleep(seconds(3)).await;
-    // They follow the snapshot that each has saved, until it saves the next.
-    assert!(
-        running
-            .iter()
-            .all(|one| kept(one)[3].head.first() == unarchived)
-    );
-    sleep(seconds(60)).await;
     go_on(&fleet, &running, 1).await;
     sleep(seconds(3)).await;
     for one in &running {
@@ -116,6 +117,8 @@ async fn a_mirror_that_restarts_with_a_torn_log_holds_each_entry_once() {
     fleet.all_current(&running, seconds(20)).await;
     go_on(&fleet, &running, 1).await;
     assert!(kept(&running[0]).len() > 4 && kept(&running[0]) == expected(&fleet, &running[0]));
+    sleep(seconds(3)).await;
+    assert_eq!(running[0].disk.list(SET_ASIDE).unwrap(), []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -154,13 +157,35 @@ async fn with_every_replica_lost_a_restarted_mirror_gives_its_log_to_the_operato
     assert_eq!(report.mirrors, fleet.mirrors);
 
     assert!(ask(&fleet, EMPTY_MACHINE).await.is_err());
-    let segments = expected(&fleet, &running);
-    let fetch = FetchEntries::beyond(segments[1].head.previous, &[]).under(anchor.fingerprint());
-    let entries = connect(&fleet, EMPTY_MACHINE)
-        .ask(&fetch, seconds(30))
-        .await;
-    let later = segments[1..].iter().flat_map(|segment| &segment.entries);
-    assert!(entries.unwrap().unwrap().iter().eq(later));
+    assert!(kept(&running) == expected(&fleet, &running));
+    let named = connect(&fleet, EMPTY_MACHINE);
+    for (name, end) in running.disk.list(LEDGER).unwrap() {
+        let (own, start) = (running.disk.read(&name, 0..end).ok(), 0);
+        let read = TypedCall::for_files(ReadFile { name, start, end });
+        assert!(named.ask(&read, seconds(30)).await.unwrap() == own);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_stays_within_its_budget_and_says_that_the_archive_lacked_the_rest() {
+    let mut fleet = Fleet::new(3, 1);
+    fleet.disk_budget = 1 << 20;
+    let running = fleet.start_all();
+    fleet.all_current(&running, seconds(20)).await;
+    go_on(&fleet, &running, 10).await;
+    sleep(seconds(3)).await;
+    assert!(kept(&running[0]).len() == 5 && kept(&running[0]) == expected(&fleet, &running[0]));
+    assert_eq!(
+        kedge_store::snapshot::list(&*running[0].disk)
+            .unwrap()
+            .len(),
+        1
+    );
+    let alarms = running[0].mirror.status().alarms;
+    assert!(
+        matches!(&alarms[..], [alarm] if alarm.contains("disk_budget")),
+        "{alarms:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -150,6 +150,11 @@ pub struct Through(pub Arc<Port>);
 
 #[async_trait]
 impl Network for Through {
+    /// A read of files blocks, which one thread cannot do over these wires.
+    fn call_in_place(&self, _: &Member, _: &dyn Fn() -> Vec<u8>) -> Option<io::Result<Vec<u8>>> {
+        Some(Err(io::ErrorKind::Unsupported.into()))
+    }
+
     async fn connect(&self, peer: &Member) -> io::Result<Stream> {
         let near = self.0.clone();
         sleep(Duration::from_millis(2)).await;

@@ -181,7 +181,7 @@ async fn a_snapshot_that_proved_too_old_is_not_taken_again() {
     let fleet = Fleet::new(3, 2);
     // The first replica has restarted from an old snapshot, and offers that.
     let (stale, ledger) = (Seeder::new(), fleet.ledger.clone());
-    stale.published(ledger.load_snapshot().unwrap());
+    stale.published(ledger.load_snapshot(&Default::default()).unwrap());
     (0..4).for_each(|_| ledger.pay(SNAPSHOT_EVERY));
     fleet.seeders[0].1.listen(move |key, stream| {
         let (stale, ledger) = (stale.clone(), ledger.clone());

@@ -6,12 +6,15 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::path::Path;
 
 use bytesize::ByteSize;
-use kedge_books::check_sites_needed;
 use kedge_books::limits::check_name;
-use kedge_trust::BanksFollow;
+use kedge_books::{Change, check_sites_needed};
+use kedge_trust::{BanksFollow, KeeperList};
 use serde::{Deserialize, Serialize};
 
-use super::{ConfigError, NodeRole, Settings, check_aliases, check_url, load, settle_archive};
+use super::{
+    CapSetting, ConfigError, NodeRole, RecoverAfter, Settings, check_aliases, check_url, load,
+    settle_archive,
+};
 
 const MAX_NAME_BYTES: usize = 64;
 /// An approval that all of them have signed must fit in one transaction.
@@ -24,11 +27,11 @@ pub struct ClusterConfig {
     /// The banks to make keys for. Others can be added later, with keys of their own.
     #[serde(default)]
     pub banks: Vec<String>,
-    #[serde(default = "default_snapshot_every")]
-    pub snapshot_every: NonZeroU64,
+    pub snapshot_every: Option<NonZeroU64>,
     pub archive: Option<String>,
     #[serde(default, serialize_with = "super::node::exact_size")]
     pub disk_budget: Option<ByteSize>,
+    pub leader_timeout: Option<super::LeaderTimeout>,
     /// How many operators must approve a recovery, or a change to operators, replicas or banks' keys.
     pub operators_needed: Option<NonZeroU32>,
     /// How many operators to make keys for. By default, as many as are needed.
@@ -36,11 +39,20 @@ pub struct ClusterConfig {
     pub banks_follow: Option<BanksFollow>,
     /// How many sites must have a payment before it is acknowledged.
     pub sites_needed: Option<NonZeroU32>,
+    /// The operator accepts that the loss of his own machines can take acknowledged payments.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub without_keepers: bool,
+    /// How long the keepers must miss a leader before the service recovers by itself.
+    pub recover_after: Option<RecoverAfter>,
+    pub credit_caps: Option<Vec<CapSetting>>,
     #[serde(default)]
     pub replicas: Vec<Machine>,
     /// They hold the log as replicas do, with no vote and no service key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spares: Vec<Machine>,
+    /// Others administer them, and a majority holds each payment before it is acknowledged.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keepers: Vec<Machine>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mirrors: Vec<Machine>,
 }
@@ -65,10 +77,6 @@ fn default_sites_needed(named_sites: usize) -> u32 {
     if named_sites >= 4 { 3 } else { 1 }
 }
 
-fn default_snapshot_every() -> NonZeroU64 {
-    ClusterConfig::SNAPSHOT_EVERY
-}
-
 impl ClusterConfig {
     pub const SNAPSHOT_EVERY: NonZeroU64 = NonZeroU64::new(200_000).unwrap();
 
@@ -91,15 +99,35 @@ impl ClusterConfig {
     }
 
     pub fn sites_needed(&self) -> u32 {
+        if !self.keepers.is_empty() {
+            return 1;
+        }
         let named = self.log_holders().filter_map(|node| node.site.as_ref());
         let default = || default_sites_needed(BTreeSet::from_iter(named).len());
         self.sites_needed.map_or_else(default, NonZeroU32::get)
+    }
+
+    /// The directory's settings that the file gives a value. Keepers take the place of `sites_needed`.
+    pub fn stated_settings(&self) -> impl Iterator<Item = Change> {
+        let sites_needed = self.sites_needed.filter(|_| self.keepers.is_empty());
+        let settings = [
+            self.snapshot_every
+                .map(|it| Change::SnapshotEvery(it.get())),
+            self.operators_needed
+                .map(|it| Change::OperatorsNeeded(it.get())),
+            sites_needed.map(|it| Change::SitesNeeded(it.get())),
+            self.banks_follow.map(Change::BanksFollow),
+            self.recover_after.map(RecoverAfter::change),
+        ];
+        let caps = self.credit_caps.iter().flatten().map(CapSetting::change);
+        settings.into_iter().flatten().chain(caps)
     }
 
     pub fn machines(&self) -> impl Iterator<Item = (NodeRole, &Machine)> {
         let lists = [
             (NodeRole::Replica, &self.replicas),
             (NodeRole::Spare, &self.spares),
+            (NodeRole::Keeper, &self.keepers),
             (NodeRole::Mirror, &self.mirrors),
         ];
         (lists.into_iter()).flat_map(|(role, list)| list.iter().map(move |machine| (role, machine)))
@@ -112,6 +140,12 @@ impl ClusterConfig {
                 "it lists no replica; add a [[replicas]] table with a name and a url".into(),
             );
         }
+        self.check_keepers()?;
+        if self.keepers.is_empty() && self.recover_after.is_some_and(|it| it.0.is_some()) {
+            return Err(
+                "recover_after needs keepers, which alone prove a recovery lossless".into(),
+            );
+        }
         let sites = self
             .log_holders()
             .map(|node| node.site.as_ref().unwrap_or(&node.name));
@@ -120,12 +154,45 @@ impl ClusterConfig {
         banks_follow.check(self.operators_needed(), self.operators() as usize)
     }
 
+    fn check_keepers(&self) -> Result<(), String> {
+        let is_local = self.machines().all(|(_, node)| node.is_on_loopback());
+        let fewest = KeeperList::FEWEST;
+        match self.keepers.len() {
+            0 if self.without_keepers || is_local => Ok(()),
+            0 => Err(format!(
+                "it lists no keeper, so losing the replicas and spares would lose acknowledged \
+                 payments. Add five [[keepers]] tables ({fewest} at least), each with a name and a \
+                 url. To accept that risk, put `without_keepers = true` at the top of the file"
+            )),
+            _ if self.without_keepers => {
+                Err("it lists keepers, and says `without_keepers = true`; drop that line".into())
+            }
+            count if count < fewest => Err(format!(
+                "a service with keepers needs at least {fewest}, and it lists {count}"
+            )),
+            _ if self.sites_needed.is_some_and(|needed| needed.get() > 1) => Err(
+                "keepers take the place of sites_needed, since a majority of them holds each \
+                 payment before it is acknowledged; drop that setting"
+                    .into(),
+            ),
+            _ => Ok(()),
+        }
+    }
+
     fn log_holders(&self) -> impl Iterator<Item = &Machine> {
         self.replicas.iter().chain(&self.spares)
     }
 }
 
 impl Machine {
+    fn is_on_loopback(&self) -> bool {
+        self.listen.is_some_and(|at| at.ip().is_loopback())
+            || kedge_peer::tls::host_and_port(&self.url).is_ok_and(|(host, _)| {
+                host.eq_ignore_ascii_case("localhost")
+                    || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+            })
+    }
+
     pub fn listen(&self) -> std::io::Result<SocketAddr> {
         let (host, port) = kedge_peer::tls::host_and_port(&self.url)?;
         let everywhere: IpAddr = match host.parse() {
@@ -142,6 +209,7 @@ impl Settings for ClusterConfig {
             .replicas
             .iter_mut()
             .chain(&mut self.spares)
+            .chain(&mut self.keepers)
             .chain(&mut self.mirrors)
         {
             machine
@@ -158,6 +226,22 @@ impl Settings for ClusterConfig {
                 "the mirror {} has aliases, but its certificate names only the host in its url",
                 mirror.name
             ));
+        }
+        if let Some(keeper) = self.keepers.iter().find(|one| !one.aliases.is_empty()) {
+            return Err(format!(
+                "the keeper {} has aliases, but everybody reaches a keeper at its url",
+                keeper.name
+            ));
+        }
+        let mut capped = HashSet::new();
+        for cap in self.credit_caps.iter().flatten() {
+            cap.check()?;
+            if !capped.insert((&cap.bank, &cap.currency)) {
+                return Err(format!(
+                    "credit_caps has the same cap on {} twice",
+                    cap.currency
+                ));
+            }
         }
         let (operators, needed) = (self.operators(), self.operators_needed());
         if !(needed..=MAX_OPERATORS).contains(&operators) {

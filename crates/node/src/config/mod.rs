@@ -5,15 +5,19 @@
 //! A setting that is not known is an error, and a relative path starts at the file that holds it.
 
 mod cluster;
+mod leader_timeout;
 mod node;
 mod operator;
+mod policy;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
 pub use cluster::{ClusterConfig, Machine};
+pub use leader_timeout::LeaderTimeout;
 pub use node::{NodeConfig, NodeRole};
 pub use operator::OperatorConfig;
+pub use policy::{CapSetting, RecoverAfter};
 use serde::de::DeserializeOwned;
 
 /// A file that lists a thousand mirrors takes about 200 kB.

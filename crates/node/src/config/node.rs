@@ -15,6 +15,7 @@ pub enum NodeRole {
     Replica,
     /// Runs as a replica does. The ledger says which of the two a node is.
     Spare,
+    Keeper,
     Mirror,
 }
 
@@ -42,10 +43,13 @@ pub struct NodeConfig {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_operators: Vec<kedge_trust::Fingerprint>,
     pub archive: Option<String>,
-    /// Past this size, sealed segments that the archive holds are dropped from `data`.
+    /// Past this size, sealed segments that the archive holds are dropped from `data`. A mirror drops
+    /// its oldest, wherever else they are.
     #[serde(default, serialize_with = "exact_size")]
     pub disk_budget: Option<ByteSize>,
-    /// The replicas to ask while this node has no ledger that lists them.
+    pub leader_timeout: Option<super::LeaderTimeout>,
+    /// The replicas to ask while this node has no ledger that lists them. A keeper has the spares and
+    /// the other keepers here too.
     #[serde(default)]
     pub peers: Vec<Member>,
 }
@@ -77,7 +81,8 @@ impl Settings for NodeConfig {
         if self.key.starts_with(&self.data) {
             return Err("key lies inside data, so backups would hold it; move it out".into());
         }
-        settle_archive(&mut self.archive, self.disk_budget.is_some(), folder)
+        let needs_archive = self.disk_budget.is_some() && self.role != NodeRole::Mirror;
+        settle_archive(&mut self.archive, needs_archive, folder)
     }
 }
 

@@ -25,6 +25,8 @@ pub struct OperatorConfig {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spares: Vec<Member>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keepers: Vec<Member>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mirrors: Vec<Member>,
     /// Nodes that were removed, revoked or lost. No command calls them, but one may be added again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -40,7 +42,7 @@ impl OperatorConfig {
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Member> {
-        self.may_vote().chain(&self.mirrors)
+        self.may_vote().chain(&self.keepers).chain(&self.mirrors)
     }
 
     /// The change that gives the directory that node's site, if it was prepared with one.

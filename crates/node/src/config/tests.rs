@@ -90,3 +90,30 @@ fn what_is_no_configuration_is_refused_with_the_cause() {
         nested.len()
     );
 }
+
+#[test]
+fn a_service_goes_without_keepers_only_on_loopback_or_by_the_operators_word() {
+    let check = |top: &str, keepers: usize| {
+        let table = |n| format!("[[keepers]]\nname = 'k{n}'\nurl = 'https://k{n}.example:7400'\n");
+        let text = format!(
+            "{top}{CLUSTER}{}",
+            String::from_iter((0..keepers).map(table))
+        );
+        read::<ClusterConfig>(text).unwrap().check_whole()
+    };
+    check("", 3).unwrap();
+    check("without_keepers = true", 0).unwrap();
+    for (top, keepers, cause) in [
+        ("", 0, "lists no keeper"),
+        ("", 2, "at least 3"),
+        ("without_keepers = true", 3, "drop that line"),
+        ("sites_needed = 2", 3, "drop that setting"),
+    ] {
+        let problem = check(top, keepers).unwrap_err();
+        assert!(problem.contains(cause), "{problem}");
+    }
+    for host in ["localhost", "127.0.0.2", "[::1]"] {
+        let local = read::<ClusterConfig>(CLUSTER.replace("one.example", host));
+        local.unwrap().check_whole().unwrap();
+    }
+}

@@ -58,7 +58,7 @@ impl Applier {
         }
         self.core.subscriber.committed(&entry);
         if let Payload::Members(members) = &entry.payload {
-            self.membership = stored(entry.id, members);
+            self.membership = stored(entry.id, &members.decode());
         }
         if entry.closes() {
             self.closed = SnapshotMetaOf::<Types> {

@@ -13,7 +13,6 @@ use kedge_rules::quorum::Quorum;
 use tokio::time::{Instant, sleep};
 
 use super::Engine;
-use super::standby::LEASE;
 
 /// Replicas that are too far apart hold several elections in this time.
 const INTERVAL: Duration = Duration::from_secs(10);
@@ -31,7 +30,7 @@ pub async fn run(engine: Arc<Engine>) {
             true => to_a_majority(&engine).await,
             false => None,
         };
-        *engine.too_far.lock() = distance.filter(|distance| *distance >= LEASE);
+        *engine.too_far.lock() = distance.filter(|distance| *distance >= engine.lease());
     }
 }
 
@@ -69,9 +68,9 @@ impl Engine {
         self.too_far.lock().map(|distance| {
             format!(
                 "a majority of the replicas is a round trip of {} ms from this one, and a leader \
-                 needs one within {} ms. Mend the links",
+                 needs one within {} ms. Mend the links, or raise leader_timeout",
                 distance.as_millis(),
-                LEASE.as_millis()
+                self.lease().as_millis()
             )
         })
     }

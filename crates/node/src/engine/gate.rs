@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done, ready};
 use kedge_local::machine::{self, Machine, next_index};
 use kedge_protocol::Refusal;
-use kedge_protocol::{Append, Appended, Reading, TakeOver, Trailing, Vote, VoteAsked, VoteGiven};
+use kedge_protocol::{Append, Appended, Reading, TakeOver, Vote, VoteAsked, VoteGiven};
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_store::{Entry, EntryId, ReplicaId};
 use kedge_trust::{BlockHeader, Term};
@@ -46,7 +46,7 @@ impl Engine {
         }
         if append.leader.candidacy.term >= self.core.log.vote().candidacy.term {
             self.core.note_contact();
-            if let Some(floor) = append.floor.0 {
+            if let Some(floor) = append.floor {
                 self.core.host.time_floor.raise(floor);
             }
             if let Err(doubt) = self.check_truncation(&append) {
@@ -95,7 +95,7 @@ impl Engine {
     async fn check(&self, append: &Append) -> Option<EntryId> {
         let first = append.entries.first()?.id;
         let (core, previous, entries) =
-            (self.core.clone(), append.previous, append.entries.clone());
+            (self.core.clone(), append.previous, append.entries.to_vec());
         let bytes = |machine: &Machine| match machine.has_passed(previous) {
             true => append.entries.iter().map(Entry::encoded_len).sum(),
             false => usize::MAX,
@@ -164,10 +164,14 @@ impl Engine {
         self.allow_elections(false);
         // A leader that lost its majority would otherwise be protected from elections.
         request.leadership_transfer_from = Some(types::raft_vote(self.core.log.vote()));
+        // The new term shows while the vote is still being synced. With no promise beside it, it
+        // looks like that of a roll call which has failed, and a rival would void the votes.
+        let earlier = self.promised_at.lock().replace(Instant::now());
         let granted = self.raft.vote(request).await.map_err(stopped)?.vote_granted;
         if granted {
             *self.promised_at.lock() = Some(Instant::now());
         } else {
+            *self.promised_at.lock() = earlier;
             host.change_clearance(identity, |_| before);
             self.allow_elections(before == Clearance::Cleared);
         }
@@ -216,9 +220,9 @@ impl Engine {
         let probe = Append {
             leader,
             previous: Some(base),
-            entries: Vec::new(),
+            entries: Vec::new().into(),
             commit: None,
-            floor: Trailing(None),
+            floor: None,
         };
         match self.admit(probe).await.await? {
             Appended::Matched(_) => Ok(leader),

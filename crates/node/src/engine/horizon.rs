@@ -4,15 +4,18 @@
 //! is made in between; and its payments are on neither that statement nor the next.
 //!
 //! A committed transaction of that time or later settles it, since times never decrease. For want of
-//! one, the leader has a majority store the time as their floor, and then commits an entry. Whatever
-//! was dated earlier lies before that entry, and any later leader hears of the floor from the
-//! majority that answers its first entry.
+//! one, the leader records a leaf that changes nothing. So a final time is kept wherever the log is:
+//! by keepers, mirrors and the archive, and in the checkpoint of the bank that was told.
+//!
+//! Format 3 has no such leaf. Until its upgrade the leader has a majority store the time as their
+//! floor, and then commits an entry. Any later leader hears of it from those that answer its first.
 
 use std::time::Duration;
 
-use kedge_protocol::{Confirm, Horizon, Refusal, Trailing};
+use kedge_books::{Change, Request};
+use kedge_protocol::{Confirm, Horizon, Refusal};
 use kedge_store::EntryId;
-use kedge_trust::Time;
+use kedge_trust::{Format, Time};
 use tokio::time::{sleep, timeout};
 
 use super::Engine;
@@ -32,28 +35,24 @@ impl Engine {
         let (point, horizon) = if self.is_leading() {
             self.confirm_to(Some(time)).await?
         } else {
-            let call = Confirm(Trailing(Some(time)));
+            let call = Confirm(Some(time));
             let asked = self.ask_leader(call, Host::forwarding_connection, LEADER_TIMEOUT);
             asked.await.map_err(|_| Refusal::no_leader())?
         };
         self.reach(point).await?;
-        // A leader of release 0.3.0 gives none.
-        Ok(horizon.0.unwrap_or(Horizon {
-            now: (self.core.host.setup.clock)(),
-            settled: self.view(|view| view.time()).await,
-        }))
+        horizon.ok_or_else(Refusal::no_leader)
     }
 
     /// [`Engine::confirm`], with a horizon that has reached `time` unless that is still to come.
     pub async fn confirm_to(
         &self,
         time: Option<Time>,
-    ) -> Result<(EntryId, Trailing<Horizon>), Refusal> {
+    ) -> Result<(EntryId, Option<Horizon>), Refusal> {
         let horizon = match time {
             Some(time) => Some(Box::pin(self.settle(time)).await?),
             None => None,
         };
-        Ok((self.confirm().await?, Trailing(horizon)))
+        Ok((self.confirm().await?, horizon))
     }
 
     async fn settle(&self, time: Time) -> Result<Horizon, Refusal> {
@@ -71,12 +70,21 @@ impl Engine {
         if time <= horizon.settled || time > horizon.now {
             return Ok(horizon);
         }
-        // A replica that does not lead has only stale readings of the others' clocks.
-        self.confirm().await?;
-        let stored = timeout(FLOOR_TIMEOUT, self.store_floor(time)).await;
-        stored.map_err(|_| Refusal::no_leader())?;
-        self.barrier().await?;
-        self.core.stamps.note_settled(time);
+        if self.core.applied.borrow().format >= Format::V4 {
+            let leaf = Request::Changes(vec![Change::TimePassed]);
+            let _turn = self.core.stamps.settling.lock().await;
+            if self.view(|view| view.time()).await < time {
+                let recorded = self.submit(self.core.host.setup.key, leaf).await;
+                recorded.map_err(|_| Refusal::no_leader())?;
+            }
+        } else {
+            // A replica that does not lead has only stale readings of the others' clocks.
+            self.confirm().await?;
+            let stored = timeout(FLOOR_TIMEOUT, self.store_floor(time)).await;
+            stored.map_err(|_| Refusal::no_leader())?;
+            self.barrier().await?;
+            self.core.stamps.note_settled(time);
+        }
         self.horizon(time).await
     }
 

@@ -34,9 +34,11 @@ pub fn changes_between(known: &LineageRecords, all: &LineageRecords) -> Vec<Chan
     fn later<'a, T: Clone>(known: &[T], all: &'a [T]) -> impl Iterator<Item = Box<T>> + use<'a, T> {
         all[known.len()..].iter().cloned().map(Box::new)
     }
+    let kept = later(known.keeper_successions(), all.keeper_successions());
     // A word on what opened is of the last plan so far, so it comes before the next.
     (later(known.rosters(), all.rosters()).map(Change::Roster))
         .chain(later(known.successions(), all.successions()).map(Change::Succession))
+        .chain(kept.map(Change::KeeperSuccession))
         .chain(later(known.opened(), all.opened()).map(Change::Opened))
         .chain(later(known.plans(), all.plans()).map(Change::Plan))
         .filter(Change::fits)
@@ -110,7 +112,7 @@ pub async fn dismiss(engine: Arc<Engine>) {
 }
 
 impl Engine {
-    fn unrecorded(&self) -> Option<Vec<Change>> {
+    pub(super) fn unrecorded(&self) -> Option<Vec<Change>> {
         let (core, durable_state) = (&self.core, self.core.host.durable_state.get());
         let noted = durable_state.lineages.get(&core.identity)?;
         let anchor = Anchor::from_pem(noted.certificate.as_bytes()).ok()?;
@@ -120,8 +122,8 @@ impl Engine {
             && known
                 .last_roster()
                 .is_some_and(|last| last.identity == core.identity)
-            && (noted.successions.iter())
-                .all(|one| known.succession_by(&one.statement.link).is_some());
+            && (noted.links.iter())
+                .all(|link| known.has_succession_by(link) || !noted.has_succession_by(link));
         if is_recorded {
             return None;
         }
@@ -131,7 +133,7 @@ impl Engine {
     }
 
     /// This identity's newest committed roster, if it has any.
-    pub(super) fn roster(&self) -> Option<Roster> {
+    pub fn roster(&self) -> Option<Roster> {
         let directory = self.core.directory.load();
         let last = directory.lineage().last_roster()?;
         (last.identity == self.core.identity).then(|| last.clone())
@@ -210,12 +212,28 @@ impl Engine {
     pub fn recovery_due(&self) -> Option<String> {
         let directory = self.core.directory.load();
         let rosters = directory.lineage().rosters_of(&self.core.identity);
-        let (first, last) = (rosters.first()?, rosters.last()?);
-        let left = succession::is_recovery_due(first, last)?;
+        let lists = directory.lineage().keeper_lists_of(&self.core.identity);
+        let (who, first, last) = match lists.first().zip(lists.last()) {
+            // An identity's first list is signed only if its certificate does not name it.
+            Some((first, _))
+                if (directory.lineage().keeper_lists().iter())
+                    .any(|it| it.statement == **first && !it.signatures.is_empty()) =>
+            {
+                return Some(
+                    "the certificate is older than the keepers, so the replicas' keys could \
+                     lead a new client away, and old disk images could pay without keepers; run a \
+                     recovery soon, which ends both"
+                        .into(),
+                );
+            }
+            Some((first, last)) => ("keepers", first.keys(), last.keys()),
+            None => ("replicas", rosters.first()?.keys(), rosters.last()?.keys()),
+        };
+        let left = succession::is_recovery_due(&first, &last)?;
         Some(format!(
-            "{left} of the {} replicas that the certificate names have left, and the keys of a \
+            "{left} of the {} {who} that the certificate names have left, and the keys of a \
              majority could lead banks away; run a recovery soon, which retires them",
-            first.replicas.len()
+            first.len()
         ))
     }
 

@@ -1,25 +1,28 @@
 //! The ledger's log, as the Raft library's log.
 
+use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use kedge_local::{OpenLedger, OwnSegment, Window, Write, Writer};
+use kedge_local::{LogReader, OpenLedger, OwnSegment, Window, Write, Writer};
 use kedge_protocol::Vote;
 use kedge_rules::clearance::Candidacy;
+use kedge_rules::keepers::Answer;
 use kedge_rules::marks::Pledge;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
-use kedge_tasks::{offload, watch};
-use kedge_trust::{Fingerprint, Term};
+use kedge_tasks::watch;
+use kedge_trust::{Fingerprint, Seqno, Term};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
-use super::release::Release;
+use super::Engine;
+use super::release::{Lies, Release, Turn};
 use super::types::{self, LogId, RaftEntry, RaftVote, Types};
 use crate::host::Host;
 
@@ -37,6 +40,8 @@ pub struct RaftLog {
     pub writer: Writer,
     /// The last entry that Raft has appended in this run of the engine.
     pub appended: watch::Sender<Option<EntryId>>,
+    /// The first seqno of each append that is not yet synced.
+    syncing: Arc<Mutex<VecDeque<Seqno>>>,
     pub release: Arc<Release>,
     vote: Arc<Mutex<Vote>>,
     last_vote: Arc<Mutex<Option<Cast>>>,
@@ -46,8 +51,15 @@ pub struct RaftLog {
     pub last_unreadable: Arc<Mutex<Option<Index>>>,
     host: Arc<Host>,
     identity: Fingerprint,
-    /// The sealed segment that this reader is working through.
-    reread: Arc<Vec<Entry>>,
+    reader: LogReader,
+}
+
+impl Engine {
+    /// How many transactions up to `seqno` are not yet on this node's disk.
+    pub fn unsynced_through(&self, seqno: Seqno) -> u64 {
+        let first = self.core.log.syncing.lock().front().copied();
+        first.map_or(0, |first| (seqno.0 + 1).saturating_sub(first.0))
+    }
 }
 
 impl RaftLog {
@@ -67,14 +79,15 @@ impl RaftLog {
             window: ledger.window.clone(),
             writer: ledger.writer.clone(),
             appended: watch::Sender::new(None),
-            release: Arc::new(Release::new(host.id)),
+            syncing: Arc::default(),
+            release: Arc::new(Release::new(host.id, identity)),
             vote: Arc::new(Mutex::new(vote)),
             last_vote: Arc::default(),
             unreadable: watch::Sender::new(None),
             last_unreadable: Arc::default(),
             host,
             identity,
-            reread: Arc::default(),
+            reader: ledger.reader(),
         }
     }
 
@@ -96,67 +109,54 @@ impl RaftLog {
 
     /// Notes how far `node` has synced this log, if this replica is still the one to lead `term`.
     pub fn note_synced(&self, term: Term, node: ReplicaId, last: Option<EntryId>) {
-        // In this order, the voters are never those of a later leader's log.
-        let quorum = self.window.read().quorum();
-        let replica = self.host.id;
-        if self.vote().candidacy == (Candidacy { term, replica }) {
-            self.release.note_synced(term, node, last, &quorum);
+        if let Some(voters) = self.voters_while_leading(term) {
+            self.release.note_synced(term, node, last, &voters);
         }
     }
 
+    /// The same for a keeper's answer to the message of `turn`.
+    pub fn note_kept(&self, term: Term, turn: Turn, answer: (Answer, Lies)) {
+        if let Some(voters) = self.voters_while_leading(term) {
+            self.release.note_kept(term, turn, answer, &voters);
+        }
+    }
+
+    fn voters_while_leading(&self, term: Term) -> Option<Quorum> {
+        // In this order, the voters are never those of a later leader's log.
+        let (voters, replica) = (self.window.read().quorum(), self.host.id);
+        (self.vote().candidacy == Candidacy { term, replica }).then_some(voters)
+    }
+
     /// The write that marks the voters which `entry` sets, if that is due.
-    pub fn mark_voters(&self, (entry, members): (EntryId, &Membership)) -> Option<Write> {
+    pub fn mark_voters(&self, (entry, members): (EntryId, Membership)) -> Option<Write> {
         let (host, identity) = (self.host.clone(), self.identity);
-        let mark = host.marks.due(&identity, entry, Quorum::of(members))?;
+        let mark = host.marks.due(&identity, entry, Quorum::of(&members))?;
         let note = move || host.marks.note_voters(identity, mark);
         Some(Write::Note(Box::new(note)))
     }
 
     /// Reads from `start` until `end` or `limit` bytes, or to the end of a sealed segment.
     async fn read(&mut self, start: u64, end: u64, limit: usize) -> io::Result<Vec<RaftEntry>> {
-        let segment = {
-            let window = self.window.read();
-            match window.evicted(Index(start)) {
-                Some(segment) => segment,
-                None => {
-                    self.reread = Arc::default();
-                    return Ok(take(window.range(start..end), limit));
-                }
-            }
-        };
-        let wanted = |entry: &&Entry| (start..end).contains(&entry.id.index.0);
-        if !self.reread.iter().any(|entry| entry.id.index.0 == start) {
-            let disk = self.host.setup.disk.clone();
-            let read = offload(move || segment.read(&*disk)).await;
-            self.reread = Arc::new(read.inspect_err(|_| {
-                let mut last = self.last_unreadable.lock();
-                *last = Some(segment.last).max(*last);
-                self.unreadable
-                    .send_modify(|first| _ = first.get_or_insert(segment));
-            })?);
-        }
-        Ok(take(self.reread.iter().filter(wanted), limit))
+        let read = self.reader.read(start..end, limit).await;
+        let entries = read.map_err(|(segment, error)| {
+            let mut last = self.last_unreadable.lock();
+            *last = Some(segment.last).max(*last);
+            self.unreadable
+                .send_modify(|first| _ = first.get_or_insert(segment));
+            error
+        })?;
+        Ok(entries.iter().map(types::raft_entry).collect())
     }
 }
 
 pub fn last_membership<'a>(
     entries: impl IntoIterator<Item = &'a Entry>,
-) -> Option<(EntryId, &'a Membership)> {
+) -> Option<(EntryId, Membership)> {
     let members = |entry: &'a Entry| match &entry.payload {
-        Payload::Members(members) => Some((entry.id, members)),
+        Payload::Members(members) => Some((entry.id, members.decode())),
         _ => None,
     };
     entries.into_iter().filter_map(members).last()
-}
-
-fn take<'a>(entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Vec<RaftEntry> {
-    let mut bytes = 0;
-    let fits = |entry: &&Entry| {
-        let fits = bytes == 0 || bytes + entry.encoded_len() <= limit;
-        bytes += entry.encoded_len();
-        fits
-    };
-    entries.take_while(fits).map(types::raft_entry).collect()
 }
 
 impl RaftLogReader<Types> for RaftLog {
@@ -249,11 +249,16 @@ impl RaftLogStorage<Types> for RaftLog {
         drop(window);
         self.appended.send_replace(last);
         let mark = last_membership(&entries).and_then(|last| self.mark_voters(last));
+        let first = entries.iter().find_map(Entry::block).map(|it| it.first);
+        self.syncing.lock().extend(first);
         let mut write = Write::Append(entries);
         if let Some(mark) = mark {
             self.writer.queue(mem::replace(&mut write, mark), || {})?;
         }
         self.writer.queue(write, move || {
+            if first.is_some() {
+                log.syncing.lock().pop_front();
+            }
             if let Some(entry) = last {
                 log.note_synced(entry.term, log.host.id, last);
             }

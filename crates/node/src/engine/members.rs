@@ -2,7 +2,7 @@
 //!
 //! Any leader can pick this up at any point, since each step is worked out afresh from the two. A
 //! new replica first only listens, and votes once it is cleared, so its disk counts from the start.
-//! A spare only ever listens. That a removal was forced is known only to the leaders that were told.
+//! A spare only ever listens.
 //! The voters change only once a majority of the roster has signed the next, and that is committed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,11 +36,10 @@ pub async fn run(engine: Arc<Engine>) {
     loop {
         sleep(INTERVAL).await;
         let from = engine.core.log.window.read().membership();
-        let forced = engine.forced_out(&from);
         if !engine.has_majority() {
             continue;
         }
-        if let Some(change) = next_change(&engine, &from, &forced, &mut handover).await {
+        if let Some(change) = next_change(&engine, &from, &mut handover).await {
             let _ = engine
                 .proposals
                 .try_send(Proposal::Members(Edit { from, change }));
@@ -51,7 +50,6 @@ pub async fn run(engine: Arc<Engine>) {
 async fn next_change(
     engine: &Engine,
     now: &Membership,
-    forced: &BTreeSet<ReplicaId>,
     handover: &mut Handover,
 ) -> Option<ChangeMembers<u64, Member>> {
     let raw = |ids: &BTreeSet<ReplicaId>| ids.iter().map(|id| id.0).collect();
@@ -93,21 +91,27 @@ async fn next_change(
     }
     // A replica that works leaves only with, or after, the one that is to take its place, and once
     // its history is handed over. It erases its keys as it goes, and the newcomer may never join.
-    let leavers = working_leavers(engine, now, &next).await;
-    let staying = Vec::from_iter(next.iter().map(|id| wanted[id]));
+    let mut leavers = working_leavers(engine, now, &next).await;
     // One that has only just fallen silent may be restarting, and stays too.
     let is_gone = |id| engine.core.log.release.silence_of(id) > RESTART_TIME;
-    // A roster names only listed replicas, so all that are unlisted leave together.
+    let directory = engine.core.directory.load_full();
+    let is_forced = |id: &ReplicaId| directory.is_forced_out(&now.members[id].name);
     let may_leave_early = voters.difference(&next).all(|id| {
         let works = leavers.contains(&&now.members[id]);
-        forced.contains(id) || !works && (!next.is_subset(voters) || is_gone(id))
+        is_forced(id) || !works && (!next.is_subset(voters) || is_gone(id))
     });
-    if next.len() < wanted.len() && !may_leave_early
-        || handover.done_by(engine, &leavers, &staying).await != leavers
-    {
-        return None;
+    if next.len() < wanted.len() && !may_leave_early {
+        // Only those that were removed by force go now.
+        next = voters.iter().copied().filter(|id| !is_forced(id)).collect();
+        leavers.retain(|it| directory.is_forced_out(&it.name));
+        if next == *voters {
+            return None;
+        }
     }
-    if next != *voters && !would_work(engine, &next, &wanted).await {
+    let staying = Vec::from_iter(next.iter().map(|id| &now.members[id]));
+    if handover.done_by(engine, &leavers, &staying).await != leavers
+        || next != *voters && !would_work(engine, &next, &now.members).await
+    {
         return None;
     }
     let has_roster = record_roster(engine, voters, staying.into_iter()).await;
@@ -186,9 +190,9 @@ async fn working_leavers<'a>(
 async fn would_work(
     engine: &Engine,
     voters: &BTreeSet<ReplicaId>,
-    members: &BTreeMap<ReplicaId, &Member>,
+    members: &BTreeMap<ReplicaId, Member>,
 ) -> bool {
-    let cleared = join_all(voters.iter().map(|id| is_cleared(engine, members[id]))).await;
+    let cleared = join_all(voters.iter().map(|id| is_cleared(engine, &members[id]))).await;
     let working: BTreeSet<_> = voters
         .iter()
         .zip(cleared)

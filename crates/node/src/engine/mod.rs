@@ -16,6 +16,8 @@ mod forward;
 mod gate;
 mod guard;
 mod horizon;
+mod ids;
+mod keepers;
 mod leavers;
 mod lineage;
 mod listing;
@@ -25,6 +27,7 @@ mod nearest;
 mod opened;
 mod outbound;
 mod pace;
+mod packer;
 mod policy;
 mod receipts;
 mod release;
@@ -39,6 +42,7 @@ mod standby;
 mod start;
 mod stranded;
 mod types;
+mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -109,6 +113,7 @@ pub struct Core {
     contact: Mutex<Option<Instant>>,
     stamps: stamps::Stamps,
     dispute: Mutex<Option<Dispute>>,
+    packer: packer::Packer,
     send_order: watch::Sender<send_order::SendOrder>,
 }
 
@@ -199,6 +204,7 @@ pub struct Engine {
     bulk_proposed: Notify,
     /// The replica has noted something of the lineage that the ledger lacks.
     lineage_noted: Notify,
+    vouching: vouching::Vouching,
     policy: policy::PolicyWork,
     forwarded: mpsc::Sender<forward::Forwarded>,
     pace: Mutex<pace::Pace>,
@@ -208,7 +214,7 @@ pub struct Engine {
     /// Held from the check of a removal until it is in the log.
     removing: tokio::sync::Mutex<()>,
     /// The names of the replicas whose removal was forced here, until they have left.
-    forced_out: Mutex<BTreeSet<String>>,
+    unrecorded: Mutex<kedge_books::Version>,
     /// The replicas that have left, and whose history the others were seen to have.
     handed_over: Mutex<BTreeSet<Fingerprint>>,
     /// Tasks that are simply dropped when the engine stops.
@@ -390,6 +396,12 @@ impl Engine {
 
     /// Why this replica, as the leader, can release nothing.
     pub fn shortfall(&self) -> Option<Refusal> {
+        let why = (self.core.log.release.lack_of_keepers()).filter(|_| self.is_leading());
+        (why.map(|why| Refusal::new(Code::NoLeader, why))).or_else(|| self.lack_of_sites())
+    }
+
+    /// The same, if it is for want of sites.
+    pub fn lack_of_sites(&self) -> Option<Refusal> {
         let why = self
             .core
             .log
@@ -409,12 +421,14 @@ impl Engine {
 
     /// Whether this replica leads a majority, and can release nothing without a change like `request`.
     pub fn is_held_up_for(&self, request: &Request) -> bool {
-        sequencer::may_end_shortfall(request) && self.shortfall().is_some() && self.has_majority()
+        sequencer::may_end_shortfall(request)
+            && self.lack_of_sites().is_some()
+            && self.has_majority()
     }
 
     /// The directory at the end of the log, while this replica leads and can release nothing.
     pub fn unreleased_directory(&self) -> Option<Arc<Directory>> {
-        self.shortfall()
+        self.lack_of_sites()
             .and(self.core.log.release.newest_directory())
     }
 

@@ -1,8 +1,8 @@
 //! Moves the lead away from a replica that cannot serve, and to the site from which a payment
 //! commits fastest.
 //!
-//! Each voter times how long a majority and enough sites take to answer it. No answer depends on
-//! this, and a hand-over costs a pause, so the gain must be large and must last.
+//! Each voter times how long a majority, enough sites and the keepers take to answer it. No answer
+//! depends on this, and a hand-over costs a pause, so the gain must be large and must last.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use kedge_rules::clearance::Clearance;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
+use kedge_trust::Format;
 use tokio::time::{Instant, sleep};
 
 use super::Engine;
@@ -27,21 +28,26 @@ const SURVEYS: usize = 3;
 /// A voter reports the fastest of this many tries, since load only ever adds to one.
 const TRIES: usize = 3;
 const LEAST_GAIN: Duration = Duration::from_millis(2);
-/// A voter that has not asked an idle leader for a commit point for this long cannot call it.
+/// A voter that has not asked the leader for a commit point for this long cannot call it.
 const UNCALLED: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const HUNG_DISK: Duration = Duration::from_secs(5);
 
 pub async fn run(engine: Arc<Engine>) {
-    let (mut streak, mut seen, mut last_use) = (0, None, Instant::now());
+    let (mut streak, mut seen, mut awaited_since) = (0, None, Instant::now());
     loop {
         sleep(INTERVAL).await;
-        let applied = engine.core.applied.borrow().entry;
-        if std::mem::replace(&mut seen, applied) != applied || !engine.has_majority() {
-            last_use = Instant::now();
+        if !engine.is_leading() {
+            let _only_the_call_matters = engine.commit_points.call().await;
         }
-        let is_idle = last_use.elapsed() > UNCALLED;
-        let better = better_voter(&engine, is_idle.then(|| shut_out(&engine)).flatten()).await;
+        let applied = *engine.core.applied.borrow();
+        // Before format 4 a voter may run release 0.4.0, which calls only an idle leader.
+        let is_busy = std::mem::replace(&mut seen, applied.entry) != applied.entry;
+        if is_busy && applied.format < Format::V4 || !engine.has_majority() {
+            awaited_since = Instant::now();
+        }
+        let are_due = awaited_since.elapsed() > UNCALLED;
+        let better = better_voter(&engine, are_due.then(|| shut_out(&engine)).flatten()).await;
         streak = better.map_or(0, |_| streak + 1);
         if let Some((successor, why)) = better.filter(|_| streak >= SURVEYS) {
             tracing::info!("{why}, so this replica hands over");
@@ -107,7 +113,9 @@ async fn better_voter(
     let times = || times.iter().flatten();
     let is_current = |id: ReplicaId| id != core.host.id && core.log.release.synced(id) >= applied;
     let is_cut_off = !serves && !times().any(|(_, id, _)| *id == core.host.id);
-    if let Some(why) = trouble.or(is_cut_off.then_some("it reaches too few replicas or sites")) {
+    if let Some(why) =
+        trouble.or(is_cut_off.then_some("it reaches too few replicas, sites or keepers"))
+    {
         let is_outside = |id| shut_out.as_ref().is_none_or(|them| them.contains(id));
         let (_, successor, _) = times()
             .filter(|(_, id, _)| is_current(*id) && is_outside(id))
@@ -122,8 +130,7 @@ async fn better_voter(
 }
 
 impl Engine {
-    /// Notes that `caller` has asked for a commit point, as each does every second or so while the
-    /// ledger is idle.
+    /// Notes that `caller` has asked for a commit point, as each does every second or so.
     pub fn note_asked(&self, caller: ReplicaId) {
         self.last_asked.lock().insert(caller, Instant::now());
     }
@@ -153,7 +160,8 @@ impl Engine {
         let (quorum, mut fastest) = (Quorum::of(&membership), Duration::MAX);
         for _ in 0..TRIES {
             let time = self.time_answers(&membership.members, &quorum, &sites);
-            fastest = fastest.min(time.await.ok_or_else(unfit)?);
+            let (time, keepers) = tokio::join!(time, self.time_keepers());
+            fastest = fastest.min(time.ok_or_else(unfit)? + keepers.ok_or_else(unfit)?);
         }
         Ok(fastest)
     }

@@ -4,7 +4,6 @@
 //! So each has the word one trip after the opening, and it waits for no leader and no command.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
@@ -24,8 +23,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// Gathers the word and notes it, for callers and for the ledger.
-pub async fn run(engine: Arc<Engine>) {
+/// Gathers the word and notes it, for callers and for the ledger. It gives up only if too many
+/// replicas never chose this identity.
+pub async fn gather_word(engine: &Engine) {
     let Some((opened, mut lineage)) = engine.awaited_word() else {
         return;
     };
@@ -39,7 +39,11 @@ pub async fn run(engine: Arc<Engine>) {
                 true => engine.sign_opened(&opened).await,
                 false => host.connection(&member).ask(call, CALL_TIMEOUT).await,
             };
-            if answer.is_ok() {
+            if answer
+                .as_ref()
+                .err()
+                .is_none_or(|why| why.is(Code::NotApproved))
+            {
                 return (id, answer);
             }
             sleep(pause).await;

@@ -8,12 +8,13 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use kedge_books::Member;
+use kedge_peer::Version;
 use kedge_protocol::Refusal;
 use kedge_protocol::{
-    Append, Appended, Connection, LogStart, PreVote, Request, ServiceCall, TakeOver, Vote,
+    Append, Appended, Connection, Entries, LogStart, PreVote, Request, ServiceCall, TakeOver, Vote,
     VoteAsked, VoteGiven,
 };
-use kedge_store::{EntryId, ReplicaId};
+use kedge_store::{Entry, EntryId, ReplicaId};
 use kedge_trust::Code;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
@@ -25,6 +26,7 @@ use openraft::type_config::alias::SnapshotOf;
 use tokio::time::timeout;
 
 use super::Core;
+use super::packer::Packer;
 use super::types::{self, RaftVote, Types};
 
 /// Messages in flight to one follower: enough that none for a far site waits for an answer.
@@ -112,10 +114,11 @@ impl Peer {
         } else {
             BRIEF
         };
+        let entries = request.entries.into_iter().map(types::entry).collect();
         let append = Append {
             leader: types::vote(request.vote),
             previous: request.prev_log_id.map(types::entry_id),
-            entries: request.entries.into_iter().map(types::entry).collect(),
+            entries: self.packed(entries).await,
             commit: request.leader_commit.map(types::entry_id),
             floor: self.core.floor_for(self.own.id()),
         };
@@ -172,6 +175,15 @@ impl Peer {
                     )))?
                 }
             })
+        }
+    }
+
+    async fn packed(&self, entries: Vec<Entry>) -> Entries {
+        let packs = entries.iter().any(Packer::would_pack)
+            && (self.own.version().await).is_ok_and(|it| it >= Version::V3);
+        match packs {
+            true => self.core.packer.pack(entries).await,
+            false => entries.into(),
         }
     }
 

@@ -49,11 +49,16 @@ impl Engine {
 
     /// The power fails, and the operators approve a recovery. The service reopens by itself first.
     /// Weeks later one of them carries the plan out, and every mirror leaves a healthy service.
+    ///
+    /// With `recover_after`, a plan outlasts whatever the service does by itself. Otherwise a spare in
+    /// the wrong hands stalls each opening into a second roll call, and outruns the operators for ever.
     async fn move_version(&self) {
         loop {
             if self.core.clearance() == Clearance::Cleared {
                 let request = Request::Changes(vec![Change::Reopened]);
-                if !self.core.directory.load().follows_approved()
+                let directory = self.core.directory.load_full();
+                if !directory.follows_approved()
+                    || directory.recover_after().is_some()
                     || self.submit(self.core.host.setup.key, request).await.is_ok()
                 {
                     return;
@@ -68,6 +73,11 @@ impl Engine {
     /// A stolen operator's key is revoked, and the change is acknowledged. The replicas are lost
     /// before they have signed the policy. Banks still take that key for an operator's.
     pub(super) async fn commit_policy(&self) -> Result<(), Refusal> {
+        // Likewise if every data directory goes back before any replica has noted it beside its key.
+        let (seqno, directory) = self.view(|view| (view.seqno(), view.directory())).await;
+        let host = &self.core.host;
+        host.note_operators(self.core.identity, seqno, directory)
+            .await;
         let committing = async {
             while !self.try_to_commit_policy().await {
                 sleep(RETRY).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_api::feed::Snapshot;
+use kedge_api::feed::{Snapshot, SnapshotState};
 use kedge_protocol::Inclusion;
 use kedge_trust::Receipt;
 use tokio::time::sleep;
@@ -21,7 +21,8 @@ pub async fn run(engine: Arc<Engine>) -> Option<()> {
             sleep(RETRY).await;
             continue;
         };
-        if let Some(state) = core.ledger.publish(receipt.clone()).await {
+        if let Some(past) = core.ledger.publish(receipt.clone()).await {
+            let state = SnapshotState::Past(past);
             core.subscriber.published(Snapshot { receipt, state });
         }
     }

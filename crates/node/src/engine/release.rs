@@ -1,8 +1,11 @@
-//! Holds committed entries back until enough sites have them. [`kedge_rules::sites`] has the rule.
+//! Holds committed entries back until enough sites, or a majority of the keepers, have them.
+//! [`kedge_rules::sites`] has the rule.
 //!
 //! Raft applies nothing here that is not released, and a leader tells its followers to apply only
 //! what it has applied itself. So replies, reads, feeds, seals and signed commit points all wait at
 //! this one place.
+
+mod kept;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,10 +16,12 @@ use kedge_rules::quorum::Quorum;
 use kedge_rules::sites::{Copies, Sites};
 use kedge_store::{EntryId, Index, ReplicaId};
 use kedge_tasks::watch;
-use kedge_trust::Term;
+use kedge_trust::{Fingerprint, Term};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+
+pub use self::kept::Lies;
 
 /// A leader that too few sites have answered for this long stops taking payments.
 const SITE_SILENCE: Duration = Duration::from_secs(1);
@@ -30,10 +35,16 @@ pub struct Turn(u64);
 
 pub struct Release {
     own: ReplicaId,
+    identity: Fingerprint,
     led: Mutex<Led>,
-    committed: watch::Sender<Option<EntryId>>,
+    /// The last entry of its own that this replica has seen a majority hold.
+    pub committed: watch::Sender<Option<EntryId>>,
     released: watch::Sender<Option<Index>>,
     answered: Notify,
+    /// Every keeper is to be sent a message after this turn.
+    pub question: watch::Sender<Turn>,
+    /// A new term has taken over its keepers.
+    pub inherited: Notify,
 }
 
 /// The newest term in which this replica has led.
@@ -48,6 +59,7 @@ struct Led {
     last_block: Option<EntryId>,
     /// Since when each node has been seen to lack that block without coming any closer.
     owing: BTreeMap<ReplicaId, Instant>,
+    keepers: kept::Keepers,
 }
 
 impl Led {
@@ -60,6 +72,7 @@ impl Led {
             answers: BTreeMap::new(),
             last_block: None,
             owing: BTreeMap::new(),
+            keepers: Default::default(),
         }
     }
 
@@ -69,6 +82,10 @@ impl Led {
             *self = Self::new(term, self.turns);
         }
         term == self.copies.term()
+    }
+
+    fn has_signed_in(&self, term: Term) -> bool {
+        self.copies.term() == term && self.directory.is_some()
     }
 
     fn is_heard(&self, id: &ReplicaId) -> bool {
@@ -97,13 +114,16 @@ impl Led {
 }
 
 impl Release {
-    pub fn new(own: ReplicaId) -> Self {
+    pub fn new(own: ReplicaId, identity: Fingerprint) -> Self {
         Self {
             own,
+            identity,
             led: Mutex::new(Led::new(Term(0), 0)),
             committed: watch::Sender::new(None),
             released: watch::Sender::new(None),
             answered: Notify::new(),
+            question: watch::Sender::new(Turn(0)),
+            inherited: Notify::new(),
         }
     }
 
@@ -117,6 +137,9 @@ impl Release {
         let led = &mut *self.led.lock();
         if led.enter(block.term) {
             (led.directory).take_if(|(known, _)| !Arc::ptr_eq(known, directory));
+            if led.directory.is_none() {
+                led.note_keepers(self.identity, block, directory);
+            }
             let read = || (directory.clone(), Sites::of(directory));
             let (_, sites) = led.directory.get_or_insert_with(read);
             led.copies.note_block(block, sites);
@@ -212,8 +235,7 @@ impl Release {
     }
 
     pub fn has_signed_in(&self, term: Term) -> bool {
-        let led = self.led.lock();
-        led.copies.term() == term && led.directory.is_some()
+        self.led.lock().has_signed_in(term)
     }
 
     pub fn synced(&self, node: ReplicaId) -> Option<EntryId> {

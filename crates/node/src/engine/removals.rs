@@ -1,7 +1,6 @@
 //! The leader refuses a removal that would stop payments, or after which one more restart could close
 //! the service until a recovery.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,7 +9,7 @@ use kedge_protocol::{Acknowledgement, CallRoll, Refusal, Removals, Request as _}
 use kedge_rules::quorum::Quorum;
 use kedge_rules::removal;
 use kedge_rules::sites::Sites;
-use kedge_store::{Membership, ReplicaId};
+use kedge_store::ReplicaId;
 use kedge_trust::{Code, Fingerprint};
 use tokio::time::timeout;
 
@@ -35,48 +34,11 @@ impl Engine {
         removals: Option<Removals>,
     ) -> Result<Acknowledgement, Refusal> {
         if removals == Some(Removals::Forced) || !request.removes_a_log_holder() {
-            return self.propose_forced(key, request, precondition).await;
+            return self
+                .propose(key, request, precondition, Removals::Forced)
+                .await;
         }
-        let done = Box::pin(self.propose_checked(key, request, precondition)).await?;
-        // An earlier release does not say whether it was forced, so its caller is to try another node.
-        let is_unsure = removals.is_none()
-            && done.checkpoint.is_none()
-            && matches!(done.reply, Reply::Changes(Err(_)));
-        (!is_unsure).then_some(done).ok_or_else(Refusal::no_leader)
-    }
-
-    /// Applies a request here, as the leader, with no check. The replicas that it removes, and does not
-    /// replace, wait for no newcomer.
-    ///
-    /// A replica is listed, and never started. Another's keys are stolen, and it is removed by force.
-    /// It would vote, and be sent every payment, for good.
-    pub(super) async fn propose_forced(
-        &self,
-        key: Fingerprint,
-        request: Request,
-        precondition: Option<Precondition>,
-    ) -> Result<Acknowledgement, Refusal> {
-        let names = removed_outright(&request);
-        let done = self.propose(Some(key), request, precondition).await?;
-        if matches!(done.reply, Reply::Changes(Ok(()))) {
-            self.forced_out.lock().extend(names);
-        }
-        Ok(done)
-    }
-
-    /// Those in `now` that this replica has removed by force. It forgets any that is listed again.
-    pub(super) fn forced_out(&self, now: &Membership) -> BTreeSet<ReplicaId> {
-        let mut names = self.forced_out.lock();
-        let listed = self.core.directory.load();
-        names.retain(|name| {
-            now.members.values().any(|it| it.name == *name)
-                && listed.replicas().all(|it| it.name != *name)
-        });
-        let forced = now
-            .members
-            .iter()
-            .filter(|(_, it)| names.contains(&it.name));
-        forced.map(|(id, _)| *id).collect()
+        Box::pin(self.propose_checked(key, request, precondition)).await
     }
 
     /// Applies a request here, as the leader, unless it leaves too few nodes at work. One such is
@@ -105,13 +67,21 @@ impl Engine {
                 break;
             }
         }
-        self.propose(Some(key), request, precondition).await
+        self.propose(key, request, precondition, Removals::Checked)
+            .await
     }
 
     async fn check_removals(&self, listed: &Directory, changes: &[Change]) -> Result<(), String> {
         let mut after = listed.clone();
         for change in changes {
             let _the_executor_judges_that = after.apply(change);
+        }
+        if removal::mistakes_replicas(listed, changes, &after) {
+            return Err(format!(
+                "a spare that is to be removed is a replica now, and only {} would be left. Give \
+                 the seats back first, or in the same plan, with `kedge apply`. {FORCE}",
+                after.replicas().len()
+            ));
         }
         self.check_sites(listed, &after).await?;
         self.check_disks(listed, &after).await
@@ -185,19 +155,4 @@ impl Engine {
             Vec::from_iter(idle.iter().map(|replica| replica.name.as_str())).join(", ")
         ))
     }
-}
-
-fn removed_outright(request: &Request) -> Vec<String> {
-    let Request::Changes(changes) = request else {
-        return Vec::new();
-    };
-    let mut names = Vec::new();
-    for change in changes {
-        match change {
-            Change::AddReplica(_) => return Vec::new(),
-            Change::RemoveReplica { name } => names.push(name.clone()),
-            _ => {}
-        }
-    }
-    names
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kedge_protocol::Refusal;
 use kedge_protocol::{
-    self as protocol, Acknowledgement, Confirm, Connection, Removals, ServiceCall, Submit, Trailing,
+    self as protocol, Acknowledgement, Confirm, Connection, Removals, ServiceCall, Submit,
 };
 
 use crate::host::Host;
@@ -19,11 +19,13 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::machine::Responder;
-use super::sequencer::Proposal;
+use super::sequencer::{POLL_INTERVAL, Proposal, Sender};
 use super::{Applied, Engine, forward, types};
 
 /// How long a request waits for its commit before its outcome is declared unknown.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a payment waits for overdue holds to free its funds, before it is told to come again.
+const EXPIRIES_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a read waits for a commit point, and then for this replica to reach it.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -43,10 +45,18 @@ impl Engine {
         request: Request,
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
-        if self.is_leading() {
-            return self.propose_forced(key, request, precondition).await;
+        if request.has_ids() {
+            self.check_ids_are_on().await?;
         }
-        let reply = if request.weight() < forward::SMALL_BYTES && precondition.is_none() {
+        if self.is_leading() {
+            return self
+                .propose(key, request, precondition, Removals::Forced)
+                .await;
+        }
+        let reply = if request.weight() < forward::SMALL_BYTES
+            && precondition.is_none()
+            && !self.may_be_slow(&request)
+        {
             let (responder, reply) = oneshot::channel();
             let queued = self.forwarded.try_send((key, request, responder));
             queued.map_err(not_queued)?;
@@ -83,14 +93,10 @@ impl Engine {
         precondition: Option<Precondition>,
         removals: Removals,
     ) -> Vec<Result<Acknowledgement, Refusal>> {
+        let has_ids = requests.iter().any(Request::has_ids);
         let (count, call) = (
             requests.len(),
-            Submit(
-                key,
-                requests,
-                Trailing(precondition),
-                Trailing(Some(removals)),
-            ),
+            Submit(key, requests, precondition, Some(removals)),
         );
         let replies = self
             .ask_leader(call, Host::forwarding_connection, COMMIT_TIMEOUT)
@@ -99,6 +105,7 @@ impl Engine {
         let for_the_caller = |refusal: Refusal| match refusal.code {
             Code::NoReply => Refusal::outcome_unknown(),
             Code::OutcomeUnknown | Code::Overloaded | Code::UnknownKey => refusal,
+            Code::CatchingUp if has_ids => refusal,
             _ => Refusal::no_leader(),
         };
         replies
@@ -108,11 +115,12 @@ impl Engine {
     }
 
     /// Applies a request here, as the leader.
-    pub async fn propose(
+    pub(super) async fn propose(
         &self,
-        key: Option<Fingerprint>,
+        key: Fingerprint,
         request: Request,
         precondition: Option<Precondition>,
+        removals: Removals,
     ) -> Result<Acknowledgement, Refusal> {
         if let Request::Payments(batch) = &request {
             let wait = self
@@ -124,14 +132,41 @@ impl Engine {
                 sleep(wait).await;
             }
         }
+        let sender = Sender {
+            key,
+            precondition,
+            removals,
+        };
+        if request.has_ids() {
+            return Box::pin(self.propose_with_ids(sender, request)).await;
+        }
         let is_change = matches!(request, Request::Changes(_));
-        let proposal = |responder| Proposal::Request(key, request, precondition, responder);
-        let (acknowledgement, _) = self.enqueue(proposal).await?;
+        let acknowledgement = self.apply(sender, request).await?;
         if is_change && !matches!(acknowledgement.reply, Reply::TurnedBack(_)) {
             // Boxed, like all that a payment does not do: each would allocate and copy room for it.
             Box::pin(self.publish_change(acknowledgement.checkpoint.map(|it| it.seqno))).await?;
         }
         Ok(acknowledgement)
+    }
+
+    /// Queues a caller's request, and again while a backlog of expiries must go before it.
+    pub(super) async fn apply(
+        &self,
+        sender: Sender,
+        mut request: Request,
+    ) -> Result<Acknowledgement, Refusal> {
+        let began = Instant::now();
+        loop {
+            let again = matches!(request, Request::Payments(_)).then(|| request.clone());
+            let proposal = |responder| Proposal::Request(Some(sender), request, responder);
+            let (done, _) = self.enqueue(proposal).await?;
+            if !matches!(done.reply, Reply::AfterExpiries) {
+                return Ok(done);
+            }
+            let again = again.filter(|_| began.elapsed() < EXPIRIES_TIMEOUT);
+            request = again.ok_or_else(Refusal::overloaded)?;
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// The reply leaves just before the directory is published, and no policy is due until then.
@@ -146,7 +181,7 @@ impl Engine {
 
     /// Applies a request of the service's own.
     pub(super) async fn sequence(&self, request: Request) -> Result<Acknowledgement, Refusal> {
-        let proposal = |responder| Proposal::Request(None, request, None, responder);
+        let proposal = |responder| Proposal::Request(None, request, responder);
         Ok(self.enqueue(proposal).await?.0)
     }
 
@@ -166,7 +201,7 @@ impl Engine {
         }
     }
 
-    async fn enqueue(
+    pub(super) async fn enqueue(
         &self,
         proposal: impl FnOnce(Responder) -> Proposal,
     ) -> Result<(Acknowledgement, EntryId), Refusal> {
@@ -206,8 +241,8 @@ impl Engine {
         }
     }
 
-    /// A commit point from this replica as the leader, which a majority and enough sites have
-    /// confirmed since the call. No lease is used, so no clock is trusted.
+    /// A commit point from this replica as the leader, which a majority, enough sites and the
+    /// keepers have confirmed since the call. No lease is used, so no clock is trusted.
     pub async fn confirm(&self) -> Result<EntryId, Refusal> {
         // By default the library waits only as long as its lease, which may be less than a round trip.
         let fresh = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(READ_TIMEOUT);
@@ -218,9 +253,14 @@ impl Engine {
             }
         };
         self.shortfall().map_or(Ok(()), Err)?;
-        let confirmed = futures::future::join(self.raft.get_read_log_id(fresh), by_sites);
+        let by_keepers = self.core.log.release.confirm_with_keepers(self.term());
+        let confirmed =
+            futures::future::join3(self.raft.get_read_log_id(fresh), by_sites, by_keepers);
         match timeout(READ_TIMEOUT, confirmed).await {
-            Ok((Ok((point, _)), ())) => Ok(types::entry_id(*point.log_id())),
+            Ok((Ok((point, _)), (), kept)) => {
+                let point = types::entry_id(*point.log_id());
+                Ok(kept.map_or(point, |kept| kept.max(point)))
+            }
             _ => Err(Refusal::no_leader()),
         }
     }
@@ -240,7 +280,7 @@ impl Engine {
         if self.is_leading() {
             return self.confirm().await;
         }
-        let asked = self.ask_leader(Confirm(Trailing(None)), Host::connection, READ_TIMEOUT);
+        let asked = self.ask_leader(Confirm(None), Host::connection, READ_TIMEOUT);
         Ok(asked.await.map_err(|_| Refusal::no_leader())?.0)
     }
 

@@ -6,6 +6,7 @@
 //! term only a membership entry could do that, so this same task makes those, with nothing in
 //! flight.
 
+mod changes;
 mod closing;
 mod unchanged;
 
@@ -14,18 +15,18 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::{Answered, Change, Directory, Precondition, Reply, Request, Signer};
+use kedge_books::{Change, Directory, Reply, Request, Signer};
 use kedge_local::machine::{self, Machine, Responder, next_index};
 use kedge_protocol::{Acknowledgement, Refusal};
 use kedge_store::{Entry, EntryId};
-use kedge_trust::{Code, Fingerprint, Format, Seqno};
+use kedge_trust::{Code, Format, Seqno, Time};
 use openraft::errors::{ClientWriteError, ForwardReason};
 use openraft::impls::ProgressResponder;
 use openraft::raft::WriteOption;
-use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+pub(super) use self::changes::Sender;
 use self::closing::Closing;
 use super::edit::Edit;
 use super::types::{self, RaftBlock};
@@ -35,8 +36,9 @@ use super::{Core, Ending, Engine};
 /// every replica a signature, a message and a sync, however little it holds.
 const SPACING: Duration = Duration::from_millis(2);
 const SMALL_BYTES: usize = 16 << 10;
-/// Blocks in flight: enough that small ones keep their spacing through a round trip between sites.
-const PIPELINE: usize = 16;
+/// Blocks in flight: enough that small ones keep their spacing through a round trip between sites,
+/// and one to the keepers.
+const PIPELINE: usize = 48;
 /// A block takes no further request once it holds this many bytes.
 const BLOCK_BYTES: usize = 1 << 20;
 /// A leader that is idle this long signs an empty block, to carry the commit point.
@@ -47,12 +49,7 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub enum Proposal {
     /// From the holder of a key, or else from the service itself.
-    Request(
-        Option<Fingerprint>,
-        Request,
-        Option<Precondition>,
-        Responder,
-    ),
+    Request(Option<Sender>, Request, Responder),
     /// Asks for an entry that is made after it was proposed, and is answered once that is in the log.
     Barrier(Responder),
     Members(Edit),
@@ -77,7 +74,7 @@ struct Batch {
     barriers: Vec<Responder>,
     bytes: usize,
     /// That of the last request.
-    precondition: Option<Precondition>,
+    sender: Option<Sender>,
     edit: Option<Edit>,
 }
 
@@ -96,22 +93,22 @@ impl Batch {
             match proposal {
                 // A bank holds a request's body back. Its key is revoked, and given to another
                 // bank. The body then pays from the first bank's account.
-                Proposal::Request(Some(key), request, _, responder)
+                Proposal::Request(Some(Sender { key, .. }), request, responder)
                     if !(directory.principal(&key)).is_some_and(|role| request.suits(&role)) =>
                 {
                     let refusal =
                         Refusal::new(Code::UnknownKey, format!("key {key} has been revoked"));
                     let _ = responder.send(Err(refusal));
                 }
-                Proposal::Request(key, request, precondition, responder) => {
+                Proposal::Request(sender, request, responder) => {
                     if let Some(shortfall) = shortfall.filter(|_| !may_end_shortfall(&request)) {
                         let _ = responder.send(Err(shortfall.clone()));
                         continue;
                     }
                     self.bytes += request.weight();
-                    self.requests.push(request.asked_by(key));
+                    self.requests.push(request);
                     self.responders.push(responder);
-                    self.precondition = precondition;
+                    self.sender = sender;
                 }
                 Proposal::Barrier(responder) => self.barriers.push(responder),
                 Proposal::Members(edit) => self.edit = Some(edit),
@@ -122,57 +119,37 @@ impl Batch {
     /// Only payments are followed by more, so every request is judged by the directory and the
     /// accounts' terms that it will meet.
     fn is_full(&self) -> bool {
-        let ends_block = |last: &Request| !matches!(last, Request::Payments(_));
+        let ends_block = |last: &Request| last.paying_bank().is_none();
         self.bytes >= BLOCK_BYTES || self.requests.last().is_some_and(ends_block)
     }
 
-    /// Turns the last request back if its precondition has lapsed, unless it would change nothing:
-    /// so a repeat succeeds. `tip` ends the log.
-    fn check_precondition(
-        &mut self,
-        machine: &mut Machine,
-        signer: &Signer,
-        tip: EntryId,
-        answered: &Answered,
-    ) {
-        let (Some(precondition), Some(request)) = (self.precondition, self.requests.last()) else {
+    /// If the last request is a caller's change, makes it ready or answers it. `tip` ends the log.
+    fn judge_change(&mut self, leader: (&Engine, &mut Machine, &Signer), tip: EntryId, time: Time) {
+        let is_change =
+            |it: &mut Request| matches!(it, Request::Changes(_) | Request::AccountChanges(_));
+        let Some(sender) = self.sender else { return };
+        let Some(request) = self.requests.pop_if(is_change) else {
             return;
         };
-        let now = Precondition {
-            epoch: signer.epoch,
-            term: tip.term,
-            index: tip.index.0,
-            seen: machine.committed_seqno(),
-        };
-        if let Some(answered) = answered.last_for(request)
-            && let Err(why) = precondition.check(now, answered, machine.executor.last_change())
-            && machine.executor.would_change(request, signer)
-            && let Some((_, responder)) = self.requests.pop().zip(self.responders.pop())
-        {
-            let (reply, checkpoint) = (Reply::TurnedBack(why), None);
-            let _ = responder.send(Ok((Acknowledgement { reply, checkpoint }, tip)));
-        }
-    }
-
-    /// Refuses nodes that Raft could not work with. The executor cannot, since earlier releases would
-    /// disagree.
-    fn check_nodes(&mut self, machine: &Machine, tip: EntryId) {
-        if let Some(Request::ChangesBy(_, changes)) = self.requests.last()
-            && let Some(why) =
-                super::members::objection(machine.executor.state().directory(), changes)
-            && let Some((_, responder)) = self.requests.pop().zip(self.responders.pop())
-        {
-            let (reply, checkpoint) = (Reply::Changes(Err(why)), None);
-            let _ = responder.send(Ok((Acknowledgement { reply, checkpoint }, tip)));
+        match sender.judge(request, leader, (tip.term, time)) {
+            Ok(request) => self.requests.push(request),
+            Err(reply) => {
+                let (responder, checkpoint) = (self.responders.pop(), None);
+                let responder = responder.expect("each caller's request has one");
+                let _ = responder.send(Ok((Acknowledgement { reply, checkpoint }, tip)));
+            }
         }
     }
 
     fn is_empty(&self) -> bool {
         self.requests.is_empty() && self.barriers.is_empty() && self.edit.is_none()
     }
+}
 
-    fn refuse(self) {
-        for responder in self.responders.into_iter().chain(self.barriers) {
+/// Requests that reached no block are told that nothing was applied.
+impl Drop for Batch {
+    fn drop(&mut self) {
+        for responder in self.responders.drain(..).chain(self.barriers.drain(..)) {
             Proposal::Barrier(responder).refuse();
         }
     }
@@ -187,16 +164,25 @@ struct Tip {
     entry: EntryId,
     format: Format,
     directory: Arc<Directory>,
+    time: Time,
+    next_expiry: Option<Time>,
 }
 
 impl Tip {
-    fn of(machine: &Machine) -> Option<Self> {
+    fn of(machine: &mut Machine) -> Option<Self> {
+        let next_expiry = machine.executor.next_expiry();
         let state = machine.executor.state();
         Some(Self {
             entry: machine.tip()?,
             format: state.format(),
             directory: state.directory().clone(),
+            time: state.time(),
+            next_expiry,
         })
+    }
+
+    fn has_late_hold(&self, core: &Core) -> bool {
+        (self.next_expiry).is_some_and(|first| first <= core.time_after(self.time).max(self.time))
     }
 }
 
@@ -287,11 +273,11 @@ async fn lead(
     proposals: &mut mpsc::Receiver<Proposal>,
 ) -> Option<Edit> {
     let release = &engine.core.log.release;
+    engine.hear_keepers(tip.entry).await;
     engine.core.hear_voters(tip.format).await;
     let mut in_flight = FuturesUnordered::new();
     let mut signed_commit = Seqno(0);
     let mut last_made = Instant::now();
-    let answered = Arc::new(Mutex::new(Answered::since(tip.entry.index.0)));
     let mut closing = Closing::default();
     loop {
         let applied = engine.core.applied.borrow().seqno;
@@ -317,11 +303,12 @@ async fn lead(
             proposal = proposals.recv(), if has_room => proposal,
             () = sleep(if is_unsigned { IDLE } else { POLL_INTERVAL }) => match is_unsigned {
                 true => None,
+                false if has_room && tip.has_late_hold(&engine.core) => None,
                 false if engine.is_leading() => continue,
                 false => return None,
             },
         };
-        let mut batch = Batch::default();
+        let (mut batch, is_own) = (Batch::default(), own.is_some());
         if let Some(request) = own {
             // The leader's own request has a block to itself.
             batch.requests.push(request);
@@ -337,7 +324,6 @@ async fn lead(
                 tokio::select! {
                     biased;
                     Some(result) = in_flight.next() => if !result {
-                        batch.refuse();
                         return None;
                     },
                     () = sleep_until(last_made + SPACING) => break,
@@ -347,7 +333,12 @@ async fn lead(
             batch.gather(None, proposals, &tip.directory, shortfall.as_ref());
         }
         last_made = Instant::now();
-        let (edit, batch_bytes) = (batch.edit.take(), batch.bytes);
+        let expiry_bytes = if tip.has_late_hold(&engine.core) {
+            BLOCK_BYTES
+        } else {
+            0
+        };
+        let (edit, batch_bytes) = (batch.edit.take(), batch.bytes + expiry_bytes);
         let barriers = std::mem::take(&mut batch.barriers);
         let needs_entry = is_due || is_unsigned || edit.is_some() || !barriers.is_empty();
         let (core, previous) = (engine.core.clone(), tip.entry);
@@ -355,24 +346,20 @@ async fn lead(
             term: previous.term,
             index: next_index(Some(previous)),
         };
-        let (answered, before) = (answered.clone(), tip.directory.clone());
+        let leader = engine.clone();
         let execute = move |machine: &mut Machine| {
             // A new leader's entries may have arrived meanwhile.
-            let Some(signer) = core.signer().filter(|_| machine.tip() == Some(previous)) else {
-                batch.refuse();
-                return None;
-            };
-            let mut answered = answered.lock();
-            batch.check_precondition(machine, signer, previous, &answered);
-            batch.check_nodes(machine, previous);
-            let is_change = (batch.requests.last()).is_some_and(|it| answered.note(it, id.index.0));
+            let signer = core.signer().filter(|_| machine.tip() == Some(previous))?;
             let stamp = core.stamp(machine.executor.state().time());
-            let entry = machine.lead(id, &batch.requests, batch.responders, signer, stamp);
-            if let Some(request) = batch.requests.last() {
-                let after = machine.executor.state().directory();
-                answered.note_listings(request, (&before, after), id.index.0);
+            let now = stamp.time.max(machine.executor.state().time());
+            if !is_own && machine.executor.is_expiry_due(now) {
+                batch.requests.insert(0, Request::Expire);
+                batch.responders.insert(0, oneshot::channel().0);
             }
-            if !(needs_entry || is_change) && entry.block().is_some_and(|it| it.count == 0) {
+            batch.judge_change((&leader, machine, signer), previous, stamp.time);
+            let responders = std::mem::take(&mut batch.responders);
+            let entry = machine.lead(id, &batch.requests, responders, signer, stamp);
+            if !needs_entry && entry.block().is_some_and(|it| it.count == 0) {
                 return Some(Made::Replies(machine.take_back()));
             }
             let commit = machine.committed_seqno();

@@ -1,12 +1,12 @@
-//! What a replica does for a spare, which has no service key: it issues the spare's HTTPS
-//! certificate, and signs the receipts of its snapshots.
+//! What a replica does for a spare or a keeper, which has no service key: it issues that node's
+//! HTTPS certificate, and signs the receipts of its snapshots.
 
 use kedge_books::{Principal, Signer};
 use kedge_peer::tls::host_and_port;
 use kedge_protocol::{Inclusion, Refusal, Request, ServiceCall};
 use kedge_rules::clearance::Clearance;
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Code, Fingerprint, Receipt};
+use kedge_trust::{Code, Fingerprint};
 use std::time::Duration;
 
 use super::Engine;
@@ -41,14 +41,18 @@ impl Engine {
         asking.await
     }
 
-    /// A certificate for the host in that spare's URL, in DER.
-    pub fn certify_spare(&self, spki: &[u8], caller: &Fingerprint) -> Result<Vec<u8>, Refusal> {
+    /// A certificate for the host in that node's URL, in DER.
+    pub fn certify(&self, spki: &[u8], caller: &Fingerprint) -> Result<Vec<u8>, Refusal> {
         let (signer, directory) = (self.signer_if_cleared()?, self.core.directory.load_full());
-        let spare = directory.spares().find(|spare| spare.key == *caller);
-        let spare = (spare.filter(|_| Fingerprint::of_spki(spki) == *caller)).ok_or_else(|| {
-            Refusal::new(Code::UnknownKey, "the key is not that of a listed spare")
+        let mut nodes = directory.spares().chain(directory.keepers());
+        let node = nodes.find(|node| node.key == *caller && Fingerprint::of_spki(spki) == *caller);
+        let node = node.ok_or_else(|| {
+            Refusal::new(
+                Code::UnknownKey,
+                "the key is not that of a listed spare or keeper",
+            )
         })?;
-        let (host, _port) = host_and_port(&spare.url)?;
+        let (host, _port) = host_and_port(&node.url)?;
         Ok(signer.key.issue(spki, &[host])?)
     }
 
@@ -56,12 +60,16 @@ impl Engine {
     pub fn sign_evidence(
         &self,
         Inclusion { tree, leaf, path }: Inclusion,
-    ) -> Result<Receipt, Refusal> {
+    ) -> Result<Vec<u8>, Refusal> {
         let signer = self.signer_if_cleared()?;
         let applied = self.core.applied.borrow().seqno;
         let is_committed = tree.seqno <= applied && self.checkpoint_at(tree.seqno) == Some(tree);
         (is_committed && leaf::kind(&leaf) == Some(Kind::Evidence))
-            .then(|| signer.receipt(tree.seqno, tree.root, &leaf, path))
+            .then(|| {
+                signer
+                    .receipt(tree.seqno, tree.root, &leaf, path)
+                    .to_bytes()
+            })
             .ok_or_else(|| Refusal::catching_up("this replica has not committed that evidence"))
     }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kedge_books::Stamp;
-use kedge_protocol::{Reading, Trailing};
+use kedge_protocol::Reading;
 use kedge_rules::clocks::Clocks;
 use kedge_store::ReplicaId;
 use kedge_trust::{Format, Time};
@@ -35,6 +35,8 @@ pub struct Stamps {
     readings: Mutex<BTreeMap<ReplicaId, (Reading, Instant)>>,
     /// The latest floor that a majority had stored before an entry of this leader's committed.
     settled: Mutex<Time>,
+    /// Held while a leaf that makes a time final is on its way, so that other reads share it.
+    pub settling: tokio::sync::Mutex<()>,
     secrets: Mutex<StdRng>,
 }
 
@@ -42,6 +44,7 @@ impl Stamps {
     pub fn new(setup: &Setup) -> Self {
         Self {
             readings: Mutex::default(),
+            settling: Default::default(),
             settled: Mutex::new(Time::UNSET),
             secrets: Mutex::new(StdRng::from_seed((setup.entropy)())),
         }
@@ -67,13 +70,13 @@ impl Core {
         Reading {
             time: (self.host.setup.clock)(),
             newest_format: Format::NEWEST.into(),
-            floor: Trailing(Some(self.host.time_floor.durable())),
+            floor: Some(self.host.time_floor.durable()),
         }
     }
 
     pub(super) fn note_reading(&self, follower: ReplicaId, reading: Reading) {
         let own = &self.host.time_floor;
-        if let Some(floor) = reading.floor.0.filter(|floor| *floor > own.get())
+        if let Some(floor) = reading.floor.filter(|floor| *floor > own.get())
             && self.voters().contains(&follower)
         {
             own.raise(floor);
@@ -83,10 +86,10 @@ impl Core {
     }
 
     /// This leader's floor, if `follower` has said that it has a lower one.
-    pub(super) fn floor_for(&self, follower: ReplicaId) -> Trailing<Time> {
+    pub(super) fn floor_for(&self, follower: ReplicaId) -> Option<Time> {
         let stored = self.floor_of(follower);
         let own = self.host.time_floor.get();
-        Trailing(stored.is_some_and(|stored| stored < own).then_some(own))
+        stored.is_some_and(|stored| stored < own).then_some(own)
     }
 
     pub(super) fn has_stored_floor(&self, time: Time) -> bool {
@@ -95,28 +98,34 @@ impl Core {
     }
 
     fn floor_of(&self, replica: ReplicaId) -> Option<Time> {
-        self.reading_of(replica)?.floor.0
+        self.reading_of(replica)?.floor
     }
 
     /// The stamp for a block that follows one whose time is `last`.
     pub(super) fn stamp(&self, last: Time) -> Stamp {
-        let now = self.clocks().map_or(last, |clocks| clocks.choose(last));
         Stamp {
-            time: now.max(self.host.time_floor.get()),
+            time: self.time_after(last),
             secret: self.stamps.secrets.lock().random(),
         }
     }
 
-    /// The format that a ledger in `format` must move to now: the newest, once every voter can write it.
+    /// The time of [`Self::stamp`].
+    pub(super) fn time_after(&self, last: Time) -> Time {
+        let now = self.clocks().map_or(last, |clocks| clocks.choose(last));
+        now.max(self.host.time_floor.get())
+    }
+
+    /// The format that a ledger in `format` must move to now: the newest, once every voter and listed
+    /// spare can write it.
     ///
     /// Nothing is served in format 1, whose payments have no salt and stay guessable for ever. That
-    /// step waits for no voter, since every program that can talk to this one writes format 2.
+    /// step waits for no voter, since every program that can talk to this one writes format 3.
     pub(super) fn due_upgrade(&self, format: Format) -> Option<Format> {
         let can_write =
             |id| (self.reading_of(id)).is_some_and(|it| it.newest_format >= Format::NEWEST.into());
-        let due = match format < Format::NEWEST && self.voters().into_iter().all(can_write) {
+        let due = match format < Format::NEWEST && self.log_holders().into_iter().all(can_write) {
             true => Format::NEWEST,
-            false => Format::V2,
+            false => Format::V3,
         };
         (format < due).then_some(due)
     }
@@ -155,6 +164,12 @@ impl Core {
             time: Time::from_millis(reading.time.millis() + age.as_millis() as u64),
             ..reading
         })
+    }
+
+    fn log_holders(&self) -> BTreeSet<ReplicaId> {
+        let mut holders = self.voters();
+        holders.extend((self.directory.load().spares()).map(|spare| ReplicaId::of(&spare.key)));
+        holders
     }
 
     fn voters(&self) -> BTreeSet<ReplicaId> {

@@ -14,25 +14,23 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Engine;
 
-/// For this long after hearing from a leader, a replica votes for no other.
-pub const LEASE: Duration = Duration::from_millis(350);
 /// Time for one candidate's questions and votes to arrive before the next begins.
 const TURN: Duration = Duration::from_millis(20);
 
 pub async fn run(engine: Arc<Engine>) {
     let last_heard = || *engine.core.contact.lock();
-    let mut acted_on = None;
+    let (lease, mut acted_on) = (engine.lease(), None);
     loop {
         let Some(heard) = last_heard().filter(|heard| Some(*heard) != acted_on) else {
-            sleep(LEASE / 2).await;
+            sleep(lease / 2).await;
             continue;
         };
-        sleep_until(heard + LEASE).await;
+        sleep_until(heard + lease).await;
         if last_heard() != Some(heard) {
             continue;
         }
         let (term, turn) = (engine.term(), turn(&engine));
-        sleep_until(Instant::now().max(heard + LEASE + TURN / 2 + TURN * turn)).await;
+        sleep_until(Instant::now().max(heard + lease + TURN / 2 + TURN * turn)).await;
         acted_on = Some(heard);
         let is_still_silent = last_heard() == Some(heard) && engine.term() == term;
         if is_still_silent && engine.may_stand.load(Relaxed) {
@@ -51,4 +49,10 @@ fn turn(engine: &Engine) -> u32 {
     voters
         .filter(|id| place(id) < place(&engine.core.host.id))
         .count() as u32
+}
+
+impl Engine {
+    pub(super) fn lease(&self) -> Duration {
+        self.core.host.setup.leader_timeout.get()
+    }
 }

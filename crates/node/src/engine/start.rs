@@ -19,18 +19,20 @@ use super::sealed::skip_unreadable;
 use super::stamps::Stamps;
 use super::types::Seeded;
 use super::{Core, Ending, Engine, Raft, attest, forward, listing, members, receipts, sequencer};
+use crate::config::LeaderTimeout;
 use crate::host::Host;
 
 /// Requests that wait for a block. Admission control bounds their bytes.
 const PROPOSALS: usize = 65_536;
 
-fn config() -> Config {
+fn config(lease: LeaderTimeout) -> Config {
+    let lease = lease.get().as_millis() as u64;
     Config {
         cluster_name: "kedge".into(),
-        // The longest timeout is the lease. Raft stands a random timeout after it: 550 to 700 ms.
+        // The longest timeout is the lease. Raft stands a random timeout after it.
         heartbeat_interval: 50,
-        election_timeout_min: 200,
-        election_timeout_max: super::standby::LEASE.as_millis() as u64,
+        election_timeout_min: lease * 4 / 7,
+        election_timeout_max: lease,
         enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
@@ -65,6 +67,7 @@ impl Engine {
             stamps: Stamps::new(&host.setup),
             contact: None.into(),
             dispute: None.into(),
+            packer: Default::default(),
             send_order: Default::default(),
             host,
             ledger,
@@ -72,16 +75,15 @@ impl Engine {
         // The log may be a peer's copy, or from a run that ended between the entry and its mark.
         let mark = {
             let (window, first) = (core.log.window.read(), &core.ledger.head.membership);
-            let first = first.as_ref().map(|(entry, members)| (*entry, members));
             let entries = window.range(Index::after(window.base()).0..u64::MAX);
-            let last = last_membership(entries).or(first);
+            let last = last_membership(entries).or_else(|| first.clone());
             last.and_then(|last| core.log.mark_voters(last))
         };
         if let Some(mark) = mark {
             core.log.writer.write(mark).await?;
         }
         let config = Arc::new(
-            config()
+            config(core.host.setup.leader_timeout)
                 .validate()
                 .expect("the settings agree with each other"),
         );
@@ -122,13 +124,14 @@ impl Engine {
                 proposals,
                 bulk_proposed: Default::default(),
                 lineage_noted: Default::default(),
+                vouching: Default::default(),
                 policy: Default::default(),
                 pace: Default::default(),
                 commit_points,
                 forwarded,
                 voting: Default::default(),
                 removing: Default::default(),
-                forced_out: Default::default(),
+                unrecorded: Default::default(),
                 handed_over: Default::default(),
                 own_holdings: Default::default(),
                 tasks: Default::default(),
@@ -143,12 +146,14 @@ impl Engine {
         tasks.spawn(super::standby::run(engine.clone()));
         tasks.spawn(forward::run(engine.clone(), waiting));
         tasks.spawn(sequencer::run(engine.clone(), proposed));
+        tasks.spawn(super::keepers::run(engine.clone()));
         tasks.spawn(listing::run(engine.clone()));
         tasks.spawn(members::run(engine.clone()));
         tasks.spawn(super::lineage::run(engine.clone()));
         tasks.spawn(super::lineage::dismiss(engine.clone()));
         tasks.spawn(super::policy::run(engine.clone()));
-        tasks.spawn(super::opened::run(engine.clone()));
+        tasks.spawn(super::vouching::run(engine.clone()));
+        tasks.spawn(super::ids::run(engine.clone()));
         tasks.spawn(attest::run(engine.clone()));
         tasks.spawn(skip_unreadable(engine.clone()).map(drop));
         tasks.spawn(receipts::run(engine.clone()).map(drop));

@@ -112,8 +112,8 @@ fn membership(raft: &RaftMembership) -> Membership {
 pub fn raft_entry(entry: &Entry) -> RaftEntry {
     let payload = match &entry.payload {
         Payload::Blank => EntryPayload::Blank,
-        Payload::Members(members) => EntryPayload::Membership(raft_membership(members)),
-        Payload::Block(block) => EntryPayload::Normal(RaftBlock(block.clone())),
+        Payload::Members(members) => EntryPayload::Membership(raft_membership(&members.decode())),
+        Payload::Block(block) => EntryPayload::Normal(RaftBlock(Block::clone(block))),
     };
     RaftEntry {
         log_id: log_id(entry.id),
@@ -131,7 +131,7 @@ pub fn stand_in(id: EntryId) -> RaftEntry {
         records: Default::default(),
         closes: None,
     };
-    let payload = Payload::Block(block);
+    let payload = Payload::Block(block.into());
     raft_entry(&Entry { id, payload })
 }
 
@@ -144,8 +144,8 @@ pub fn is_stand_in(entry: &Entry) -> bool {
 pub fn entry(entry: RaftEntry) -> Entry {
     let payload = match entry.payload {
         EntryPayload::Blank => Payload::Blank,
-        EntryPayload::Membership(members) => Payload::Members(membership(&members)),
-        EntryPayload::Normal(block) => Payload::Block(block.0),
+        EntryPayload::Membership(members) => Payload::Members(membership(&members).into()),
+        EntryPayload::Normal(block) => Payload::Block(block.0.into()),
     };
     Entry {
         id: entry_id(entry.log_id),

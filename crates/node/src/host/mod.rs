@@ -4,6 +4,7 @@
 mod alarms;
 mod chosen;
 pub(crate) mod durable_state;
+mod holders;
 mod marks;
 mod operators;
 mod owner;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 
 use kedge_api::query::FarReads;
 use kedge_books::Member;
-use kedge_peer::AddressBook;
+use kedge_peer::{AddressBook, DialAhead};
 use kedge_protocol::Refusal;
 use kedge_protocol::{Connection, Connections, Start};
 use kedge_rules::clearance::Clearance;
@@ -30,6 +31,7 @@ use kedge_trust::{Anchor, Fingerprint, Seqno};
 use parking_lot::Mutex;
 
 pub use chosen::ChosenNote;
+pub(crate) use holders::Holders;
 pub use marks::MarksNote;
 pub use operators::OperatorsNote;
 pub(crate) use peers::StoredPeers;
@@ -61,6 +63,7 @@ pub(crate) struct Host {
     pub time_floor: Arc<TimeFloor>,
     pub far_reads: Arc<FarReads>,
     pub addresses: Arc<AddressBook>,
+    pub ahead: Arc<DialAhead>,
     pub connections: Connections,
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
     /// timing out, ends their connection.
@@ -82,7 +85,8 @@ impl Host {
         noted.retain(|one| one.key != setup.key && !setup.peers.contains(one));
         setup.peers.extend(noted);
         let addresses = AddressBook::new(setup.network, setup.peers.clone());
-        setup.network = addresses.clone();
+        let ahead = DialAhead::new(addresses.clone());
+        setup.network = ahead.clone();
         let marks = Marks::read(setup.vault.clone())?;
         let host = Self {
             id: ReplicaId::of(&setup.key),
@@ -97,6 +101,7 @@ impl Host {
             time_floor: TimeFloor::read(setup.disk.clone()),
             far_reads: Arc::default(),
             addresses,
+            ahead,
             connections: Connections::new(setup.network.clone()),
             forwarding: Connections::new(setup.network.clone()),
             peers: Mutex::default(),

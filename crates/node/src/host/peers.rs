@@ -50,6 +50,15 @@ impl Peers {
         &self.listing
     }
 
+    /// See [`Listing::take_back`].
+    pub fn take_back(
+        &mut self,
+        own: (Seqno, &BTreeSet<Fingerprint>),
+        newer: &BTreeSet<Fingerprint>,
+    ) {
+        self.listing.take_back(own, newer);
+    }
+
     /// Everyone worth calling, whatever their rights.
     pub fn contacts(&self) -> impl Iterator<Item = Member> {
         let is_current = |member: &&Member| !self.listing.removed().contains(&member.key);

@@ -10,6 +10,7 @@ use kedge_store::{Archive, Disk, FileSource};
 use kedge_trust::{Fingerprint, OwnKey, Time};
 
 use super::Vault;
+use crate::config::LeaderTimeout;
 
 pub struct Setup {
     pub name: String,
@@ -32,6 +33,7 @@ pub struct Setup {
     pub archive: Option<Arc<Archive>>,
     /// Archived segments are dropped from the disk beyond this many bytes.
     pub disk_budget: Option<u64>,
+    pub leader_timeout: LeaderTimeout,
     /// A one-member history to offer to a recovery. It is never changed.
     pub import: Option<Arc<dyn FileSource>>,
     /// Do and write nothing until a recovery fences this replica.

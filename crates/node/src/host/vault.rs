@@ -3,7 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
@@ -31,6 +31,11 @@ pub trait Vault: Send + Sync {
 
     /// Destroys every other identity's key.
     fn keep_only(&self, identity: &Fingerprint) -> io::Result<()>;
+
+    /// Fails unless a key could be stored, and those that are here destroyed. Changes nothing.
+    fn check_changeable(&self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// The last note that was stored. A damaged one is an error, never `None`.
     fn operators(&self) -> Result<Option<OperatorsNote>, Refusal>;
@@ -82,6 +87,22 @@ const PLANNED_STOP: &str = "planned-stop";
 static KEY_FILES: Mutex<()> = Mutex::new(());
 
 impl KeyFolder {
+    /// Every service key's file, and every draft of one.
+    fn key_files(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for file in fs::read_dir(&self.0)? {
+            let file = file?;
+            let name = file.file_name().to_string_lossy().into_owned();
+            let hex = name
+                .strip_prefix(PREFIX)
+                .and_then(|rest| rest.split('.').next());
+            let is_ours = hex.is_some_and(|hex| hex.parse::<Fingerprint>().is_ok())
+                && (name.ends_with(".key") || name.ends_with(DRAFT));
+            paths.extend(is_ours.then(|| file.path()));
+        }
+        Ok(paths)
+    }
+
     fn path(&self, identity: &Fingerprint) -> PathBuf {
         self.0.join(format!("{PREFIX}{identity}.key"))
     }
@@ -105,20 +126,31 @@ impl Vault for KeyFolder {
 
     fn keep_only(&self, identity: &Fingerprint) -> io::Result<()> {
         let _alone = KEY_FILES.lock();
-        for file in fs::read_dir(&self.0)? {
-            let (file, kept) = (file?, self.path(identity));
-            let name = file.file_name().to_string_lossy().into_owned();
-            let hex = name
-                .strip_prefix(PREFIX)
-                .and_then(|rest| rest.split('.').next());
-            let is_ours = hex.is_some_and(|hex| hex.parse::<Fingerprint>().is_ok())
-                && (name.ends_with(".key") || name.ends_with(DRAFT));
-            if is_ours && file.path() != kept {
-                files::overwrite(&file.path(), "")?;
-                fs::remove_file(file.path())?;
+        for path in self.key_files()? {
+            if path != self.path(identity) {
+                files::overwrite(&path, "")?;
+                fs::remove_file(path)?;
             }
         }
         File::open(&self.0)?.sync_all()
+    }
+
+    fn check_changeable(&self) -> io::Result<()> {
+        let _alone = KEY_FILES.lock();
+        let named = |path: &Path, error: io::Error| {
+            io::Error::new(
+                error.kind(),
+                format!("{} cannot be written: {error}", path.display()),
+            )
+        };
+        files::check_writable(&self.path(&NO_IDENTITY)).map_err(|error| named(&self.0, error))?;
+        for path in self.key_files()? {
+            File::options()
+                .write(true)
+                .open(&path)
+                .map_err(|error| named(&path, error))?;
+        }
+        Ok(())
     }
 
     fn operators(&self) -> Result<Option<OperatorsNote>, Refusal> {

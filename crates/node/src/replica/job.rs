@@ -9,9 +9,17 @@ use kedge_trust::Fingerprint;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+/// Who takes a recovery's steps.
+#[derive(Clone, Copy)]
+pub enum Runner {
+    Operator(Fingerprint),
+    /// A listed replica or spare, for which the keepers are fenced.
+    Node,
+}
+
 /// A recovery's step, which the supervisor runs even if its sender has gone.
 pub struct Order {
-    pub operator: Fingerprint,
+    pub runner: Runner,
     pub identity: Fingerprint,
     pub step: RecoveryStep,
     pub reply: oneshot::Sender<Reply>,

@@ -4,46 +4,15 @@
 //! identity, and stops it for a recovery's steps, a new anchor or a fault. Only the supervisor
 //! starts engines and runs steps, one thing at a time, so they never share the disk.
 
-mod access;
-mod approvals;
-mod attempt;
-mod calls;
-mod campaign;
-mod clearing;
-mod disk_report;
-mod drill;
-mod files;
-mod follow;
-mod front;
-mod introduction;
 mod job;
-mod key;
-mod keyless;
-mod lineage;
-mod load;
-mod loss;
-mod lost_operators;
-mod maintenance;
-mod mend;
-mod minting;
-mod notice;
-mod observers;
 mod operators;
 mod phase;
-mod planned_stop;
-mod prefetch;
-mod roll;
-mod search;
-mod seeding;
-mod shared_archive;
-mod signing;
-mod sources;
-mod steps;
+mod pleading;
+mod recovering;
+mod restarting;
+mod serving;
 mod supervisor;
-mod unseated;
-mod waking;
-mod whereabouts;
-mod workers;
+mod unattended;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -65,11 +34,14 @@ use tokio_util::task::TaskTracker;
 use crate::engine::Engine;
 use crate::host::durable_state::DurableStateFile;
 use crate::host::{Host, Setup, Vault};
-pub use files::files_over;
-pub use minting::genesis;
+pub use recovering::minting::genesis;
+pub use serving::files::files_over;
 
 use job::{Order, SupervisorJob};
 use phase::{Phase, Restoring, Running};
+use recovering::{drill, prefetch, search, shared_archive, workers};
+use restarting::{planned_stop, waking};
+use serving::observers;
 
 /// What a replica shows in every phase.
 #[derive(Default)]
@@ -112,14 +84,17 @@ pub struct Replica {
     approval: Mutex<Option<(Fingerprint, kedge_books::Proposal)>>,
     ledger: LocalLedger,
     drill: drill::Drill,
+    unattended: unattended::Unattended,
     lasting: Mutex<Lasting>,
     claims: kedge_api::Claims,
     pulse: Arc<waking::Pulse>,
-    /// How history stands, since the last engine ended.
-    last_maintenance: Mutex<kedge_history::MaintenanceStatus>,
+    /// How the archive stands, while the replica is closed.
+    last_maintenance: Mutex<kedge_history::ClosedStatus>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
     job: Mutex<SupervisorJob>,
+    /// A planned stop has begun.
+    leaving: CancellationToken,
     stopping: CancellationToken,
     dismissed: CancellationToken,
     supervisor: TaskTracker,
@@ -146,18 +121,23 @@ impl Replica {
             installed: Mutex::default(),
             searches: Default::default(),
             early_restore: Mutex::default(),
-            last_maintenance: Mutex::default(),
+            last_maintenance: Mutex::new(kedge_history::ClosedStatus {
+                unarchived: host.setup.archive.is_none().then_some(0),
+                ..Default::default()
+            }),
             replay: Arc::default(),
             archive_cache: Mutex::default(),
             admission: Default::default(),
             approval: Mutex::default(),
             ledger: LocalLedger::new(host.setup.disk.clone(), host.clone()),
             drill: Default::default(),
+            unattended: Default::default(),
             lasting: Mutex::default(),
             claims: Default::default(),
             pulse: Default::default(),
             orders,
             job: Mutex::default(),
+            leaving: CancellationToken::new(),
             stopping: CancellationToken::new(),
             dismissed: CancellationToken::new(),
             supervisor: TaskTracker::new(),
@@ -166,6 +146,18 @@ impl Replica {
         replica
             .supervisor
             .spawn(supervisor::run(replica.clone(), queue));
+        if replica.host.setup.archive.is_some() {
+            let uploading = replica.clone().upload_while_closed();
+            (replica.supervisor).spawn(
+                replica
+                    .stopping
+                    .clone()
+                    .run_until_cancelled_owned(uploading),
+            );
+        }
+        replica.supervisor.spawn(replica.clone().plead());
+        let (stopping, standing_by) = (replica.stopping.clone(), replica.clone().stand_by());
+        (replica.supervisor).spawn(stopping.run_until_cancelled_owned(standing_by));
         replica.supervisor.close();
         replica.resume_drill();
         Ok(replica)
@@ -173,6 +165,7 @@ impl Replica {
 
     /// The first step of a planned stop: another replica must lead. It needs its listener.
     pub async fn hand_over(&self) {
+        self.leaving.cancel();
         if let Some(running) = self.running() {
             planned_stop::hand_over(self, &running.engine).await;
         }
@@ -219,6 +212,9 @@ impl Replica {
 
     fn enter(&self, phase: Phase) {
         self.phase.store(Arc::new(phase));
+        if self.running().is_some() {
+            self.forget_early_restore();
+        }
     }
 
     fn running(&self) -> Option<Arc<Running>> {

@@ -9,7 +9,7 @@ use kedge_books::{Directory, Member, Principal, Threshold};
 pub use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::signed_policy;
-use kedge_protocol::{AskOperators, Request, Trailing};
+use kedge_protocol::{AskOperators, Request};
 use kedge_restore::{Finished, verify_blocks};
 use kedge_rules::admission::{self, OperatorsAt, OperatorsView, Revoked};
 use kedge_rules::clearance::Clearance;
@@ -121,7 +121,7 @@ impl Replica {
         let call = &AskOperators.under(identity);
         let ask = async |peer: Member| {
             let connection = self.host.connection(&peer);
-            let whole = |(view, Trailing(revoked)): (Option<_>, Trailing<Revoked>)| {
+            let whole = |(view, revoked): (Option<_>, Option<Revoked>)| {
                 let revoked = revoked.unwrap_or_default();
                 view.map(|view| OperatorsView { revoked, ..view })
             };
@@ -320,7 +320,7 @@ impl Replica {
         loop {
             tokio::time::sleep(INTERVAL).await;
             self.note_cleared(engine).await;
-            self.note_policy(engine).await;
+            self.note_policy_and_keepers(engine).await;
         }
     }
 

@@ -7,8 +7,8 @@ use kedge_protocol::Refusal;
 use kedge_rules::clearance::Clearance;
 use kedge_trust::{Code, Fingerprint, Seqno};
 
-use super::maintenance::MaintenanceHandle;
-use super::waking::Pulse;
+use super::restarting::waking::Pulse;
+use super::serving::maintenance::MaintenanceHandle;
 use crate::engine::Engine;
 
 /// A running engine, with what reads and tends the history behind it.

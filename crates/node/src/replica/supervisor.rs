@@ -12,11 +12,14 @@ use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::attempt::Attempt;
 use super::job::{Handover, Order, SupervisorJob};
-use super::load::Loader;
-use super::maintenance::MaintenanceHandle;
-use super::{Phase, Replica, Running, clearing, introduction, loss, notice, planned_stop};
+use super::recovering::attempt::Attempt;
+use super::restarting::load::Loader;
+use super::serving::maintenance::MaintenanceHandle;
+use super::{
+    Phase, Replica, Running, restarting::clearing, restarting::introduction, restarting::loss,
+    restarting::notice, restarting::planned_stop,
+};
 use crate::engine::{Ending, Engine};
 
 /// How often the anchor file is read, and how long a failed start waits before the next.
@@ -42,7 +45,7 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
             return;
         }
         if let Some(Order {
-            operator,
+            runner,
             identity,
             step,
             reply,
@@ -50,7 +53,7 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
         {
             let ballot = step.ballot();
             let answer = recovery
-                .step(&replica, operator, identity, step, &job, &mut handover)
+                .step(&replica, runner, identity, step, &job, &mut handover)
                 .await;
             // A step that a rival's fence called off fails in whatever it was doing just then.
             let outbid =
@@ -187,7 +190,8 @@ impl Replica {
         } else if let Err(stale) = durable_state.check_current(identity) {
             Some(Refusal::recovering(stale.message))
         } else {
-            (self.host.is_fenced(identity)).then(|| clearing::fenced(identity))
+            let fenced = (self.host.is_fenced(identity)).then(|| clearing::fenced(identity));
+            self.fenced_unattended(identity).or(fenced)
         }
     }
 
@@ -205,6 +209,7 @@ impl Replica {
         if key.is_some() && self.lasting.lock().certificate.is_none() {
             self.certify(key.as_ref());
         }
+        let is_from_recovery = handover.loaded.is_some();
         let loaded = match handover.loaded {
             Some(loaded) => loaded,
             None => {
@@ -237,10 +242,10 @@ impl Replica {
             () = job.cancelled.cancelled() => None,
             _ = self.failed() => None,
             ending = engine.ended() => Some(ending),
-            () = clearing::run(self, &running, handover.first) => None,
+            () = clearing::run(self, &running, is_from_recovery, handover.first) => None,
             () = self.tend_key(&engine, job) => None,
             () = loss::compare_ended(self, &running) => None,
-            () = notice::run(&engine) => None,
+            () = notice::run(self, &engine) => None,
             () = introduction::offer(self, &engine) => None,
             () = self.follow_operators(&engine) => None,
         };

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard::{self, Finding};
 use kedge_rules::marks::{Marks, Pledge};
+use kedge_rules::roll_call::reopening::{self, Reopening};
 use kedge_rules::roll_call::{self, Presence, Verdict};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
@@ -159,16 +160,22 @@ impl Protocol {
                 && own.counts
                 && self.serves(&world.replicas[candidate], identity),
         )?;
+        let answering = world.everyone().filter(|at| present >> at & 1 == 1);
+        let marks = Marks::of(answering.map(|at| (id(at), None, world.replicas[at].pledge)));
         let term = match self.verdict(world, identity, present) {
             Verdict::Call { candidacy, .. } if self.keeps(VotesArePledged) => {
-                let answering = world.everyone().filter(|at| present >> at & 1 == 1);
-                let noted = answering.map(|at| (id(at), None, world.replicas[at].pledge));
-                Marks::of(noted).raise(candidacy).term
+                marks.raise(candidacy).term
             }
             Verdict::Call { candidacy, .. } => candidacy.term,
             Verdict::NotNeeded if !self.keeps(SilenceIsNoRestart) => Term(own.vote.term.0 + 2),
             Verdict::WaitFor(_) if !self.keeps(RollCallNeedsMargin) => Term(own.vote.term.0 + 2),
             _ => return None,
+        };
+        let answers = self.answers(world, identity, present);
+        let heeds_pledges = match reopening::judge(id(candidate), &answers, &marks, || false) {
+            Reopening::Whole | Reopening::NeedsRecovery => true,
+            Reopening::WaitForOthers => self.keeps(PledgesYieldOnlyToAll),
+            Reopening::RolledBack(_) => false,
         };
         let (candidacy, name) = (candidacy(world, candidate, term), world.name(candidate));
         cast(world, candidate, unvoted(Term(term.0 - 1)));
@@ -177,7 +184,7 @@ impl Protocol {
         for voter in world.everyone().filter(|&at| present >> at & 1 == 1) {
             let Replica { heard, pledge, .. } = &mut world.replicas[voter];
             heard[name].answered = voter != candidate;
-            heard[name].pledged = (*pledge != Pledge::NONE).then_some(pledge.last);
+            heard[name].pledged = (heeds_pledges && *pledge != Pledge::NONE).then_some(pledge.last);
         }
         Some(())
     }

@@ -413,6 +413,7 @@ fn two_rolled_back_disks_in_a_roll_call_lose_nothing_while_their_pledges_last() 
         &[
             (EntriesArePledged, NOTHING_LOST),
             (PledgeOutlivesTheDisk, NOTHING_LOST),
+            (PledgesYieldOnlyToAll, NOTHING_LOST),
         ],
     );
 }

@@ -23,6 +23,8 @@ pub enum Safeguard {
     VotesArePledged,
     /// The pledge is not rolled back with the disk, as it is by an image of the whole machine.
     PledgeOutlivesTheDisk,
+    /// A roll call goes on without what was pledged only if every voter has answered, and restarted.
+    PledgesYieldOnlyToAll,
     /// A replica that is not cleared leaves a token only if its leader has vouched for it.
     SuspectsLeaveNoToken,
     /// A planned stop's token serves one start.

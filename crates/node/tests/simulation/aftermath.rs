@@ -7,28 +7,38 @@ use kedge_api::query::{HistoryQuery, Query, StateQuery};
 use kedge_api::service::Service;
 use kedge_books::{Principal, Transaction};
 use kedge_protocol::Refusal;
-use kedge_recovery::{Plan, Preview, Refused, dry_run};
+use kedge_recovery::{Plan, Preview, Refused, dry_run, stage};
 use kedge_restore::{Options, Progress, Report, Sources, own_log, restore, write_sidecars};
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Disk, FileSource, MemoryDisk};
-use kedge_trust::{Link, Receipt, Seqno, Sidecar};
+use kedge_trust::{Completeness, Link, Receipt, Seqno, Sidecar};
 use kedge_wire::{Listing, Page};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::dealers::LONGEST_HOLD;
 use crate::tampering;
 use crate::world::{Outcome, Process, SECOND, TICK, WAIT_TIMEOUT, World};
 
 impl World {
-    /// Ends every fault, and starts every machine with the newest certificate.
+    /// Ends every fault, and starts every machine. Unless the service recovers by itself, each is
+    /// handed the newest certificate.
     pub fn mend(&mut self) {
         self.net.heal();
         let anchor = self.anchor();
         for machine in &mut self.machines {
             machine.disk.set_capacity(u64::MAX);
             machine.disk.fail_after(u64::MAX / 2);
-            machine.certificate.set(anchor.clone());
+            if self.lookout.is_none() {
+                machine.certificate.set(anchor.clone());
+            }
             machine.start();
+        }
+        // Nobody hands a keeper a certificate.
+        for keeper in &mut self.keepers {
+            keeper.disk.set_capacity(u64::MAX);
+            keeper.disk.fail_after(u64::MAX / 2);
+            keeper.start();
         }
     }
 
@@ -36,6 +46,7 @@ impl World {
     pub fn recover(&mut self, adjust: impl FnOnce(&mut Plan)) -> Result<Report, Refusal> {
         let mut plan = self.operator.plan();
         adjust(&mut plan);
+        self.have_approved(&mut plan)?;
         let run = self.operator.begin(plan, None);
         let has_ended = self.run_until(4 * WAIT_TIMEOUT, |world| {
             world.operator.result(run).is_some()
@@ -46,8 +57,23 @@ impl World {
     }
 
     pub fn dry_run(&mut self, plan: &Plan) -> Result<Preview, Refused> {
+        let (plan, network) = (plan.clone(), self.net.port(self.operator.key));
+        self.command(async move {
+            let mut preview = dry_run(plan.clone(), network.clone()).await?;
+            if plan.proposes {
+                preview.staged = stage(&preview, network).await;
+            }
+            Ok(preview)
+        })
+    }
+
+    /// Runs `work` to its end, in a process of its own.
+    pub fn command<T: Send + 'static>(
+        &mut self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
         let process = Process::new(self.random.random());
-        let mut task = process.spawn(dry_run(plan.clone(), self.net.port(self.operator.key)));
+        let mut task = process.spawn(work);
         loop {
             process.run_for(TICK);
             self.step();
@@ -60,6 +86,12 @@ impl World {
     /// Mends everything, runs an interrupted recovery again, and checks the outcome.
     #[track_caller]
     pub fn finish(&mut self) {
+        self.reopen();
+        self.audit();
+    }
+
+    #[track_caller]
+    pub fn reopen(&mut self) {
         self.mend();
         self.expect("the recover commands end", |world| {
             !world.operator.is_busy()
@@ -70,7 +102,6 @@ impl World {
             let recovered = self.recover(|_| {});
             assert!(recovered.is_ok(), "{recovered:?}\n{}", self.describe());
         }
-        self.audit();
     }
 
     /// Checks that the service is back, whole, and has kept every promise.
@@ -83,6 +114,9 @@ impl World {
         self.banks.wind_down();
         self.expect("no request is in doubt", |world| world.banks.is_idle());
         let replicas = self.until_whole();
+        if self.banks.dealers.has_dealt() {
+            self.run_for(LONGEST_HOLD + SECOND);
+        }
         let mut balances = BTreeMap::new();
         for place in replicas.iter().copied() {
             // A cut's evidence can be committed, and seen by a bank, after the last page was made.
@@ -99,11 +133,13 @@ impl World {
                 earlier = ledger;
             };
             balances = self.banks.record.check(&ledger);
+            self.banks.dealers.check(&ledger);
         }
         self.check_receipts(&replicas);
         // A replica applies what others have committed, and may not have written it yet.
         self.run_for(3 * SECOND);
         self.check_lineage(&replicas);
+        self.check_keepers(&replicas);
         let place = *replicas.choose(&mut self.random).unwrap();
         self.check_restores(place, &balances);
         replicas
@@ -190,11 +226,25 @@ impl World {
         for place in replicas.iter().filter(|_| held.roster().is_some()) {
             let from = Some(held.fingerprint());
             let lineage = self.insist([*place], |replica| async move { replica.lineage(from) });
-            let is_signed =
-                |link: &&Link| (lineage.successions.iter()).any(|one| one.statement.link == **link);
+            let is_signed = |link: &&Link| {
+                (lineage.successions.iter()).any(|one| one.statement.link == **link)
+                    || (lineage.keeper_successions.iter()).any(|one| one.statement.link == **link)
+            };
             let (signed, unsigned): (Vec<_>, Vec<_>) = lineage.links.iter().partition(is_signed);
             let is_lossless = |link: &&&Link| link.claims().may_be_followed();
-            assert!(signed.iter().all(|link| is_lossless(&link)), "r{place}");
+            // Keepers sign an attested succession too, for each other.
+            let is_attested = |link: &Link| {
+                matches!(
+                    link.claims().completeness,
+                    Completeness::MajorityAttested { .. }
+                ) && (lineage.keeper_successions.iter()).any(|one| one.statement.link == *link)
+            };
+            assert!(
+                signed
+                    .iter()
+                    .all(|link| is_lossless(&link) || is_attested(link)),
+                "r{place}"
+            );
             let is_due = |link: &&&Link| {
                 is_lossless(link)
                     && !(self.operator).adopted_on_its_word(link.signer().fingerprint())
@@ -203,7 +253,10 @@ impl World {
             assert!(missing.is_empty(), "r{place}: nobody signed {missing:?}");
             match lineage.follow(&held, None) {
                 Ok(followed) => assert_eq!(*followed.anchor(), self.anchor()),
-                Err(halt) => assert!(!unsigned.is_empty(), "r{place}: {halt}"),
+                Err(halt) => assert!(
+                    !unsigned.is_empty() || lineage.links.iter().any(is_attested),
+                    "r{place}: {halt}"
+                ),
             }
         }
     }

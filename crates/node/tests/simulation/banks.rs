@@ -17,10 +17,12 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::dealers::Dealers;
 use crate::record::Record;
+use crate::tellers::Tellers;
 use crate::world::{Machine, Outcome, Task};
 
-const BANKS: u8 = 3;
+pub const BANKS: u8 = 3;
 const ACCOUNTS: u8 = 12;
 /// One more account, which no payment touches.
 pub const DORMANT: &str = "A12";
@@ -29,11 +31,11 @@ pub const CREDIT_LIMIT: u64 = 1000;
 /// After this long a client gives up on an attempt, which may still be applied later.
 const TIMEOUT: Duration = Duration::from_millis(1500);
 
-fn bank_name(bank: u8) -> String {
+pub fn bank_name(bank: u8) -> String {
     format!("bank{bank}")
 }
 
-fn bank_key(bank: u8) -> Fingerprint {
+pub fn bank_key(bank: u8) -> Fingerprint {
     Fingerprint([bank; 32])
 }
 
@@ -58,12 +60,40 @@ pub fn accounts() -> Request {
     Request::accounts(accounts.collect()).unwrap()
 }
 
+pub fn any_payment(bank: u8, now: Duration, random: &mut StdRng) -> Payment {
+    Payment {
+        from: account_id(bank + BANKS * random.random_range(0..ACCOUNTS / BANKS)),
+        to: account_id(random.random_range(0..ACCOUNTS)),
+        amount: random.random_range(1..CREDIT_LIMIT),
+        currency: "EUR".into(),
+        reference: format!("{now:?}"),
+        ..Default::default()
+    }
+}
+
+/// A payment as the ledger must show it.
+pub fn recorded(
+    bank: u8,
+    turn: (&str, u64),
+    payment: Payment,
+    outcome: kedge_books::Outcome,
+) -> Detail {
+    Detail::Payment(RecordedPayment::new(
+        &bank_name(bank),
+        turn,
+        payment,
+        outcome,
+    ))
+}
+
 pub struct Banks {
     pub record: Record,
     /// The machines that are asked; all of them if this is empty.
     pub targets: Vec<usize>,
     random: StdRng,
     payers: Vec<Payer>,
+    pub tellers: Tellers,
+    pub dealers: Dealers,
     readers: Vec<Reader>,
     is_paying: bool,
     is_halted: bool,
@@ -114,6 +144,8 @@ impl Banks {
             targets: Vec::new(),
             random: StdRng::seed_from_u64(seed),
             payers: (0..BANKS).map(payer).collect(),
+            tellers: Tellers::default(),
+            dealers: Dealers::default(),
             readers: (0..2).map(reader).collect(),
             is_paying: false,
             is_halted: false,
@@ -131,6 +163,10 @@ impl Banks {
             .find(|payer| bank_name(payer.bank) == payment.bank);
         payer.unwrap().sequence = payment.sequence;
         self.record.note_acknowledged(transaction);
+    }
+
+    pub fn pay_with_ids_too(&mut self) {
+        (self.tellers, self.dealers) = (Tellers::new(3), Dealers::new(2));
     }
 
     pub fn resume(&mut self) {
@@ -185,7 +221,7 @@ impl Banks {
 
     pub fn is_idle(&self) -> bool {
         let is_idle = |payer: &Payer| !payer.is_in_doubt && payer.line.task.is_none();
-        self.payers.iter().all(is_idle)
+        self.payers.iter().all(is_idle) && self.tellers.is_idle() && self.dealers.is_idle()
     }
 
     /// How many requests were acknowledged.
@@ -227,6 +263,9 @@ impl Banks {
                 payer.send(now, pick(random), random);
             }
         }
+        self.tellers
+            .step((now, self.is_paying), pick, random, record);
+        self.dealers.step((now, self.is_paying), pick, random);
         for reader in &mut self.readers {
             if let Some(Ok(answer)) = reader.line.poll(now, random) {
                 let (query, floor) = reader.asked.take().expect("it asked");
@@ -272,13 +311,7 @@ impl Payer {
     /// the ledger holds a payment that nobody acknowledged.
     fn send(&mut self, now: Duration, machine: &Machine, random: &mut StdRng) {
         if !self.is_in_doubt {
-            let payment = |_| Payment {
-                from: account_id(self.bank + BANKS * random.random_range(0..ACCOUNTS / BANKS)),
-                to: account_id(random.random_range(0..ACCOUNTS)),
-                amount: random.random_range(1..CREDIT_LIMIT),
-                currency: "EUR".into(),
-                reference: format!("{now:?}"),
-            };
+            let payment = |_| any_payment(self.bank, now, random);
             self.payments = (0..=self.sequence % 4).map(payment).collect();
         }
         let batch = Batch::new(
@@ -317,24 +350,7 @@ impl Payer {
         (self.sequence, self.is_in_doubt) = (self.sequence + 1, false);
         (self.past).push((self.sequence, self.payments.clone(), first));
         for ((seqno, payment), outcome) in (first.0..).zip(self.payments.drain(..)).zip(outcomes) {
-            let Payment {
-                from,
-                to,
-                amount,
-                currency,
-                reference,
-            } = payment;
-            let detail = Detail::Payment(RecordedPayment {
-                bank: bank_name(self.bank),
-                channel: "main".into(),
-                sequence: self.sequence,
-                from,
-                to,
-                amount,
-                currency,
-                reference,
-                outcome,
-            });
+            let detail = recorded(self.bank, ("main", self.sequence), payment, outcome);
             record.note_acknowledged(Transaction {
                 time,
                 seqno: Seqno(seqno),

@@ -4,10 +4,13 @@
 
 mod aftermath;
 mod banks;
+mod books;
 mod chaos;
 mod clerks;
+mod dealers;
 mod record;
 mod runner;
 mod stories;
 mod tampering;
+mod tellers;
 mod world;

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kedge_api::query::{Answer, HistoryQuery, Query};
-use kedge_books::{Detail, Outcome, Reason, Transaction};
+use kedge_books::{Detail, Transaction};
 use kedge_trust::{Receipt, Seqno};
 use kedge_wire::{Account, Page};
 
-use crate::banks::CREDIT_LIMIT;
+use crate::books::Books;
+use crate::dealers::DEAL;
 
 #[derive(Default)]
 pub struct Record {
@@ -101,49 +102,36 @@ impl Record {
             ledger.is_sorted_by_key(|transaction| transaction.time),
             "the time went back"
         );
-        let mut balances = BTreeMap::new();
+        let (mut books, mut ids) = (Books::default(), BTreeSet::new());
         for (seqno, transaction) in (1..).map(Seqno).zip(ledger) {
             assert_eq!(transaction.seqno, seqno);
             if let Some(told) = self.transactions.get(&seqno) {
                 assert_eq!(told, transaction, "P1: the ledger differs from an answer");
             }
-            let is_payment = matches!(transaction.detail, Detail::Payment(_));
+            let is_payment = transaction.payment().is_some_and(|it| it.reference != DEAL);
             let is_acknowledged = self.acknowledged.contains(&seqno);
             assert_eq!(
                 is_payment, is_acknowledged,
                 "P4: refused or doubled: {transaction:?}"
             );
-            settle(&mut balances, transaction);
+            let id = match &transaction.detail {
+                Detail::Payment(payment) if is_payment => payment.id.map(|id| (&payment.bank, id)),
+                Detail::Cancellation { bank, id, .. } => Some((bank, *id)),
+                _ => None,
+            };
+            assert!(
+                id.is_none_or(|id| ids.insert(id)),
+                "an id is used twice: {transaction:?}"
+            );
+            books.post(&ledger[seqno.0 as usize - 1..]);
             for read in self.balances.get(&seqno).into_iter().flatten() {
                 assert_eq!(
-                    read.balance, balances[&read.id],
+                    (read.balance, read.held.unwrap() as i64),
+                    (books.balances[&read.id], books.held[&read.id]),
                     "a wrong balance: {read:?}"
                 );
             }
         }
-        balances
+        books.balances
     }
-}
-
-/// The payment rules again, as simply as they can be put.
-fn settle(balances: &mut BTreeMap<String, i64>, transaction: &Transaction) {
-    let payment = match &transaction.detail {
-        Detail::Account(account) => {
-            balances.insert(account.id.clone(), 0);
-            return;
-        }
-        Detail::Payment(payment) => payment,
-        _ => return,
-    };
-    let amount = payment.amount as i64;
-    let due = if payment.from == payment.to {
-        Outcome::Rejected(Reason::SameAccount)
-    } else if balances[&payment.from] - amount < -(CREDIT_LIMIT as i64) {
-        Outcome::Rejected(Reason::InsufficientFunds)
-    } else {
-        *balances.get_mut(&payment.from).unwrap() -= amount;
-        *balances.get_mut(&payment.to).unwrap() += amount;
-        Outcome::Settled
-    };
-    assert_eq!(payment.outcome, due, "a wrong outcome: {transaction:?}");
 }

@@ -18,14 +18,33 @@ pub use network::{TlsNetwork, host_and_port, is_host};
 pub use socket::Socket;
 pub use usable::usable_key;
 
+use crate::{Duplex, Version};
+
 /// How the ALPN names begin that select the node-to-node protocol rather than HTTPS.
 const PEER_PROTOCOL: &str = "kedge-peer/";
-/// The versions of that protocol that this program speaks. A handshake offers them all and settles
-/// on the newest that both sides have, so programs whose ranges overlap can serve together.
-const PEER_VERSIONS: std::ops::RangeInclusive<u8> = 2..=2;
 
-/// The ALPN name of each version, newest first.
+/// The ALPN name of each version, newest first. A handshake settles on the first that both have.
 fn peer_protocols() -> Vec<Vec<u8>> {
-    let name = |version| format!("{PEER_PROTOCOL}{version}").into_bytes();
-    PEER_VERSIONS.rev().map(name).collect()
+    Version::ALL.map(protocol_name).into()
+}
+
+fn protocol_name(version: Version) -> Vec<u8> {
+    format!("{PEER_PROTOCOL}{}", version as u8).into_bytes()
+}
+
+fn agreed(connection: &rustls::CommonState) -> Option<Version> {
+    let name = connection.alpn_protocol()?;
+    (Version::ALL.into_iter()).find(|version| protocol_name(*version) == name)
+}
+
+impl Duplex for tokio_rustls::client::TlsStream<Socket> {
+    fn version(&self) -> Version {
+        agreed(self.get_ref().1).expect("the dialer has checked that")
+    }
+}
+
+impl Duplex for tokio_rustls::server::TlsStream<Socket> {
+    fn version(&self) -> Version {
+        agreed(self.get_ref().1).expect("a peer's handshake fails without one")
+    }
 }

@@ -14,7 +14,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use super::verify::{HoldsKey, proven_key};
-use super::{NodeKey, PEER_VERSIONS, Socket, peer_protocols};
+use super::{NodeKey, Socket, agreed, peer_protocols};
 use crate::{Network, Stream};
 
 /// The most that one connection begins.
@@ -66,6 +66,7 @@ impl TlsNetwork {
         let name = ServerName::from(socket.peer_addr()?.ip());
         let stream = self.connector.connect(name, Socket::new(socket)?).await;
         let mut stream = stream.map_err(|error| explain(error, member))?;
+        agreed(stream.get_ref().1).ok_or_else(|| no_common_version(member))?;
         stream.get_mut().0.read_ahead();
         Ok(stream)
     }
@@ -106,10 +107,13 @@ fn explain(error: io::Error, member: &Member) -> io::Error {
     if error.get_ref().and_then(|inner| inner.downcast_ref()) != Some(&refusal) {
         return error;
     }
-    let (oldest, newest) = PEER_VERSIONS.into_inner();
+    no_common_version(member)
+}
+
+fn no_common_version(member: &Member) -> io::Error {
     let message = format!(
-        "{} at {} speaks none of the protocol versions {oldest} to {newest}; run the same release \
-         on both machines (docs/upgrading.md)",
+        "{} at {} speaks none of this program's protocol versions; run the same release on both \
+         machines (docs/upgrading.md)",
         member.name, member.url
     );
     io::Error::new(io::ErrorKind::Unsupported, message)

@@ -10,9 +10,17 @@ use kedge_restore::Warning;
 use kedge_store::Disowned;
 use kedge_trust::{Checkpoint, Code};
 
-use super::{Machine, Step};
+use super::search::Sources;
+use super::{Machine, Step, require};
 use crate::Timer;
 use crate::round::Obstacle;
+
+fn is_doubtful(searched: &Searched) -> bool {
+    (searched.found.as_ref()).map_or_else(
+        |why| Obstacle::Replaced.is(why),
+        |found| !found.forks.is_empty(),
+    )
+}
 
 impl Machine {
     fn heeds_archives(&self) -> bool {
@@ -22,7 +30,25 @@ impl Machine {
     /// Has one machine read each archive, or another if that one has failed.
     pub(super) fn ask_archives(&mut self) {
         if self.heeds_archives() {
-            for id in self.archive_readers(true) {
+            // A search that began before enough disks had reported may doubt what they explain.
+            let Sources {
+                archived,
+                were_lenient,
+                ..
+            } = &self.sources;
+            let doubts = |(id, it): &(&_, &Searched)| {
+                is_doubtful(it)
+                    && !were_lenient.contains(id)
+                    && !self.rounds.searches.pending.contains(id)
+            };
+            let again = Vec::from_iter(archived.iter().filter(doubts).map(|(id, _)| *id));
+            let fresh = self.archive_readers(true);
+            self.rounds
+                .searches
+                .answers
+                .retain(|id, _| !again.contains(id));
+            for id in fresh.into_iter().chain(again) {
+                self.sources.were_lenient.insert(id);
                 self.sources.archive_readers.insert(id);
                 self.sources.lenient.insert(id);
                 self.ask_to_search(id);
@@ -34,6 +60,12 @@ impl Machine {
     pub(super) fn await_archives(&mut self) -> Step<()> {
         self.ask_archives();
         let (readers, searches) = (&self.sources.archive_readers, &self.rounds.searches);
+        // Its archive has answered once. To go on would be to refuse for what the disks may explain.
+        let is_asked_again =
+            |id| self.sources.lenient.contains(id) && searches.pending.contains(id);
+        require(
+            !(self.sources.archived.iter()).any(|(id, it)| is_asked_again(id) && is_doubtful(it)),
+        )?;
         let is_reading = |id| searches.pending.contains(id) && self.is_live(id);
         let is_due = readers.is_empty() || readers.iter().any(is_reading);
         self.linger(
@@ -88,8 +120,7 @@ impl Machine {
     }
 
     fn archived_successor(&self) -> Option<&Refusal> {
-        let open =
-            (self.archive_searches()).filter(|it| it.disowned.0 != Some(Disowned::Successor));
+        let open = (self.archive_searches()).filter(|it| it.disowned != Some(Disowned::Successor));
         let mut failures = open.filter_map(|it| it.found.as_ref().err());
         failures.find(|why| Obstacle::Replaced.is(why))
     }

@@ -5,6 +5,7 @@
 //! archive only briefly, and before its fence.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::steps::{Found, LogEnd, Look};
@@ -18,6 +19,7 @@ use kedge_rules::{choice, disks, fence, succession};
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Checkpoint, Code, Completeness, Fingerprint, Seqno};
 
+use super::keepers::Kept;
 use super::successors::{Fate, link_of};
 use super::{Machine, Step, Topic};
 use crate::round::{Obstacle, Round};
@@ -51,6 +53,8 @@ pub struct Choice {
     /// The later identities that it leaves behind.
     pub abandons: BTreeSet<Fingerprint>,
     pub warnings: Vec<Warning>,
+    /// Set if it is the keepers'.
+    pub kept: Option<Arc<Kept>>,
 }
 
 impl Choice {
@@ -90,6 +94,7 @@ impl Choice {
             adopts: None,
             abandons: BTreeSet::new(),
             warnings: Vec::new(),
+            kept: None,
         }
     }
 
@@ -117,6 +122,7 @@ impl Choice {
             adopts: None,
             abandons: BTreeSet::new(),
             warnings: Vec::new(),
+            kept: None,
         }
     }
 }
@@ -180,6 +186,17 @@ impl Machine {
     /// changes nothing.
     pub(super) fn choose(&mut self, is_fenced: bool) -> Step<Choice> {
         self.check_current(is_fenced)?;
+        if self.goes_through_keepers() {
+            let chosen = self.choose_among_keepers(is_fenced)?;
+            self.learn_directory(&chosen, is_fenced)?;
+            return Ok(chosen);
+        }
+        if self.abandons_keepers() {
+            if !is_fenced {
+                self.check_keepers_fall_short()?;
+            }
+            self.note_keepers_ends();
+        }
         let (plan, fate) = (self.plan.clone(), self.fate(is_fenced)?);
         self.ask_unfinished(is_fenced)?;
         let reports = &self.reports(is_fenced).answers;
@@ -206,24 +223,22 @@ impl Machine {
         let is_whole = whole.is_some();
         let mut chosen = whole.map_or_else(|| self.search(is_fenced), Ok)?;
         self.check_not_succeeded(&fate, is_whole)?;
-        let has_hole = |it: &Warning| it.code == Code::HistoryIncomplete;
-        if let Some(hole) = chosen.warnings.iter().find(|it| has_hole(it))
-            && plan.has_opening
-            && !is_fenced
-        {
-            return Err(Refusal::new(Code::LedgerDamaged, &hole.message).into());
-        }
         chosen.warnings.extend(self.unvouched_successor(&fate));
         if is_whole {
             chosen.warnings.extend(self.archive_warnings());
         }
         self.learn_directory(&chosen, is_fenced)?;
-        if !chosen.warnings.iter().any(has_hole) {
-            chosen.warnings.extend(self.rehearsed_hole(&chosen));
-        }
-        if chosen.is_in_files && !is_fenced && chosen.warnings.iter().any(has_hole) {
-            self.ask_listed_mirrors()?;
-            self.fill_hole(&chosen)?;
+        self.check_no_keeper_is_unfiled()?;
+        if let Some(hole) = self.take_hole(&mut chosen) {
+            // The command then hands in the opening, and tries again.
+            if plan.has_opening && !is_fenced {
+                return Err(Refusal::new(Code::LedgerDamaged, &hole.message).into());
+            }
+            if chosen.signed.is_some() && !is_fenced {
+                self.ask_listed_mirrors()?;
+                self.fill_hole(&chosen)?;
+            }
+            chosen.warnings.push(hole);
         }
         if let Fate::Unopened(successor) = &fate {
             // Nothing is asked again before a recorded successor is published.
@@ -241,6 +256,10 @@ impl Machine {
             chosen.abandons = self.abandoned(&fate);
         } else if plan.attestation.accept_loss_after > Some(chosen.log.seqno) {
             return Err(self.ends_sooner(chosen.log.seqno).into());
+        } else if self.abandons_keepers() {
+            // The keepers may have chosen a successor of their own, whatever these disks hold.
+            let ((disks, of), after) = (chosen.completeness.disks(), chosen.log.seqno);
+            chosen.completeness = Completeness::LossAccepted { disks, of, after };
         }
         chosen.abandons.extend(&self.unopened);
         if let Fate::Unopened(successor) = fate {

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use kedge_books::Member;
 use kedge_books::Plan::Recovery;
 use kedge_protocol::steps::{AwaitArchive, AwaitLineage, AwaitOpen, Deliver, Open, Record};
-use kedge_protocol::{DiskReport, Refusal, Successor, Trailing};
+use kedge_protocol::{DiskReport, Refusal, Successor};
 use kedge_rules::disks::Attestation;
 use kedge_rules::notice::{Served, merge};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, BanksFollow, Code, Lineage, Notice, Signed};
+use kedge_trust::{Anchor, BanksFollow, Code, DrillPass, Lineage, Notice, Signed};
 
 use super::choose::Choice;
 use super::successors::link_of;
@@ -45,6 +45,12 @@ impl Concluding {
             minted,
             signed: None,
         }))
+    }
+
+    fn kept_succession(&self) -> Option<Lineage> {
+        self.signed
+            .clone()
+            .filter(|_| self.fenced.choice.kept.is_some())
     }
 
     fn members(&self) -> Ids {
@@ -93,7 +99,7 @@ impl Machine {
         }
     }
 
-    pub(super) fn record(&mut self, mut concluding: Arc<Concluding>) -> Step {
+    pub(super) fn record(&mut self, concluding: Arc<Concluding>) -> Step {
         let Concluding {
             fenced, successor, ..
         } = &*concluding;
@@ -121,8 +127,18 @@ impl Machine {
             }
         }
         let signed = succession::signed(fenced, successor, &self.rounds.records.answers);
+        Ok(self.begin_delivery(concluding, signed))
+    }
+
+    /// Goes on from a record that is final, with its succession if enough have `signed` that.
+    pub(super) fn begin_delivery(
+        &mut self,
+        mut concluding: Arc<Concluding>,
+        signed: Option<Lineage>,
+    ) -> Phase {
         self.emit(Action::Passed(Milestone::Record));
-        if let Some(lineage) = &signed {
+        // Keepers show banks the way themselves, and the replicas get their word with the anchor.
+        if let Some(lineage) = signed.as_ref().filter(|_| !self.goes_through_keepers()) {
             self.ask(
                 Topic::Deliver,
                 concluding.members(),
@@ -130,7 +146,7 @@ impl Machine {
             );
         }
         Arc::make_mut(&mut concluding).signed = signed;
-        Ok(Phase::Deliver(concluding))
+        Phase::Deliver(concluding)
     }
 
     /// Five replicas record a successor, and two lose power. The other three may finish the recovery,
@@ -171,6 +187,7 @@ impl Machine {
         let plan = Arc::make_mut(&mut self.plan);
         plan.notices = merge(std::mem::take(&mut plan.notices), notice);
         let note = Publication {
+            succession: concluding.kept_succession(),
             notices: plan.notices.clone(),
             link: link_of(&concluding.successor).cloned(),
             unreported: Some(unreported),
@@ -194,16 +211,22 @@ impl Machine {
         let identity = concluding.anchor.fingerprint();
         tracing::info!("recorded and published identity {identity}");
         self.emit(Action::Passed(Milestone::Publish));
+        if concluding.minted.is_none() && self.is_unattended() {
+            self.lead_keepers_on(&concluding);
+            self.hand_over(&concluding, self.rounds.fences.answered());
+            return Ok(Phase::HandOn);
+        }
         if concluding.minted.is_none() {
             // The plan's floor lies in the parent, whose end is now fixed.
             let plan = Arc::make_mut(&mut self.plan);
-            plan.parent = Some(plan.anchor.clone());
-            (plan.anchor, plan.floor) = (concluding.anchor.clone(), None);
-            (plan.published, plan.opening, plan.has_opening) = Default::default();
-            plan.unfinished.clear();
-            self.gap = None;
+            let parent = plan.anchor.clone();
+            plan.move_to(concluding.anchor.clone());
+            (plan.parent, plan.floor) = (Some(parent), None);
+            plan.succession = concluding.kept_succession();
+            (self.gap, self.has_keepers) = (None, false);
             return Ok(self.begin_again());
         }
+        self.lead_keepers_on(&concluding);
         self.hand_over(&concluding, concluding.members());
         Ok(Phase::Open(concluding))
     }
@@ -223,13 +246,21 @@ impl Machine {
         else {
             return Ok(None);
         };
+        let own = plan.approval.as_ref().map(|it| it.approval().statement);
+        let lineage = &opening.minting.lineage;
+        let is_anothers = (lineage.plans.last()).is_some_and(|it| {
+            lineage.opened_under(it).is_none() && Some(&it.approval.statement) != own.as_ref()
+        });
         let counts = |id: &ReplicaId| {
             (looks.answers.get(id)).is_some_and(|it| it.log_summary.iter().any(|log| log.counts))
         };
         let is_stopped =
             |it: &DiskReport| it.fence.is_some() || it.details().is_some_and(|it| it.is_held);
-        let is_stopped = looks.answers.values().any(is_stopped);
-        if is_stopped || choice.is_lossy() || !are_enough(&opening.replicas, counts) {
+        let mut keepers = self.rounds.keeper_looks.answers.values();
+        let is_stopped = looks.answers.values().any(is_stopped)
+            || keepers.any(|it| it.word.statement.fence.is_some());
+        if is_anothers || is_stopped || choice.is_lossy() || !are_enough(&opening.replicas, counts)
+        {
             return Ok(None);
         }
         let fenced = Fenced {
@@ -264,7 +295,7 @@ impl Machine {
         let seats = |one: &&Member| {
             members
                 .iter()
-                .filter(|it| plan.site(it) == plan.site(one))
+                .filter(|it| self.count_sites([*it, *one]) == 1)
                 .count()
         };
         let first = members
@@ -279,10 +310,22 @@ impl Machine {
                 certificate: concluding.anchor.pem().into(),
                 first: Some(id) == first,
                 lineage: concluding.signed.clone(),
-                notices: Trailing(Some(notices.clone())),
+                notices: Some(notices.clone()),
+                drill_pass: self.drill_pass(concluding),
             };
             self.ask(Topic::Open, [id], step);
         }
+    }
+
+    fn drill_pass(&self, concluding: &Concluding) -> Option<Signed<DrillPass>> {
+        let key = self.plan.own_key.as_ref().filter(|_| self.plan.drill)?;
+        let hosts = concluding
+            .successor
+            .replicas
+            .iter()
+            .map(|it| it.key)
+            .collect();
+        Some(Signed::by(key, DrillPass { hosts }))
     }
 
     /// Only replicas that were taken for lost need one: any other recovery has fenced enough of them.
@@ -367,7 +410,8 @@ impl Machine {
             .answers
             .values()
             .any(|one| one.archive.is_some());
-        if has_archive && !self.plan.drill {
+        // Keepers hold the opening, so with them nothing waits for the archive.
+        if has_archive && !self.plan.drill && !self.goes_through_keepers() {
             let installed = &self.rounds.installs.answered() | &opened;
             self.ask_under(identity, Topic::Archived, installed, AwaitArchive);
         }
@@ -387,7 +431,7 @@ impl Machine {
         let stands_by = |id: &&ReplicaId| {
             let is_new =
                 (self.rounds.fences.answers[id].details()).is_some_and(|it| !it.has_served);
-            self.plan.is_spare(id) || (is_new && !lineage.is_vouched_for())
+            self.is_unattended() || self.plan.is_spare(id) || (is_new && !lineage.is_vouched_for())
         };
         let (spares, replicas): (Ids, Ids) = behind.iter().partition(stands_by);
         let members = concluding.successor.replicas.clone();
@@ -417,7 +461,8 @@ impl Machine {
         let vouched = concluding.signed.iter().chain(lineages.answers.values());
         vouched.for_each(|one| lineage.supplement(one));
         if !self.has_announced {
-            let is_awaited = lineages.answers.is_empty() && !lineages.pending.is_empty();
+            let is_awaited =
+                lineages.answers.is_empty() && lineages.pending.iter().any(|id| self.is_live(id));
             self.linger(Timer::Lineage, is_awaited)?;
             self.announce(concluding, &lineage);
         }

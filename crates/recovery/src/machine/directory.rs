@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use kedge_books::{Member, Principal};
 use kedge_protocol::steps::{DiskDetails, Outlook, Rehearse, Settings, signed_policy};
-use kedge_protocol::{DiskReport, Refusal, Trailing};
+use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::Warning;
 use kedge_rules::admission::{self, OperatorsAt};
 use kedge_store::ReplicaId;
 use kedge_trust::{BanksFollow, Code, Fingerprint, Lineage, Policy, Seqno};
 
 use super::choose::Choice;
+use super::keepers::Kept;
 use super::{Machine, Step, Stop, Topic, require};
 use crate::id_of;
 use crate::round::Obstacle;
@@ -39,6 +40,15 @@ impl Machine {
     /// That also checks the receipts, and shows whether it can be restored at all.
     pub(super) fn learn_directory(&mut self, choice: &Choice, is_fenced: bool) -> Step<()> {
         let (reports, end) = (&self.reports(is_fenced).answers, choice.log.seqno);
+        if let Some(holder) = choice.kept.as_deref().map(Kept::holder) {
+            let (settings, outlook) = (holder.settings.clone(), Some(holder.outlook.clone()));
+            self.recovered = Some(Recovered {
+                end,
+                settings,
+                outlook,
+            });
+            return Ok(());
+        }
         let has_it = |report: &&DiskReport| {
             let same_end = (choice.signed).is_none_or(|it| Some(it.end.root) == report.root);
             report.settings.is_some() && same_end
@@ -77,18 +87,19 @@ impl Machine {
         if self.sources.rehearsing != subject {
             require(self.rounds.rehearsals.pending.is_empty())?;
             (self.sources.rehearsing, self.rounds.rehearsals) = (subject, Default::default());
+            self.sources.rehearsed_with = self.sources.tips.len();
             let answered = self.rounds.looks.answers.keys();
             let sources = answered.filter_map(|id| self.plan.machine(id).cloned());
             let mirrors = self.plan.mirrors.iter();
             let mirrors = mirrors.filter(|it| self.sources.tips.contains_key(&id_of(it)));
             let parent = self.plan.parent.as_ref().map(|it| it.pem().into());
             let step = Rehearse {
-                mirrors: Trailing(Some((mirrors.cloned().collect(), parent))),
+                mirrors: Some((mirrors.cloned().collect(), parent)),
                 anchor: self.plan.anchor.pem().into(),
                 choices: self.plan.choices.clone(),
                 log: choice.end,
                 found: choice.found(),
-                sources: Trailing(Some(sources.collect())),
+                sources: Some(sources.chain(self.keepers_left()).collect()),
             };
             self.ask(Topic::Rehearse, [choice.holder], step);
         }
@@ -106,7 +117,7 @@ impl Machine {
             let denial = rehearsals.refused(Obstacle::Receipt);
             return denial.map_or(Ok(()), |why| Err(why.clone().into()));
         };
-        match rehearsed.outlook.0.transpose() {
+        match rehearsed.outlook.transpose() {
             Ok(outlook) => {
                 let settings = rehearsed.settings;
                 self.recovered = Some(Recovered {
@@ -181,9 +192,16 @@ impl Machine {
     }
 
     /// The transactions of `choice` that no source has.
-    pub(super) fn rehearsed_hole(&self, choice: &Choice) -> Option<Warning> {
-        let rehearsed = self.rounds.rehearsals.answers.get(&choice.holder)?;
-        rehearsed.hole.0.clone()
+    /// Takes the warning of a hole out of `choice`. A rehearsal of that very history has the last word,
+    /// since it fills what it can from the mirrors.
+    pub(super) fn take_hole(&self, choice: &mut Choice) -> Option<Warning> {
+        let is_hole = |it: &mut Warning| it.code == Code::HistoryIncomplete;
+        let searched = choice.warnings.extract_if(.., is_hole).last();
+        let is_rehearsed = self.sources.rehearsing == Some((choice.holder, choice.log.seqno));
+        match self.rounds.rehearsals.answers.get(&choice.holder) {
+            Some(rehearsed) if is_rehearsed || searched.is_none() => rehearsed.hole.clone(),
+            _ => searched,
+        }
     }
 
     pub(super) fn outlook(&self) -> Option<&Outlook> {
@@ -209,6 +227,8 @@ impl Machine {
     pub(super) fn replacing_operator(&self) -> Option<Fingerprint> {
         let reports = || self.rounds.looks.answers.values();
         let key = reports().find_map(|report| report.named_by_root);
+        // Keepers take no word of root's.
+        let key = key.filter(|_| !self.goes_through_keepers());
         let key = key.filter(|_| !self.plan.drill && self.plan.import.is_none())?;
         let is_listed = self.recorded_settings().operators.contains(&key);
         (!is_listed && reports().all(|report| report.threshold.is_none())).then_some(key)
@@ -235,8 +255,10 @@ impl Machine {
         if let Some(later) = signed.filter(|it| it.version > settings.threshold.version) {
             settings.follows_approved &= later.banks_follow == BanksFollow::Approved;
         }
-        // A replica refuses the fence of a plan that is older than its own log.
+        // A replica refuses the fence of a plan that is older than its own log, unless it has keepers.
+        // Those refuse a plan for a change that none of them got.
         let logged = reports().filter_map(|report| report.threshold);
+        let logged = logged.filter(|_| !self.goes_through_keepers());
         let thresholds = logged.chain([newest.threshold]);
         settings.threshold =
             (thresholds.max_by_key(|it| (it.version, it.needed))).unwrap_or_default();

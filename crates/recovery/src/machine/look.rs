@@ -2,7 +2,7 @@
 
 use kedge_books::{Member, Proposal};
 use kedge_protocol::steps::{Look, RaiseFence};
-use kedge_protocol::{DiskReport, Refusal, Trailing};
+use kedge_protocol::{DiskReport, Refusal};
 use kedge_rules::admission::{dismissed_spares, may_be_seated};
 use kedge_rules::approvals::{self, Subject};
 use kedge_rules::fence::Ballot;
@@ -15,6 +15,9 @@ use crate::round::Obstacle;
 use crate::seats::{Seating, are_enough};
 use crate::{Health, Ids, Milestone, Timer, id_of};
 
+/// The rounds by which an operator bids higher, so that a node which fences just then does not outbid him.
+const LEAD_OVER_NODES: u64 = 64;
+
 impl Machine {
     pub(super) fn begin(&mut self) {
         self.emit(Action::Begin {
@@ -24,6 +27,7 @@ impl Machine {
             anchor: self.plan.anchor.pem().into(),
         };
         self.ask(Topic::Look, self.everyone(), step);
+        self.take_reported_looks();
     }
 
     pub(super) fn everyone(&self) -> Ids {
@@ -31,6 +35,26 @@ impl Machine {
     }
 
     pub(super) fn look(&mut self) -> Step {
+        self.find_keepers()?;
+        if !self.goes_through_keepers() {
+            self.ask_other_sources();
+        }
+        let is_hurried = self.await_looks()?;
+        match self.judge() {
+            Err(Stop::Refuse(_)) if self.goes_through_keepers() && self.heeds_hearsay => {
+                self.heeds_hearsay = false;
+                Ok(Phase::Look)
+            }
+            // A machine that was taken for dark may only be far away.
+            Err(Stop::Refuse(why)) if is_hurried || !self.is_dry_run => {
+                require(self.rounds.looks.pending.is_empty())?;
+                Err(Stop::Refuse(why))
+            }
+            judged => judged,
+        }
+    }
+
+    fn ask_other_sources(&mut self) {
         // An import takes the history that it is offered, and a search would only slow its restore.
         let is_short =
             self.plan.import.is_none() && enough_disks(&self.rounds.looks.answers).is_none();
@@ -42,15 +66,6 @@ impl Machine {
             self.start_searches();
         } else if !is_short && self.has_waited_for_disks() {
             self.ask_archives();
-        }
-        let is_hurried = self.await_looks()?;
-        match self.judge() {
-            // A machine that was taken for dark may only be far away.
-            Err(Stop::Refuse(why)) if is_hurried || !self.is_dry_run => {
-                require(self.rounds.looks.pending.is_empty())?;
-                Err(Stop::Refuse(why))
-            }
-            judged => judged,
         }
     }
 
@@ -67,7 +82,8 @@ impl Machine {
             }
             // The others are heard out before the mint.
             (None, Some(named)) => {
-                plan.floor.is_some() && named.iter().all(|one| has_reported(&id_of(one)))
+                (plan.floor.is_some() || self.goes_through_keepers())
+                    && named.iter().all(|one| has_reported(&id_of(one)))
             }
             (None, None) => false,
         };
@@ -101,15 +117,17 @@ impl Machine {
         };
         let mut gone = choice.replicas.iter().filter(is_gone);
         let is_disaster = gone.any(|old| members.iter().all(|one| one.key != old.key));
-        let lost = spares.iter().filter(|one| is_disaster && is_gone(one));
+        // A plan places every spare that its dry run kept.
+        let is_planned =
+            |one: &Member| self.plan.approval.is_some() && self.plan.placed.contains(&one.name);
+        let lost = (spares.iter()).filter(|one| is_disaster && is_gone(one) && !is_planned(one));
         self.seating.lost_spares = lost.map(|one| one.key).collect();
-        for member in &members {
-            (self.seating).allow_for_minter(self.rounds.looks.answers.get(&id_of(member)));
-        }
+
         let grounds = (choice.completeness, &self.seating.lost_spares[..]);
         let dismissed = dismissed_spares((&choice.replicas, &spares), &members, grounds);
         let kept = spares.iter().filter(|spare| !dismissed.contains(spare));
         self.seating.kept_spares = kept.cloned().collect();
+        self.seating.planned.clone_from(&members);
         self.check_sites_are_known(&choice, &members)?;
         self.check_running(&members)?;
         // Nobody has read that the service would shrink, so the missing get all their time.
@@ -132,11 +150,12 @@ impl Machine {
             return Ok(opening);
         }
         if !self.is_dry_run || self.plan.approval.is_some() {
-            self.check_approved()?;
+            self.check_approved(&choice)?;
         }
         self.abandons = self.to_fence(&choice)?;
         self.check_approvers(&choice, &members)?;
-        self.check_new_plan_can_finish(&choice, &members)?;
+
+        self.hubs = self.find_hubs(&choice, &members)?;
         if self.is_dry_run {
             let preview = self.preview(&choice, members);
             return Ok(self.end(Ending::Previewed(preview.into())));
@@ -184,12 +203,13 @@ impl Machine {
     ) -> Step<()> {
         let looks = &self.rounds.looks;
         let has_reported = |one: &&Member| looks.answers.contains_key(&id_of(one));
-        let sites = self.count_sites(members.iter().filter(has_reported));
+        let sites = self.count_sites(members.iter().chain(spares).filter(has_reported));
         let loses_seat = |old: &Member| members.iter().all(|one| one.key != old.key);
         let may_lose_spares =
             replicas.iter().any(loses_seat) && !spares.iter().all(|one| has_reported(&one));
         let is_unheard = |id| self.health_of(id) == Health::Unheard;
-        let is_decisive = may_lose_spares || sites < self.sites_needed_after(members);
+        let wanted = self.plan.sites_needed.unwrap_or(self.sites_needed_before());
+        let is_decisive = may_lose_spares || sites < wanted;
         require(!is_decisive || !looks.pending.iter().any(is_unheard))
     }
 
@@ -197,14 +217,26 @@ impl Machine {
         self.saved.take().ok_or(Stop::Wait)??;
         self.emit(Action::Passed(Milestone::Look));
         let fences = (self.rounds.looks.answers.values()).filter_map(|one| one.fence.as_ref());
-        self.sources.ballot = Ballot::above(fences.map(|fence| fence.ballot), self.plan.attempt);
+        let kept =
+            (self.rounds.keeper_looks.answers.values()).flat_map(|one| &one.word.statement.fence);
+        let ballots = fences.map(|it| it.ballot).chain(kept.map(|it| it.ballot));
+        self.sources.ballot = Ballot::above(ballots, self.plan.attempt);
+        if self.is_unattended() {
+            self.fence_all_keepers();
+            return Ok(Phase::Mandate);
+        }
+        if self.goes_through_keepers() {
+            let round = &mut self.sources.ballot.round;
+            *round = round.saturating_add(LEAD_OVER_NODES);
+        }
+        self.fence_all_keepers();
         let step = RaiseFence {
             anchor: self.plan.anchor.pem().into(),
             ballot: self.sources.ballot,
             everyone: self.plan.machines().cloned().collect(),
             verify: self.distrusts_logs,
             approval: self.plan.approval.clone(),
-            abandons: Trailing(Some(self.abandons.clone())),
+            abandons: Some(self.abandons.clone()),
         };
         self.ask(Topic::Fence, self.everyone(), step);
         Ok(Phase::Fence)
@@ -223,7 +255,11 @@ impl Machine {
             let report = looks.answers.get(&id_of(member))?;
             let is_unfit =
                 |why| matches!(Obstacle::of(why), Obstacle::Storage | Obstacle::Replaced);
-            let is_removed = (looks.answers.values()).any(|it| it.departed.contains(&member.key));
+            // The keepers' directory has lost no removal, and a node may have missed a return.
+            let is_kept =
+                choice.kept.is_some() && listed.iter().any(|(id, _)| *id == id_of(member));
+            let is_removed =
+                !is_kept && (looks.answers.values()).any(|it| it.departed.contains(&member.key));
             let is_listed = choice.replicas.iter().any(|one| one.key == member.key)
                 || listed.iter().any(|(id, _)| *id == id_of(member))
                 || has_joined_since(member, report);
@@ -241,30 +277,44 @@ impl Machine {
         Seating {
             ready: ready.collect(),
             dead: self.everyone().into_iter().filter(is_dead).collect(),
-            is_lossy: choice.is_lossy(),
+            are_gone: self.are_replicas_gone(choice),
             sole_holders: choice.sole_holders.clone(),
             ..Seating::default()
         }
+    }
+
+    /// Whether the dead replicas are given up: the operator has accepted a loss, or would have had to
+    /// but for the keepers.
+    pub(super) fn are_replicas_gone(&self, choice: &Choice) -> bool {
+        choice.is_lossy()
+            || (choice.kept.is_some() && enough_disks(&self.rounds.looks.answers).is_none())
     }
 
     /// Whether any source shows that the identity has had a leader.
     pub(super) fn has_opened(&self) -> bool {
         let logs = (self.rounds.looks.answers.values()).filter_map(|it| it.log_summary.clone());
         let found = self.offers(false).into_iter().map(|(_, found)| found.log);
-        (logs.chain(found).filter_map(|log| log.last)).any(|last| last.term.0 > 0)
+        let kept =
+            (self.rounds.keeper_looks.answers.values()).filter_map(|it| Some(it.end()?.entry));
+        (logs.chain(found).filter_map(|log| log.last).chain(kept)).any(|last| last.term.0 > 0)
     }
 
     /// Refuses what the replicas would, before any that knows less has been fenced.
-    fn check_approved(&self) -> Result<(), Refusal> {
+    fn check_approved(&self, choice: &Choice) -> Result<(), Refusal> {
         let (plan, threshold) = (&self.plan, self.settings().threshold);
         let is_drill = |it: &Proposal| matches!(it.plan, kedge_books::Plan::Drill(_));
         if (plan.approval.as_ref()).is_some_and(|it| is_drill(it) != plan.drill) {
             let why = "a drill's plan goes with --drill, and no other plan does";
             return Err(Refusal::new(Code::NotApproved, why));
         }
+        let is_for_it = |proposal: &Proposal| {
+            let mut continued = choice.kept.iter().flat_map(|it| &it.holder().continued);
+            proposal.identity == plan.anchor.fingerprint()
+                || continued.any(|it| *it == proposal.identity)
+        };
         // The plan of an earlier disaster would accept a loss from that day on.
         if let Some(proposal) = &plan.approval
-            && proposal.identity != plan.anchor.fingerprint()
+            && !is_for_it(proposal)
             && self.has_opened()
         {
             return Err(Refusal::new(Code::NotApproved, approvals::used(proposal)));
@@ -274,7 +324,7 @@ impl Machine {
         }
         let is_current = self.recovered.is_some();
         let check = |proposal: &Proposal| {
-            if proposal.identity == plan.anchor.fingerprint() {
+            if is_for_it(proposal) {
                 approvals::check_version(proposal, Subject::Same, (&threshold, is_current))?;
             }
             // Only the replicas know who the operators are.

@@ -46,9 +46,10 @@ impl Tip {
 }
 
 impl Machine {
-    /// Asks every mirror that has not been asked. A drill calls none.
+    /// Asks every mirror that has not been asked. A drill calls none, and keepers know more than any.
     pub(super) fn ask_mirrors(&mut self) {
-        let all = self.plan.mirrors.iter().filter(|_| !self.plan.drill);
+        let is_asked = !self.plan.drill && !self.goes_through_keepers();
+        let all = self.plan.mirrors.iter().filter(|_| is_asked);
         let fresh = Ids::from_iter(
             all.map(id_of)
                 .filter(|id| !self.rounds.mirrors.was_asked(id)),
@@ -146,7 +147,7 @@ impl Machine {
         let looks = self.rounds.looks.answers.values();
         let on_nodes = looks.filter_map(|it| Some(&it.details()?.late_claimants));
         let mirrors = self.rounds.mirrors.answers.values();
-        let on_mirrors = mirrors.filter_map(|it| it.late_claimants.0.as_ref());
+        let on_mirrors = mirrors.filter_map(|it| it.late_claimants.as_ref());
         on_nodes.chain(on_mirrors).flatten().any(|it| it == bank)
     }
 

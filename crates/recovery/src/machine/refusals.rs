@@ -107,7 +107,7 @@ impl Machine {
         let mut of_unopened =
             (self.unopened.iter()).map(|it| &self.rounds.enquiries[&(*it, false)]);
         let can_do_without = !choice.is_lossy()
-            && has_disks(looks)
+            && (choice.kept.is_some() || has_disks(looks))
             && of_unopened.all(|seen| has_disks(&seen.answers))
             && are_enough(members, |id| looks.contains_key(id) && is_willing(id));
         if stale.is_empty() || can_do_without || plan.drill || plan.import.is_some() {
@@ -294,7 +294,8 @@ impl Machine {
         members: &[Member],
     ) -> Result<(), Refusal> {
         let plan = &self.plan;
-        let are_gone = choice.is_lossy() || plan.attestation.disks_intact || plan.proposes;
+        let are_gone =
+            self.are_replicas_gone(choice) || plan.attestation.disks_intact || plan.proposes;
         if (are_gone || choice.adopts.is_some())
             && members.len() >= FEWEST.min(choice.replicas.len())
         {
@@ -669,7 +670,7 @@ impl Machine {
 }
 
 /// Gives each reason once, on a line of its own, with all the machines that it applies to.
-fn grouped<'a>(reasons: impl Iterator<Item = (&'a str, String)>) -> String {
+pub(super) fn grouped<'a>(reasons: impl Iterator<Item = (&'a str, String)>) -> String {
     let mut names = BTreeMap::<String, BTreeSet<&str>>::new();
     for (name, reason) in reasons {
         names.entry(reason).or_default().insert(name);

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_protocol::steps::{Install, Mint, NOTED_STEPS, Prepared, Watch, Witnessed};
-use kedge_protocol::{DiskReport, Prepare, Refusal, Successor, Trailing};
+use kedge_protocol::steps::{
+    Install, KeptSuccessor, Mint, NOTED_STEPS, Prepared, Watch, Witnessed,
+};
+use kedge_protocol::{DiskReport, Prepare, Refusal, Successor};
 use kedge_rules::fence::Ballot;
 use kedge_rules::safeguards::Safeguard;
 use kedge_rules::{choice, disks};
@@ -13,6 +15,7 @@ use kedge_trust::{Code, Completeness};
 
 use super::choose::{Choice, Reports, enough_disks, log_summaries};
 use super::conclude::Concluding;
+use super::keepers::listed_in;
 use super::{Action, Machine, Phase, Step, Stop, Topic, require};
 use crate::publication::Minting;
 use crate::round::Obstacle;
@@ -48,12 +51,20 @@ impl Machine {
         let (looks, fences) = (&self.rounds.looks, &self.rounds.fences);
         // A machine that was silent a moment ago is not waited for a second time.
         let awaits_some = (fences.pending.iter()).any(|id| looks.answers.contains_key(id));
-        if enough_disks(&fences.answers).is_some() {
+        let has_enough = match self.goes_through_keepers() {
+            true => are_enough(&self.seating.planned, |id| fences.answers.contains_key(id)),
+            false => enough_disks(&fences.answers).is_some(),
+        };
+        if has_enough {
             self.linger(Timer::SlowFences, awaits_some)?;
         } else if awaits_some || fences.answers.len() < looks.answers.len() {
             self.hear_out(fences)?;
         }
         let choice = self.choose(true)?;
+        if self.restoring_to.is_some_and(|end| end != choice.end) {
+            let message = "a keeper that answered late has a longer log";
+            return Err(Stop::Again(Refusal::new(Code::Interrupted, message)));
+        }
         self.emit(Action::Passed(Milestone::Fence));
         let (holder, count) = (
             self.plan.name(&choice.holder),
@@ -67,6 +78,11 @@ impl Machine {
             members: self.seating.seat(&self.plan, &choice.replicas),
             choice,
         };
+        if let Some(kept) = &fenced.choice.kept
+            && let Some(resumed) = self.resume_or_prepare_keepers(&fenced, kept)?
+        {
+            return Ok(resumed);
+        }
         if let Some(successor) = fenced.choice.adopts.clone() {
             tracing::info!("finishing an earlier recovery, which stopped after its record");
             fenced.members.clone_from(&successor.replicas);
@@ -86,21 +102,28 @@ impl Machine {
     }
 
     /// Asks those of `members` that have not been asked to restore the chosen history.
-    fn prepare(&mut self, fenced: &Fenced, members: &[Member]) {
+    pub(super) fn prepare(&mut self, fenced: &Fenced, members: &[Member]) {
         let Fenced {
             choice, reports, ..
         } = fenced;
-        let others = reports.iter().filter(|(id, _)| **id != choice.holder);
+        // Keepers have executed all that they report, so no block of theirs may be dropped as false.
+        let others =
+            (reports.iter()).filter(|(id, _)| **id != choice.holder && choice.kept.is_none());
         let mut sources = Vec::from_iter(reports.keys());
         sources.sort_by_key(|id| (**id != choice.holder, !choice.holders.contains(id)));
         let sources = sources.iter().filter_map(|id| self.plan.machine(id));
-        let sources = Vec::from_iter(sources.cloned());
+        let keepers = choice
+            .kept
+            .iter()
+            .flat_map(|kept| self.keeper_sources(kept));
+        let sources = Vec::from_iter(keepers.chain(sources.cloned()).chain(self.keepers_left()));
         let step = Prepare {
             anchor: self.plan.anchor.pem().into(),
             ballot: fenced.ballot,
             holder: sources[0].clone(),
             log: choice.end,
             root: (choice.signed.map(|signed| signed.end.root))
+                .or(choice.kept.as_ref().map(|kept| kept.choice.end.root))
                 .or_else(|| reports.get(&choice.holder)?.root),
             found: choice.found(),
             shared: (others.filter_map(|(_, report)| report.log_summary.as_ref()?.last)).max(),
@@ -138,9 +161,15 @@ impl Machine {
         let has_roots_word = |id: &ReplicaId| {
             named.is_some() && (fenced.reports.get(id)).is_some_and(|it| it.named_by_root == named)
         };
-        let Some((minter, members)) =
-            agreed.max_by_key(|(id, _)| (has_roots_word(id), self.is_live(id), *id == holder))
-        else {
+        let Some((minter, members)) = agreed.max_by_key(|(id, _)| {
+            (
+                has_roots_word(id),
+                self.is_live(id),
+                self.hubs.contains(id),
+                *id == holder,
+                self.plan.unattended.iter().any(|it| it.runner == *id),
+            )
+        }) else {
             return Err(self.unrestored(fenced));
         };
         self.emit(Action::Passed(Milestone::Choose));
@@ -193,7 +222,9 @@ impl Machine {
     /// Takes in what has come since the choice. Nothing that comes later can change it.
     pub(super) fn recheck(&mut self, fenced: &Fenced, minter: ReplicaId) -> Step {
         let mut fenced = fenced.clone();
-        let is_unchanged = if fenced.choice.is_lossy() {
+        let is_unchanged = if fenced.choice.kept.is_some() {
+            true
+        } else if fenced.choice.is_lossy() {
             self.hear_out(&self.rounds.fences)?;
             self.await_mirrors()?;
             require(
@@ -225,8 +256,10 @@ impl Machine {
         }
         let mut lineages =
             Vec::from_iter(fenced.reports.values().filter_map(|it| it.lineage.clone()));
+        let keepers = fenced.choice.kept.iter().flat_map(|it| it.reports.values());
+        lineages.extend(keepers.filter_map(|it| it.lineage.clone()));
         lineages.dedup();
-        (self.seating).allow_for_minter(self.rounds.fences.answers.get(&minter));
+
         let step = Mint {
             ballot: fenced.ballot,
             completeness: fenced.choice.completeness,
@@ -236,10 +269,10 @@ impl Machine {
             changes: self.plan.import.clone().unwrap_or_default(),
             replace_keys: self.plan.import.is_some(),
             lineages,
-            witnessed: Trailing(Some(Witnessed {
+            witnessed: Some(Witnessed {
                 mirrored: self.mirrored_policy().map(|(lineage, _)| lineage.clone()),
                 lost_spares: self.seating.lost_spares.clone(),
-            })),
+            }),
         };
         self.ask(Topic::Mint, [minter], step);
         self.ask(Topic::Confirm, fenced.reports.keys().copied(), Watch);
@@ -250,12 +283,22 @@ impl Machine {
         let mints = &self.rounds.mints;
         self.await_enough((mints, "mint a key"), &fenced, |ids| !ids.is_empty())?;
         tracing::info!("restored the state, and minted a new identity");
+        let listed = listed_in(
+            &mints.answers[&minter].lineage,
+            self.plan.anchor.fingerprint(),
+        );
+        if !(listed.is_empty() || self.has_keepers || self.plan.drill || self.plan.import.is_some())
+        {
+            self.note_keepers(listed);
+            let message = "only the restored ledger has shown that the identity has keepers";
+            return Err(Stop::Again(Refusal::new(Code::TooFewKeepers, message)));
+        }
         // A statement is given up to 18:00, and the service moves to machines whose clocks read 17:00.
         let is_listed = |id: &ReplicaId| fenced.choice.members.iter().any(|it| id_of(it) == *id);
         let reports = (fenced.reports.iter()).filter(|(id, _)| is_listed(id));
         let floors = reports.filter_map(|(_, report)| report.details()?.time_floor);
         let step = Install {
-            time_floor: Trailing(floors.max()),
+            time_floor: floors.max(),
             ballot: fenced.ballot,
             minted: mints.answers[&minter].clone(),
             minter: self.plan.machine(&minter).expect("it was asked").clone(),
@@ -278,19 +321,39 @@ impl Machine {
         let lacks_log = |id: &ReplicaId| self.is_live(id) && !self.restoring.contains(id);
         require(!restores.pending.iter().any(lacks_log))?;
         let minted = self.rounds.mints.answers[&minter].clone();
-        let attested = installs.answers.values().flatten().cloned().collect();
+        let attested = Vec::from_iter(installs.answers.values().flatten().cloned());
+        if let Some(kept) = fenced.choice.kept.clone() {
+            let mut installation = minted.installation;
+            installation.signatures.extend(attested);
+            let successor = KeptSuccessor {
+                opening: minted.opening,
+                lineage: minted.lineage.last(NOTED_STEPS),
+                installation,
+                is_automatic: self.is_unattended(),
+            };
+            self.emit(Action::Passed(Milestone::Mint));
+            return self.ask_keepers_to_record(fenced, &kept, successor);
+        }
         let successor = Successor {
             certificate: minted.certificate.clone(),
             replicas: fenced.members.clone(),
             lineage: Some(minted.lineage.last(NOTED_STEPS)),
             grounds: succession::grounds(&fenced, &minted, attested),
         };
-        let minting = Minting {
-            restored: restores.answers[&minter].clone(),
-            lineage: minted.lineage,
-        };
-        let concluding = Concluding::new(fenced, successor, Some(minting))?;
-        Ok(Phase::Confirm(concluding))
+        Ok(Phase::Confirm(Concluding::new(
+            fenced,
+            successor,
+            self.minting(),
+        )?))
+    }
+
+    /// What this attempt has minted, if anything.
+    pub(super) fn minting(&self) -> Option<Minting> {
+        let (minter, minted) = self.rounds.mints.answers.first_key_value()?;
+        Some(Minting {
+            restored: self.rounds.restores.answers[minter].clone(),
+            lineage: minted.lineage.clone(),
+        })
     }
 }
 

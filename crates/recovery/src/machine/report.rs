@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_books::Member;
+use kedge_books::{Change, Member};
+use kedge_local::changes_in;
 use kedge_protocol::steps::Prepared;
 use kedge_restore::Warning;
 use kedge_rules::admission::dismissed_spares;
@@ -18,7 +19,7 @@ use super::successors::link_of;
 use crate::outcome::{Claim, Source, SourceKind, names};
 use crate::round::Obstacle;
 use crate::{
-    Findings, Following, Ids, Outcome, Preview, ReplicaWork, Unreported, id_of, succession,
+    Findings, Following, Grounds, Ids, Outcome, Preview, ReplicaWork, Unreported, id_of, succession,
 };
 
 impl Machine {
@@ -38,13 +39,24 @@ impl Machine {
         if self.plan.approval.is_some() || self.plan.sites_needed.is_some() {
             return self.plan.sites_needed;
         }
-        let left = self.sites_left(members);
+        let left = self.sites_running(members);
         (left < self.sites_needed_before()).then_some(left)
     }
 
-    fn sites_needed_before(&self) -> u32 {
+    pub(super) fn sites_needed_before(&self) -> u32 {
         let restored = self.rounds.restores.answers.values();
         (restored.map(|one| one.sites_needed).max()).unwrap_or(self.settings().sites_needed)
+    }
+
+    /// The number that the opening has set. A minter of release 0.4.0 counts no spare's site.
+    fn minted_sites_needed(&self) -> Option<u32> {
+        let opening = &self.rounds.mints.answers.values().next()?.opening;
+        changes_in(&opening.entries)
+            .into_iter()
+            .find_map(|(_, change)| match change {
+                Change::SitesNeeded(needed) => Some(needed),
+                _ => None,
+            })
     }
 
     /// The number under the new identity, as the minter works it out.
@@ -54,7 +66,7 @@ impl Machine {
             None => (self
                 .sites_needed(members)
                 .unwrap_or(self.sites_needed_before()))
-            .min(self.count_sites(members)),
+            .min(self.count_sites(members.iter().chain(&self.seating.kept_spares))),
         }
     }
 
@@ -64,13 +76,12 @@ impl Machine {
         self.count_sites(members.iter().filter(is_live))
     }
 
-    /// The sites that could hold the new identity's first payment. The number is never above those of
-    /// the replicas, but listed spares can stand in for one that is down.
+    /// The sites that could hold the new identity's first payment. A listed spare holds it too.
     pub(super) fn sites_running(&self, members: &[Member]) -> u32 {
         let is_ready = |one: &&Member| self.seating.ready.iter().any(|(it, _)| it.key == one.key);
         let spares = self.seating.kept_spares.iter().filter(is_ready).cloned();
         let with_spares = Vec::from_iter(members.iter().cloned().chain(spares));
-        self.sites_left(&with_spares).min(self.count_sites(members))
+        self.sites_left(&with_spares)
     }
 
     /// Counts as the minter will: by the operator's file, or else by the directory.
@@ -101,9 +112,28 @@ impl Machine {
     pub(super) fn strands_banks(&self) -> bool {
         let is_new_plan =
             (self.plan.approval.as_ref()).is_none_or(|it| it.identity == self.held.fingerprint());
-        let is_replaced = is_new_plan && self.plan.anchor == self.held && !self.has_opened();
+        let is_replaced = is_new_plan
+            && self.plan.anchor == self.held
+            && !self.has_opened()
+            && self.unfinished_subject().is_none();
         self.unreported.iter().any(|it| it.is_stranded)
             || (is_replaced && self.plan.unreported.iter().any(Unreported::needs_plan))
+    }
+
+    /// The identity and version for which a new plan is made, if the banks still need one to leave theirs.
+    ///
+    /// A run accepts a loss, publishes its certificate and is killed. A plan for that identity says nothing
+    /// of the step to it, so every bank would halt.
+    fn unfinished_subject(&self) -> Option<(Fingerprint, u64)> {
+        let earlier = self
+            .plan
+            .unreported
+            .as_ref()
+            .filter(|it| it.needs_plan() && !it.is_stranded)?;
+        let is_new_plan =
+            self.is_dry_run && self.plan.approval.is_none() && self.settings().follows_approved;
+        (is_new_plan && !self.has_opened())
+            .then_some((self.banks_anchor().fingerprint(), earlier.version?))
     }
 
     /// How banks would come by the certificate of a recovery on these grounds.
@@ -120,7 +150,7 @@ impl Machine {
             Completeness::Quorum { .. } | Completeness::MajorityRunning { .. }
                 if has_signers && !needs_plan =>
             {
-                Following::Replicas
+                signers_of(choice)
             }
             Completeness::Drill { .. } => Following::ByHand,
             _ if settings.follows_approved => Following::Approved,
@@ -159,8 +189,13 @@ impl Machine {
                 note(SourceKind::Archive, archive, *seqno);
             }
         }
+        for (id, report) in &self.keeper_reports(is_fenced).answers {
+            if let Some(end) = report.end() {
+                note(SourceKind::Keeper, plan.name(id), end.seqno);
+            }
+        }
         for (id, tip) in &self.sources.tips {
-            if let Some((_, end)) = tip.end {
+            if let Some((_, end)) = tip.end.filter(|_| plan.keeper(id).is_none()) {
                 note(SourceKind::Mirror, plan.name(id), end.seqno);
             }
         }
@@ -235,15 +270,6 @@ impl Machine {
             members,
             (choice.completeness, &self.seating.lost_spares),
         );
-        let is_unremoved = |one: &&Member| {
-            self.seating.unremoved_spares.contains(&one.key) && !dismissed.contains(one)
-        };
-        warn(
-            Code::UnknownNode,
-            spares.iter().filter(is_unremoved).collect(),
-            "this spare is taken for lost, but STAYS LISTED, since a replica runs release 0.3.0. Once \
-             the service is open, run `kedge spare remove`",
-        );
         if self.is_dry_run && !plan.drill {
             warn(
                 Code::TooFewReplicas,
@@ -280,7 +306,7 @@ impl Machine {
         }
         let earlier = self.unreported.as_ref().map(|it| it.sites_needed);
         let before = self.sites_needed_before().max(earlier.unwrap_or_default());
-        let now = self.sites_needed_after(members);
+        let now = (self.minted_sites_needed()).unwrap_or(self.sites_needed_after(members));
         if now < before && !plan.drill {
             let message = format!(
                 "sites_needed falls from {before} to {now}, so fewer sites hold each payment. Once \
@@ -331,6 +357,7 @@ impl Machine {
         let earlier = self.unreported.iter().flat_map(|it| &it.warnings);
         all.extend(earlier.filter(|it| !choice.warnings.contains(it)).cloned());
         all.extend(choice.warnings.iter().cloned());
+        all.extend(self.abandoned_keepers(choice, is_fenced));
         all
     }
 
@@ -360,16 +387,25 @@ impl Machine {
                 },
                 None => floor,
             };
+        let identity = self.plan.anchor.fingerprint();
+        let (subject, version) = self
+            .unfinished_subject()
+            .unwrap_or((identity, threshold.version));
         Preview {
-            identity: self.plan.anchor.fingerprint(),
+            identity,
+            subject,
             seqno,
             holder: self.plan.name(&choice.holder).into(),
             // An earlier loss has its warning.
-            completeness: (self.weakest([completeness].into_iter()))
-                .filter(|how| lost_after(*how).is_none() && !self.has_opened())
-                .unwrap_or(completeness),
+            grounds: Grounds::new(
+                choice.kept.is_some(),
+                (self.weakest([completeness].into_iter()))
+                    .filter(|how| lost_after(*how).is_none() && !self.has_opened())
+                    .unwrap_or(completeness),
+            ),
             accepts_loss_after: [completeness, choice.completeness]
                 .into_iter()
+                .chain(self.unreported_loss().filter(|_| subject != identity))
                 .filter_map(lost_after)
                 .min(),
             // Where histories conflict, only its end is sure to tell this one from the others.
@@ -382,10 +418,13 @@ impl Machine {
             findings: self.findings(choice, completeness, false),
             stops: self.names_of(&self.rounds.looks.answered()),
             sites: self.sites_of(&onto),
+            kept_spares: self.seating.kept_spares.clone(),
             sites_needed: self.sites_needed(&onto),
             operators_needed: if self.plan.drill { 1 } else { threshold.needed },
-            version: threshold.version,
+            version,
             settings: self.settings(),
+            to_stage: self.to_stage(choice, &onto),
+            staged: crate::Staged::default(),
             warnings: self.warnings(choice, &onto, false),
             onto,
         }
@@ -439,12 +478,19 @@ impl Machine {
         );
         // The real service keeps the spares that a drill's copy drops.
         let dismissed = dismissed.into_iter().filter(|_| !self.plan.drill);
-        let lost = replicas.iter().filter(is_silent).chain(dismissed);
+        let keepers = self.plan.keepers.iter().filter(|_| self.abandons_keepers());
+        let lost = replicas
+            .iter()
+            .filter(is_silent)
+            .chain(dismissed)
+            .chain(keepers);
         let mut done = self.unreported.clone().unwrap_or_else(|| Unreported {
             origin: self.held.pem().into(),
+            version: self.plan.approval.as_ref().map(|it| it.version),
             loss: None,
             bare_majority: None,
             is_unsigned: false,
+            plans: BTreeSet::new(),
             is_stranded: false,
             warnings: Vec::new(),
             lost: Vec::new(),
@@ -457,6 +503,12 @@ impl Machine {
         done.lost.extend(lost);
         (done.lost).retain(|name| members.iter().all(|one| one.name != *name));
         done.is_stranded = self.strands_banks();
+        let own = self
+            .plan
+            .approval
+            .iter()
+            .map(|it| Fingerprint(it.plan.hash().0));
+        done.plans.extend(own.chain(self.plan.supersedes.clone()));
         done.warnings.retain(|it| !choice.warnings.contains(it));
         let is_of_history = |it: &&Warning| {
             matches!(
@@ -505,7 +557,7 @@ impl Machine {
         let since = lineage.since(held.fingerprint()).unwrap_or(lineage);
         findings.following = match since.verify(&held, &Pins::default()) {
             Ok(Route::Signed(_)) if is_approved => Following::Approved,
-            Ok(Route::Signed(_)) => Following::Replicas,
+            Ok(Route::Signed(_)) => signers_of(choice),
             Ok(Route::Approved(_)) => Following::Approved,
             Err(_) if completeness.is_drill() => Following::ByHand,
             Err(unfollowed) => {
@@ -560,15 +612,17 @@ impl Machine {
             })
         };
         Outcome {
-            is_archived: !archivings.answers.is_empty(),
+            is_archived: !archivings.answers.is_empty() || choice.kept.is_some(),
             report,
-            completeness,
+            grounds: Grounds::new(choice.kept.is_some(), completeness),
             followed: findings.following != Following::ByHand,
             findings,
             replicas: members.iter().filter_map(work).collect(),
             stopped: self.names_of(&stopped),
             onto: members.clone(),
-            sites: self.sites_of(members),
+            sites: (self.sites_of(members).into_iter())
+                .filter(|(name, site)| name != site)
+                .collect(),
             lost: (self.unreported.iter().flat_map(|it| it.lost.clone())).collect(),
             steps: Vec::new(),
         }
@@ -577,6 +631,13 @@ impl Machine {
     fn names_of(&self, ids: &Ids) -> Vec<String> {
         let sorted = BTreeSet::from_iter(ids.iter().map(|id| self.plan.name(id).to_owned()));
         Vec::from_iter(sorted)
+    }
+}
+
+fn signers_of(choice: &Choice) -> Following {
+    match choice.kept {
+        Some(_) => Following::Keepers,
+        None => Following::Replicas,
     }
 }
 

@@ -24,7 +24,7 @@ use crate::outcome::SearchCost;
 use crate::round::Obstacle;
 use crate::{Ids, id_of};
 
-/// A merge reads from this many mirrors at most, unless the history has a hole.
+/// A merge reads from this many mirrors at most.
 const MIRRORS_READ: usize = 3;
 
 /// What the command has learnt of the sources in this attempt.
@@ -45,6 +45,8 @@ pub struct Sources {
     pub archived: BTreeMap<ReplicaId, Searched>,
     /// Those that were last asked on behalf of enough disks.
     pub lenient: Ids,
+    /// Those that ever were.
+    pub were_lenient: Ids,
     /// The mirrors that were read only beside others, with a fixed time.
     hurried: Ids,
     /// Each of those that was then given a merge of its own, the last one last.
@@ -52,12 +54,12 @@ pub struct Sources {
     pub costs: Vec<SearchCost>,
     /// The holder and the end of the history that was last rehearsed.
     pub rehearsing: Option<(ReplicaId, Seqno)>,
+    /// How many mirrors had answered by then.
+    pub rehearsed_with: usize,
     /// What the comparison that is under way asks.
     comparing: Vec<(Checkpoint, Checkpoint)>,
     /// Each source's point that a merge has taken into account.
     merged: BTreeSet<(ReplicaId, Checkpoint)>,
-    /// Whether the history has shown a hole, so that every mirror was read for it.
-    has_read_all_mirrors: bool,
     /// The last merge that found anything, and its machine.
     best_merge: Option<(ReplicaId, Found)>,
 }
@@ -98,13 +100,7 @@ impl Machine {
             }
             Topic::Merge => {
                 let merged = rounds.merges.answers.get(&node);
-                // Among so many, the slow mirror that alone has the end may have been given up.
-                let reach = |it: &Found| (it.signed.term, it.signed.end.seqno);
-                let earlier = sources.best_merge.as_ref().map(|(_, it)| reach(it));
-                let least = earlier.filter(|_| sources.has_read_all_mirrors);
-                if let Some(Ok(found)) = merged.map(|merged| &merged.found)
-                    && Some(reach(found)) >= least
-                {
+                if let Some(Ok(found)) = merged.map(|merged| &merged.found) {
                     sources.best_merge = Some((node, found.clone()));
                 }
             }
@@ -148,7 +144,15 @@ impl Machine {
         {
             return Err(Self::superseding_hint(stale).into());
         }
-        self.check_archives_read(is_fenced)?;
+        if let Err(why) = self.check_archives_read(is_fenced) {
+            // The archive is sound, and its reader has not answered the fence. Another can read it.
+            let was_read = is_fenced && self.unread_archives(false).is_empty();
+            return Err(if was_read {
+                Stop::Again(why)
+            } else {
+                why.into()
+            });
+        }
         // An approved plan has its floor. The mirrors are heard before the mint.
         let has_floor = self.plan.approval.is_some() && self.plan.floor.is_some();
         if !has_floor || self.may_have_gaps() {
@@ -183,9 +187,7 @@ impl Machine {
         // The floor names a history that the best one may merely go on from.
         let wants_fork = self.sources.best_merge.is_none()
             && (best.forks.iter()).any(|fork| Some(fork.end) == self.plan.floor);
-        let wants_history = self.may_have_gaps()
-            && (self.sources.merged.is_empty() && !self.sources.tips.is_empty());
-        if !holds_all || lacks_floor || is_disputed || wants_fork || wants_history {
+        if !holds_all || lacks_floor || is_disputed || wants_fork {
             self.merge(Some(holder), &offers, is_fenced)?;
         }
 
@@ -218,32 +220,19 @@ impl Machine {
         })
     }
 
-    /// Whether a hole has shown, or there are only backups, the archive, or what a killed run has left. No
+    /// Whether there are only backups, the archive, or what a killed run has left. No
     /// upkeep has seen to it that those are whole.
     pub(super) fn may_have_gaps(&self) -> bool {
-        self.sources.has_read_all_mirrors || !self.rounds.looks.answers.values().any(has_served)
+        !self.rounds.looks.answers.values().any(has_served)
     }
 
-    /// Has every mirror read, once, for what `choice` lacks of the history, and that chosen again.
-    ///
-    /// The furthest mirrors have restarted from a snapshot, or a replica has survived that is far behind.
-    /// Neither says that no mirror holds the archive's backlog.
+    /// Has a history with a hole rehearsed again if more mirrors have answered since, for any may fill it.
     pub(super) fn fill_hole(&mut self, choice: &Choice) -> Step<()> {
         self.await_mirrors()?;
-        if self.sources.has_read_all_mirrors || self.sources.tips.is_empty() {
-            return Ok(());
+        if self.sources.rehearsed_with < self.sources.tips.len() {
+            self.sources.rehearsing = None;
         }
-        (self.sources.has_read_all_mirrors, self.sources.rehearsing) = (true, None);
-        // Their warnings may be of this very hole.
-        self.rounds.merges.answers.clear();
-        self.rounds.prefetches = Default::default();
-        let has_answered = |it: &&Member| self.sources.tips.contains_key(&id_of(it));
-        let mut all = Vec::from_iter(self.plan.mirrors.iter().filter(has_answered));
-        all.sort_by_key(|mirror| !self.has_merged_end(mirror));
-        // The first is read with patience, which it has earned if it alone has led this far.
-        let is_patient = all.len() == 1 || !self.sources.favoured.is_empty();
-        let all = all.into_iter().map(id_of).collect();
-        self.read_sources(choice.holder, &self.offers(false), all, is_patient)
+        self.learn_directory(choice, false)
     }
 
     /// Once every mirror that leads beyond the merges has been tried, has the best be read again by
@@ -319,7 +308,7 @@ impl Machine {
             offers
                 .iter()
                 .filter(is_equal)
-                .filter(|_| merged.forks.is_empty() && !self.may_have_gaps())
+                .filter(|_| merged.forks.is_empty())
         });
         // Of equals the first is taken, and only the merge knows the forks.
         let all = equal.chain(merge).chain(offers.iter().filter(is_fresh));
@@ -454,7 +443,7 @@ impl Machine {
         disks.dedup_by_key(|(_, found)| found.signed);
         let disks = disks.iter().filter_map(|(id, _)| plan.machine(id).cloned());
         let merge = Merge {
-            disks: disks.collect(),
+            disks: self.keepers_left().chain(disks).collect(),
             mirrors,
             floor: plan.floor,
         };

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use kedge_protocol::DiskReport;
 use kedge_protocol::steps::{Merge, Search, SearchTerms, Searched};
-use kedge_protocol::{DiskReport, Trailing};
 use kedge_store::ReplicaId;
 
 use super::{Machine, Topic};
@@ -131,11 +131,11 @@ impl Machine {
             skips_disk: false,
             reads_archive: true,
             merge,
-            gap: Trailing(self.gap.map(|gap| gap.first)),
-            terms: Trailing(Some(SearchTerms {
+            gap: self.gap.map(|gap| gap.first),
+            terms: Some(SearchTerms {
                 servers: servers.map(|member| member.key).collect(),
                 ..terms
-            })),
+            }),
         }
     }
 }

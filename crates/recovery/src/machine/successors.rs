@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use kedge_books::Member;
 use kedge_protocol::{DiskReport, Refusal, Successor};
 use kedge_restore::Warning;
 use kedge_rules::quorum::Quorum;
@@ -115,12 +114,13 @@ impl Machine {
         for anchor in &plan.unfinished {
             if is_fenced {
                 let before = log_summaries(&self.begin_enquiry(&[], anchor, false).answers);
-                require(!(before.keys()).any(|id| self.rounds.fences.pending.contains(id)))?;
+                let is_due = |id| self.rounds.fences.pending.contains(id) && self.is_live(id);
+                require(!before.keys().any(is_due))?;
             }
             let seen = self.enquire(&machines, anchor, is_fenced)?;
-            // Only a fence keeps it from opening later, and release 0.3.0 raises none for it.
+            // Only a fence keeps it from opening later.
             let mut bound = seen.answers.clone();
-            bound.retain(|_, it| it.details().is_some() && (!is_fenced || it.fence.is_some()));
+            bound.retain(|_, it| !is_fenced || it.fence.is_some());
             let counted = choice::lossless(&log_summaries(&bound), plan.attestation.disks_intact);
             if counted.is_none() {
                 self.hear_out(&seen)?;
@@ -213,33 +213,6 @@ impl Machine {
             let way_on = format!("To finish it, accept its loss with --accept-loss-after {after}.");
             Err(recorded_earlier(identity, (claims.last, chosen), &way_on))
         })
-    }
-
-    /// Release 0.3.0 lets only its own plan go on through a recorded successor. A new one would publish
-    /// that, and then be refused as used, with the service closed.
-    pub(super) fn check_new_plan_can_finish(
-        &self,
-        choice: &Choice,
-        members: &[Member],
-    ) -> Result<(), Refusal> {
-        let looks = &self.rounds.looks.answers;
-        let is_old = |one: &Member| {
-            looks
-                .get(&id_of(one))
-                .is_some_and(|it| it.details().is_none())
-        };
-        let is_planning = self.plan.proposes && self.settings().threshold.needed > 1;
-        let adopted = choice.adopts.as_ref().and_then(link_of);
-        let Some(link) = adopted.filter(|_| is_planning && members.iter().any(is_old)) else {
-            return Ok(());
-        };
-        let way_on =
-            "With replicas on release 0.3.0, only its own plan can finish it: run that again.";
-        Err(recorded_earlier(
-            link.signer().fingerprint(),
-            (link.claims().last, choice),
-            way_on,
-        ))
     }
 
     /// With a loss, a record binds only once enough of the successor's own replicas hold it. Without

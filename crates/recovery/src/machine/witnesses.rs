@@ -28,14 +28,20 @@ impl Machine {
     /// Every commit point that a machine or a mirror shows under the identity's signature, and each
     /// mirror's end. A mirror is fed only what is committed, but cannot always show that.
     pub(super) fn witnessed(&self, is_fenced: bool) -> BTreeSet<Checkpoint> {
+        let on_mirrors = self.sources.tips.values().flat_map(|tip| tip.points());
+        self.shown_by_machines(is_fenced)
+            .chain(on_mirrors)
+            .collect()
+    }
+
+    pub(super) fn shown_by_machines(&self, is_fenced: bool) -> impl Iterator<Item = Checkpoint> {
         let reports = self.reports(is_fenced).answers.values();
         let on_nodes = reports.filter_map(|report| match report.signed_end {
             Some(signed) => Some(signed.committed),
             None => report.details()?.committed,
         });
-        let on_mirrors = self.sources.tips.values().flat_map(|tip| tip.points());
         let marked = self.marked(is_fenced).map(|(_, point)| point);
-        on_nodes.chain(on_mirrors).chain(marked).collect()
+        on_nodes.chain(marked)
     }
 
     /// The commit points that machines have noted beside their keys, which outlast their disks.

@@ -7,6 +7,7 @@ mod command;
 mod leftovers;
 mod nodes;
 mod scenario;
+mod slow_searches;
 mod spreading;
 mod world;
 

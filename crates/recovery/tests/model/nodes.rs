@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use kedge_books::Signer;
 use kedge_protocol::statements::{FencedDisk, Installation};
 use kedge_protocol::steps::*;
-use kedge_protocol::{AskSource, Call, Refusal, Reply, Request, SourceReport, Start, Trailing};
+use kedge_protocol::{AskSource, Call, Refusal, Reply, Request, SourceReport, Start};
 use kedge_restore::{FirstSegment, Fork, Path, Report};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::Ballot;
@@ -103,8 +103,8 @@ impl Nodes<'_> {
             RecoveryStep::Prefetch(_) => Prefetch::reply(Ok(())),
             RecoveryStep::Rehearse(_) => Rehearse::reply(Ok(Rehearsed {
                 settings: Settings::default(),
-                outlook: Trailing(None),
-                hole: Trailing(None),
+                outlook: None,
+                hole: None,
             })),
             RecoveryStep::Fence(RaiseFence { ballot, .. }) => {
                 self.world
@@ -226,10 +226,10 @@ impl Nodes<'_> {
             signed: signed.map(Signed::new),
             lineage: None,
             token_holder: None,
-            details: Trailing(Some(DiskDetails {
+            details: Some(DiskDetails {
                 is_own: log.is_some(),
                 ..DiskDetails::default()
-            })),
+            }),
         }
     }
 
@@ -330,7 +330,7 @@ impl Nodes<'_> {
             },
             on_disk: None,
             cost: Default::default(),
-            disowned: Trailing(None),
+            disowned: None,
             archived: step.reads_archive.then(|| {
                 if is_unread {
                     Err("unread".into())
@@ -440,6 +440,8 @@ impl Nodes<'_> {
             certificate: certificate.clone(),
             opening: OPENING.clone(),
             lineage: Lineage {
+                keeper_lists: Vec::new(),
+                keeper_successions: Vec::new(),
                 certificate,
                 links: vec![Link::sign(&claims, &KEYS[identity].0)],
                 rosters: vec![Signed::new(old), Signed::new(new)],
@@ -457,7 +459,12 @@ impl Nodes<'_> {
         }
     }
 
-    fn record(&mut self, at: usize, identity: usize, step: Record) -> Result<Verdict, Refusal> {
+    fn record(
+        &mut self,
+        at: usize,
+        identity: usize,
+        step: Record,
+    ) -> Result<SignatureOrDoubt, Refusal> {
         let start = self.world.nodes[at].start;
         if step.start != Start(start) {
             return Err(refusal(Code::NoReply));

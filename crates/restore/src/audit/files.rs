@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use kedge_ledger::{Window, place, prefetch, read_all};
+use kedge_reader::{Window, place, prefetch, read_all};
 use kedge_store::bounds::longest_length;
 use kedge_store::snapshot::{PieceFile, SnapshotFile};
 use kedge_store::{
@@ -26,12 +26,16 @@ const NOTES: &[&str] = &[
     kedge_store::SYNCED,
     "archive-at",
     "archive-was",
+    "compared",
     "contacts",
     "kedge-archive-conflict",
+    "keeper",
+    "keepers",
     "known",
     "mirrors",
     "notice-version",
     "notices",
+    "older-segments",
     "operators-after-rollback",
     "parent",
     "seen",
@@ -62,7 +66,7 @@ pub(super) struct Truth<'a> {
 }
 
 /// What a file turned out to be, if it is not damaged.
-enum Verdict {
+enum FileFound {
     Sound,
     /// Sound in itself, but no part of the anchor's history.
     Unused,
@@ -90,9 +94,9 @@ pub(super) fn check(
         prefetch(&listed, WHOLE_FILES, weigh, check, |verdicts| {
             for ((name, _), verdict) in listed.iter().zip(verdicts) {
                 match verdict {
-                    Ok(Verdict::Sound) => {}
-                    Ok(Verdict::Unused) => unused.push(name.clone()),
-                    Ok(Verdict::NotOurs) => strays.push(name.clone()),
+                    Ok(FileFound::Sound) => {}
+                    Ok(FileFound::Unused) => unused.push(name.clone()),
+                    Ok(FileFound::NotOurs) => strays.push(name.clone()),
                     Err(_) if files.is_gone(name) => {}
                     Err(damage) => found.damage.push(damage),
                 }
@@ -147,39 +151,39 @@ impl Files<'_> {
         })
     }
 
-    fn check(&self, folder: &str, name: &str) -> Result<Verdict, Error> {
+    fn check(&self, folder: &str, name: &str) -> Result<FileFound, Error> {
         let file = name.rsplit('/').next().unwrap_or(name);
         if file.starts_with('.') {
             let is_being_written = file.ends_with(".partial");
             return Ok(if is_being_written {
-                Verdict::Sound
+                FileFound::Sound
             } else {
-                Verdict::NotOurs
+                FileFound::NotOurs
             });
         }
         match folder {
-            LEDGER if self.is_skipped(name) => Ok(Verdict::Sound),
+            LEDGER if self.is_skipped(name) => Ok(FileFound::Sound),
             LEDGER => match SegmentName::parse(name) {
                 Some(SegmentName::Sealed { first, .. }) => self.sealed(name, first),
                 Some(SegmentName::Open { first, .. }) => self.open(name, first),
-                None => Ok(Verdict::NotOurs),
+                None => Ok(FileFound::NotOurs),
             },
             // The audit loads each snapshot.
-            SNAPSHOTS if file.ends_with(".snapshot") => Ok(Verdict::Sound),
+            SNAPSHOTS if file.ends_with(".snapshot") => Ok(FileFound::Sound),
             // A node rewrites a sidecar in place, so a bad one is read again.
             SNAPSHOTS if file.ends_with(".endorsements") => {
                 self.sidecar(name).or_else(|_| self.sidecar(name))
             }
-            SNAPSHOTS => Ok(Verdict::NotOurs),
+            SNAPSHOTS => Ok(FileFound::NotOurs),
             PIECES => file
                 .parse()
-                .map_or(Ok(Verdict::NotOurs), |hash| self.piece(name, hash)),
+                .map_or(Ok(FileFound::NotOurs), |hash| self.piece(name, hash)),
             _ if name == HINT => self.hint().or_else(|_| self.hint()),
             _ => self.note(name),
         }
     }
 
-    fn sealed(&self, name: &str, first: Seqno) -> Result<Verdict, Error> {
+    fn sealed(&self, name: &str, first: Seqno) -> Result<FileFound, Error> {
         let read = || {
             let sealed = Sealed::open_end(self.source, name)?;
             let longest = longest_length(sealed.last().0 - sealed.head().start.size());
@@ -191,15 +195,21 @@ impl Files<'_> {
             read().map_err(|error| Error::reading(self.source, first, error))?;
         let head = sealed.head().clone();
         let is_anchors = head.key == self.truth.chain.anchor();
-        self.signed(name, &OpenSegment { head, entries })?;
+        self.signed(
+            name,
+            &OpenSegment {
+                head,
+                entries: entries.into(),
+            },
+        )?;
         Ok(if is_anchors {
-            Verdict::Sound
+            FileFound::Sound
         } else {
-            Verdict::Unused
+            FileFound::Unused
         })
     }
 
-    fn open(&self, name: &str, first: Seqno) -> Result<Verdict, Error> {
+    fn open(&self, name: &str, first: Seqno) -> Result<FileFound, Error> {
         let read = || {
             Tail::of_file(self.source, name)
                 .map_err(|error| Error::reading(self.source, first, error))
@@ -232,9 +242,9 @@ impl Files<'_> {
             return Err(self.damaged(name, first, "it lacks its epoch's opening block"));
         }
         Ok(if is_on_chain || !log.has_opened() {
-            Verdict::Sound
+            FileFound::Sound
         } else {
-            Verdict::Unused
+            FileFound::Unused
         })
     }
 
@@ -255,7 +265,7 @@ impl Files<'_> {
     }
 
     /// A sidecar that a recovery has outdated is sound, as far as it leads.
-    fn sidecar(&self, name: &str) -> Result<Verdict, Error> {
+    fn sidecar(&self, name: &str) -> Result<FileFound, Error> {
         let bad = |cause| Error::BadSidecar {
             file: place(self.source, name),
             cause,
@@ -271,7 +281,7 @@ impl Files<'_> {
             .map_err(bad)?;
         let own = format!("{}.snapshot", name.trim_end_matches(".endorsements"));
         let Ok(SnapshotFile { receipt, .. }) = SnapshotFile::read(self.source, &own) else {
-            return Ok(Verdict::Unused);
+            return Ok(FileFound::Unused);
         };
         if (sidecar.seqno, sidecar.leaf_hash)
             != (receipt.seqno(), merkle::leaf_hash(receipt.leaf()))
@@ -287,31 +297,31 @@ impl Files<'_> {
                 .verify_with_chain(self.truth.chain, &sidecar.path)
                 .map_err(bad)?;
         }
-        Ok(Verdict::Sound)
+        Ok(FileFound::Sound)
     }
 
-    fn piece(&self, name: &str, hash: Hash) -> Result<Verdict, Error> {
+    fn piece(&self, name: &str, hash: Hash) -> Result<FileFound, Error> {
         let bytes = self.source.read(name, 0..LONGEST_PIECE).in_file(name);
         let bytes = bytes.map_err(|error| Error::storage(self.source, error))?;
         (PieceFile::of(&bytes).hash == hash)
-            .then_some(Verdict::Sound)
+            .then_some(FileFound::Sound)
             .ok_or_else(|| Error::BadPiece(place(self.source, name)))
     }
 
-    fn note(&self, name: &str) -> Result<Verdict, Error> {
+    fn note(&self, name: &str) -> Result<FileFound, Error> {
         match check_note(self.source, name)
             .map_err(|error| Error::reading(self.source, Seqno(0), error))?
         {
-            true => Ok(Verdict::Sound),
+            true => Ok(FileFound::Sound),
             false if NOTES.contains(&name) || name.starts_with(NOTICE) || Ranges::is_name(name) => {
                 Err(self.damaged(name, Seqno(0), "it holds no note"))
             }
-            false => Ok(Verdict::NotOurs),
+            false => Ok(FileFound::NotOurs),
         }
     }
 
     /// Only its first frame means anything, and a power cut may leave it empty.
-    fn hint(&self) -> Result<Verdict, Error> {
+    fn hint(&self) -> Result<FileFound, Error> {
         let is_empty = self
             .source
             .read(HINT, 0..1)
@@ -321,7 +331,7 @@ impl Files<'_> {
                 let problem = "it is only a hint, so it can simply be removed";
                 Err(self.damaged(HINT, Seqno(0), problem))
             }
-            _ => Ok(Verdict::Sound),
+            _ => Ok(FileFound::Sound),
         }
     }
 
@@ -359,7 +369,7 @@ impl Files<'_> {
                     .wrapping_sub(Index::after(head.previous).0);
                 let whole = whole.get_or_insert_with(|| OpenSegment {
                     head: head.clone(),
-                    entries: Vec::new(),
+                    entries: Default::default(),
                 });
                 let Some(known) = whole.entries.get(start as usize..) else {
                     continue;
@@ -368,7 +378,7 @@ impl Files<'_> {
                     return Err(self.damaged(&file, first, "it disagrees with another run"));
                 }
                 whole
-                    .extend(&entries)
+                    .extend(entries)
                     .map_err(|error| self.damaged(&file, first, error))?;
             }
         }

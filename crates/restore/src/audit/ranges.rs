@@ -66,6 +66,7 @@ pub(super) fn check(
     let replayed = Replayed {
         executor,
         manifest: whole.manifest.or(start.manifest),
+        evidence: None,
         crossed: whole.crossed,
     };
     Ok((replayed, whole.names))

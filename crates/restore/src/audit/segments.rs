@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use kedge_books::{Executor, State};
-use kedge_ledger::{ProvenSegment, SegmentCopy, WholeFile, Window, prefetch};
+use kedge_reader::{ProvenSegment, SegmentCopy, WholeFile, Window, prefetch};
 use kedge_store::{Cut, Entry, Head, Manifest, Sealer, SegmentName};
 use kedge_trust::{BlockHeader, Epoch};
 

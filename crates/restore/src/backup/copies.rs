@@ -4,25 +4,23 @@
 //! newest segments; the drill, which skips the older ones, passes; and the original is given up.
 //! Nor do names show it: `cp` onto a disk that fills makes every file, and leaves some empty.
 
-use kedge_ledger::{place, read_all};
-use kedge_store::{FileSource, HighWaterMark, Sealed, SegmentName};
+use kedge_reader::{place, read_all};
+use kedge_store::{FileSource, HighWaterMark, Sealed, SegmentName, Tail, read_note};
 use kedge_trust::Seqno;
 
-use super::unbroken::Stretches;
+use super::unbroken::{OLDER, Stretches};
 use super::{Backup, newest_log};
 use crate::identities::names_on;
 use crate::{Error, Sources};
 
 /// A node's directory has one of these files at least.
-const NEVER_COPIED: [&str; 2] = ["standing", "tail"];
+const NEVER_COPIED: [&str; 4] = ["standing", "keeper", "known", "tail"];
 
 impl Backup {
     /// Refuses if `sources` lack segments that `data` was made with. A node's own directory may lack
     /// any, as under a disk budget.
     pub fn check_copy(data: &dyn FileSource, sources: &Sources) -> Result<(), Error> {
-        let is_a_nodes = NEVER_COPIED
-            .iter()
-            .any(|name| data.read(name, 0..1).is_ok());
+        let is_a_nodes = is_a_nodes(data);
         // Whatever cannot be read here, a restore has judged.
         let (mark, start) = match HighWaterMark::read_with_start(data) {
             Ok(Some((mark, start))) if !is_a_nodes => (Some(mark), start),
@@ -51,16 +49,51 @@ impl Backup {
             problem,
         ))
     }
+
+    /// Whether `data` is a copy that has lost the open segment after its `log`.
+    ///
+    /// A backup is taken before a full segment is sealed, so two are open. It is cut short between
+    /// them, the first passes for the whole log, and `kedge lost` leaves out the second's payments.
+    /// A node begins the next file at once, so only a note can show that a copy ends with a full one.
+    pub fn lacks_next_segment(data: &dyn FileSource, log: &Tail) -> bool {
+        let last = &log.segments[log.segments.len() - 1];
+        last.next_head().is_some()
+            && data.read(&last.head.open_name().to_string(), 0..1).is_ok()
+            && Self::has_unknown_end(data, log)
+    }
+
+    /// Whether `data` is a copy, and no note shows that its original ended no later than `log`.
+    pub fn has_unknown_end(data: &dyn FileSource, log: &Tail) -> bool {
+        let end = HighWaterMark {
+            identity: log.head().key.fingerprint(),
+            seqno: log.last_seqno(),
+        };
+        !is_a_nodes(data) && HighWaterMark::read(data).ok().flatten() != Some(end)
+    }
 }
 
-/// Refuses if a segment that `data` has from before its last gap, which ends at `start`, is whole nowhere.
+fn is_a_nodes(data: &dyn FileSource) -> bool {
+    (NEVER_COPIED.iter()).any(|name| data.read(name, 0..1).is_ok())
+}
+
+/// Refuses if a segment that `data` was given from before its last gap, which ends at `start`, is whole nowhere.
 fn check_older(data: &dyn FileSource, sources: &Sources, start: Seqno) -> Result<(), Error> {
-    let broken = read_all(&sealed_before(data, start)?, |name| {
+    let mut older = sealed_before(data, start)?;
+    let noted = read_note::<Vec<String>>(data, OLDER)
+        .map_err(|error| Error::reading(data, start, error))?;
+    let noted = noted
+        .iter()
+        .flatten()
+        .filter_map(|name| SegmentName::parse(name));
+    older.extend(noted.filter(|name| name.first() < start));
+    older.sort_by_key(SegmentName::first);
+    older.dedup();
+    let broken = read_all(&older, |name| {
         let mut copies = sources.sources.iter();
         (!copies.any(|source| is_whole(&**source, name))).then_some(*name)
     });
     broken.into_iter().flatten().next().map_or(Ok(()), |name| {
-        let problem = "the segment is cut short or unreadable, so this copy is not whole; put it \
+        let problem = "the segment is missing, cut short or unreadable, so this copy is not whole; put it \
                        back from the backup that this was copied from, or from the archive";
         Err(Error::damaged(place(data, name), name.first(), problem))
     })

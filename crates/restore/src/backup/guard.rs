@@ -9,7 +9,7 @@
 
 use std::iter::successors;
 
-use kedge_ledger::place;
+use kedge_reader::place;
 use kedge_rules::discard::signed_commit;
 use kedge_store::{
     Ancestry, FileSource, Head, HighWaterMark, InFile, Marker, SegmentName, Tail, block_ends,
@@ -73,7 +73,9 @@ impl Held {
                 "{source} holds a drill, and {to} the real ledger; choose another folder"
             )));
         }
-        if (other.epoch, held.last_id()) > (own.epoch, tail.last_id()) {
+        // Terms of two identities say nothing about each other.
+        let is_further = other.key == own.key && held.last_id() > tail.last_id();
+        if other.epoch > own.epoch || is_further {
             return Err(Error::BackupRefused(format!(
                 "{to} reaches seqno {} in epoch {}, which is further than {source} does, at seqno {} \
                  in epoch {}; back up a replica that is current, or choose another folder",

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kedge_ledger::{ProvenSegment, Reader, Tree};
+use kedge_reader::{ProvenSegment, Reader, Tree};
 use kedge_store::{
     Disk, FileSource, InFile, LEDGER, Sealed, SegmentName, Unsealed, move_aside, write_all_atomic,
     write_atomic,
@@ -55,7 +55,13 @@ pub fn keep_opening(
         kept.push(name);
     }
     let (head, entries) = (first.head, first.entries);
-    let (open, log) = (head.open_name().to_string(), Unsealed { head, entries });
+    let (open, log) = (
+        head.open_name().to_string(),
+        Unsealed {
+            head,
+            entries: entries.into(),
+        },
+    );
     write_all_atomic(folder, &lacking).map_err(storage)?;
     write_atomic(folder, &open, &log.encode()).map_err(storage)?;
     kept.push(open);

@@ -4,7 +4,7 @@
 //! stopped, so that a refresh does not take as long as the first copy.
 
 use bytes::Bytes;
-use kedge_ledger::{place, prefetch};
+use kedge_reader::{place, prefetch};
 use kedge_store::snapshot::PieceFile;
 use kedge_store::{FileSource, InFile, LEDGER, PIECES, SegmentName, read_note, write_note};
 use kedge_trust::{Code, Hash};

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use kedge_ledger::place;
+use kedge_reader::place;
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
 use kedge_store::{FileSource, InFile, PIECES, SNAPSHOTS};
 use kedge_trust::{Code, Hash, Seqno, Sidecar};

@@ -3,13 +3,19 @@
 use std::collections::HashMap;
 use std::iter::successors;
 
-use kedge_store::{Ancestry, Head, SegmentFile, SegmentName, Tail};
+use kedge_store::{
+    Ancestry, Head, InFile, RANGES, Ranges, SegmentFile, SegmentName, Tail, encode_note, if_sound,
+    read_note,
+};
 use kedge_trust::Seqno;
 
 use super::Copier;
 use crate::Error;
 use crate::identities::names_on;
 use crate::progress::Progress;
+
+/// A backup's note of the segments that it has from before its last gap.
+pub(super) const OLDER: &str = "older-segments";
 
 /// How sealed segments follow each other, as far as their names show.
 pub(super) struct Stretches(HashMap<Seqno, Seqno>);
@@ -31,6 +37,39 @@ impl Stretches {
 }
 
 impl Copier<'_> {
+    /// Gives a backup that is `unbroken` only from some seqno the ranges that prove its older segments,
+    /// and a list of those, by which a copy is checked.
+    pub(super) fn bridge_gaps(&mut self, unbroken: Seqno) -> Result<(), Error> {
+        let is_older = |name: &SegmentName| matches!(name, SegmentName::Sealed { last, .. } if *last < unbroken);
+        let older = names_on(self.to)?.into_iter().filter(is_older);
+        let older = Vec::from_iter(older.map(|name| name.to_string()));
+        let (from, to) = (self.from, self.to);
+        let list = |source| {
+            Ranges::list(source)
+                .in_file(RANGES)
+                .map_err(|error| Error::storage(source, error))
+        };
+        let mut copied = Vec::new();
+        // The replica replaces its newest file with each segment, so a second look finds the next.
+        for _ in 0..2 {
+            for (name, seqnos) in list(from)? {
+                let read = if_sound(read_note::<Ranges>(from, &name));
+                if let Some(ranges) = read.map_err(|error| Error::storage(from, error))?.flatten() {
+                    self.write_if_new(&name, &encode_note(&ranges))?;
+                    copied.push(seqnos);
+                }
+            }
+        }
+        let outgrown = list(to)?.into_iter().filter(|(_, held)| {
+            (copied.iter()).any(|new| new.start() == held.start() && new.end() > held.end())
+        });
+        self.remove(RANGES, outgrown.map(|(name, _)| name))?;
+        match unbroken {
+            Seqno(..=1) => Ok(()),
+            _ => self.write_if_new(OLDER, &encode_note(&older)),
+        }
+    }
+
     /// The first seqno from which the backup's segments lead to `tail`, by their roots: a lost
     /// branch's fill no gap.
     ///

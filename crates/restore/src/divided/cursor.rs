@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kedge_books::{Block, State, Tally};
-use kedge_ledger::{ProvenSegment, Window, prefetch};
+use kedge_reader::{ProvenSegment, Window, prefetch};
 use kedge_store::Entry;
 use kedge_trust::Seqno;
 
@@ -13,7 +13,7 @@ use super::worker::GoOn;
 use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, in_batches};
 use crate::progress::Progress;
-use crate::replay::{Mode, Run, read_ahead};
+use crate::replay::{Mode, Replayer, read_ahead};
 use crate::slices::{Older, Slices};
 
 /// So many summaries are held at a time.
@@ -44,7 +44,7 @@ pub(crate) struct Cursor<'a> {
     division: Division,
     /// The state at the start of the first range.
     start: &'a State,
-    pub run: Run<'a>,
+    pub run: Replayer<'a>,
     /// The range in which the state stands.
     pub at: u32,
     /// The last segment that was taken.
@@ -66,7 +66,7 @@ impl<'a> Cursor<'a> {
             ledger,
             division,
             start,
-            run: Run::new(&ledger.reader, start.clone(), Mode::Deltas, progress),
+            run: Replayer::new(&ledger.reader, start.clone(), Mode::Deltas, progress),
             at: 0,
             last: None,
             tallies: None,

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kedge_ledger::read_all;
+use kedge_reader::read_all;
 use kedge_trust::{Hash, Seqno};
 
 use super::cursor::Cursor;

@@ -147,6 +147,10 @@ impl FileSource for ReadAhead {
         self.store.is_object_store()
     }
 
+    fn as_bucket(&self) -> Option<&kedge_store::Archive> {
+        self.store.as_bucket()
+    }
+
     fn is_archive(&self) -> bool {
         self.store.is_archive()
     }

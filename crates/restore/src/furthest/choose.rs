@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use kedge_ledger::{Reader, Tree};
+use kedge_reader::{Reader, Tree};
 use kedge_rules::histories::{self, Ranking, SignedEnd};
 use kedge_store::{Entry, Head, Tail};
 use kedge_trust::merkle::Frontier;

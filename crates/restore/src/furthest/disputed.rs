@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use kedge_ledger::place;
+use kedge_reader::place;
 use kedge_store::{Conflict, Dispute, FileSource, Unsealed, block_ends};
 use kedge_trust::{Anchor, BlockHeader, Checkpoint, Code, Seqno};
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_ledger::{Reader, Tree};
+use kedge_reader::{Reader, Tree};
 use kedge_store::{
     Entry, FileSource, Head, Index, OpenSegment, Sealed, SegmentName, Tail, Unsealed,
 };
@@ -65,8 +65,10 @@ impl Known {
                 .ok()?;
             let (_, entries) = self.own.all_entries(&segment, |_, _| Ok(())).ok()?;
             let head = segment.head().clone();
-            (head.first() == first && head.key == later.head.key)
-                .then_some(OpenSegment { head, entries })
+            (head.first() == first && head.key == later.head.key).then_some(OpenSegment {
+                head,
+                entries: entries.into(),
+            })
         };
         (same.max_by_key(|known| known.entries.len()).cloned()).or_else(sealed_since)
     }
@@ -104,7 +106,7 @@ impl Known {
     pub fn read(&self, source: &dyn FileSource, name: &str) -> Option<OpenSegment> {
         let (mut segment, mut rest) = self.split(source, name)?;
         let entries = Vec::from_iter(std::iter::from_fn(|| Entry::take(&mut rest).ok()));
-        segment.extend(&entries).ok()?;
+        segment.extend(entries).ok()?;
         Some(segment)
     }
 
@@ -156,7 +158,18 @@ struct Spared(Arc<dyn FileSource>, Arc<Known>);
 impl Spared {
     fn whole(&self, name: &str) -> Option<Bytes> {
         let (OpenSegment { head, entries }, rest) = self.1.split(&*self.0, name)?;
-        Some([Unsealed { head, entries }.encode(), rest].concat().into())
+        Some(
+            [
+                Unsealed {
+                    head,
+                    entries: entries.into(),
+                }
+                .encode(),
+                rest,
+            ]
+            .concat()
+            .into(),
+        )
     }
 }
 

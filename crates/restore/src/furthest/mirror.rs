@@ -1,11 +1,13 @@
-//! What a mirror adds to the other sources: open segments that they lack, and a signed commit point.
+//! What a mirror adds to the other sources: the end of the ledger, and a signed commit point.
 //!
-//! A mirror keeps no sealed segment, may have gaps, and may lie. So its log counts only where it
+//! A mirror holds only the newest segments, and may lie. So its log counts only where it
 //! joins the others' history or rests on [its own snapshot](super::mirror_snapshot), and nothing that
 //! is wrong with it is more than a warning.
 
-use kedge_ledger::{Reader, Tree, place};
-use kedge_store::{FileSource, Tail};
+use std::cell::LazyCell;
+
+use kedge_reader::{Reader, Tree, place};
+use kedge_store::{Ancestry, FileSource, Head, Tail};
 use kedge_trust::{Anchor, Checkpoint, Seqno};
 
 use super::known::Known;
@@ -19,6 +21,8 @@ const COMMIT: &str = "commit";
 const LONGEST_COMMIT: u64 = 1 << 10;
 /// No more of a mirror's files are read, whatever it lists.
 pub(super) const MOST_FILES: usize = 4096;
+/// Sealed segments are read for so many bytes to spare its snapshot, and further only if it has none.
+const SEALED_BYTES: u64 = 128 << 20;
 
 #[derive(Default)]
 pub(super) struct Mirrored {
@@ -46,11 +50,31 @@ impl Mirrored {
             Vec::new()
         });
         names.retain(|name| name.is_open_under(&anchor.fingerprint()));
-        let mut newest: Option<Tail> = None;
-        for name in names.iter().rev().take(MOST_FILES) {
-            let file = match found.signed_part(mirror, (anchor, known), &name.to_string()) {
-                Some(file) => file,
-                None => continue,
+        let (mut newest, mut reached, mut bytes) = (None::<Tail>, None::<Head>, 0);
+        let sealed = LazyCell::new(|| Ancestry::list(mirror).ok());
+        for _ in 0..MOST_FILES {
+            let has_snapshot = |log| !mirror_snapshot::under(mirror, log).is_empty();
+            let is_enough = bytes > SEALED_BYTES && newest.as_ref().is_some_and(has_snapshot);
+            let head = reached
+                .take()
+                .filter(|it| it.previous.is_some() && !is_enough);
+            let read = match head.and_then(|head| sealed.as_ref()?.before(&head)) {
+                Some(before) => {
+                    names.retain(|name| name.first() < before.first());
+                    bytes += before.length();
+                    before.entries(mirror).and_then(|entries| {
+                        let mut file = Tail::new(before.head().clone(), Vec::new());
+                        file.extend(entries).map(|()| file)
+                    })
+                }
+                None => match names.pop() {
+                    Some(name) => open_file(mirror, known, &name.to_string()),
+                    None => break,
+                },
+            };
+            reached = read.as_ref().ok().map(|file| file.head().clone());
+            let Some(file) = found.signed_part(mirror, (anchor, known), read) else {
+                continue;
             };
             if !newest.as_mut().is_some_and(|log| log.extend_back(&file)) {
                 found.offer_unjoined(mirror, newest.replace(file));
@@ -75,29 +99,7 @@ impl Mirrored {
         found
     }
 
-    /// `log`, with `mirror`'s files in front as far back as the seqno that `wanted` names, given the
-    /// first that the mirror holds.
-    pub fn reach_back(
-        mirror: &dyn FileSource,
-        (anchor, known): (&Anchor, &Known),
-        mut log: Tail,
-        wanted: impl Fn(Seqno) -> Option<Seqno>,
-    ) -> Option<Tail> {
-        let mut names = open_names(mirror).ok()?;
-        names.retain(|it| it.is_open_under(&anchor.fingerprint()));
-        names.retain(|it| it.first() < log.head().first());
-        let first = wanted(names.first()?.first())?;
-        for name in names.iter().rev().take(MOST_FILES) {
-            let file = Self::default().signed_part(mirror, (anchor, known), &name.to_string())?;
-            log.extend_back(&file).then_some(())?;
-            if log.head().first() <= first {
-                return Some(log);
-            }
-        }
-        None
-    }
-
-    /// `mirror`'s unbroken log of `anchor` from the segment that begins at `first` to that which holds `last`.
+    /// `mirror`'s unbroken log of `anchor` in open segments, from the one that begins at `first`, up to `last`.
     pub fn span(
         mirror: &dyn FileSource,
         anchor: &Anchor,
@@ -105,13 +107,20 @@ impl Mirrored {
     ) -> Option<Tail> {
         let mut names = open_names(mirror).ok()?;
         names.retain(|it| it.is_open_under(&anchor.fingerprint()) && it.first() <= last);
-        names.iter().find(|it| it.first() == first)?;
-        let (known, newest) = (Known::new(&[], None), names.last()?.to_string());
-        let log = Self::default().signed_part(mirror, (anchor, &known), &newest)?;
-        match log.head().first() == first {
-            true => Some(log),
-            false => Self::reach_back(mirror, (anchor, &known), log, |_| Some(first)),
+        let (known, mut log) = (Known::new(&[], None), None::<Tail>);
+        for name in names
+            .iter()
+            .rev()
+            .take(MOST_FILES)
+            .filter(|it| it.first() >= first)
+        {
+            let read = open_file(mirror, &known, &name.to_string());
+            let file = Self::default().signed_part(mirror, (anchor, &known), read)?;
+            if !log.as_mut().is_some_and(|log| log.extend_back(&file)) {
+                log = Some(file);
+            }
         }
+        log.filter(|log| log.head().first() == first)
     }
 
     fn offer_unjoined(&mut self, mirror: &dyn FileSource, log: Option<Tail>) {
@@ -133,17 +142,21 @@ impl Mirrored {
         &mut self,
         mirror: &dyn FileSource,
         trusted: (&Anchor, &Known),
-        name: &str,
+        read: kedge_store::Result<Tail>,
     ) -> Option<Tail> {
-        let read = match trusted.1.read(mirror, name) {
-            Some(segment) => Ok(Tail::new(segment.head, segment.entries)),
-            None => Tail::of_file(mirror, name).map_err(|it| Error::reading(mirror, Seqno(0), it)),
-        };
+        let read = read.map_err(|error| Error::reading(mirror, Seqno(0), error));
         let mut file = read.map_err(|error| self.problems.push(error)).ok()?;
         (file.damage, file.torn) = (None, None);
         self.problems
             .extend(keep_signed(mirror, trusted, &mut file).err());
         let has_block = file.entries().any(|entry| entry.block().is_some());
         has_block.then_some(file)
+    }
+}
+
+fn open_file(mirror: &dyn FileSource, known: &Known, name: &str) -> kedge_store::Result<Tail> {
+    match known.read(mirror, name) {
+        Some(segment) => Ok(Tail::new(segment.head, segment.entries)),
+        None => Tail::of_file(mirror, name),
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use bytes::Bytes;
-use kedge_ledger::{place, read_all};
+use kedge_reader::{place, read_all};
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
 use kedge_store::{FileSource, Head, Tail};
 use kedge_trust::Anchor;
@@ -46,11 +46,10 @@ impl MirrorSnapshot {
         let mut failure = Error::damaged(place(mirror, head.open_name()), head.first(), problem);
         for (name, next) in under(mirror, log) {
             let head = &log.segments[next].head;
-            match files(mirror, anchor, &name, head) {
-                Ok(files) => {
+            match verified_copy(mirror, anchor, &name, head) {
+                Ok(copy) => {
                     log.segments.drain(..next);
-                    let label = mirror.label();
-                    return Ok(Self { label, files });
+                    return Ok(copy);
                 }
                 Err(why) => failure = Error::damaged(place(mirror, &name), head.first(), why),
             }
@@ -64,12 +63,12 @@ impl MirrorSnapshot {
     }
 }
 
-fn files(
+fn verified_copy(
     mirror: &dyn FileSource,
     anchor: &Anchor,
     name: &str,
     next: &Head,
-) -> Result<BTreeMap<String, Bytes>, Box<dyn std::error::Error>> {
+) -> Result<MirrorSnapshot, Box<dyn std::error::Error>> {
     let file = SnapshotFile::read(mirror, name)?;
     let (proven, packing) = (file.receipt.verify(anchor, None)?, &file.packing);
     let evidence = proven.evidence().ok_or("its receipt is not for evidence")?;
@@ -79,16 +78,22 @@ fn files(
         return Err("it lacks its manifest".into());
     }
     let outline = packing.read_outline(&[mirror])?;
-    if outline.digest() != evidence.state
-        || !packing.deltas.is_empty()
-        || [&outline.frontier, &packing.end] != [&next.start; 2]
-    {
+    if packing.end != next.start {
         return Err("it is not the state before the mirror's log".into());
     }
     let read = |piece: &PieceFile| piece.read(mirror).map(|bytes| (piece.name(), bytes));
     let pieces = read_all(&Vec::from_iter(packing.files(&outline)), read);
     let own = Ok((file.name(), file.encode().into()));
-    Ok(pieces.into_iter().chain([own]).collect::<Result<_, _>>()?)
+    let files = pieces.into_iter().chain([own]).collect::<Result<_, _>>()?;
+    let label = mirror.label();
+    let copy = MirrorSnapshot { label, files };
+    // With no delta, the hashes of the pieces lead straight to the evidence.
+    if !packing.deltas.is_empty()
+        || (outline.digest(), &outline.frontier) != (evidence.state, &next.start)
+    {
+        snapshot::load(&[&copy], packing, &evidence)?;
+    }
+    Ok(copy)
 }
 
 impl fmt::Debug for MirrorSnapshot {

@@ -6,7 +6,7 @@ use std::iter::{once, repeat_n};
 use std::ops::Range;
 
 use bytes::Bytes;
-use kedge_ledger::{place, read_all};
+use kedge_reader::{place, read_all};
 use kedge_store::{
     Entry, FileSource, InFile, Index, LONGEST_RUN, OpenSegment, Prefix, SET_ASIDE, UNSEALED,
     Unsealed, UnsealedName,
@@ -240,7 +240,7 @@ fn beyond_known(
         let whole = |name: &UnsealedName| Some(Unsealed::read(source, name).ok()?.entries);
         let read = |name: &UnsealedName| unknown_part(name).or_else(|| whole(name));
         for entries in read_all(&cover(names, next(&segment)), read) {
-            segment.extend(&entries?).ok()?;
+            segment.extend(entries?).ok()?;
         }
     }
     (next(&segment) == newest.indexes.end).then_some(segment)
@@ -266,6 +266,7 @@ fn cover(names: &[UnsealedName], mut next: u64) -> Vec<UnsealedName> {
 }
 
 /// Joins the runs, or gives the first that is at fault. It is `None` if the first is missing.
+/// The runs that it joins are moved out of `read`, so that no entry is held twice.
 fn join<'a>(
     source: &dyn FileSource,
     anchor: &Anchor,
@@ -276,22 +277,23 @@ fn join<'a>(
         let error = Error::damaged(place(source, name), seqno, problem.to_string());
         (name, Box::new(error))
     };
+    if let Some(name) = chosen.iter().find(|name| read[*name].is_err()) {
+        let failure = read.remove(name).and_then(Result::err);
+        return Err((name, Box::new(failure.expect("it is an error"))));
+    }
     let mut segment: Option<OpenSegment> = None;
     for name in chosen {
-        if read[name].is_err() {
-            let failure = read.remove(name).and_then(Result::err);
-            return Err((name, Box::new(failure.expect("it is an error"))));
-        }
-        let Unsealed { head, entries } = read[name].as_ref().expect("it is no error");
+        let Unsealed { head, .. } = read[name].as_ref().expect("it is no error");
         if head.key != anchor.key() {
             return Err(blame(name, name.first, &"it is another identity's"));
         }
         if segment.is_none() && name.indexes.start != Index::after(head.previous).0 {
             return Ok(None);
         }
+        let Unsealed { head, entries } = read.remove(name).and_then(Result::ok).expect("as above");
         let segment = segment.get_or_insert_with(|| OpenSegment {
-            head: head.clone(),
-            entries: Vec::new(),
+            head,
+            entries: Default::default(),
         });
         segment
             .extend(entries)

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use kedge_ledger::{Reader, Tree, place, read_all, segment_names};
+use kedge_reader::{Reader, Tree, place, read_all, segment_names};
 use kedge_store::snapshot::{self, Listed};
 use kedge_store::{
     Conflict, FileSource, Head, HighWaterMark, InFile, LEDGER, Sealed, SegmentName, Tail,
@@ -425,7 +425,7 @@ impl Offer {
         let failed = |error| Error::reading(source, sealed.first(), error);
         let mut tail = Tail::new(sealed.head().clone(), Vec::new());
         let segment = &mut tail.segments[0];
-        (segment.extend(&sealed.entries(source).map_err(failed)?))
+        (segment.extend(sealed.entries(source).map_err(failed)?))
             .map_err(|error| Error::damaged(&self.file, sealed.first(), error))?;
         check_blocks(&segment.head, &segment.entries)
             .map_err(|block| Error::damaged(&self.file, block.seqno, block.problem))?;

@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
-use kedge_ledger::Meter;
-use kedge_store::{FileSource, LEDGER, Marker, UNSEALED, read_note};
-use kedge_trust::{Code, LedgerId};
+use kedge_reader::Meter;
+use kedge_store::{FileSource, LEDGER, Marker, Miss, UNSEALED, read_note};
+use kedge_trust::{Anchor, Code, LedgerId};
 use serde::{Deserialize, Serialize};
 
+use crate::hidden::{Probe, probe};
 use crate::{Error, Sources, Warning};
 
 /// A source that may hold more than was found on it.
@@ -45,8 +46,36 @@ impl Watched {
         }
     }
 
+    /// [`Self::unread`] for a search, from which a bucket must also hide nothing under later versions.
+    pub fn unsearched(
+        &self,
+        anchor: &Anchor,
+        ledger: Option<LedgerId>,
+        warnings: &mut Vec<Warning>,
+    ) -> Vec<Unread> {
+        let mut unread = self.unread(ledger);
+        for (source, (meter, _)) in self.sources.sources.iter().zip(&self.watches) {
+            let bucket = source.as_bucket().filter(|_| meter.failure().is_none());
+            match bucket.map(|bucket| probe(bucket, anchor)) {
+                Some(Probe::Problem(problem)) => {
+                    let place = source.label();
+                    unread.retain(|other| other.place != place);
+                    unread.push(Unread {
+                        place,
+                        is_archive: true,
+                        problem,
+                        is_only_unmarked: false,
+                    });
+                }
+                Some(Probe::Forbidden(warning)) => warnings.push(warning),
+                Some(Probe::NothingHidden) | None => {}
+            }
+        }
+        unread
+    }
+
     /// An archive must bear the marker of `ledger` both before and after the search.
-    pub fn unread(&self, ledger: Option<LedgerId>) -> Vec<Unread> {
+    fn unread(&self, ledger: Option<LedgerId>) -> Vec<Unread> {
         let judge =
             |(source, (meter, before)): (&Arc<dyn FileSource>, &(Meter, Option<Marker>))| {
                 let marker = before.and_then(|_| marker_of(source));
@@ -54,6 +83,9 @@ impl Watched {
                     |folder| (source.list_after(folder, "", 1)).is_ok_and(|it| !it.is_empty());
                 let (problem, is_only_unmarked) = match (meter.failure(), marker) {
                     (Some(failure), _) => (format!("could not be read ({failure})"), false),
+                    (None, None) if is_overwritten(&**source) => {
+                        (format!("has a damaged marker `{}`", Marker::FILE), false)
+                    }
                     (None, None) if source.is_archive() => (
                         format!("has no marker `{}`", Marker::FILE),
                         before.is_none() && [LEDGER, UNSEALED].into_iter().any(has_files),
@@ -76,12 +108,25 @@ impl Watched {
     }
 }
 
+/// Whether `source` is an archive whose marker is there, and is no marker. Then no name in it says
+/// what it holds.
+pub(crate) fn is_overwritten(source: &dyn FileSource) -> bool {
+    source.is_archive()
+        && read_note::<Marker>(source, Marker::FILE).is_err_and(|why| why.miss() == Miss::Damaged)
+}
+
 fn marker_of(source: &Arc<dyn FileSource>) -> Option<Marker> {
     let read = || read_note(&**source, Marker::FILE).ok()?;
     source.is_archive().then(read)?
 }
 
 impl Unread {
+    /// Why `archive` is not known to be that of `ledger`, if it is not. Blocks.
+    pub fn of(archive: Arc<dyn FileSource>, ledger: Option<LedgerId>) -> Option<Self> {
+        let sources = vec![archive];
+        Watched::new(&Sources { sources }).unread(ledger).pop()
+    }
+
     /// The reason not to go on without an archive, for those who name no loss.
     pub(super) fn refusal(all: &[Unread]) -> Option<Error> {
         let unread = all.iter().find(|it| it.is_archive && !it.is_only_unmarked);

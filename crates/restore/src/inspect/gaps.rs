@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{Reader, read_all, segment_names};
+use kedge_reader::{Reader, read_all, segment_names};
 use kedge_store::{Head, HighWaterMark, Prefix, SegmentName, Tail};
 use kedge_trust::Seqno;
 use serde::Serialize;

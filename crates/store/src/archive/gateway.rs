@@ -12,31 +12,29 @@ use std::{
 use bytes::Bytes;
 use futures::StreamExt;
 use object_store::{
-    ClientOptions, GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
+    Certificate, ClientOptions, GetOptions, GetRange, GetResult, ObjectStore, ObjectStoreExt,
     RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
-    list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore},
+    client::{HttpConnector, ReqwestConnector},
     path::Path,
 };
 use parking_lot::Mutex;
 
-use super::{S3Settings, credentials::Provider, failure::to_io};
+use super::{S3Settings, credentials::Provider, failure, listing::Lister};
 
 /// How long a gateway that failed is tried only after the others.
 pub(super) const SHUNNED_FOR: Duration = Duration::from_secs(30);
-/// The most names that S3 gives in one page of a listing.
-const PAGE: usize = 1000;
-/// Enough names to show a store that lists out of order, which is then listed whole.
-const SHORTEST_PAGE: usize = 8;
-/// This is room for 300 TB of usual segments.
-const MOST_PAGES: usize = 5000;
 /// An upload shows no progress until it ends, so it gets this many stalls.
 const STALLS_UNSEEN: u32 = 6;
 /// And an upload gets the time that its bytes take at this rate.
 const SLOWEST_UPLOAD_BYTES_A_SECOND: u64 = 1 << 20;
 
+/// A file's path, and its version unless the current one is meant.
+pub(super) type File = (Path, Option<String>);
+
 pub(super) struct Gateway {
     store: AmazonS3,
+    lister: Lister,
     stall: Duration,
     failed_at: Mutex<Option<Instant>>,
 }
@@ -49,17 +47,32 @@ impl Gateway {
         settings: &S3Settings,
     ) -> io::Result<Self> {
         let plain = endpoint.is_some_and(|url| url.starts_with("http://"));
-        let options = ClientOptions::new()
+        let mut options = ClientOptions::new()
             .with_allow_http(plain)
             .with_no_system_certificates(plain)
             .with_timeout_disabled();
+        if let Some(path) = &settings.ca_bundle {
+            for authority in authorities(path)? {
+                options = options.with_root_certificate(authority);
+            }
+        }
+        let amazon = format!("https://s3.{}.amazonaws.com", settings.region);
+        let endpoint = endpoint.unwrap_or(&amazon).trim_end_matches('/');
+        let lister = Lister {
+            client: (ReqwestConnector::default().connect(&options)).map_err(io::Error::other)?,
+            url: format!("{endpoint}/{bucket}"),
+            region: settings.region.clone(),
+            keys: Arc::new(Provider::new(settings.credentials.clone())),
+            stall: settings.stall,
+        };
         let no_retries = RetryConfig {
             max_retries: 0,
             ..RetryConfig::default()
         };
         // The keys are always given. Without them the library would ask a cloud's metadata address.
         let mut builder = AmazonS3Builder::new()
-            .with_credentials(Arc::new(Provider::new(settings.credentials.clone())))
+            .with_credentials(lister.keys.clone())
+            .with_endpoint(endpoint)
             // A bucket with Object Lock refuses an upload that has no checksum.
             .with_checksum_algorithm(Checksum::SHA256)
             .with_region(&settings.region)
@@ -67,14 +80,24 @@ impl Gateway {
             .with_client_options(options)
             .with_retry(no_retries)
             .with_unsigned_payload(true);
-        if let Some(endpoint) = endpoint {
-            builder = builder.with_endpoint(endpoint);
+        for (key, value) in [
+            ("aws_server_side_encryption", &settings.encryption),
+            ("aws_sse_kms_key_id", &settings.kms_key),
+        ] {
+            if let Some(value) = value {
+                builder = builder.with_config(key.parse().map_err(io::Error::other)?, value);
+            }
         }
         Ok(Self {
             store: builder.build().map_err(io::Error::other)?,
+            lister,
             stall: settings.stall,
             failed_at: Mutex::new(None),
         })
+    }
+
+    pub(super) fn lister(&self) -> &Lister {
+        &self.lister
     }
 
     pub(super) fn note_failure(&self) {
@@ -86,91 +109,6 @@ impl Gateway {
         failed_at.is_some_and(|at| at.elapsed() < SHUNNED_FOR)
     }
 
-    /// At least the first `limit` files in `folder` whose keys follow `after`, if there are as many.
-    ///
-    /// Callers page by the last name, and take a short page for the end. So one key too many or too
-    /// few can hide every older run from a recovery.
-    pub(super) async fn list(
-        &self,
-        folder: &Path,
-        after: Option<&str>,
-        limit: usize,
-    ) -> io::Result<Vec<ObjectMeta>> {
-        let prefix = (!folder.is_root()).then(|| format!("{folder}/"));
-        // No name of ours sorts before this. A console's folder object does, as does a key with `//`,
-        // at which the library would give up.
-        let floor = format!("{}0", prefix.as_deref().unwrap_or_default());
-        let after = after.unwrap_or_default().max(&floor);
-        let is_wanted = |file: &ObjectMeta| {
-            let name = (file.location.as_ref()).strip_prefix(prefix.as_deref().unwrap_or_default());
-            file.location.as_ref() > after && name.is_some_and(|name| !name.contains('/'))
-        };
-        let (mut files, mut page_token, began) = (Vec::new(), None, Instant::now());
-        let mut is_in_order = true;
-        for _ in 0..MOST_PAGES {
-            let wanted = limit.saturating_sub(files.len());
-            let options = PaginatedListOptions {
-                delimiter: Some("/".into()),
-                offset: Some(after.to_owned()),
-                max_keys: Some(if is_in_order {
-                    wanted.clamp(SHORTEST_PAGE, PAGE)
-                } else {
-                    PAGE
-                }),
-                page_token,
-                ..Default::default()
-            };
-            let page = self.page(prefix.as_deref(), options).await?;
-            let known = files.len().saturating_sub(1);
-            is_in_order &= page
-                .result
-                .objects
-                .iter()
-                .all(|file| file.location.as_ref() > after);
-            files.extend(page.result.objects.into_iter().filter(is_wanted));
-            is_in_order &= files[known..].is_sorted_by_key(|file| file.location.as_ref());
-            page_token = page.page_token;
-            if page_token.is_none() || (is_in_order && files.len() >= limit) {
-                tracing::debug!(%folder, after, names = files.len(), took = ?began.elapsed(), "listed");
-                return Ok(files);
-            }
-        }
-        Err(io::Error::other(format!(
-            "its listing goes on past {MOST_PAGES} pages"
-        )))
-    }
-
-    /// Fails if `file` is there and a listing lacks it. The library reads any web page as an empty
-    /// listing, so a proxy's front page would pass for an archive with nothing in it.
-    pub(super) async fn check_lists(&self, file: &Path) -> io::Result<()> {
-        let is_listed = async || {
-            let page = self.page(Some(file.as_ref()), PaginatedListOptions::default());
-            Ok::<_, io::Error>(!page.await?.result.objects.is_empty())
-        };
-        if is_listed().await? {
-            return Ok(());
-        }
-        match within(self.stall, self.store.head(file)).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            Err(error) => Err(error),
-            // It may have been written just now.
-            Ok(_) if is_listed().await? => Ok(()),
-            Ok(_) => Err(no_listing("it lists nothing, though it has files")),
-        }
-    }
-
-    async fn page(
-        &self,
-        prefix: Option<&str>,
-        options: PaginatedListOptions,
-    ) -> io::Result<PaginatedListResult> {
-        match within(self.stall, self.store.list_paginated(prefix, options)).await {
-            // S3 lists a folder that does not exist as empty.
-            Err(error) if error.kind() == ErrorKind::NotFound => Err(no_listing(error)),
-            page => page,
-        }
-    }
-
     pub(super) async fn put(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
         let sending = Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_A_SECOND);
         let upload = self.store.put(path, bytes.into());
@@ -180,35 +118,53 @@ impl Gateway {
     }
 
     /// The bytes of `range`, cut short where the file ends, and the file's length.
-    pub(super) async fn read(&self, path: &Path, range: GetRange) -> io::Result<(Vec<u8>, u64)> {
+    pub(super) async fn read(
+        &self,
+        (path, version): &File,
+        range: GetRange,
+    ) -> io::Result<(Vec<u8>, u64)> {
         let began = Instant::now();
-        let read = self.read_untimed(path, range.clone()).await;
+        let read = self.read_untimed(path, version, range.clone()).await;
         let bytes = read.as_ref().ok().map(|(bytes, _)| bytes.len());
         tracing::debug!(%path, %range, bytes, took = ?began.elapsed(), "read");
         read
     }
 
-    async fn read_untimed(&self, path: &Path, range: GetRange) -> io::Result<(Vec<u8>, u64)> {
-        let options = GetOptions::new().with_range(Some(range.clone()));
-        match within(self.stall, self.store.get_opts(path, options)).await {
-            Ok(reply) => {
-                let length = reply.meta.size;
-                let expected = range
-                    .as_range(length)
-                    .map_or(0, |part| part.end - part.start);
-                Ok((self.receive(reply, expected).await?, length))
-            }
-            // S3 refuses a range that starts at or past the end, which a source reads as empty.
+    async fn read_untimed(
+        &self,
+        path: &Path,
+        version: &Option<String>,
+        range: GetRange,
+    ) -> io::Result<(Vec<u8>, u64)> {
+        let get = |options: GetOptions| {
+            within(
+                self.stall,
+                self.store
+                    .get_opts(path, options.with_version(version.clone())),
+            )
+        };
+        let count = |length| {
+            range
+                .as_range(length)
+                .map_or(0, |part| part.end - part.start)
+        };
+        let reply = match get(GetOptions::new().with_range(Some(range.clone()))).await {
             Err(error) if error.kind() == ErrorKind::Other => {
-                match within(self.stall, self.store.head(path)).await {
-                    Ok(meta) if !range.as_range(meta.size).is_ok_and(|part| !part.is_empty()) => {
-                        Ok((Vec::new(), meta.size))
-                    }
-                    _ => Err(error),
+                match get(GetOptions::new().with_head(true))
+                    .await
+                    .map(|it| it.meta.size)
+                {
+                    // S3 refuses a range that starts at or past the end, which a source reads as empty.
+                    Ok(length) if count(length) == 0 => return Ok((Vec::new(), length)),
+                    // A server may answer a range that covers the file as it would a plain read.
+                    Ok(length) if count(length) == length => get(GetOptions::new()).await?,
+                    _ => return Err(error),
                 }
             }
-            Err(error) => Err(error),
-        }
+            reply => reply?,
+        };
+        let length = reply.meta.size;
+        Ok((self.receive(reply, count(length)).await?, length))
     }
 
     /// Copies each chunk as it comes, so that the connection's buffer is used again.
@@ -231,20 +187,21 @@ impl Gateway {
     }
 }
 
-fn no_listing(why: impl std::fmt::Display) -> io::Error {
-    let message = format!("{why}: check that the endpoint passes listings on to the bucket");
-    io::Error::new(ErrorKind::InvalidInput, message)
+fn authorities(path: &std::path::Path) -> io::Result<Vec<Certificate>> {
+    let unusable = |why: &dyn std::fmt::Display| {
+        let message = format!("AWS_CA_BUNDLE names {}: {why}", path.display());
+        io::Error::new(ErrorKind::InvalidInput, message)
+    };
+    let pem = std::fs::read(path).map_err(|error| unusable(&error))?;
+    match Certificate::from_pem_bundle(&pem) {
+        Ok(all) if !all.is_empty() => Ok(all),
+        _ => Err(unusable(&"it is no file of certificates in PEM")),
+    }
 }
 
 async fn within<T>(
     limit: Duration,
     request: impl Future<Output = object_store::Result<T>>,
 ) -> io::Result<T> {
-    match tokio::time::timeout(limit, request).await {
-        Ok(reply) => reply.map_err(to_io),
-        Err(_) => Err(io::Error::new(
-            ErrorKind::TimedOut,
-            format!("it was silent for {limit:?}"),
-        )),
-    }
+    (failure::within(limit, request).await?).map_err(failure::to_io)
 }

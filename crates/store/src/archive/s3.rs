@@ -11,14 +11,15 @@ use std::{
 use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
-use object_store::{GetRange, ObjectMeta, path::Path};
+use object_store::{GetRange, path::Path};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use super::{
-    IN_COLD_STORAGE, Marker, S3Settings, bad_location,
-    failure::BUSY,
-    gateway::{Gateway, SHUNNED_FOR},
+    S3Settings, bad_location,
+    failure::{BUSY, is_final},
+    gateway::{File, Gateway, SHUNNED_FOR},
+    listing::Object,
 };
 use crate::source;
 
@@ -56,8 +57,9 @@ pub(super) struct Bucket {
     /// Otherwise a recovery's reads wait out all their attempts although a listing has given up, and
     /// its later steps do so again, while the service stays closed.
     is_silent: AtomicBool,
-    /// Whether the last request to end used up its patience. The next then get none, likewise.
-    is_overloaded: AtomicBool,
+    /// When a request last used up its patience. For as long again the next get none, likewise.
+    /// S3 throttles by prefix, so an answer to another request shows nothing.
+    overloaded_at: Mutex<Option<Instant>>,
 }
 
 impl Bucket {
@@ -82,7 +84,7 @@ impl Bucket {
             patience: settings.stall,
             silent_at: Mutex::new(None),
             is_silent: AtomicBool::new(false),
-            is_overloaded: AtomicBool::new(false),
+            overloaded_at: Mutex::new(None),
         })
     }
 
@@ -91,13 +93,11 @@ impl Bucket {
     }
 
     pub(super) fn list(self: &Arc<Self>, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        self.objects(folder, None, usize::MAX, |file| file.size)
+        self.objects(folder, "", usize::MAX, |file| file.size)
     }
 
     pub(super) fn list_versions(self: &Arc<Self>, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        let version =
-            |file: &ObjectMeta| source::version((file.size, &file.e_tag, file.last_modified));
-        self.objects(folder, None, usize::MAX, version)
+        self.objects(folder, "", usize::MAX, |file| source::version(file))
     }
 
     pub(super) fn list_after(
@@ -106,8 +106,7 @@ impl Bucket {
         after: &str,
         limit: usize,
     ) -> io::Result<Vec<String>> {
-        let key = (!after.is_empty()).then(|| source::join(&self.prefix, after));
-        let names = self.objects(folder, key, limit, |_| 0)?.into_iter();
+        let names = self.objects(folder, after, limit, |_| 0)?.into_iter();
         Ok(names.map(|(name, _)| name).take(limit).collect())
     }
 
@@ -116,22 +115,16 @@ impl Bucket {
     fn objects(
         self: &Arc<Self>,
         folder: &str,
-        after: Option<String>,
+        after: &str,
         limit: usize,
-        measure: fn(&ObjectMeta) -> u64,
+        measure: fn(&Object) -> u64,
     ) -> io::Result<Vec<(String, u64)>> {
         let (bucket, path) = (self.clone(), self.path(folder)?);
-        let marker = self.path(Marker::FILE)?;
+        let (prefix, after) = (prefix_of(&path), source::join(&self.prefix, after));
         let objects = wait(async move {
-            let (path, marker, after) = (&path, &marker, after.as_deref());
-            let list = |gateway| async move {
-                let files = Gateway::list(gateway, path, after, limit).await?;
-                if files.is_empty() {
-                    Gateway::check_lists(gateway, marker).await?;
-                }
-                Ok(files)
-            };
-            let files = bucket.retry(path, LISTING_SILENCES, list).await?;
+            let list = |gateway| Gateway::lister(gateway).files(&prefix, &after, limit);
+            let list = &list;
+            let files = bucket.retry(&path, LISTING_SILENCES, list).await?;
             if !files.is_empty() || bucket.gateways.len() == 1 {
                 return Ok(files);
             }
@@ -141,25 +134,47 @@ impl Bucket {
             };
             Ok(bucket.second_opinion(None, &any).await.unwrap_or(files))
         });
-        let mut files: Vec<_> = objects?
-            .iter()
-            .filter_map(|file| {
-                Some((
-                    source::join(folder, file.location.filename()?),
-                    measure(file),
-                ))
-            })
-            .collect();
+        let named = |file: &Object| {
+            (
+                source::join(folder, source::split(&file.key).1),
+                measure(file),
+            )
+        };
+        let mut files = Vec::from_iter(objects?.iter().map(named));
         files.sort_unstable();
+        files.dedup_by(|one, other| one.0 == other.0);
         Ok(files)
     }
 
-    pub(super) fn read_end(self: &Arc<Self>, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
-        let (bucket, path) = (self.clone(), self.path(name)?);
+    /// At least the first `limit` versions of the files in `folder`, with their names as their keys.
+    pub(super) fn versions(
+        self: &Arc<Self>,
+        folder: &str,
+        limit: usize,
+    ) -> io::Result<Vec<Object>> {
+        let (bucket, path) = (self.clone(), self.path(folder)?);
+        let mut versions = wait(async move {
+            let prefix = prefix_of(&path);
+            let list = |gateway| Gateway::lister(gateway).versions(&prefix, limit);
+            bucket.retry(&path, LISTING_SILENCES, list).await
+        })?;
+        for version in &mut versions {
+            version.key = source::join(folder, source::split(&version.key).1);
+        }
+        Ok(versions)
+    }
+
+    pub(super) fn read_end(
+        self: &Arc<Self>,
+        name: &str,
+        version: Option<String>,
+        count: u64,
+    ) -> io::Result<(Bytes, u64)> {
+        let (bucket, file) = (self.clone(), (self.path(name)?, version));
         let (bytes, length) = wait(async move {
             // S3 refuses a range of no bytes.
-            let read = |gateway| Gateway::read(gateway, &path, GetRange::Suffix(count.max(1)));
-            bucket.retry(&path, ATTEMPTS, read).await
+            let read = |gateway| Gateway::read(gateway, &file, GetRange::Suffix(count.max(1)));
+            bucket.retry(&file.0, ATTEMPTS, read).await
         })?;
         let bytes = Bytes::from(bytes);
         Ok((if count == 0 { Bytes::new() } else { bytes }, length))
@@ -173,20 +188,26 @@ impl Bucket {
         })
     }
 
-    pub(super) fn read(self: &Arc<Self>, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+    pub(super) fn read(
+        self: &Arc<Self>,
+        name: &str,
+        version: Option<String>,
+        range: Range<u64>,
+    ) -> io::Result<Bytes> {
         if range.is_empty() {
-            return self.read(name, 0..1).map(|_| Bytes::new());
+            return self.read(name, version, 0..1).map(|_| Bytes::new());
         }
-        let (bucket, path) = (self.clone(), self.path(name)?);
-        wait(async move { bucket.read_in_parts(&path, range).await })
+        let (bucket, file) = (self.clone(), (self.path(name)?, version));
+        wait(async move { bucket.read_in_parts(&file, range).await })
     }
 
     /// The first part tells the file's length, and the rest then come several at once.
-    async fn read_in_parts(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+    async fn read_in_parts(&self, file: &File, range: Range<u64>) -> io::Result<Bytes> {
+        let path = &file.0;
         let part = |start: u64| {
             let part = start..range.end.min(start.saturating_add(PART));
             self.retry(path, ATTEMPTS, move |gateway| {
-                gateway.read(path, part.clone().into())
+                gateway.read(file, part.clone().into())
             })
         };
         let (mut bytes, length) = part(range.start).await?;
@@ -239,13 +260,12 @@ impl Bucket {
             let is_silence = matches!(&reply, Err(error) if error.kind() == ErrorKind::TimedOut);
             self.is_silent.fetch_and(is_silence, Relaxed);
             let error = match reply {
-                Err(error) if is_refusal(&error) => {
-                    self.is_overloaded.store(false, Relaxed);
+                Err(error) if is_final(&error) => {
                     let second = self.second_opinion(Some(gateway), &request).await;
                     return second.ok_or(error);
                 }
                 Err(error) => error,
-                reply => return reply.inspect(|_| self.is_overloaded.store(false, Relaxed)),
+                reply => return reply,
             };
             gateway.note_failure();
             attempt += 1;
@@ -265,9 +285,10 @@ impl Bucket {
             }
             let is_busy = error.kind() == BUSY;
             if is_busy && began.elapsed() >= self.patience {
-                self.is_overloaded.store(true, Relaxed);
+                *self.overloaded_at.lock() = Some(Instant::now());
             }
-            let is_patient = is_busy && !self.is_overloaded.load(Relaxed);
+            let is_patient = is_busy
+                && (self.overloaded_at.lock()).is_none_or(|at| at.elapsed() >= self.patience);
             if is_given_up || (attempt >= ATTEMPTS && !is_patient) {
                 let message = format!(
                     "the archive {} failed {attempt} times: {error}",
@@ -299,7 +320,7 @@ impl Bucket {
         while let Some((gateway, reply)) = replies.next().await {
             match reply {
                 Ok(reply) => return Some(reply),
-                Err(error) if is_refusal(&error) => {}
+                Err(error) if is_final(&error) => {}
                 Err(_) => gateway.note_failure(),
             }
         }
@@ -311,10 +332,9 @@ impl Bucket {
     }
 }
 
-/// Whether the gateway gave an answer that asking it again would not change.
-fn is_refusal(error: &io::Error) -> bool {
-    use ErrorKind::{InvalidInput, NotFound, PermissionDenied};
-    [NotFound, PermissionDenied, InvalidInput, IN_COLD_STORAGE].contains(&error.kind())
+/// What the keys of a folder's files begin with.
+fn prefix_of(folder: &Path) -> String {
+    source::join(folder.as_ref(), "")
 }
 
 fn wait<T: Send + 'static>(

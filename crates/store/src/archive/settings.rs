@@ -1,6 +1,6 @@
 //! Where an S3 archive is and how to sign in to it.
 
-use std::{io, time::Duration};
+use std::{io, path::PathBuf, time::Duration};
 
 use super::Credentials;
 
@@ -12,6 +12,12 @@ pub struct S3Settings {
     /// The bucket's region.
     pub region: String,
     pub credentials: Credentials,
+    /// A file of authorities to trust beside the system's.
+    pub ca_bundle: Option<PathBuf>,
+    /// How the server is asked to encrypt uploads.
+    pub encryption: Option<String>,
+    /// The key for that, in place of the bucket's default.
+    pub kms_key: Option<String>,
     /// How long a read may go without a byte before it is tried again.
     pub stall: Duration,
 }
@@ -52,7 +58,24 @@ impl S3Settings {
                 session_token: optional("AWS_SESSION_TOKEN"),
             },
         };
+        let (encryption, kms_key) = (
+            optional("AWS_SERVER_SIDE_ENCRYPTION"),
+            optional("AWS_SSE_KMS_KEY_ID"),
+        );
+        if !matches!(
+            (encryption.as_deref(), &kms_key),
+            (None | Some("AES256"), None) | (Some("aws:kms" | "aws:kms:dsse"), _)
+        ) {
+            return Err(invalid(
+                "AWS_SERVER_SIDE_ENCRYPTION must be AES256, aws:kms or aws:kms:dsse, and \
+                 AWS_SSE_KMS_KEY_ID needs one of the last two"
+                    .into(),
+            ));
+        }
         Ok(Self {
+            ca_bundle: optional("AWS_CA_BUNDLE").map(PathBuf::from),
+            encryption,
+            kms_key,
             endpoints,
             region: region.unwrap_or_else(|| "us-east-1".to_owned()),
             credentials,

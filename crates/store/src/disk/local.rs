@@ -27,6 +27,7 @@ pub struct LocalDisk {
     root: PathBuf,
     tail_note: Option<Arc<TailNote>>,
     last_listing: Arc<LastListing>,
+    marker: Option<&'static str>,
 }
 
 impl LocalDisk {
@@ -36,6 +37,15 @@ impl LocalDisk {
             root: root.into(),
             tail_note: None,
             last_listing: Arc::default(),
+            marker: None,
+        }
+    }
+
+    /// Like [`Self::new`], but while the file `marker` is missing, no folder is made for any other.
+    pub(crate) fn marked(root: impl Into<PathBuf>, marker: &'static str) -> Self {
+        Self {
+            marker: Some(marker),
+            ..Self::new(root)
         }
     }
 
@@ -45,8 +55,7 @@ impl LocalDisk {
         let root = root.into();
         Self {
             tail_note: Some(Arc::new(TailNote::new(root.clone()))),
-            last_listing: Arc::default(),
-            root,
+            ..Self::new(root)
         }
     }
 
@@ -132,7 +141,17 @@ impl LocalDisk {
 
     /// The path for a new file, whose folder then exists.
     fn prepare(&self, name: &str) -> io::Result<PathBuf> {
-        create_folder(&std::path::absolute(self.path(source::split(name).0))?)?;
+        let folder = std::path::absolute(self.path(source::split(name).0))?;
+        if !folder.is_dir() {
+            if let Some(marker) = self.marker
+                && !name.starts_with(&format!(".{marker}."))
+                && !self.path(marker).try_exists()?
+            {
+                let problem = "its marker is missing, so it may be a bare mount point";
+                return Err(io::Error::other(problem));
+            }
+            create_folder(&folder)?;
+        }
         Ok(self.path(name))
     }
 }

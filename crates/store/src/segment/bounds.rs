@@ -46,14 +46,15 @@ fn swelling_with(memory: u64) -> u64 {
     LEAST_SWELLING.max(memory / 6)
 }
 
+/// The machine's, or 0 if that is not known.
 #[cfg(target_os = "linux")]
-fn memory() -> u64 {
+pub fn memory() -> u64 {
     let machine = rustix::system::sysinfo();
     (machine.totalram as u64).saturating_mul(machine.mem_unit.into())
 }
 
 #[cfg(not(target_os = "linux"))]
-fn memory() -> u64 {
+pub fn memory() -> u64 {
     0
 }
 
@@ -179,7 +180,7 @@ mod tests {
             closes: None,
         };
         let (term, index) = (Term(1), Index(1));
-        let (id, payload) = (EntryId { term, index }, Payload::Block(block));
+        let (id, payload) = (EntryId { term, index }, Payload::Block(block.into()));
         let (entry, swelling) = (Entry { id, payload }, swelling_with(memory << 30));
         let mut allowance = Allowance { bytes: 0, swelling };
         let count = (1..).take_while(|_| allowance.admits(&entry)).count() as u64;

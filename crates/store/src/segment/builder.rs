@@ -1,6 +1,6 @@
 //! Follows a segment's committed entries in memory, and derives from them what sealing appends.
 
-use std::{ops::Range, slice};
+use std::{ops::Range, slice, sync::Arc};
 
 use bytes::Bytes;
 use kedge_books::{Block, Committed, State};
@@ -12,6 +12,7 @@ use kedge_trust::{
 use super::{
     EvidenceLeaf, Head, Manifest, Offsets, Position, SegmentIndex, SegmentName, Stripe, Stripes,
     Summary, TILE,
+    ids::SealedIds,
     manifest::{Draft, Sealing},
     shared_vec::SharedVec,
 };
@@ -27,6 +28,8 @@ pub type OpenPart = SegmentBuilder;
 #[derive(Clone, Debug)]
 pub struct SegmentBuilder {
     head: Head,
+    /// As of `head`, if a [`crate::Sealer`] made this.
+    sealed_ids: Option<Arc<SealedIds>>,
     position: Position,
     /// Where the entries lie in the file.
     body: Range<u64>,
@@ -46,6 +49,7 @@ impl SegmentBuilder {
     pub fn new(head: Head) -> Self {
         let head_length = head.encode().len() as u64;
         Self {
+            sealed_ids: None,
             position: Position::at(&head),
             body: head_length..head_length,
             entries: SharedVec::new(),
@@ -58,6 +62,20 @@ impl SegmentBuilder {
             signature: Bytes::new(),
             head,
         }
+    }
+
+    /// [`Self::new`], given the verified manifest of the cut at `head`, if it has one.
+    pub fn after(head: Head, manifest: Option<&Manifest>) -> Self {
+        let ids = manifest.map(Manifest::ids).cloned().unwrap_or_default();
+        Self {
+            sealed_ids: Some(Arc::new(ids)),
+            ..Self::new(head)
+        }
+    }
+
+    /// The ids before this segment. `None` unless it was made by [`Self::after`].
+    pub fn sealed_ids(&self) -> Option<&SealedIds> {
+        self.sealed_ids.as_deref()
     }
 
     /// Adds the next entry. A block comes with what committing it gave.
@@ -246,6 +264,7 @@ impl SegmentBuilder {
             name: self.sealed_name(),
             range: self.range(),
             entry_bytes: end - start,
+            blocks: self.entries.iter_from(0).filter_map(Entry::block).collect(),
             state,
             delta,
         };

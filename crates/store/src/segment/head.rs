@@ -89,7 +89,7 @@ impl Head {
             start: end.clone(),
             earlier: match format {
                 Format::V1 => Vec::new(),
-                Format::V2 | Format::V3 => earlier.filter(holds_one).collect(),
+                _ => earlier.filter(holds_one).collect(),
             },
             ..self.clone()
         }
@@ -125,11 +125,19 @@ impl Head {
             Format::V1 => frame::of_value(Kind::Head, &v1::Head::from(self)),
             Format::V2 => frame::of_value(Kind::Head2, &v2::Head::from(self)),
             Format::V3 => frame::of_value(Kind::Head3, &v2::Head::from(self)),
+            Format::V4 => frame::of_value(Kind::Head4, &v2::Head::from(self)),
         }
     }
 
     pub(crate) fn take(bytes: &mut Bytes) -> Result<Self, FrameError> {
-        for (kind, format) in [(Kind::Head2, Format::V2), (Kind::Head3, Format::V3)] {
+        if frame::declared_length(bytes)? as u64 > LONGEST_RECORD {
+            return Err(FrameError::malformed("no head is that long"));
+        }
+        for (kind, format) in [
+            (Kind::Head2, Format::V2),
+            (Kind::Head3, Format::V3),
+            (Kind::Head4, Format::V4),
+        ] {
             if frame::claims_layout(bytes, kind) {
                 let head: v2::Head = frame::deserialize(&frame::take(bytes, kind)?)?;
                 return Ok(head.in_format(format));
@@ -172,7 +180,7 @@ impl Position {
         self.last = Some(entry.id);
         match &entry.payload {
             Payload::Blank => {}
-            Payload::Members(members) => self.membership = Some((entry.id, members.clone())),
+            Payload::Members(members) => self.membership = Some((entry.id, members.decode())),
             Payload::Block(block) => self.seqno = block.last(),
         }
     }

@@ -5,21 +5,22 @@
 //! hash is in the cut's evidence. So a restored replica goes on exactly as its peers do.
 
 use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_books::{List, Part, State};
+use kedge_books::{Block, List, Part, State};
 use kedge_trust::merkle::CompactRange;
 use kedge_trust::{Evidence, Format, Hash, Seqno};
 
-use super::{Head, SegmentName};
+use super::{Head, SegmentName, ids::SealedIds};
 use crate::{
     Ranges,
     format::v2::{self, Name, Place, Slot},
-    format::v3,
+    format::{v3, v4},
     frame::{self, FrameError, Kind},
 };
 
-// These five are part of the format. See journal/state-slices.md.
+// These five are part of the format. See journal/decisions/state-slices.md.
 
 /// A slice is allowed one byte for this many of its segment's entries.
 const SHARE: u64 = 50;
@@ -38,6 +39,7 @@ pub struct Manifest {
     pub(crate) stored: v2::Manifest,
     /// From the cut at which the state is in format 3.
     more: Option<v3::Manifest>,
+    ids: Arc<SealedIds>,
     bytes: Bytes,
     hash: Hash,
 }
@@ -46,9 +48,16 @@ impl Manifest {
     pub fn decode(bytes: Bytes) -> Result<Self, FrameError> {
         let (stored, rest) =
             postcard::take_from_bytes::<v2::Manifest>(&bytes).map_err(FrameError::malformed)?;
-        let more = (!rest.is_empty())
-            .then(|| frame::deserialize(rest))
-            .transpose()?;
+        let (more, rest) = match rest {
+            [] => (None, rest),
+            _ => postcard::take_from_bytes(rest)
+                .map(|(more, rest)| (Some(more), rest))
+                .map_err(FrameError::malformed)?,
+        };
+        let ids = match rest {
+            [] => SealedIds::default(),
+            _ => frame::deserialize::<v4::Manifest>(rest)?.into(),
+        };
         if stored.recent.is_empty() {
             return Err(FrameError::malformed("a manifest names no segment"));
         }
@@ -56,6 +65,7 @@ impl Manifest {
             hash: hash(&[&bytes]),
             stored,
             more,
+            ids: Arc::new(ids),
             bytes,
         })
     }
@@ -101,6 +111,11 @@ impl Manifest {
         })
     }
 
+    /// The payment ids up to this cut.
+    pub fn ids(&self) -> &SealedIds {
+        &self.ids
+    }
+
     /// The cut at which `part` was last sliced, which is 0 if never. `None` if there is no such part.
     pub fn sliced_at(&self, part: Part) -> Option<Seqno> {
         let mut slots = self.stored.rotation.iter();
@@ -111,14 +126,14 @@ impl Manifest {
         self.stored.recent.last().expect("checked on the way in")
     }
 
-    /// Whether these frames are the head, and the terms and the slice, of its segment.
+    /// Whether these frames are the head, and the terms, ids and slice, of its segment.
     pub(super) fn covers(&self, head: &[u8], slices: &[u8]) -> bool {
         self.stored.content == hash(&[head, slices])
     }
 }
 
 /// A manifest that lacks only the length of its segment.
-pub(super) struct Draft(v2::Manifest, Option<v3::Manifest>);
+pub(super) struct Draft(v2::Manifest, Option<v3::Manifest>, SealedIds);
 
 /// The segment that is being sealed.
 pub(super) struct Sealing<'a> {
@@ -126,12 +141,13 @@ pub(super) struct Sealing<'a> {
     pub name: SegmentName,
     pub range: CompactRange,
     pub entry_bytes: u64,
+    pub blocks: Vec<&'a Block>,
     pub state: &'a State,
     pub delta: &'a [u8],
 }
 
 impl Draft {
-    /// Appends the terms, the slice and the delta to `out`, whose first byte lies at `base` in the
+    /// Appends the terms, ids, slice and delta to `out`, whose first byte lies at `base` in the
     /// file. Gives the offsets of the slice and the delta.
     pub fn new(
         previous: Option<&Manifest>,
@@ -145,14 +161,25 @@ impl Draft {
         let filled = take_unstored_terms(&mut next, &parts, segment.state, packed_from);
         let (terms, terms_hash) = segment.state.full_terms(&filled);
 
-        let mut put = |kind, body: &[u8]| {
+        let put = |out: &mut Vec<u8>, kind, body: &[u8]| {
             let start = out.len();
             frame::put(out, kind, |out| out.extend_from_slice(body));
             start
         };
         let kind = more.as_ref().map_or(Kind::Terms, |_| Kind::Terms3);
-        let at_terms = put(kind, &terms);
-        let (at_slice, at_delta) = (put(Kind::Slice, &slice), put(Kind::Delta, segment.delta));
+        let at_terms = put(out, kind, &terms);
+        let at_ids = out.len();
+        let mut ids = previous.map(Manifest::ids).cloned().unwrap_or_default();
+        if segment.head.format >= Format::V4 {
+            ids.seal(&segment.blocks, segment.name, (base, out));
+        }
+        if let Some(days) = segment.state.directory().forget_ids_after() {
+            ids.forget_after(days);
+        }
+        let (at_slice, at_delta) = (
+            put(out, Kind::Slice, &slice),
+            put(out, Kind::Delta, segment.delta),
+        );
         let place = |start: usize, end: usize, hash: Hash| Place {
             segment: Name::of(segment.name).expect("the segment is sealed"),
             offset: base + start as u64,
@@ -160,7 +187,7 @@ impl Draft {
             check: check(hash),
         };
         if !filled.is_empty() {
-            (next.terms).push((place(at_terms, at_slice, terms_hash), filled));
+            (next.terms).push((place(at_terms, at_ids, terms_hash), filled));
         }
         let own = place(at_slice, out.len(), hash(&[&out[at_slice..]]));
         next.recent.push(own);
@@ -172,7 +199,7 @@ impl Draft {
         next.offset = base + out.len() as u64;
         forget_old_segments(&mut next);
         (
-            Self(next, more),
+            Self(next, more, ids),
             [at_slice, at_delta].map(|at| base + at as u64),
         )
     }
@@ -186,6 +213,7 @@ impl Draft {
         let mut bytes = Vec::new();
         frame::serialize(&mut bytes, &self.0);
         (self.1.iter()).for_each(|more| frame::serialize(&mut bytes, more));
+        (self.2.stored().iter()).for_each(|ids| frame::serialize(&mut bytes, ids));
         bytes
     }
 
@@ -193,11 +221,12 @@ impl Draft {
     pub fn finish(mut self, length: u64) -> Manifest {
         let before = u64::from_be_bytes(self.0.ledger_bytes);
         self.0.ledger_bytes = before.saturating_add(length).to_be_bytes();
-        let (bytes, Self(stored, more)) = (self.encode(), self);
+        let (bytes, Self(stored, more, ids)) = (self.encode(), self);
         Manifest {
             hash: hash(&[&bytes]),
             bytes: bytes.into(),
             more,
+            ids: Arc::new(ids),
             stored,
         }
     }

@@ -155,9 +155,13 @@ impl Sealed {
                 "its slice of the state is not what its manifest names",
             ));
         }
-        let frame = bytes.slice((at.slice - at.terms) as usize..);
-        // The offset is only the summary's word, but the terms' frame says where it ends.
-        if frame::declared_length(&bytes).in_file(name)? != bytes.len() - frame.len() {
+        // The offset is only the summary's word, but each frame says where it ends.
+        let mut frame = bytes;
+        while !frame::claims_kind(&frame, Kind::Slice) {
+            let length = frame::declared_length(&frame).in_file(name)?;
+            frame = frame.slice(length.min(frame.len())..);
+        }
+        if frame.len() as u64 != at.delta - at.slice {
             return Err(Error::damaged(name, "its summary misplaces its slice"));
         }
         let body = frame::body(frame, Kind::Slice).in_file(name)?;
@@ -167,9 +171,7 @@ impl Sealed {
     fn decode_manifest(&self, frame: Bytes) -> Result<Option<Manifest>, FrameError> {
         match self.head().format {
             Format::V1 => Ok(None),
-            Format::V2 | Format::V3 => {
-                Manifest::decode(frame::body(frame, Kind::Manifest)?).map(Some)
-            }
+            _ => Manifest::decode(frame::body(frame, Kind::Manifest)?).map(Some),
         }
     }
 

@@ -90,15 +90,15 @@ impl Summary {
                 let length = (out.len() - start) as u64;
                 frame::put(out, Kind::Trailer, |out| out.put_u64(length));
             }
-            format @ (Format::V2 | Format::V3) => {
+            format => {
                 let stored = v2::Summary {
                     head: (&self.head).into(),
                     content: self.into(),
                 };
-                let kind = if format == Format::V2 {
-                    Kind::Summary2
-                } else {
-                    Kind::Summary3
+                let kind = match format {
+                    Format::V2 => Kind::Summary2,
+                    Format::V3 => Kind::Summary3,
+                    _ => Kind::Summary4,
                 };
                 frame::put_value(out, kind, &stored);
                 let sections: v2::Sections = <[u64; 7]>::from(self.offsets).map(u64::to_be_bytes);
@@ -143,10 +143,10 @@ impl Trailer {
                 (frame::deserialize::<v1::Summary>(&body)?.into(), TRAILER_1)
             }
             Some(offsets) => {
-                let (kind, format) = match frame::claims_layout(&bytes, Kind::Summary2) {
-                    true => (Kind::Summary2, Format::V2),
-                    false => (Kind::Summary3, Format::V3),
-                };
+                let (kind, format) = [(Kind::Summary2, Format::V2), (Kind::Summary3, Format::V3)]
+                    .into_iter()
+                    .find(|(kind, _)| frame::claims_layout(&bytes, *kind))
+                    .unwrap_or((Kind::Summary4, Format::V4));
                 let body = frame::take(&mut bytes, kind)?;
                 let v2::Summary { head, content } = frame::deserialize(&body)?;
                 (

@@ -119,7 +119,8 @@ impl Packer {
         self.unneeded = None;
         self.recheck(disk);
         let next = self.next.take();
-        let follows = |previous: &Packing| previous.end.seqno() == evidence.after;
+        let follows =
+            |previous: &Packing| previous.end.seqno() == evidence.after && !cut.delta().is_empty();
         let extended = match self.previous.take().filter(follows) {
             Some(previous) => self.extend(disk, (previous, next), (state, outline), cut.delta())?,
             None => None,
@@ -183,6 +184,12 @@ impl Packer {
             self.next = Some(next);
         }
         Ok(())
+    }
+
+    /// Whether [`Self::tend`] has anything to do.
+    pub fn needs_tending(&self, seqno: Seqno) -> bool {
+        self.unneeded.iter().any(|all| all.has_due(seqno))
+            || (self.next.iter()).any(|next| next.unwritten.has_due(seqno))
     }
 
     /// Stacks `delta` on `packing`, or on the `next` base if that is whole. Gives `None` if a file

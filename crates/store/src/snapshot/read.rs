@@ -1,7 +1,7 @@
 //! Reads a snapshot's files from wherever good copies lie.
 
 use bytes::Bytes;
-use kedge_books::{Delta, Outline, Piece, PieceEntry, State, Unverified};
+use kedge_books::{Delta, FullTerms, Outline, Piece, PieceEntry, State, Unverified};
 use kedge_trust::{ProvenEvidence, merkle::Frontier};
 use rayon::prelude::*;
 
@@ -19,15 +19,23 @@ pub fn load(
     packing: &Packing,
     evidence: &ProvenEvidence,
 ) -> Result<State> {
+    load_sharing(sources, packing, evidence, &FullTerms::default())
+}
+
+/// [`load`] beside a state in memory. Those of its `terms` that are the same are not read or copied.
+pub fn load_sharing(
+    sources: &[&dyn FileSource],
+    packing: &Packing,
+    evidence: &ProvenEvidence,
+    terms: &FullTerms,
+) -> Result<State> {
     let Outline { frontier, pieces } = packing.read_outline(sources)?;
+    let piece = |entry| match terms.piece(entry) {
+        Some(shared) => Ok(shared),
+        None => Ok(read_piece(sources, entry)?.0),
+    };
     let (pieces, deltas) = rayon::join(
-        || {
-            first_error(
-                pieces
-                    .par_iter()
-                    .map(|entry| Ok(read_piece(sources, entry)?.0)),
-            )
-        },
+        || first_error(pieces.par_iter().map(piece)),
         || {
             first_error(
                 packing

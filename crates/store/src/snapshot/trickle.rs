@@ -26,11 +26,19 @@ impl<T> Trickle<T> {
 
     /// Takes the items that are due once the ledger has reached `seqno`.
     pub fn take_due(&mut self, seqno: Seqno) -> Vec<T> {
+        self.left
+            .split_off(self.left.len().min(self.may_wait(seqno)))
+    }
+
+    pub fn has_due(&self, seqno: Seqno) -> bool {
+        self.left.len() > self.may_wait(seqno)
+    }
+
+    fn may_wait(&self, seqno: Seqno) -> usize {
         let ahead = self
             .span
             .saturating_sub(seqno.0.saturating_sub(self.from.0));
-        let may_wait = self.total.saturating_mul(ahead).div_ceil(self.span);
-        self.left.split_off(self.left.len().min(may_wait as usize))
+        self.total.saturating_mul(ahead).div_ceil(self.span) as usize
     }
 
     pub fn is_done(&self) -> bool {

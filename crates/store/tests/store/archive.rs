@@ -103,6 +103,27 @@ fn a_directory_is_an_archive() {
 }
 
 #[test]
+fn a_node_makes_no_folder_where_its_archive_was() {
+    let folder = tempfile::tempdir().unwrap();
+    let (place, away) = (folder.path().join("archive"), folder.path().join("away"));
+    let archive = Archive::open_marked(place.to_str().unwrap()).unwrap();
+    archive
+        .put(kedge_store::Marker::FILE, random_bytes(9))
+        .unwrap();
+    archive.put(FILE, random_bytes(9)).unwrap();
+
+    std::fs::rename(&place, &away).unwrap();
+    for name in [FILE, kedge_store::Conflict::FILE] {
+        assert!(archive.put(name, random_bytes(9)).is_err() && !place.exists());
+    }
+    std::fs::create_dir(&place).unwrap();
+    assert!(archive.put(FILE, random_bytes(9)).is_err());
+
+    std::fs::rename(&away, &place).unwrap();
+    archive.put(FILE, random_bytes(9)).unwrap();
+}
+
+#[test]
 fn what_was_put_in_a_directory_survives_power_loss() {
     for seed in 0..20 {
         let disk = std::sync::Arc::new(MemoryDisk::new(seed));
@@ -240,6 +261,13 @@ fn an_error_gives_the_servers_code_and_nothing_else_of_its_reply() {
         (404, "NoSuchKey", ErrorKind::NotFound),
         (404, "NoSuchBucket", ErrorKind::InvalidInput),
         (503, "SlowDown", ErrorKind::ResourceBusy),
+        (400, "RequestTimeout", ErrorKind::ResourceBusy),
+        (400, "KMS.ThrottlingException", ErrorKind::ResourceBusy),
+        (409, "OperationAborted", ErrorKind::ResourceBusy),
+        (400, "KMS.NotFoundException", ErrorKind::PermissionDenied),
+        (403, "RequestTimeTooSkewed", ErrorKind::PermissionDenied),
+        (400, "AuthorizationHeaderMalformed", ErrorKind::InvalidInput),
+        (404, "NoSuchAccessPoint", ErrorKind::Other),
     ] {
         let server = Unruly::start(random_bytes(9), &[Mood::Refuses(status, code)]);
         let archive = archive_on(&[&server], Duration::from_millis(500));

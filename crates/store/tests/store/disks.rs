@@ -149,3 +149,15 @@ fn the_note_of_the_tail_follows_its_writer_and_any_other_change_voids_it() {
         assert!(owner.list_unsealed().unwrap().contains(&open(planted)));
     }
 }
+
+#[test]
+fn clearing_away_partial_files_spares_one_that_is_being_written() {
+    let disk = MemoryDisk::new(0);
+    let cleared_at_each_step = kedge_store::InterruptibleDisk {
+        disk: &disk,
+        is_interrupted: || remove_partial_files(&disk).is_err(),
+    };
+    let files = ["a", "b"].map(|name| (name.to_owned(), name));
+    kedge_store::write_all_atomic(&cleared_at_each_step, &files).unwrap();
+    assert_eq!(disk.read("a", 0..1).unwrap(), "a");
+}

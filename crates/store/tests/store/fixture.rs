@@ -79,7 +79,7 @@ impl Ledger {
             accounts,
             tree: Nodes::new(),
         };
-        ledger.push(Payload::Members(members(3)), None);
+        ledger.push(Payload::Members(members(3).into()), None);
         ledger.execute(&opening(accounts, snapshot_every));
         ledger.elect();
         ledger
@@ -117,7 +117,7 @@ impl Ledger {
         let (block, _) = self.executor.execute(requests, &signer(), self.term);
         let committed = self.executor.commit();
         (self.tree).add_leaves(block.first.index(), &committed.leaf_hashes);
-        self.push(Payload::Block(block), Some(committed));
+        self.push(Payload::Block(block.into()), Some(committed));
     }
 
     /// One block of payments among the accounts of `bank`.
@@ -139,11 +139,38 @@ impl Ledger {
                 amount: 1 + n as u64,
                 currency: "EUR".into(),
                 reference: reference(n),
+                ..Default::default()
             })
             .collect();
         let channel = format!("channel{}", self.steps.len() % 4096);
         let batch = Batch::new(&format!("bank{bank}"), &channel, 1, &payments).unwrap();
         self.execute(&[Request::Payments(batch)]);
+    }
+
+    /// One block of payments with ids, every other one a UUIDv7, and the root of a run.
+    pub fn pay_with_ids(&mut self, count: u8) {
+        let step = self.steps.len() as u64;
+        let payments = Vec::from_iter((0..count).map(|n| Payment {
+            id: Some(match n % 2 {
+                0 => kedge_books::PaymentId::v7(kedge_trust::Time::from_millis(step), [n; 10]),
+                _ => format!("{step}-{n}").parse().unwrap(),
+            }),
+            from: "A0".into(),
+            to: "A2".into(),
+            amount: 1,
+            currency: "EUR".into(),
+            ..Default::default()
+        }));
+        let batch = Batch::on("bank0", None, payments.iter().map(Payment::borrowed)).unwrap();
+        let run = kedge_books::IdRunRoot {
+            level: 0,
+            last: step,
+            root: kedge_trust::Hash([7; 32]),
+        };
+        self.execute(&[
+            Request::Payments(batch).with_ids_unchecked(),
+            Request::IdRuns(vec![run]),
+        ]);
     }
 
     pub fn pay(&mut self, count: usize) {

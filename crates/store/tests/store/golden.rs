@@ -125,7 +125,7 @@ fn long_rotation(format: Format) -> Vec<u8> {
 
 #[test]
 fn a_long_rotation_takes_the_same_turns_as_ever() {
-    for format in [Format::V2, Format::V3] {
+    for format in [Format::V2, Format::V3, Format::V4] {
         assert!(long_rotation(format) == std::fs::read(manifest_path(format)).unwrap());
     }
 }
@@ -137,6 +137,7 @@ fn write_golden_files() {
     let disk = MemoryDisk::new(0);
     let mut node = Node::new(disk.clone(), Ledger::in_format(format, 1, 6, 20));
     for _ in 0..3 {
+        node.ledger.pay_with_ids(4);
         node.snapshot().unwrap();
     }
     node.follow().unwrap();

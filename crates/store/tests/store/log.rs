@@ -9,14 +9,14 @@ use kedge_store::{
 
 use kedge_trust::Format;
 
-use crate::fixture::{Ledger, entries_on, genesis_head, identity, members, tail};
+use crate::fixture::{Ledger, Node, entries_on, genesis_head, identity, members, tail};
 
 /// Three open segments, with a change of leader and of members in the second.
 fn ledger(format: Format) -> Ledger {
     let mut ledger = Ledger::in_format(format, 1, 4, 12);
     ledger.fill_segment(2);
     ledger.elect();
-    ledger.push(Payload::Members(members(2)), None);
+    ledger.push(Payload::Members(members(2).into()), None);
     ledger.fill_segment(6);
     ledger.pay(1);
     ledger.pay(1);
@@ -516,5 +516,37 @@ fn a_full_disk_loses_no_synced_entry() {
             reopen(&disk).append(&entries[found..]).unwrap();
             assert_eq!(entries_on(&disk), entries);
         }
+    }
+}
+
+/// The disk of a node that seals a segment just after each of its first listings.
+struct Sealing(MemoryDisk, std::sync::Mutex<(Node, std::ops::Range<usize>)>);
+
+impl FileSource for Sealing {
+    fn label(&self) -> String {
+        self.0.label()
+    }
+
+    fn list(&self, folder: &str) -> std::io::Result<Vec<(String, u64)>> {
+        let (listed, (node, seals)) = (self.0.list(folder), &mut *self.1.lock().unwrap());
+        if seals.next().is_some() {
+            node.snapshot().unwrap();
+        }
+        listed
+    }
+
+    fn read(&self, name: &str, range: std::ops::Range<u64>) -> std::io::Result<bytes::Bytes> {
+        self.0.read(name, range)
+    }
+}
+
+#[test]
+fn a_log_is_read_whole_although_one_segment_after_another_is_sealed_meanwhile() {
+    for format in Format::ALL {
+        let disk = MemoryDisk::new(0);
+        let node = Node::new(disk.clone(), Ledger::in_format(format, 1, 4, 12));
+        let read = tail(&Sealing(disk.clone(), (node, 0..20).into()));
+        assert!(read.head().previous.is_some());
+        assert_eq!(read, tail(&disk));
     }
 }

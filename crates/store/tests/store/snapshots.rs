@@ -339,3 +339,25 @@ fn each_piece_comes_from_whichever_source_has_it_whole() {
         assert_verifies(&target.power_loss(), evidence);
     }
 }
+
+#[test]
+fn a_load_beside_a_state_needs_no_file_of_the_terms_that_they_share() {
+    let disk = MemoryDisk::new(0);
+    let evidence = node(Format::NEWEST, &disk, MANY).snapshot().unwrap();
+    let SnapshotFile {
+        packing, receipt, ..
+    } = read(&disk, evidence.seqno);
+    let proven = receipt.verify(&anchor(), None).unwrap().evidence().unwrap();
+    let terms = snapshot::load(&[&disk], &packing, &proven).unwrap().terms();
+    let mut shared = packing.read_outline(&[&disk]).unwrap().pieces;
+    shared.retain(|entry| terms.piece(entry).is_some());
+    assert_eq!(shared.len(), 3);
+    for mut entry in shared {
+        disk.remove(&PieceFile::from(&entry).name()).unwrap();
+        entry.hash = evidence.state;
+        assert!(terms.piece(&entry).is_none());
+    }
+    assert!(snapshot::load(&[&disk], &packing, &proven).is_err());
+    let mut state = snapshot::load_sharing(&[&disk], &packing, &proven, &terms).unwrap();
+    assert_eq!(state.digest(), evidence.state);
+}

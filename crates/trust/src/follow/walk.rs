@@ -1,10 +1,14 @@
-//! The steps from one identity to the next: signed by the old replicas, or approved by the operators.
+//! The steps from one identity to the next: signed by its keepers, or by its replicas if it has none,
+//! or approved by the operators.
 
 use std::collections::BTreeSet;
 
 use super::{Followed, Parent, Pins};
+use crate::listing::chain_of;
 use crate::policy::Known;
-use crate::{Anchor, ApprovedPlan, Fingerprint, Lineage, Link, Policy, Roster, Signed, Statement};
+use crate::{
+    Anchor, ApprovedPlan, Fingerprint, KeeperList, Lineage, Link, Policy, Roster, Statement,
+};
 
 /// A caller on its way along a lineage.
 pub(super) struct Walk<'a> {
@@ -12,13 +16,14 @@ pub(super) struct Walk<'a> {
     anchor: Anchor,
     /// The anchor's, oldest first, and never none.
     rosters: Vec<&'a Roster>,
+    /// The anchor's, oldest first.
+    keepers: Vec<&'a KeeperList>,
     policy: Option<Policy>,
     parent: Option<Parent>,
     /// Each identity that an approved step has left, with its last roster.
     pub(super) forsaken: Vec<(Anchor, Roster)>,
     /// What is still ahead.
     links: &'a [Link],
-    later_rosters: &'a [Signed<Roster>],
 }
 
 /// One recovery that the operators approved, through any identities that it left unopened.
@@ -29,18 +34,16 @@ struct ApprovedStep<'a> {
 }
 
 impl<'a> Walk<'a> {
-    /// A thief holds the keys of four machines that were replaced one by one. They are a majority
-    /// of the certificate's roster, and sign a successor. A caller who has pinned a later roster
-    /// sees that this path goes around it.
     pub(super) fn begin(lineage: &'a Lineage, anchor: Anchor, pins: &Pins) -> Result<Self, String> {
-        let mut later_rosters = &lineage.rosters[..];
-        let rosters = take_rosters(&anchor, None, &mut later_rosters)?;
-        if let Some(pinned) = (pins.roster.as_ref()).filter(|pinned| !rosters.contains(pinned)) {
-            return Err(format!(
-                "it leaves out roster {}, which this caller has seen",
-                pinned.version
-            ));
-        }
+        // A recovery through keepers may drop a roster that was never released, or an intruder's.
+        // That matters only where some roster vouches for the next step.
+        let is_kept = |link: &Link| {
+            link.claims().may_be_followed() && lineage.keeper_succession_by(link).is_some()
+        };
+        let rests_on_keepers = (anchor.keepers().is_some() || pins.keepers.is_some())
+            && lineage.links.first().is_some_and(is_kept);
+        let pinned = pins.roster.as_ref().filter(|_| !rests_on_keepers);
+        let rosters = rosters_of(lineage, &anchor, None, pinned)?;
         let known = Known {
             anchor: &anchor,
             rosters: &rosters,
@@ -52,16 +55,17 @@ impl<'a> Walk<'a> {
             parent: pins.parent.clone(),
             forsaken: Vec::new(),
             links: &lineage.links,
+            keepers: keepers_of(lineage, &anchor, &rosters, pins)?,
             lineage,
             anchor,
             rosters,
-            later_rosters,
         })
     }
 
     pub(super) fn end(self) -> Followed {
         Followed {
             roster: self.last_roster().clone(),
+            keepers: self.keepers.last().copied().cloned(),
             anchor: self.anchor,
             policy: self.policy,
             parent: self.parent,
@@ -76,12 +80,12 @@ impl<'a> Walk<'a> {
         self.rosters[self.rosters.len() - 1]
     }
 
-    /// Takes the next step, and says whether the old replicas signed it.
+    /// Takes the next step, and says whether the keepers or the old replicas signed it.
     pub(super) fn step(&mut self) -> Result<bool, String> {
         let epoch = self.links[0].claims().epoch;
         let (signed, approved) = (self.signed_successor(), self.approved_step());
         // A rerun goes through identities that never opened, and only the last may lack a signature.
-        let is_unsigned = |link: &Link| self.lineage.succession_by(link).is_none();
+        let is_unsigned = |link: &Link| !self.lineage.has_succession_by(link);
         let approved = approved.and_then(|step| {
             let is_needed = signed.is_err() || self.links[..step.links].iter().any(is_unsigned);
             is_needed.then_some(step).ok_or_else(String::new)
@@ -89,7 +93,7 @@ impl<'a> Walk<'a> {
         match (approved, signed) {
             (Ok(step), _) => self.take(step).map(|()| false),
             (_, Ok(successor)) => {
-                let before = Some(self.last_roster());
+                let before = Some(self.last_roster()).filter(|_| self.keepers.is_empty());
                 self.enter(successor, before, 1, None).map(|()| true)
             }
             (Err(unapproved), Err(unsigned)) => Err(match self.policy {
@@ -121,11 +125,15 @@ impl<'a> Walk<'a> {
     }
 
     fn signed_successor(&self) -> Result<Anchor, String> {
-        let link = &self.links[0];
-        let succession = (self.lineage.succession_by(link))
-            .filter(|_| link.claims().may_be_followed())
-            .ok_or("the replicas signed none")?;
-        succession.successor(self.anchor.fingerprint(), &self.rosters)
+        let (link, parent) = (&self.links[0], self.anchor.fingerprint());
+        let lossless = Some(link).filter(|link| link.claims().may_be_followed());
+        if self.keepers.is_empty() {
+            let succession = lossless.and_then(|link| self.lineage.succession_by(link));
+            (succession.ok_or("the replicas signed none")?).successor(parent, &self.rosters)
+        } else {
+            let succession = lossless.and_then(|link| self.lineage.keeper_succession_by(link));
+            (succession.ok_or("the keepers signed none")?).successor(parent, &self.keepers)
+        }
     }
 
     fn approved_step(&self) -> Result<ApprovedStep<'a>, String> {
@@ -168,7 +176,6 @@ impl<'a> Walk<'a> {
     fn take(&mut self, step: ApprovedStep<'a>) -> Result<(), String> {
         let plan = &step.approved.plan;
         (self.forsaken).push((self.anchor.clone(), self.last_roster().clone()));
-        self.later_rosters = rosters_from(&step.successor, self.later_rosters);
         self.enter(step.successor, None, step.links, Some(&plan.supersedes))?;
         match plan.is_onto(&self.rosters[0].replicas) {
             true => Ok(()),
@@ -190,7 +197,8 @@ impl<'a> Walk<'a> {
             policy,
             superseded: superseded.cloned(),
         });
-        self.rosters = take_rosters(&successor, before, &mut self.later_rosters)?;
+        self.rosters = rosters_of(self.lineage, &successor, before, None)?;
+        self.keepers = keepers_of(self.lineage, &successor, &self.rosters, &Pins::default())?;
         let known = Known {
             anchor: &successor,
             rosters: &self.rosters,
@@ -205,47 +213,56 @@ impl<'a> Walk<'a> {
 
 const NO_POLICY: &str = "this caller knows of no policy that lets it follow an approval";
 
-/// `rosters` without those before `anchor`'s first.
-pub(super) fn rosters_from<'a>(
-    anchor: &Anchor,
-    rosters: &'a [Signed<Roster>],
-) -> &'a [Signed<Roster>] {
-    let identity = anchor.fingerprint();
-    let is_earlier = |roster: &&Signed<Roster>| roster.statement.identity != identity;
-    &rosters[rosters.iter().take_while(is_earlier).count()..]
-}
-
-/// Takes `anchor`'s rosters from the start of `rest`: the one that its certificate names, which
-/// follows `before` if that is given, and then each that a majority of the last has signed.
-fn take_rosters<'a>(
+/// `anchor`'s rosters: the one that its certificate names, which follows `before` if that is given,
+/// and then each that a majority of the last has signed.
+fn rosters_of<'a>(
+    lineage: &'a Lineage,
     anchor: &Anchor,
     before: Option<&Roster>,
-    rest: &mut &'a [Signed<Roster>],
+    pinned: Option<&Roster>,
 ) -> Result<Vec<&'a Roster>, String> {
     let identity = anchor.fingerprint();
     let named = anchor.roster().ok_or_else(|| {
         format!("the certificate of identity {identity} names no roster, so its successor is handed out by hand")
     })?;
-    let first = rest.split_off_first().map(|first| &first.statement);
+    let rosters = chain_of(identity, &lineage.rosters, pinned)?;
     let is_named = |first: &&Roster| {
-        first.hash() == named
-            && first.identity == identity
-            && before.is_none_or(|before| first.follows(before))
+        first.hash() == named && before.is_none_or(|before| first.follows(before))
     };
-    let missing = || format!("it lacks the roster that identity {identity} began with");
-    let mut rosters = vec![first.filter(is_named).ok_or_else(missing)?];
-    while let Some(next) = rest
-        .first()
-        .filter(|next| next.statement.identity == identity)
-    {
-        if !rosters[rosters.len() - 1].is_replaced_by(next) {
-            let version = next.statement.version;
-            return Err(format!(
-                "roster {version} is not signed by a majority of the one before"
-            ));
-        }
-        rosters.push(&next.statement);
-        rest.split_off_first();
+    match rosters.first().is_some_and(is_named) {
+        true => Ok(rosters),
+        false => Err(format!(
+            "it lacks the roster that identity {identity} began with"
+        )),
     }
-    Ok(rosters)
+}
+
+/// `anchor`'s lists of keepers. Its certificate names the first, or the pinned one leads back to it,
+/// or a majority has signed it of one of `rosters` that is no older than the pinned one.
+///
+/// A thief holds the keys of four replicas that were replaced one by one. They are a majority of an
+/// old roster, and list keepers of his own, who sign a successor.
+fn keepers_of<'a>(
+    lineage: &'a Lineage,
+    anchor: &Anchor,
+    rosters: &[&Roster],
+    pins: &Pins,
+) -> Result<Vec<&'a KeeperList>, String> {
+    let identity = anchor.fingerprint();
+    let lists = chain_of(identity, &lineage.keeper_lists, pins.keepers.as_ref())?;
+    let first = (lineage.keeper_lists.iter()).find(|one| one.statement.identity == identity);
+    match (anchor.keepers(), first) {
+        (Some(named), first) if first.is_none_or(|first| first.statement.hash() != named) => Err(
+            format!("it lacks the list of keepers that identity {identity} began with"),
+        ),
+        // Any node can withhold a first listing, so one that is invalid is no worse, and is passed over.
+        (None, Some(first)) if pins.keepers.is_none() => {
+            let (signers, pinned) = (first.signers(), pins.roster.as_ref());
+            let is_older = |roster: &&&Roster| pinned.is_some_and(|pinned| **roster != pinned);
+            let is_vouched =
+                (rosters.iter().skip_while(is_older)).any(|roster| roster.has_majority(&signers));
+            Ok(if is_vouched { lists } else { Vec::new() })
+        }
+        _ => Ok(lists),
+    }
 }

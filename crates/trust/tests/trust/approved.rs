@@ -144,7 +144,7 @@ impl Story {
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct Case {
+pub struct Case {
     name: String,
     /// `follows`, `approved`, or the code of the refusal.
     verdict: String,
@@ -155,7 +155,7 @@ struct Case {
     pinned: Option<Pins>,
 }
 
-fn case(name: &str, verdict: &str, (held, pins): (String, Pins), story: Story) -> Case {
+pub fn case(name: &str, verdict: &str, (held, pins): (String, Pins), story: Story) -> Case {
     let anchor = Anchor::from_pem(held.as_bytes()).unwrap();
     let (found, followed) = match story.0.verify(&anchor, &pins) {
         Ok(Route::Signed(followed)) => ("follows", Some(followed)),

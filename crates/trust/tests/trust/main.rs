@@ -5,6 +5,7 @@ mod certificates;
 mod codes;
 mod golden;
 mod history;
+mod keepers;
 mod merkle;
 mod receipts;
 mod story;

@@ -26,13 +26,21 @@ impl Checksum {
     /// `origin` is the bank, the channel and the sequence number.
     pub fn of(origin: (&str, &str, u64), payment: PaymentRef, result: PaymentResult) -> Self {
         let PaymentRef {
+            id,
             from,
             to,
             amount,
             currency,
             reference,
+            ..
         } = payment;
-        let everything = (origin, from, to, amount, currency, reference, result);
+        // The ledger does not say which attempt was answered.
+        let result = PaymentResult {
+            id: None,
+            repeated: false,
+            ..result
+        };
+        let everything = (origin, id, from, to, amount, currency, reference, result);
         Self {
             count: 1,
             sum: BuildHasherDefault::<DefaultHasher>::default().hash_one(everything),
@@ -164,10 +172,9 @@ async fn read_stretch(
                     bank,
                     channel,
                     sequence,
-                    outcome,
                     ..
                 } = payment;
-                let result = PaymentResult::new(seqno, transaction.time, *outcome);
+                let result = PaymentResult::of(&transaction).expect("it is a payment");
                 checksum += Checksum::of(
                     (bank, channel, *sequence),
                     payment.payment().borrowed(),

@@ -43,6 +43,9 @@ pub struct Arguments {
     /// Seconds to wait afterwards for every voter and mirror to say `open`
     #[arg(long, default_value_t = 60)]
     patience: u16,
+    /// So many of the banks, the last ones, use the Python client. Each has a sixth of another's traffic
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=BANKS as i64))]
+    python: u8,
     #[command(flatten)]
     traffic: Traffic,
     /// The operator's command, such as `kedge recover --json --config FILE`
@@ -53,6 +56,13 @@ pub struct Arguments {
 /// Seconds count from the start of the command.
 #[derive(Serialize)]
 pub struct Report {
+    command_unix_time: f64,
+    /// The recoveries since the first payment.
+    recoveries: usize,
+    /// When each bank first made a payment that lies after the first of those in the ledger.
+    bank_seconds: BTreeMap<String, f64>,
+    /// When the last request that was due before the longest silence had its answer.
+    in_flight_seconds: Option<f64>,
     /// The end of the longest time in which nothing was acknowledged; null if every bank halted.
     first_payment_seconds: Option<f64>,
     /// When the last bank that did not halt had its first acknowledgement after that.
@@ -115,7 +125,7 @@ impl Arguments {
             }
             let service =
                 following.map_or_else(|| Service::unprepared(&cluster, &self.traffic, own), Ok)?;
-            let running = service.start_on_new_channels();
+            let running = service.start_on_new_channels(self.python.into()).await?;
             anyhow::Ok((service, running))
         };
         let ((command, took), (_banks, running)) = tokio::try_join!(command, banks)?;
@@ -158,7 +168,19 @@ impl Arguments {
             .skip(resumed)
             .take_while(|second| !is_full(second));
         let at_full_rate = started + Duration::from_secs((resumed + slow.count()) as u64);
+        let mut recoveries = operator.recoveries().await?;
+        recoveries.retain(|it| it.last >= tally.first_seqno);
+        let pays = |bank: usize| {
+            let kept = recoveries.first()?.last;
+            let first = (tally.recent.iter()).find(|it| it.sender == bank && it.first > kept)?;
+            Some((bank_name(bank), since_due(first.at)))
+        };
+        let in_flight = tally.recent.iter().filter(|it| it.due < silent_from);
         Ok(Report {
+            command_unix_time: due_unix.as_secs_f64(),
+            recoveries: recoveries.len(),
+            bank_seconds: (0..BANKS).filter_map(pays).collect(),
+            in_flight_seconds: in_flight.map(|it| it.at).max().map(since_due),
             first_payment_seconds: any_pays.then(|| since_due(tally.resumed)),
             every_bank_seconds: any_pays.then(|| since_due(tally.all_resumed())),
             banks_followed,

@@ -184,7 +184,7 @@ async fn greedy_bank(service: &Service, until: Instant) -> anyhow::Result<Effect
     let client = &service.banks[0];
     let rate = GREED * f64::from(service.traffic.rate) / service.banks.len() as f64;
     let running = service.load(
-        vec![service.sender(0, GREEDY_CHANNELS).await?],
+        vec![service.sender(0, GREEDY_CHANNELS, false).await?],
         Pace::UpTo(rate),
     );
     let pollers =

@@ -5,21 +5,20 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use futures::future::try_join_all;
-use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Batcher, Channel, Client, Error, Payment};
+use kedge_client::wire::PaymentStatus;
+use kedge_client::{Error, Payment};
 use kedge_trust::Seqno;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, JoinSet};
 
 use super::audit::Checksum;
 use super::batch::Batch;
-use super::tally::{Tally, is_sampled};
+use super::sender::{Reply, Sender};
+use super::tally::{Answer, Tally, is_sampled};
 use crate::synth::workload::{Traffic, bank_name};
 
 const ORDERS_AHEAD: usize = 256;
@@ -31,58 +30,6 @@ pub enum Pace {
     Open(f64),
     /// On each channel once its last request is answered, but no faster than this.
     UpTo(f64),
-}
-
-/// One bank's channels. A request that finds them all busy waits, and the wait counts as latency.
-pub struct Sender {
-    bank: usize,
-    thread: &'static Handle,
-    idle: Mutex<Vec<Channel>>,
-    turns: Semaphore,
-    /// Takes the place of the channels.
-    batcher: Option<Batcher>,
-}
-
-impl Sender {
-    pub async fn new(
-        client: Client,
-        bank: usize,
-        thread: &'static Handle,
-        channels: usize,
-    ) -> anyhow::Result<Self> {
-        let used = client.channels().await?;
-        let open = |number| {
-            let name = format!("bench-{number}");
-            let last = used
-                .iter()
-                .find(|used| used.channel == name)
-                .map_or(0, |used| used.sequence);
-            client.channel_after(&name, last)
-        };
-        Ok(Self::on(
-            bank,
-            thread,
-            (0..channels).rev().map(open).collect(),
-        ))
-    }
-
-    pub fn on(bank: usize, thread: &'static Handle, channels: Vec<Channel>) -> Self {
-        Self {
-            bank,
-            thread,
-            turns: Semaphore::new(channels.len()),
-            idle: Mutex::new(channels),
-            batcher: None,
-        }
-    }
-
-    pub async fn batching(self, client: Client) -> anyhow::Result<Self> {
-        let batcher = self
-            .thread
-            .spawn(async move { client.batcher("batcher").await });
-        let batcher = Some(batcher.await??);
-        Ok(Self { batcher, ..self })
-    }
 }
 
 pub struct Load {
@@ -113,6 +60,34 @@ impl Running {
             }
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
+    }
+
+    /// Has one sender make a payment now, whatever its share of the traffic, and gives how long that took.
+    pub async fn pay_once(&self, sender: usize) -> anyhow::Result<Duration> {
+        let (load, due) = (&self.load, Instant::now());
+        let mut order = load.order(sender, due, &mut SmallRng::from_os_rng());
+        order.payments.truncate(1);
+        let sending = load.clone().send(order);
+        load.senders[sender].thread.spawn(sending).await??;
+        Ok(due.elapsed())
+    }
+
+    /// Returns once each of `senders` has had the answer to a request that was due after `instant`.
+    pub async fn until_answered(&self, senders: &[usize], instant: Instant) -> anyhow::Result<()> {
+        while !self.driver.is_finished() {
+            {
+                let tally = self.load.tally.lock();
+                ensure!(tally.halted.is_empty(), "banks halted: {:?}", tally.halted);
+                if senders
+                    .iter()
+                    .all(|it| tally.newest_due.get(it) > Some(&instant))
+                {
+                    break;
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        Ok(())
     }
 
     /// Sends no more, and waits for the answers that are outstanding.
@@ -169,6 +144,11 @@ impl Load {
         Running { load, driver }
     }
 
+    /// Each sender, once for each of its shares.
+    fn busy(&self) -> impl Iterator<Item = usize> {
+        (0..self.senders.len()).flat_map(|sender| vec![sender; self.senders[sender].shares])
+    }
+
     fn open_loop(self: Arc<Self>, rate: f64, random: SmallRng) -> anyhow::Result<()> {
         // Making payments up takes time that is no part of the service's latency.
         let (made, orders) = mpsc::sync_channel(ORDERS_AHEAD);
@@ -180,22 +160,22 @@ impl Load {
             .take_while(|_| !self.stopped.load(Ordering::Relaxed))
         {
             std::thread::sleep(order.due.saturating_duration_since(Instant::now()));
-            let thread = self.senders[order.sender].thread;
+            let thread = &self.senders[order.sender].thread;
             requests.spawn_on(self.clone().send(order), thread);
             while let Some(finished) = requests.try_join_next() {
                 finished??;
             }
         }
-        Handle::current()
-            .block_on(requests.join_all())
-            .into_iter()
-            .collect()
+        while let Some(finished) = Handle::current().block_on(requests.join_next()) {
+            finished??;
+        }
+        Ok(())
     }
 
     fn make_orders(&self, rate: f64, mut random: SmallRng, made: &mpsc::SyncSender<Order>) {
-        let mut due = self.start;
+        let (mut due, busy) = (self.start, Vec::from_iter(self.busy()));
         while made
-            .send(self.order(random.random_range(0..self.senders.len()), due, &mut random))
+            .send(self.order(busy[random.random_range(0..busy.len())], due, &mut random))
             .is_ok()
         {
             due +=
@@ -204,16 +184,14 @@ impl Load {
     }
 
     async fn closed_loop(self: Arc<Self>, rate: f64, mut random: SmallRng) -> anyhow::Result<()> {
-        let senders = self.senders.iter().enumerate();
-        let channels: Vec<_> = senders
-            .flat_map(|(index, sender)| vec![index; sender.idle.lock().len()])
-            .collect();
+        let turns = |sender: usize| vec![sender; self.senders[sender].free_turns()];
+        let channels = Vec::from_iter(self.busy().flat_map(turns));
         let gap = Duration::from_secs_f64(self.batch.mean() * channels.len() as f64 / rate);
         let mut loops = JoinSet::new();
         for sender in channels {
             let random = SmallRng::from_rng(&mut random);
             let sending = self.clone().one_by_one(sender, gap, random);
-            loops.spawn_on(sending, self.senders[sender].thread);
+            loops.spawn_on(sending, &self.senders[sender].thread);
         }
         loops.join_all().await.into_iter().collect()
     }
@@ -251,74 +229,45 @@ impl Load {
         }
     }
 
-    async fn send(self: Arc<Self>, order: Order) -> anyhow::Result<()> {
+    async fn send(self: Arc<Self>, mut order: Order) -> anyhow::Result<()> {
         let sender = &self.senders[order.sender];
-        if let Some(batcher) = &sender.batcher {
-            let each = order
-                .payments
-                .iter()
-                .map(|payment| batcher.pay(payment.clone()));
-            let paid = try_join_all(each).await?;
-            self.record(
-                &order,
-                paid.iter()
-                    .map(|paid| (&*paid.channel, paid.sequence, paid.result)),
-            );
-            return Ok(());
-        }
-        let _turn = sender.turns.acquire().await?;
-        let mut channel = sender
-            .idle
-            .lock()
-            .pop()
-            .expect("a turn stands for an idle channel");
-        let result = self.pay(&mut channel, &order).await;
-        sender.idle.lock().push(channel);
-        result
-    }
-
-    async fn pay(&self, channel: &mut Channel, order: &Order) -> anyhow::Result<()> {
-        let payments = &order.payments;
-        let bank = self.senders[order.sender].bank;
-        let results = match channel.pay(payments).await {
-            Err(halt @ Error::Halted(_)) => {
-                self.tally.lock().halted.insert(bank, halt.code());
-                return Ok(());
+        match sender.pay(&mut order.payments).await {
+            Ok(replies) => self.record(&order, &replies),
+            Err(error) => {
+                let halted = &mut self.tally.lock().halted;
+                if let Some(halt @ Error::Halted(_)) = error.downcast_ref() {
+                    halted.insert(sender.bank, halt.code());
+                }
+                if !halted.contains_key(&sender.bank) {
+                    return Err(error);
+                }
             }
-            Err(_) if self.tally.lock().halted.contains_key(&bank) => return Ok(()),
-            results => results?,
-        };
-        let in_order = results.windows(2).all(|pair| pair[0].seqno < pair[1].seqno);
-        ensure!(
-            results.len() == payments.len() && in_order,
-            "a wrong answer: {results:?}"
-        );
-        let (name, sequence) = (channel.name(), channel.sequence());
-        self.record(
-            order,
-            results.into_iter().map(|result| (name, sequence, result)),
-        );
+        }
         Ok(())
     }
 
-    /// Takes each payment's channel, sequence number and result.
-    fn record<'a>(
-        &self,
-        order: &Order,
-        results: impl Iterator<Item = (&'a str, u64, PaymentResult)>,
-    ) {
-        let (answered, bank) = (Instant::now(), self.senders[order.sender].bank);
+    fn record(&self, order: &Order, replies: &[Reply]) {
+        let (at, bank) = (Instant::now(), self.senders[order.sender].bank);
         let (name, mut first) = (bank_name(bank), Seqno(u64::MAX));
         let (mut checksum, mut samples) = (Checksum::default(), Vec::new());
-        for (payment, (channel, sequence, result)) in order.payments.iter().zip(results) {
-            checksum += Checksum::of((&name, channel, sequence), payment.borrowed(), result);
+        let results = (replies.iter()).flat_map(|it| it.results.iter().map(move |one| (it, *one)));
+        for (payment, (reply, result)) in order.payments.iter().zip(results) {
+            let origin = (&*name, &*reply.channel, reply.sequence);
+            checksum += Checksum::of(origin, payment.borrowed(), result);
             first = first.min(result.seqno);
             if is_sampled(result.seqno) && result.status == PaymentStatus::Settled {
-                samples.push((result.seqno, answered));
+                samples.push((result.seqno, at));
             }
         }
+        let answer = Answer {
+            sender: order.sender,
+            due: order.due,
+            at,
+            first,
+            count: checksum.count,
+        };
         let mut tally = self.tally.lock();
-        tally.record(bank, order.due, answered, first, checksum);
+        tally.record(bank, answer, checksum);
         tally.samples.extend(samples);
     }
 }

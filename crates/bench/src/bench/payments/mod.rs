@@ -6,9 +6,14 @@ mod batch;
 mod disaster;
 mod faults;
 mod feeds;
+mod holds;
 mod load;
+mod python;
 mod readers;
 mod reads;
+#[cfg(target_os = "linux")]
+mod regions;
+mod sender;
 mod service;
 mod tally;
 mod usage;
@@ -18,7 +23,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use kedge_commands::cluster::{Cluster, Shape};
+use kedge_commands::cluster::Cluster;
 use kedge_commands::output::Output;
 use serde::Serialize;
 pub(super) use service::{Service, Traffic};
@@ -26,6 +31,7 @@ pub(super) use tally::Figures;
 use tokio::time::sleep_until;
 
 use self::faults::Fault;
+use super::temporary::TemporaryCluster;
 
 /// Seconds of load before the figures begin, while connections open and caches fill.
 const WARM_UP: usize = 2;
@@ -34,8 +40,13 @@ const WARM_UP: usize = 2;
 pub enum Command {
     /// Time payments and reads through the HTTPS API, then audit the ledger
     Payments(Arguments),
+    /// Time instant payments, from each hold to its confirmation, then audit the ledger
+    Holds(holds::Arguments),
     /// Time a disaster on a real service as its banks see it, while they keep paying
     Disaster(disaster::Arguments),
+    /// Stage a disaster in regions on this machine, and time it until the last bank pays. Needs root
+    #[cfg(target_os = "linux")]
+    Regions(regions::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -55,11 +66,8 @@ pub struct Arguments {
     /// made-up accounts and payments stay in its ledger for ever
     #[arg(long, value_name = "DIR", conflicts_with = "Shape")]
     dir: Option<PathBuf>,
-    /// Where to put the temporary cluster
-    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
-    scratch: PathBuf,
-    #[command(flatten, next_help_heading = "The temporary cluster")]
-    shape: Shape,
+    #[command(flatten)]
+    temporary: TemporaryCluster,
 }
 
 #[derive(Serialize)]
@@ -89,22 +97,20 @@ impl Command {
         kedge_commands::admin::allow_huge_pages(false);
         let arguments = match self {
             Self::Payments(arguments) => arguments,
+            Self::Holds(arguments) => return kedge_commands::block_on(arguments.run(out)),
             Self::Disaster(arguments) => {
                 let report = kedge_commands::block_on(arguments.measure(out))?;
                 return out.print(&report, &report);
             }
+            #[cfg(target_os = "linux")]
+            Self::Regions(arguments) => return arguments.run(out),
         };
         let report = kedge_commands::block_on(async {
             if let Some(dir) = &arguments.dir {
                 return arguments.measure(&Cluster::at(dir)?, out).await;
             }
-            let dir = tempfile::TempDir::with_prefix_in("kedge-bench-", &arguments.scratch)?;
-            let cluster = Cluster::at(dir.path())?;
-            let run = async {
-                cluster.up(&arguments.shape).await?;
-                arguments.measure(&cluster, out).await
-            };
-            cluster.for_the_length_of(run).await
+            let measure = async |cluster: &Cluster| arguments.measure(cluster, out).await;
+            arguments.temporary.run(measure).await
         })?;
         out.print(&report, &report)
     }

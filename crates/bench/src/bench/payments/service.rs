@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use kedge_client::Client;
 use kedge_client::wire::{AccountResult, MAX_ITEMS};
+use kedge_client::{Client, Settings};
 use kedge_commands::client::connection::from_folder;
 use kedge_commands::cluster::Cluster;
 use kedge_commands::output::Output;
@@ -17,8 +17,10 @@ use tokio::runtime::Handle;
 
 use super::audit::{self, Checksum};
 use super::batch::Batch;
-use super::load::{Load, Pace, Running, Sender};
-use crate::synth::workload::{self, BANKS, References, Skew, bank_name};
+use super::load::{Load, Pace, Running};
+use super::python::{PYTHON_THREADS, Python, RUST_SHARES};
+use super::sender::{Sender, Way};
+use crate::synth::workload::{self, BANKS, Ids, References, Skew, bank_name};
 
 /// Long enough for a full replay.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(1800);
@@ -44,7 +46,10 @@ pub struct Traffic {
     pub batch: Batch,
     #[arg(long, default_value = "long")]
     pub references: References,
-    /// Channels for each bank [default: 256, or 1 with --peak]
+    /// Which ids the payments have
+    #[arg(long, default_value = "none")]
+    pub ids: Ids,
+    /// Channels for each bank, or with ids its requests in flight [default: 256, or 1 with --peak]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=2048))]
     pub channels: Option<u16>,
     /// Each bank calls a follower, not the leader
@@ -61,8 +66,9 @@ pub struct Traffic {
 pub struct Service {
     pub operator: Client,
     pub banks: Vec<Client>,
+    settings: Vec<Settings>,
     /// A thread for each bank's connections and requests, as if it had a machine to itself.
-    lanes: Vec<&'static Handle>,
+    pub(super) lanes: Vec<&'static Handle>,
     pub traffic: Traffic,
     /// The last transaction before this run's payments.
     pub before: Seqno,
@@ -91,7 +97,7 @@ impl Service {
     ) -> anyhow::Result<Self> {
         let operator = Client::new(from_folder(&cluster.folder, None)?)?;
         let mirrors = OperatorConfig::load(&cluster.folder.config())?.mirrors;
-        let client = |bank| {
+        let settings = |bank| {
             let mut settings = from_folder(&cluster.folder, Some(&bank_name(bank)))?;
             settings.patience = LONGEST_OUTAGE;
             settings.follower = traffic.spread.then_some(bank);
@@ -100,13 +106,14 @@ impl Service {
                     // With every replica and spare lost, only a mirror can show it the way.
                     let near = mirrors.iter().cycle().skip(bank).take(mirrors.len().min(2));
                     settings.urls.extend(near.map(|mirror| mirror.url.clone()));
-                    crate::own_copy::client(settings, folder, &bank_name(bank))
+                    crate::own_copy::settings(settings, folder, &bank_name(bank))
                 }
-                None => Ok(Client::new(settings)?),
+                None => Ok(settings),
             }
         };
-        let banks = (0..BANKS).map(client).collect::<anyhow::Result<Vec<_>>>();
-        let banks = banks.with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
+        let settings = anyhow::Result::<Vec<_>>::from_iter((0..BANKS).map(settings))
+            .with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
+        let banks = Result::<Vec<_>, _>::from_iter(settings.iter().cloned().map(Client::new))?;
         let lanes: Vec<_> = banks
             .iter()
             .map(|_| kedge_api::https_threads::next(BANKS))
@@ -114,6 +121,7 @@ impl Service {
         Ok(Self {
             operator,
             banks,
+            settings,
             lanes,
             traffic: traffic.clone(),
             before: Seqno(0),
@@ -131,11 +139,10 @@ impl Service {
         let channels = channels.unwrap_or(if peak { 1 } else { 256 });
         let mut senders = Vec::new();
         for bank in skipped..self.banks.len() {
-            let sender = self.sender(bank, channels.into()).await?;
-            senders.push(match self.traffic.batcher {
-                true => sender.batching(self.banks[bank].clone()).await?,
-                false => sender,
-            });
+            senders.push(
+                self.sender(bank, channels.into(), self.traffic.batcher)
+                    .await?,
+            );
         }
         let pace = match peak {
             true => Pace::UpTo(f64::INFINITY),
@@ -144,24 +151,50 @@ impl Service {
         Ok(self.load(senders, pace))
     }
 
-    /// Starts the traffic without first asking the service where any channel stands.
-    pub(super) fn start_on_new_channels(&self) -> Running {
+    /// Starts the traffic without first asking the service where any channel stands. The last
+    /// `python` banks use the Python client.
+    pub(super) async fn start_on_new_channels(&self, python: usize) -> anyhow::Result<Running> {
         let (run, count) = (
             rand::random::<u32>(),
             self.traffic.channels.unwrap_or(NEW_CHANNELS),
         );
         let sender = |(bank, client): (usize, &Client)| {
             let open = |number| client.channel_after(&format!("bench-{run:x}-{number}"), 0);
-            Sender::on(bank, self.lanes[bank], (0..count).map(open).collect())
+            let way = Way::of(client, self.traffic.ids, (0..count).map(open));
+            Sender::new(bank, self.lanes[bank], self.traffic.ids, count.into(), way)
         };
-        let senders = self.banks.iter().enumerate().map(sender).collect();
-        self.load(senders, Pace::Open(self.traffic.rate.into()))
+        let rust = self.banks.iter().take(BANKS - python);
+        let mut senders = Vec::from_iter(rust.enumerate().map(sender));
+        senders.iter_mut().for_each(|it| it.shares = RUST_SHARES);
+        for bank in BANKS - python..BANKS {
+            let (lane, threads) = (self.lanes[bank], PYTHON_THREADS.into());
+            let started = lane.spawn(Python::start(self.settings[bank].clone(), threads));
+            let way = Way::Python(started.await??.into());
+            senders.push(Sender::new(bank, lane, self.traffic.ids, threads, way));
+        }
+        Ok(self.load(senders, Pace::Open(self.traffic.rate.into())))
     }
 
-    pub(super) async fn sender(&self, bank: usize, channels: usize) -> anyhow::Result<Sender> {
-        let lane = self.lanes[bank];
-        let opening = Sender::new(self.banks[bank].clone(), bank, lane, channels);
-        lane.spawn(opening).await?
+    pub(super) async fn sender(
+        &self,
+        bank: usize,
+        channels: usize,
+        is_batching: bool,
+    ) -> anyhow::Result<Sender> {
+        let (lane, client, ids) = (self.lanes[bank], self.banks[bank].clone(), self.traffic.ids);
+        let way = lane.spawn(async move {
+            if is_batching {
+                return Ok(Way::Batcher(client.batcher("batcher").await?));
+            }
+            let used = client.channels().await?;
+            let open = |number| {
+                let name = format!("bench-{number}");
+                let last = used.iter().find(|used| used.channel == name);
+                client.channel_after(&name, last.map_or(0, |used| used.sequence))
+            };
+            anyhow::Ok(Way::of(&client, ids, (0..channels).rev().map(open)))
+        });
+        Ok(Sender::new(bank, lane, ids, channels, way.await??))
     }
 
     pub(super) fn load(&self, senders: Vec<Sender>, pace: Pace) -> Running {

@@ -29,12 +29,25 @@ pub struct Tally {
     banks: BTreeMap<usize, Range<Instant>>,
     /// The banks that stopped for a person to decide, and why.
     pub halted: BTreeMap<usize, Code>,
-    /// The last requests that were acknowledged: when, at which seqno, and how many payments.
-    recent: VecDeque<(Instant, Seqno, u64)>,
+    /// The last requests that were acknowledged.
+    pub recent: VecDeque<Answer>,
+    /// For each sender, when the latest of its answered requests was due.
+    pub newest_due: BTreeMap<usize, Instant>,
     pub first_seqno: Seqno,
     pub checksum: Checksum,
     /// When each settled payment that [`is_sampled`] was acknowledged.
     pub samples: Vec<(Seqno, Instant)>,
+}
+
+/// A request's acknowledgement.
+#[derive(Clone, Copy)]
+pub struct Answer {
+    pub sender: usize,
+    pub due: Instant,
+    pub at: Instant,
+    /// The place of the first of its `count` payments.
+    pub first: Seqno,
+    pub count: u64,
 }
 
 #[derive(Clone)]
@@ -70,20 +83,15 @@ impl Tally {
             banks: BTreeMap::new(),
             halted: BTreeMap::new(),
             recent: VecDeque::new(),
+            newest_due: BTreeMap::new(),
             first_seqno: Seqno(u64::MAX),
             checksum: Checksum::default(),
             samples: Vec::new(),
         }
     }
 
-    pub fn record(
-        &mut self,
-        bank: usize,
-        due: Instant,
-        answered: Instant,
-        first: Seqno,
-        payments: Checksum,
-    ) {
+    pub fn record(&mut self, bank: usize, answer: Answer, payments: Checksum) {
+        let (due, answered, first) = (answer.due, answer.at, answer.first);
         let latency = (answered - due).as_micros() as u64;
         let recorded = self
             .second(due)
@@ -103,14 +111,16 @@ impl Tally {
         if self.recent.len() == REMEMBERED {
             self.recent.pop_front();
         }
-        self.recent.push_back((answered, first, payments.count));
+        self.recent.push_back(answer);
+        let newest = self.newest_due.entry(answer.sender).or_insert(due);
+        *newest = due.max(*newest);
     }
 
     /// How many payments had been acknowledged by `instant` at seqnos after `kept`.
     pub fn acknowledged_beyond(&self, kept: Seqno, instant: Instant) -> u64 {
         let requests = self.recent.iter();
-        let lost = requests.filter(|(answered, first, _)| *answered < instant && *first > kept);
-        lost.map(|(.., count)| count).sum()
+        let lost = requests.filter(|answer| answer.at < instant && answer.first > kept);
+        lost.map(|answer| answer.count).sum()
     }
 
     pub fn banks_paying_after(&self, instant: Instant) -> usize {

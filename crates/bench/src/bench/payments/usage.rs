@@ -15,18 +15,20 @@ pub fn largest_replica_mib(cluster: &Cluster) -> Option<u64> {
 
 /// Each replica's processor time so far, in seconds. Empty where the above is `None`.
 pub fn processor_seconds(cluster: &Cluster) -> Vec<f64> {
-    const TICKS_A_SECOND: f64 = 100.0;
-    let seconds = |pid: u32| {
-        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks = user_and_system.map(|ticks| ticks.parse::<f64>().ok());
-        Some(ticks.sum::<Option<f64>>()? / TICKS_A_SECOND)
-    };
     let listing = cluster.listing().ok();
     let replicas = listing
         .iter()
         .flat_map(|listing| listing.with_role(NodeRole::Replica));
-    replicas.filter_map(|node| seconds(node.pid?)).collect()
+    replicas.filter_map(|node| seconds_of(node.pid?)).collect()
+}
+
+/// A process's processor time so far.
+pub fn seconds_of(pid: u32) -> Option<f64> {
+    const TICKS_A_SECOND: f64 = 100.0;
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks = user_and_system.map(|ticks| ticks.parse::<f64>().ok());
+    Some(ticks.sum::<Option<f64>>()? / TICKS_A_SECOND)
 }
 
 fn resident_mib(pid: u32) -> Option<u64> {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use kedge_commands::admin::folder::{DATA, IDENTITY};
+use kedge_commands::client::table::word;
 use kedge_commands::cluster::Cluster;
 use kedge_commands::subcommand::Subcommand;
 use kedge_restore::Report;
@@ -13,6 +14,8 @@ use kedge_store::{LocalDisk, snapshot};
 use rustix::fs::{Advice, fadvise};
 use serde::de::IgnoredAny;
 use walkdir::WalkDir;
+
+use crate::synth::workload::Ids;
 
 /// How many balances are read back through the API after each run.
 const SAMPLE: usize = 200;
@@ -43,7 +46,7 @@ pub struct History {
 }
 
 impl Recipe {
-    pub async fn make(&self, dir: &Path) -> anyhow::Result<()> {
+    pub async fn make(&self, dir: &Path, ids: Ids) -> anyhow::Result<()> {
         let Self {
             size,
             recoveries,
@@ -58,6 +61,7 @@ impl Recipe {
             size.as_u64()
         );
         Subcommand::new(&words)?
+            .with("--ids", word(ids))
             .with("--dir", dir)
             .run::<IgnoredAny>()
             .await

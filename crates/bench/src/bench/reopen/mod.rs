@@ -20,6 +20,7 @@ use kedge_restore::Report;
 use serde::Serialize;
 use tempfile::TempDir;
 
+use crate::synth::workload::Ids;
 use history::History;
 pub(super) use history::Recipe;
 
@@ -28,6 +29,9 @@ pub struct Arguments {
     /// A folder that `kedge synth` made, which stays unchanged [default: make one]
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
+    /// Which id the first payment has, and those of a history that is made
+    #[arg(long, default_value = "none")]
+    ids: Ids,
     #[command(flatten)]
     recipe: Recipe,
     /// Where to start from
@@ -69,11 +73,11 @@ struct Figures {
 struct Series {
     from: StartingPoint,
     worst_seconds: f64,
-    runs: Vec<Run>,
+    runs: Vec<Reopening>,
 }
 
 #[derive(Serialize)]
-struct Run {
+struct Reopening {
     first_payment_seconds: f64,
     all_open_seconds: f64,
     report: Report,
@@ -125,7 +129,7 @@ impl Arguments {
             .unwrap_or_else(|| scratch.join("history"));
         if self.history.is_none() {
             out.say("Making a history.");
-            self.recipe.make(&dir).await?;
+            self.recipe.make(&dir, self.ids).await?;
         }
         out.say("Replaying it in full, to know the right state.");
         History::replay(dir, scratch).await
@@ -137,7 +141,7 @@ impl Arguments {
         history: &History,
         from: StartingPoint,
         scratch: &Path,
-    ) -> anyhow::Result<Run> {
+    ) -> anyhow::Result<Reopening> {
         let data = match from {
             StartingPoint::Oldest => history.with_only_its_oldest_snapshot(scratch)?,
             StartingPoint::Newest | StartingPoint::FullReplay => history.data(),
@@ -162,7 +166,7 @@ impl Arguments {
             anyhow::Ok((report, began.elapsed().as_secs_f64()))
         };
         let pay = async {
-            first_payment(cluster)
+            first_payment(cluster, self.ids)
                 .await
                 .map(|()| began.elapsed().as_secs_f64())
         };
@@ -174,7 +178,7 @@ impl Arguments {
             "it did not start from {from}:\n{report}"
         );
         history.check(&report, cluster).await?;
-        Ok(Run {
+        Ok(Reopening {
             first_payment_seconds,
             all_open_seconds,
             report,
@@ -183,7 +187,7 @@ impl Arguments {
 }
 
 /// Pays as soon as there is a certificate to trust, as a waiting bank would.
-async fn first_payment(cluster: &Cluster) -> anyhow::Result<()> {
+async fn first_payment(cluster: &Cluster, ids: Ids) -> anyhow::Result<()> {
     while !cluster.folder.identity().exists() {
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
@@ -199,13 +203,18 @@ async fn first_payment(cluster: &Cluster) -> anyhow::Result<()> {
         .open_accounts(&[account(&from), account(&to)])
         .await?;
     let payment = Payment {
+        id: ids.fresh(),
         from,
         to,
         amount: 1,
         currency: "EUR".into(),
         reference: "first".into(),
+        ..Default::default()
     };
-    let results = bank.pay("reopen", 1, &[payment]).await?;
+    let results = match ids {
+        Ids::None => bank.pay("reopen", 1, &[payment]).await?,
+        _ => bank.pay_by_new_id(&[payment]).await?,
+    };
     ensure!(
         results[0].status == PaymentStatus::Settled,
         "the first payment was rejected: {results:?}"

@@ -116,7 +116,7 @@ async fn pay_one(channel: &mut Channel) -> anyhow::Result<()> {
         to: PAYEE.into(),
         amount: 1,
         currency: "EUR".into(),
-        reference: String::new(),
+        ..Default::default()
     };
     let results = channel.pay(&[payment]).await?;
     ensure!(

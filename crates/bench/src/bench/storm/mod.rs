@@ -20,6 +20,7 @@ use self::figures::Report;
 use self::local::Kind;
 use self::watch::Watcher;
 use super::payments::Traffic;
+use super::temporary::Scratch;
 
 #[derive(clap::Args)]
 #[command(mut_arg("accounts", |accounts| accounts.default_value("500000")))]
@@ -37,9 +38,8 @@ pub struct Arguments {
     runs: u16,
     #[command(flatten)]
     traffic: Traffic,
-    /// Where to put the temporary cluster
-    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
-    scratch: PathBuf,
+    #[command(flatten)]
+    scratch: Scratch,
     /// Cause no storm, but measure one in the running service of this operator's folder. The
     /// made-up accounts and payments stay in its ledger for ever
     #[arg(long, value_name = "DIR", requires = "at", conflicts_with_all = ["mirrors", "replicas", "kinds", "runs"])]
@@ -60,7 +60,7 @@ impl Arguments {
                 vec![watcher.watch("watched", at, async { Ok(()) }).await?]
             }
             None => {
-                let dir = tempfile::TempDir::with_prefix_in("kedge-storm-", &self.scratch)?;
+                let dir = self.scratch.folder("kedge-storm-")?;
                 let cluster = Cluster::at(dir.path())?;
                 cluster
                     .for_the_length_of(local::storms(&cluster, &self, out))

@@ -218,9 +218,11 @@ impl Watcher {
 /// What one of the load's payments takes in a block, on average.
 fn bytes_per_payment(traffic: &Traffic) -> anyhow::Result<f64> {
     const DRAWN: usize = 4096;
+    let ids = traffic.ids;
     let traffic = workload::Traffic::new(traffic.accounts, traffic.skew, traffic.references);
     let batch = traffic
         .draw(&mut rand::rng(), 0, DRAWN)
+        .with_ids(|| ids.fresh())
         .batch("bench-0", 1)?;
     Ok(batch.weight() as f64 / DRAWN as f64)
 }

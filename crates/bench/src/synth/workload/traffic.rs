@@ -5,11 +5,12 @@
 
 use std::ops::Range;
 
-use kedge_books::{Batch, Invalid, Payment, PaymentRef};
+use kedge_books::{Batch, Invalid, Payment, PaymentId, PaymentRef};
 use rand::Rng;
 use rand_distr::Zipf;
 
-use super::{BANKS, CURRENCY, bank_name, push_account_id, reference};
+use super::iban::{self, push_account_id};
+use super::{BANKS, CURRENCY, bank_name, reference};
 
 const ROW: u64 = BANKS as u64;
 const ZIPF_EXPONENT: f64 = 0.99;
@@ -125,7 +126,7 @@ impl Traffic {
 }
 
 /// Far beyond the number of any account.
-const NEVER_OPENED: u64 = 1 << 48;
+const NEVER_OPENED: u64 = iban::NUMBERS / 2;
 
 /// A source of popularity ranks, from 0.
 enum Ranks {
@@ -159,6 +160,7 @@ pub struct Payments {
 }
 
 struct Item {
+    id: Option<PaymentId>,
     from: Range<usize>,
     to: Range<usize>,
     reference: Range<usize>,
@@ -169,11 +171,13 @@ struct Item {
 impl Payments {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = PaymentRef<'_>> + Clone {
         self.items.iter().map(|item| PaymentRef {
+            id: item.id,
             from: &self.text[item.from.clone()],
             to: &self.text[item.to.clone()],
             amount: item.amount,
             currency: item.currency,
             reference: &self.text[item.reference.clone()],
+            ..Default::default()
         })
     }
 
@@ -181,9 +185,19 @@ impl Payments {
         self.iter().map(PaymentRef::to_payment).collect()
     }
 
-    /// These payments as one request of their bank.
+    pub fn with_ids(mut self, mut id: impl FnMut() -> Option<PaymentId>) -> Self {
+        self.items.iter_mut().for_each(|item| item.id = id());
+        self
+    }
+
+    /// These payments as one request of their bank: on that channel, unless they have ids.
     pub fn batch(&self, channel: &str, sequence: u64) -> Result<Batch, Invalid> {
-        Batch::from_refs(&bank_name(self.bank), channel, sequence, self.iter())
+        let needs_channel = self.items.iter().any(|item| item.id.is_none());
+        Batch::on(
+            &bank_name(self.bank),
+            needs_channel.then_some((channel, sequence)),
+            self.iter(),
+        )
     }
 
     fn push(
@@ -208,6 +222,7 @@ impl Payments {
         // From cents to about 80,000 euros, with as many payments in each order of magnitude.
         let most = 1 << rng.random_range(8..24);
         self.items.push(Item {
+            id: None,
             from,
             to,
             reference,

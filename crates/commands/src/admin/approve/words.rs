@@ -1,34 +1,46 @@
 //! A plan in words. Names are quoted, since whoever wrote the file chose them.
 
 use kedge_books::{Change, Member, Plan, Proposal};
+use kedge_node::config::RecoverAfter;
 use kedge_trust::{BanksFollow, RecoveryPlan};
 
-/// All that a signature would allow.
-pub fn in_words(proposal: &Proposal) -> String {
-    let mut lines = vec![format!(
-        "Plan {}. Under identity {}, at version {} of the directory:",
-        proposal.plan.hash(),
-        proposal.identity,
-        proposal.version
-    )];
-    match &proposal.plan {
-        Plan::Changes(changes) => lines.extend(changes.iter().map(|one| change(one, proposal))),
-        Plan::Recovery(plan) => {
-            lines.push("end that identity, and give the next one's key to these replicas".into());
-            lines.extend(recovery(plan));
-            let followed =
-                "have banks follow by themselves: you attest that the other replicas are dead";
-            lines.extend((plan.banks_follow == BanksFollow::Approved).then(|| followed.into()));
-        }
-        Plan::Drill(plan) => {
-            lines.push(
+use super::PlanFile;
+
+impl PlanFile {
+    /// All that a signature would allow.
+    pub fn in_words(&self) -> String {
+        let proposal = &self.proposal;
+        let noted = |(place, one)| match self.notes.get(&place) {
+            Some(note) => format!("{} (the file notes: {note:?})", change(one, proposal)),
+            None => change(one, proposal),
+        };
+        let mut lines = vec![format!(
+            "Plan {}. Under identity {}, at version {} of the directory:",
+            proposal.plan.hash(),
+            proposal.identity,
+            proposal.version
+        )];
+        match &proposal.plan {
+            Plan::Changes(changes) => lines.extend(changes.iter().enumerate().map(noted)),
+            Plan::Recovery(plan) => {
+                lines.push(
+                    "end that identity, and give the next one's key to these replicas".into(),
+                );
+                lines.extend(recovery(plan));
+                let followed =
+                    "have banks follow by themselves: you attest that the other replicas are dead";
+                lines.extend((plan.banks_follow == BanksFollow::Approved).then(|| followed.into()));
+            }
+            Plan::Drill(plan) => {
+                lines.push(
                 "as a DRILL, with no effect on the service itself, open a copy on these machines"
                     .into(),
             );
-            lines.extend(recovery(plan));
+                lines.extend(recovery(plan));
+            }
         }
+        lines.join("\n  ")
     }
-    lines.join("\n  ")
 }
 
 fn recovery(plan: &RecoveryPlan) -> Vec<String> {
@@ -59,8 +71,12 @@ fn recovery(plan: &RecoveryPlan) -> Vec<String> {
     lines.extend(accept_loss_after.map(loss));
     let unread = "GO ON WITHOUT THE ARCHIVE, which may hold later payments";
     lines.extend(without_archive.then(|| unread.into()));
-    let abandon =
-        |one| format!("ABANDON the earlier successor or plan {one}, with all its payments");
+    let abandon = |one: &_| match *one {
+        RecoveryPlan::KEEPERS => {
+            "GO ON WITHOUT THE KEEPERS, which may hold later payments, and open with none".into()
+        }
+        one => format!("ABANDON the earlier successor or plan {one}, with all its payments"),
+    };
     lines.extend(supersedes.iter().map(abandon));
     lines
 }
@@ -98,8 +114,48 @@ fn change(change: &Change, proposal: &Proposal) -> String {
         Change::RemoveMirror { name } => format!("revoke the mirror {name:?}"),
         Change::AddSpare(member) => format!("give the whole ledger to the spare {}", node(member)),
         Change::RemoveSpare { name } => format!("remove the spare {name:?}"),
+        Change::AddKeeper(member) => format!(
+            "give the whole ledger, and a say in every recovery, to the keeper {}",
+            node(member)
+        ),
+        Change::RemoveKeeper { name } => format!("remove the keeper {name:?}"),
         Change::Site { name, site } => in_site(name, site),
         Change::SitesNeeded(needed) => needs_sites(*needed),
+        Change::ForgetIdsAfter(None) => "remember payment ids for ever".into(),
+        Change::ForgetIdsAfter(Some(days)) => {
+            format!("forget payment ids after {days} days, so that a later repeat can pay again")
+        }
+        Change::RecoverAfter(None) => "never recover unless operators ask for it".into(),
+        Change::RecoverAfter(Some(millis)) => format!(
+            "recover with no approval, onto any listed replicas and spares, once the keepers have \
+             missed a leader for {}",
+            RecoverAfter(Some(millis.get()))
+        ),
+        Change::SnapshotEvery(every) => format!("take a snapshot every {every} transactions"),
+        Change::Stop { bank } => format!("stop the payments of the bank {bank:?}"),
+        Change::LiftStop { bank, version } => {
+            let when = version.map_or("even if", |_| "unless");
+            format!(
+                "let every key of the stopped bank {bank:?} pay again, {when} it is stopped anew"
+            )
+        }
+        Change::CreditCap {
+            bank,
+            currency,
+            amount,
+        } => {
+            let whose = bank
+                .as_ref()
+                .map_or("each bank".into(), |bank| format!("the bank {bank:?}"));
+            match amount {
+                Some(amount) => format!("cap the credit of {whose} in {currency:?} at {amount}"),
+                None => format!("take off the cap on the credit of {whose} in {currency:?}"),
+            }
+        }
+        Change::ReleaseHolds { epoch } => format!(
+            "let holds from before the loss accepted at epoch {epoch} expire, although a lost \
+             transaction may have confirmed them"
+        ),
         Change::BanksFollow(which) => format!("have banks follow {which} recoveries by themselves"),
         Change::OperatorsNeeded(needed) => {
             format!("from then on, need {needed} operators' approval")

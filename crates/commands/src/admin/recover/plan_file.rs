@@ -3,15 +3,14 @@
 use std::path::Path;
 
 use anyhow::{bail, ensure};
-use kedge_books::Member;
 use kedge_books::Plan::{Drill, Recovery};
+use kedge_books::{Member, Proposal};
 use kedge_recovery::Plan;
 
 use crate::admin::approve;
 
 /// Makes `plan` the approved one in `path`. The flags that it was made from may only repeat that.
-pub fn adopt(plan: &mut Plan, path: &Path) -> anyhow::Result<()> {
-    let proposal = approve::read(path)?;
+pub fn adopt(plan: &mut Plan, path: &Path, proposal: Proposal) -> anyhow::Result<()> {
     let (Recovery(approved) | Drill(approved)) = proposal.plan.clone() else {
         bail!(approve::differs(path, &proposal));
     };
@@ -29,6 +28,7 @@ pub fn adopt(plan: &mut Plan, path: &Path) -> anyhow::Result<()> {
     };
     let agrees = (approved.disks_intact || !plan.attestation.disks_intact)
         && plan.attestation.accept_loss_after.is_none_or(repeats_loss)
+        && (approved.is_without_keepers() || !plan.without_keepers)
         && (approved.without_archive || !plan.without_archive)
         && approved.supersedes.is_superset(&plan.supersedes)
         && (plan.sites_needed.is_none() || plan.sites_needed == approved.sites_needed)

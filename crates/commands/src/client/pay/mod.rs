@@ -1,30 +1,30 @@
 //! `kedge pay`: one payment, or a file of any length, exactly once.
 //!
-//! The ledger is the record. It lists each payment with its channel and sequence, so any machine can
-//! learn what became of a request, and it forgets that only if it loses the payments too. [`plan`]
-//! has the rule for files, and [`desk`] the one for single payments.
+//! Every row has an [id](ids), and the service makes one payment for each id. So this command stores
+//! nothing, and any desk can finish what another began.
 
-mod desk;
-mod file;
-mod label;
-mod plan;
-mod record;
-mod respelled;
-mod results;
-mod search;
-mod single;
-mod ticket;
-mod turn;
+mod equals;
+mod ids;
+mod report;
+mod send;
+mod sent;
+mod terms;
+pub(super) mod tries;
 
 use std::path::PathBuf;
 
-use kedge_client::{Client, Payment};
+use kedge_client::wire::{PaymentResult, PaymentStatus};
+use kedge_client::{Client, Payment, new_id};
 
-use self::desk::Desk;
-use self::results::Results;
-use self::single::Single;
+use self::report::Rejects;
+use self::send::Job;
+use self::sent::Sent;
+use self::terms::Terms;
+pub(super) use self::terms::hold_millis;
+use self::tries::Try;
 use super::connection::Connection;
-use super::rows::{self, Numbered, minor_units};
+use super::messages;
+use super::rows::{self, minor_units};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -43,72 +43,170 @@ pub struct Pay {
     /// Free text
     #[arg(long, default_value = "")]
     reference: String,
-    /// CSV with the header from,to,amount,currency,reference, or a .json array of the same
-    #[arg(long, conflicts_with_all = ["from", "to", "amount", "currency", "reference"])]
+    /// The payment's name, of 1 to 64 bytes. An id pays once [default: a new UUID, printed first]
+    #[arg(long)]
+    id: Option<Try>,
+    /// CSV with the header id,from,to,amount,currency,reference, or a .json array of the same. A row
+    /// with no id gets one from its values
+    #[arg(long, conflicts_with_all = ["from", "to", "amount", "currency", "reference", "id"])]
     file: Option<PathBuf>,
+    /// Read --file as an ISO 20022 message, with this file of agents, as `kedge gateway` does
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "batch", "rejected"])]
+    agents: Option<PathBuf>,
+    /// A name, such as wages-2027-03, that tells rows with no id from equal ones of other batches
+    #[arg(long, value_name = "NAME", conflicts_with = "from")]
+    batch: Option<String>,
+    /// Pay the rest of a file of which some rows have been sent, and report them all
+    #[arg(long, conflicts_with = "from")]
+    resume: bool,
     /// Save the payments that were rejected, as a file to correct and pay
     #[arg(long, value_name = "FILE")]
     rejected: Option<PathBuf>,
-    /// Pay a file once more, although it or some of its rows have been paid before
-    #[arg(long, requires = "file")]
-    again: bool,
-    /// The channel of a --sequence that you chose, or that kedge 0.3.0 printed [default:
-    /// command-line]. Files are looked for there too. Any other payment goes on a channel that `pay`
-    /// chooses
-    #[arg(long)]
+    /// Make all of a file's payments or none. It holds at most 8,192
+    #[arg(long, conflicts_with = "from")]
+    atomic: bool,
+    #[command(flatten)]
+    terms: Terms,
+    #[arg(long, hide = true, num_args = 0, default_missing_value = "", value_parser = gone(AGAIN))]
+    again: Option<String>,
+    #[arg(long, hide = true, value_parser = gone(CHANNEL))]
     channel: Option<String>,
-    /// The number that an earlier run printed, to finish that run or learn what became of it
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..u64::MAX))]
-    sequence: Option<u64>,
+    #[arg(long, hide = true, value_parser = gone(SEQUENCE))]
+    sequence: Option<String>,
     #[command(flatten)]
     connection: Connection,
 }
 
-impl Pay {
-    pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let rows = match &self.file {
-            Some(file) => rows::read_numbered(file)?,
-            None => vec![self.typed()],
-        };
-        let (lines, payments): (Vec<_>, Vec<_>) =
-            rows.into_iter().map(|each| (each.line, each.row)).unzip();
-        if let Some(rejected) = &self.rejected {
-            results::check_path(rejected, self.file.as_deref())?;
+const AGAIN: &str = "To pay a file once more, give it a new name with --batch NAME";
+const CHANNEL: &str =
+    "Payments need no channel. Name one with --id ID, or a file's with a column id";
+const SEQUENCE: &str = "Repeat a payment with --id ID, and finish a file with --resume. If an earlier \
+    release printed this number for a single payment, or for a run of --again, finish that with \
+    that release";
+
+fn gone(instead: &'static str) -> impl Fn(&str) -> Result<String, String> + Clone {
+    move |_| {
+        Err(format!(
+            "this flag is gone, and nothing was paid. {instead}"
+        ))
+    }
+}
+
+/// A payment, and what is known of it.
+struct Row {
+    /// It has no id.
+    payment: Payment,
+    /// The try that was asked for.
+    asked: Try,
+    /// The one that has the result, or else the one to send.
+    tried: Try,
+    /// Where its file has it.
+    line: Option<usize>,
+    source: IdSource,
+    result: Option<PaymentResult>,
+    /// The last try that this run sent, unless it was refused, and who sent it first.
+    sending: Option<(Try, Sent)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum IdSource {
+    /// The caller's word that equal ids are one payment.
+    Given,
+    /// From the row's values, so next week's equal row has it too.
+    Derived,
+    /// Made just now, so nobody else has sent it.
+    New,
+}
+
+impl Row {
+    fn new(payment: Payment, asked: Try, source: IdSource, line: Option<usize>) -> Self {
+        Self {
+            payment,
+            asked,
+            tried: asked,
+            line,
+            source,
+            result: None,
+            sending: None,
         }
-        let settings = self.connection.settings()?;
-        let client = Client::new(settings.clone())?;
-        let (desk, channel) = (Desk::new(&settings), self.channel.as_deref());
-        let mut results = Results {
-            payments: &payments,
-            lines: self.file.as_ref().map(|_| &lines[..]),
-            in_doubt: self.file.is_some() || self.sequence.is_some(),
-            ..Results::default()
-        };
-        let single = Single {
-            client: &client,
-            desk: &desk,
-            payment: &payments[0],
-            out,
-        };
-        let sent = match (&self.file, self.sequence) {
-            (Some(_), number) => {
-                let asked = (self.again, number);
-                file::pay((&client, &desk), channel, asked, &mut results, out).await
-            }
-            (None, Some(number)) => single.repeat(channel, number, &mut results).await,
-            (None, None) => single.pay(&mut results).await,
-        };
-        results.report(sent, self.rejected.as_deref(), out)
     }
 
-    fn typed(&self) -> Numbered<Payment> {
-        let row = Payment {
+    fn as_sent(&self) -> Payment {
+        Payment {
+            id: Some(self.tried.id()),
+            ..self.payment.clone()
+        }
+    }
+
+    fn is(&self, status: PaymentStatus) -> bool {
+        self.result.is_some_and(|it| it.status == status)
+    }
+
+    /// Whether its result may be that of an equal payment, and this one still be due.
+    fn may_be_anothers(&self) -> bool {
+        self.source == IdSource::Derived && self.result.is_some() && self.sent() == Sent::Before
+    }
+
+    /// Who sent the try that has the result.
+    fn sent(&self) -> Sent {
+        match (self.sending, self.result) {
+            (Some((tried, sent)), _) if tried == self.tried => sent,
+            (_, Some(result)) if result.repeated => Sent::Before,
+            _ => Sent::Now,
+        }
+    }
+
+    fn note_earlier(&mut self, mut result: PaymentResult) {
+        result.repeated = true;
+        self.result = Some(result);
+    }
+}
+
+impl Pay {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let batch = self.batch.as_deref().unwrap_or_default();
+        let mut rows = match (&self.file, &self.agents) {
+            (Some(file), Some(agents)) => {
+                ids::name(messages::orders(file, &messages::agents(agents)?)?, batch)?
+            }
+            (Some(file), None) => ids::name(rows::read_numbered(file)?, batch)?,
+            (None, _) => vec![self.typed()],
+        };
+        self.terms.add_to(&mut rows)?;
+        if let Some(rejected) = &self.rejected {
+            report::check_path(rejected, self.file.as_deref())?;
+        }
+        let mut job = Job {
+            client: Client::new(self.connection.settings()?)?,
+            rows,
+            is_atomic: self.atomic,
+            retries_group: false,
+            out,
+        };
+        if job.rows[0].source == IdSource::New {
+            out.say(format_args!("This payment's id is {}.", job.rows[0].asked));
+        }
+        let paid = job.pay(!batch.is_empty(), self.resume).await;
+        let rejects = match (&self.rejected, &self.agents) {
+            (Some(path), _) => Rejects::SavedIn(path),
+            (None, Some(_)) => Rejects::InMessage,
+            (None, None) => Rejects::Unsaved,
+        };
+        report::print(&job.rows, paid, rejects, out)
+    }
+
+    fn typed(&self) -> Row {
+        let payment = Payment {
             from: self.from.clone().unwrap_or_default(),
             to: self.to.clone().unwrap_or_default(),
             amount: self.amount.unwrap_or_default(),
             currency: self.currency.clone().unwrap_or_default(),
             reference: self.reference.clone(),
+            ..Payment::default()
         };
-        Numbered { line: 1, row }
+        match self.id {
+            Some(id) => Row::new(payment, id, IdSource::Given, None),
+            None => Row::new(payment, new_id().into(), IdSource::New, None),
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use super::files::repeated;
 use super::{Service, ok};
 use crate::harness::{Witness, kedge};
 
@@ -30,33 +31,27 @@ fn a_new_bank_joins_pays_and_proves_it_from_the_command_line() {
 
     let pay = || service.command("pay --as Été --from .. --to 007 --amount 20 --currency EUR");
     let paid = pay().ok();
-    let number = paid["sequence"].as_u64().unwrap();
-    let repeat = |number| pay().words(&format!("--sequence {number}"));
-    assert_eq!(repeat(number).ok(), paid);
-    // A lane, two check digits, and a sequence.
-    let (lane, sequence) = (number / 10_000_000, number % 100_000);
-    let later = |by: u64| {
-        let check = (lane * 100_000 + sequence + by) % 97;
-        (lane * 100 + check) * 100_000 + sequence + by
-    };
-    assert_eq!(pay().ok()["sequence"], later(1));
-    assert_eq!(pay().refused().code, "payment_rejected");
-    assert_eq!(repeat(number).ok(), paid);
-    for taken in [number, later(2)] {
+    let id = format!("--id {}", paid["results"][0]["id"].as_str().unwrap());
+    assert_eq!(pay().words(&id).ok(), repeated(&paid));
+    assert_ne!(pay().ok()["results"][0]["id"], paid["results"][0]["id"]);
+    assert_eq!(pay().words("--id third").refused().code, "payment_rejected");
+    assert_eq!(pay().words(&id).ok(), repeated(&paid));
+    for taken in [&id, "--id third"] {
         let other = service.command("pay --as Été --from .. --to 007 --amount 1 --currency EUR");
-        let refusal = other.words(&format!("--sequence {taken}")).refused();
-        assert_eq!(refusal.code, "sequence_conflict");
+        let output = other.words(taken).arg("--json").output();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(report["results"][0]["reason"], "id_conflict", "{report}");
+        let message = report["error"]["message"].as_str().unwrap();
+        assert!(message.contains("may have settled"), "{message}");
     }
-    assert_eq!(repeat(1).refused().code, "already_sent");
     assert_eq!(service.command("balance --as Été ..").ok()["balance"], -40);
     assert_eq!(
         service.command("balance --as bank01 007").refused().code,
         "not_found"
     );
     let listed = service.command("transactions --as Été").text();
-    let (notes, others): (Vec<_>, Vec<_>) =
-        (listed.lines()).partition(|line| line.contains("uses up a number on command-line"));
-    assert_eq!((notes.len(), others.len()), (1, 4));
+    assert_eq!(listed.lines().count(), 4);
 
     // A bank has only its own three files and a URL.
     let seqno = &paid["results"][0]["seqno"];

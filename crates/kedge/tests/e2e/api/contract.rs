@@ -64,7 +64,7 @@ fn accounts_open_once_and_payments_apply_in_order_with_their_reasons() {
     let read = ok(service.get(&bank, "/v1/accounts/a1"));
     assert_eq!(
         read,
-        json!({"id": "a1", "bank": "bank01", "currency": "EUR", "credit_limit": 100, "frozen": false, "balance": -100, "as_of": first + 7})
+        json!({"id": "a1", "bank": "bank01", "currency": "EUR", "credit_limit": 100, "frozen": false, "balance": -100, "held": 0, "as_of": first + 7})
     );
 }
 
@@ -176,7 +176,10 @@ fn plain_curl_pays_and_its_receipt_outlives_a_recovery() {
 fn every_described_path_is_served_and_the_metrics_count_payments() {
     let service = Service::up("");
     let bank = service.cluster.bank("bank01");
-    let seqno = ok(service.pay(&bank, 1, &[payment("a1", "b", 1), payment("a1", "b", 1)]))["results"][0]["seqno"].to_string();
+    // In a path, `{id}` stands for an account or for a payment.
+    let mut payments = [payment("a1", "b", 1), payment("a1", "b", 1)];
+    (payments[0]["id"], payments[1]["id"]) = (json!("a1"), json!("a2"));
+    let seqno = ok(service.pay(&bank, 1, &payments))["results"][0]["seqno"].to_string();
     let description = ok(service.get(&bank, "/v1/openapi.json"));
     assert_eq!(description, kedge("openapi").ok());
     for (path, operations) in description["paths"].as_object().unwrap() {
@@ -195,6 +198,12 @@ fn every_described_path_is_served_and_the_metrics_count_payments() {
             };
             match method.as_str() {
                 "get" => assert_eq!(service.get(caller, &path).status, 200, "{path}"),
+                _ if path.ends_with("/stop") => drop(ok(service.post(caller, &path, &json!({})))),
+                // It takes no body, and the payment came first.
+                _ if path.ends_with("/cancel") => assert_eq!(
+                    ok(service.post(caller, &path, &json!({})))["status"],
+                    "settled"
+                ),
                 _ => drop(refused(
                     service.post(caller, &path, &json!({})),
                     400,

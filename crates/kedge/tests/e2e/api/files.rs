@@ -2,15 +2,25 @@
 
 use std::fs;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::{Service, account, ok, request};
+use super::{Service, account};
 use crate::harness::Kedge;
 
 pub(super) fn pay(service: &Service, name: &str, text: &str) -> Kedge {
     let file = service.cluster.dir().join(name);
     fs::write(&file, text).unwrap();
     service.command("pay --as bank01").with("--file", file)
+}
+
+/// What a rerun reports, if the first run reported `paid`.
+pub(super) fn repeated(paid: &Value) -> Value {
+    let mut results = paid["results"].as_array().unwrap().clone();
+    for result in &mut results {
+        result["repeated"] = true.into();
+        result.as_object_mut().unwrap().remove("sent");
+    }
+    json!({"sent_before": results.len(), "results": results})
 }
 
 #[test]
@@ -91,7 +101,7 @@ fn an_id_never_opens_with_a_space_that_nobody_can_see() {
 #[test]
 fn the_same_file_pays_twice_only_when_asked_to() {
     let service = Service::up("");
-    for (round, flags) in [(0, ""), (1, "--channel desk")] {
+    for (round, flags) in [(0, ""), (1, "--batch monday")] {
         let rows = format!("from,to,amount,currency,reference\na1,b,1,EUR,{round}\n");
         let paid = pay(&service, "monday.csv", &rows).words(flags).ok();
         if flags.is_empty() {
@@ -107,12 +117,11 @@ fn the_same_file_pays_twice_only_when_asked_to() {
             &format!("\u{feff}TO;FROM;AMOUNT;CURRENCY;Reference\r\nb;a1;1;EUR;{round}\r\n");
         let repeat = || pay(&service, "copy.csv", saved_again).words(flags);
         assert_eq!(repeat().refused().code, "already_sent");
-        let number = format!("--sequence {}", paid["sequence"]);
-        assert_eq!(repeat().words(&number).ok(), paid);
-        let again = repeat().words("--again").ok();
+        assert_eq!(repeat().words("--resume").ok(), repeated(&paid));
+        let anew = || pay(&service, "copy.csv", saved_again).words("--batch tuesday");
+        let again = anew().ok();
         assert_ne!(again["results"], paid["results"]);
-        let number = format!("--again --sequence {}", again["sequence"]);
-        assert_eq!(repeat().words(&number).ok(), again);
+        assert_eq!(anew().words("--resume").ok(), repeated(&again));
         assert_eq!(repeat().refused().code, "already_sent");
         let balance = service.command("balance b").ok()["balance"].take();
         assert_eq!(balance, 2 * (round + 1));
@@ -128,28 +137,14 @@ fn a_long_file_is_paid_once_even_if_its_first_run_was_cut_short() {
     let paid = pay(&service, "long.csv", &rows).ok();
     assert_eq!(paid["results"].as_array().unwrap().len(), ROWS);
 
-    // A second run, asked for, dies after two of its three requests. Each follows its label.
-    let (bank, run) = (
-        service.cluster.bank("bank01"),
-        paid["sequence"].as_u64().unwrap() + 1_000_003,
-    );
-    for (part, sequence) in [(0, 7), (1, 9)] {
-        let label = paid["results"][part * 8192]["seqno"].as_u64().unwrap() - 1;
-        let label = ok(service.get(&bank, &format!("/v1/transactions/{label}")));
-        let label = json!({"from": label["from"], "to": label["to"], "amount": run,
-            "currency": label["currency"], "reference": label["reference"]});
-        let rows = vec![super::payment("deep", "b", 1); 8192];
-        for part in [
-            request("file-shared", sequence, &[label]),
-            request("file-shared", sequence + 1, &rows),
-        ] {
-            ok(service.post(&bank, "/v1/payments", &part));
-        }
-    }
-    let again = || pay(&service, "long.csv", &rows).words("--again");
-    let advice = format!("--sequence {run}");
-    assert!(again().refused().message.contains(&advice));
-    let rest = again().words(&advice).ok();
+    // A second run, asked for, got two of its three requests in.
+    let begun = &rows[..rows.len() - 5 * "deep,b,1,EUR\n".len()];
+    pay(&service, "begun.csv", begun)
+        .words("--batch second")
+        .ok();
+    let again = || pay(&service, "long.csv", &rows).words("--batch second");
+    assert!(again().refused().message.contains("--resume"));
+    let rest = again().words("--resume").ok();
     assert_eq!(rest["sent_before"], 2 * 8192);
     assert_eq!(rest["results"].as_array().unwrap().len(), ROWS);
     assert_eq!(

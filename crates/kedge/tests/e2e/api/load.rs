@@ -15,6 +15,11 @@ fn audited_under(fault: &str) {
 }
 
 #[test]
+fn no_payment_with_an_id_is_lost_or_doubled_when_the_leader_pauses() {
+    audited("--fault pause-leader --ids random");
+}
+
+#[test]
 fn nothing_is_lost_or_doubled_when_the_leader_pauses() {
     audited_under("pause-leader");
 }
@@ -48,4 +53,10 @@ fn timed_statements_add_up() {
         report["accounts"][0]["mean_rows"].as_u64() > Some(0),
         "{report}"
     );
+}
+
+#[test]
+fn every_hold_reaches_its_payees_feed_and_ends_as_its_banks_were_told() {
+    let report = kedge("bench holds --accounts 500 --rate 700 --seconds 1 --replicas 3").ok();
+    assert!(report["transactions_audited"].as_u64() > Some(0));
 }

@@ -10,6 +10,7 @@ mod day;
 mod feeds;
 mod files;
 mod greedy;
+mod holds;
 mod input;
 mod load;
 mod losses;

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use super::files::pay;
+use super::files::{pay, repeated};
 use super::{Service, account, ok, payment};
 use crate::harness::{Kedge, kedge, scratch};
 
@@ -24,9 +24,9 @@ fn rejecting(command: Kedge) -> Value {
 }
 
 #[test]
-fn no_row_is_paid_twice_because_its_file_was_sorted_corrected_or_sent_on_a_named_channel() {
+fn no_row_is_paid_twice_because_its_file_was_sorted_corrected_or_sent_under_a_name() {
     let service = Service::up("");
-    for (round, flags) in [(1, ""), (2, "--channel desk")] {
+    for (round, flags) in [(1, ""), (2, "--batch desk")] {
         let [one, two, three] = [1, 2, 3].map(|amount| format!("a1,b,{amount},EUR,run {round}"));
         let send = |rows: &[&str]| pay(&service, "run.csv", &file(rows)).words(flags);
         send(&[&one, &two]).ok();
@@ -37,10 +37,12 @@ fn no_row_is_paid_twice_because_its_file_was_sorted_corrected_or_sent_on_a_named
             assert_eq!(refusal.code, "already_sent");
             assert!(refusal.message.contains("line 3"), "{refusal:?}");
         }
-        let elsewhere = pay(&service, "run.csv", &file(&[&two, &one])).words("--channel other");
+        let elsewhere = pay(&service, "run.csv", &file(&[&two, &one]));
         assert_eq!(elsewhere.refused().code, "already_sent");
         assert_eq!(service.balance("b"), 3 + 8 * (round - 1));
-        send(&[&three, &two]).words("--again").ok();
+        let again = pay(&service, "run.csv", &file(&[&three, &two]));
+        again.with("--batch", format!("again{round}")).ok();
+        assert_eq!(service.balance("b"), 8 * round);
     }
 }
 
@@ -105,7 +107,8 @@ fn rejected_rows_fail_the_command_and_are_saved_ready_to_pay() {
     );
 
     let rest = fs::read_to_string(&saved).unwrap();
-    rejecting(pay(&service, "rest.csv", &rest));
+    rejecting(pay(&service, "rest.csv", &rest).with("--rejected", &saved));
+    let rest = fs::read_to_string(&saved).unwrap();
     ok(service.pay(
         &service.cluster.bank("bank01"),
         1,
@@ -116,10 +119,7 @@ fn rejected_rows_fail_the_command_and_are_saved_ready_to_pay() {
         .ok();
     assert_eq!(paid["results"][0]["reference"], result["reference"]);
     assert_eq!(fs::read_to_string(&saved).unwrap().lines().count(), 1);
-    assert_eq!(
-        pay(&service, "rest.csv", &rest).refused().code,
-        "already_sent"
-    );
+    assert_eq!(pay(&service, "rest.csv", &rest).ok(), repeated(&paid));
     assert_eq!(service.balance("b"), 151);
     let found = service
         .command("transactions --as bank01 --reference rent")

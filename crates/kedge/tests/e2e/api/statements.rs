@@ -160,12 +160,14 @@ fn statements_agree_with_a_plain_scan_across_recoveries_formats_and_a_damaged_in
         service.get(&service.operator, &format!("/v1/accounts/{busy}"))
     ));
     for (round, account) in (1..).zip(accounts.iter().cycle().take(12)) {
-        let change = json!({"id": account["id"], "credit_limit": round, "frozen": round % 2 == 0});
-        ok(service.post(
-            &service.operator,
-            "/v1/account-changes",
-            &json!({"changes": [change]}),
-        ));
+        let (id, flag) = (
+            account["id"].as_str().unwrap(),
+            ["freeze", "unfreeze"][round % 2],
+        );
+        (service.command(&format!(
+            "change-accounts {id} --credit-limit {round} --{flag}"
+        )))
+        .ok();
     }
     let ledger = service.all(&service.operator, "limit=10000");
     assert!(ledger[500]["time"].is_null() && ledger[200_000]["time"].is_string());

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually, kedge};
+use crate::harness::{Cluster, Node, eventually, kedge};
 
 /// Waits for a verdict with these words, and gives the exit status and the report.
 fn verdict(cluster: &Cluster, words: &str) -> (Option<i32>, Value) {
@@ -18,7 +18,9 @@ fn verdict(cluster: &Cluster, words: &str) -> (Option<i32>, Value) {
 #[test]
 fn the_verdict_follows_each_failure_and_fails_once_nothing_can_commit() {
     let cluster = Cluster::up("--replicas 5 --banks 1 --mirrors 2");
-    let whole = "survives 2 more failures: 5 of 5 replicas work. 2 of 2 mirrors are current.";
+    let whole = "survives 2 more failures: 5 of 5 replicas work. It has no keepers, so losing its \
+        replicas and spares together would lose acknowledged payments and halt banks; see \
+        docs/keepers.md. 2 of 2 mirrors are current.";
     assert_eq!(verdict(&cluster, whole).0, Some(0));
 
     let leader = cluster.leader();
@@ -49,4 +51,14 @@ fn the_verdict_follows_each_failure_and_fails_once_nothing_can_commit() {
 
     followers[2].signal(Signal::CONT);
     assert_eq!(verdict(&cluster, "takes payments").0, Some(0));
+}
+
+#[test]
+fn spares_are_warm_while_every_replica_is_down() {
+    let cluster = Cluster::up("--replicas 3 --spares 2 --banks 1");
+    verdict(&cluster, "2 of 2 spares are warm");
+    cluster.replicas().iter().for_each(Node::kill);
+    cluster.node("spare2").kill();
+    let (status, _) = verdict(&cluster, "1 of 2 spares are warm (not spare2)");
+    assert_eq!(status, Some(1));
 }

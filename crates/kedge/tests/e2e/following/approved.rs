@@ -23,7 +23,7 @@ fn approving() -> (Cluster, Witness, String) {
 /// Loses every disk but a backup from before `pay`, and recovers with two approvals.
 fn lose(cluster: &Cluster, pay: impl FnOnce()) {
     let replicas = cluster.replicas();
-    cluster.settle();
+    cluster.settle_signed();
     replicas[0].kill();
     let backup = Backup::of(&replicas[0].data);
     cluster.start(&replicas[..1]);
@@ -90,6 +90,7 @@ fn one() -> [Payment; 1] {
         amount: 1,
         currency,
         reference,
+        ..Default::default()
     }]
 }
 
@@ -284,6 +285,7 @@ fn no_bank_leaves_an_identity_that_still_commits() {
     let (first, kept) = (bank.holds(), witness.read("/v1/checkpoint").json());
     let kept = format!("{}:{}", kept["seqno"], kept["root"].as_str().unwrap());
     bank.follow("--once", &all).ok();
+    cluster.settle_signed();
     (0..3).for_each(|_| _ = cluster.command("add").ok());
     let new = cluster.replicas().split_off(3);
     cluster.wait_open(&old[0]);

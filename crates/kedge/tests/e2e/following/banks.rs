@@ -39,6 +39,7 @@ fn payments_in_flight_across_recoveries_and_a_move_are_each_made_once() {
             amount: 1,
             currency,
             reference,
+            ..Default::default()
         }];
         runtime.spawn(async move {
             while !stop.load(Relaxed) {
@@ -117,7 +118,7 @@ fn the_follow_command_keeps_both_files_current_and_a_stranger_stops_nobody() {
 }
 
 fn lose_disks(cluster: &Cluster, disks: usize) {
-    cluster.settle();
+    cluster.settle_signed();
     cluster.crash();
     cluster.replicas()[..disks]
         .iter()

@@ -89,7 +89,9 @@ fn a_process_that_is_paused_with_the_folders_lock_stops_no_payment() {
     folder.lock().unwrap();
     bank.pay(&all).ok();
     assert_eq!(paid(&witness), 2);
-    assert!(!bank.identity.with_extension("pem.state.seen").exists());
+    // A later trial of whether the record could be written leaves an empty file.
+    let record = fs::read(bank.identity.with_extension("pem.state.seen"));
+    assert!(record.unwrap_or_default().is_empty());
 }
 
 #[test]

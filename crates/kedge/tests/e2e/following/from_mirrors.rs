@@ -28,9 +28,7 @@ fn what_only_a_restarted_mirror_holds_is_recovered_and_a_bank_follows_through_a_
     bank.pay(&old[0].url).ok();
     behind.signal(Signal::STOP);
     let paid = witness.pay(7);
-    eventually("the mirror executes them", || {
-        (cluster.status(&restarted)?["commit"].as_u64() >= Some(paid)).then_some(())
-    });
+    cluster.until_holds(&restarted, paid);
     eventually("it has noted the service", || {
         restarted.data.join("known").exists().then_some(())
     });
@@ -92,9 +90,7 @@ fn one_dry_run_names_the_loss_and_saves_the_plan_unless_there_is_another_way_on(
     bank.pay(&old[0].url).ok();
     let (paid, path) = (witness.pay(7), cluster.dir().join("plan.json"));
     for node in old.iter().chain(&spares) {
-        eventually("it has the payments", || {
-            (cluster.status(node)?["commit"].as_u64() >= Some(paid)).then_some(())
-        });
+        cluster.until_holds(node, paid);
     }
     let plan = || (cluster.recover().words("--dry-run --accept-loss")).with("--plan", &path);
     let unplanned = cluster.recover().arg("--accept-loss").output();

@@ -63,7 +63,7 @@ fn mirrors_follow_an_approved_loss_and_set_aside_only_what_it_lacks() {
     let (cluster, witness) = up(&format!("--replicas 3 --mirrors 2 {APPROVING}"));
     let [behind, ahead] = ["mirror1", "mirror2"].map(|name| cluster.node(name));
     assert_current(&cluster, &witness, &behind);
-    cluster.settle();
+    cluster.settle_signed();
     let last = cluster.wait_open(&cluster.leader())["commit"]
         .as_u64()
         .unwrap();
@@ -74,9 +74,7 @@ fn mirrors_follow_an_approved_loss_and_set_aside_only_what_it_lacks() {
     let kept = Backup::of(&survivor.data);
     survivor.signal(Signal::CONT);
     let lost = witness.pay(7);
-    eventually("the mirror executes them", || {
-        (cluster.status(&ahead)?["commit"].as_u64() >= Some(lost)).then_some(())
-    });
+    cluster.until_holds(&ahead, lost);
     ahead.signal(Signal::STOP);
     behind.kill();
     cluster.replicas().iter().for_each(Node::kill);
@@ -100,6 +98,9 @@ fn mirrors_follow_an_approved_loss_and_set_aside_only_what_it_lacks() {
         cluster.wait_open(&behind)["alarms"],
         Value::Array(Vec::new())
     );
+    eventually("it has compared all that it holds", || {
+        ahead.data.join("compared").exists().then_some(())
+    });
     let listed = kedge("lost").with("--data", &ahead.data).ok().to_string();
     assert!(listed.contains(&format!("\"seqno\":{lost}")), "{listed}");
     assert_eq!(holds(&behind), holds(&ahead));
@@ -156,7 +157,7 @@ fn mirrors_that_saw_or_are_shown_a_later_policy_refuse_a_lapsed_plan_with_an_ala
         (is_noted("contacts") && is_noted("known")).then_some(())
     });
     asleep.kill();
-    cluster.settle();
+    cluster.settle_signed();
     let last = cluster.wait_open(&cluster.leader())["commit"].to_string();
     cluster.replicas().iter().for_each(Node::kill);
     let images = Vec::from_iter(cluster.replicas().iter().map(image));

@@ -20,9 +20,7 @@ pub(super) fn holds(node: &Node) -> kedge_trust::Fingerprint {
 
 pub(super) fn assert_current(cluster: &Cluster, witness: &Witness, node: &Node) {
     let seqno = witness.pay(3);
-    eventually(&format!("{} is current", node.name), || {
-        (cluster.wait_open(node)["commit"].as_u64() >= Some(seqno)).then_some(())
-    });
+    cluster.until_holds(node, seqno);
     assert_eq!(holds(node), identity_in(&cluster.identity()));
 }
 

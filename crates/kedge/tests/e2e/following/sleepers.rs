@@ -11,7 +11,7 @@ const APPROVING: &str = "--replicas 3 --operators 3 --operators-needed 2 --banks
 
 /// Leaves one disk, and gives the command that accepts the loss.
 fn lose_all_but_one(cluster: &Cluster) -> String {
-    cluster.settle();
+    cluster.settle_signed();
     let last = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
     cluster.replicas()[1..].iter().for_each(Node::empty_disk);

@@ -105,6 +105,7 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         }
         "GET" if state.cold.contains(name) => error(403, "InvalidObjectState"),
         _ if target.contains("list-type=2") => state.list(&target),
+        _ if target.contains("versions=") => error(501, "NotImplemented"),
         _ => {
             let range = header("range");
             *(state

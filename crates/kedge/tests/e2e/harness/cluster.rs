@@ -5,6 +5,9 @@ use std::num::NonZero;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use kedge_rules::discard::signed_commit;
+use kedge_store::{Entry, LocalDisk, Tail};
+use kedge_trust::Anchor;
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{FlockType, Pid, Signal, fcntl_getlk, kill_process};
 use serde::Deserialize;
@@ -83,6 +86,11 @@ impl Cluster {
         nodes.filter(|node| node.role == "replica").collect()
     }
 
+    pub fn keepers(&self) -> Vec<Node> {
+        let nodes = self.nodes().into_iter();
+        nodes.filter(|node| node.role == "keeper").collect()
+    }
+
     /// The operator, trusting today's identity. Ask again after a recovery.
     pub fn operator(&self) -> Caller {
         Caller::new(&self.identity(), &self.dir().join("operator"))
@@ -106,6 +114,14 @@ impl Cluster {
         })
     }
 
+    /// Waits until the node is open, and has `seqno` on its disk.
+    pub fn until_holds(&self, node: &Node, seqno: u64) {
+        eventually(&format!("{} holds seqno {seqno}", node.name), || {
+            let status = self.wait_open(node);
+            (status["commit"].as_u64() >= Some(seqno) && status["unsynced"] == 0).then_some(())
+        });
+    }
+
     /// Waits until a replica leads.
     pub fn leader(&self) -> Node {
         let leads = |node: &Node| {
@@ -115,16 +131,33 @@ impl Cluster {
         eventually("a leader", || self.replicas().into_iter().find(leads))
     }
 
-    /// Waits until every replica is open, holds all history, and has committed the same.
+    /// Waits until every replica is open, holds all history, and has committed and synced the same.
     pub fn settle(&self) {
         let replicas = self.replicas();
         eventually("the replicas agree", || {
             let statuses: Vec<_> = replicas.iter().map(|node| self.wait_open(node)).collect();
             let current = |status: &Value| {
-                status["commit"] == statuses[0]["commit"] && status["history_complete"] == true
+                status["commit"] == statuses[0]["commit"]
+                    && status["unsynced"].as_u64().unwrap_or(0) == 0
+                    && status["history_complete"] == true
             };
             statuses.iter().all(current).then_some(())
         });
+    }
+
+    /// The same, until each log also has the block that signs that commit point. It comes a moment
+    /// later, and a recovery from a log without it offers a greater loss.
+    pub fn settle_signed(&self) {
+        self.settle();
+        let anchor = Anchor::from_pem(&std::fs::read(self.identity()).unwrap()).unwrap();
+        for node in self.replicas() {
+            eventually("the commit point is signed", || {
+                let log = Tail::read(&LocalDisk::new(&node.data), &anchor.fingerprint()).ok()??;
+                let signed = signed_commit(log.entries(), &log.head().key);
+                let last = log.entries().rev().find_map(Entry::block);
+                last.is_none_or(|it| it.last() <= signed).then_some(())
+            });
+        }
     }
 
     pub fn start(&self, nodes: &[Node]) {
@@ -196,6 +229,17 @@ impl Node {
             "{} is not running",
             self.name
         );
+        if signal == Signal::STOP {
+            // Its other threads go on answering until the one that got the signal has a core.
+            eventually("the node is paused", || self.is_paused().then_some(()));
+        }
+    }
+
+    fn is_paused(&self) -> bool {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid)).unwrap();
+        (threads.flatten())
+            .flat_map(|thread| std::fs::read_to_string(thread.path().join("status")))
+            .all(|status| status.contains("\nState:\tT"))
     }
 
     /// Sends SIGKILL, and waits until the process has let go of its files.

@@ -74,7 +74,7 @@ fn every_change_of_replicas_or_spares_leaves_both_files_true() {
 fn a_replica_that_a_recovery_left_out_is_described_in_words() {
     let mut site = Site::new(3);
     site.prepare("", 0..3);
-    Witness::at(&site.office(), site.urls.clone()).pay(1);
+    site.until_all_hold(Witness::at(&site.office(), site.urls.clone()).pay(1));
     for number in 0..3 {
         site.stop(number, Signal::KILL);
     }
@@ -96,7 +96,7 @@ fn a_replica_that_a_recovery_left_out_is_described_in_words() {
 fn a_dry_run_says_why_a_running_spare_cannot_be_used() {
     let mut site = Site::new(4);
     site.prepare("", 0..3);
-    Witness::at(&site.office(), site.urls[..3].to_vec()).pay(1);
+    site.until_all_hold(Witness::at(&site.office(), site.urls[..3].to_vec()).pay(1));
     site.destroy(2);
     // It was prepared with an operator's key that has been replaced since.
     site.prepare("--add", 3..4);

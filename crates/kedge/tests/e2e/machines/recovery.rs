@@ -32,7 +32,7 @@ impl Site {
         site.prepare("", 0..3);
         let witness = Witness::at(&site.office(), site.urls[..3].to_vec());
         witness.pay(100);
-        witness.pay(5);
+        site.until_all_hold(witness.pay(5));
         (site, witness)
     }
 

@@ -31,7 +31,7 @@ fn with_spares() -> (Site, Witness) {
         site.start(number);
     }
     let witness = Witness::at(&site.office(), site.urls[..5].to_vec());
-    witness.pay(20);
+    site.until_all_hold(witness.pay(20));
     (site, witness)
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kedge_ledger::Meter;
+use kedge_reader::Meter;
 use kedge_restore::{Sources, furthest};
 use kedge_store::{Archive, Entry, FileSource, LocalDisk, Tail, Unsealed, UnsealedName};
 use kedge_trust::{Anchor, Epoch, Hash, Seqno};
@@ -149,9 +149,7 @@ fn a_bad_run_is_named_and_another_that_covers_it_takes_its_place() {
     let mut false_entries = entries.clone();
     let blocks = entries.iter().filter_map(Entry::block);
     let other = blocks.map(|block| block.signature.clone()).next().unwrap();
-    let kedge_store::Payload::Block(last) = &mut false_entries.last_mut().unwrap().payload else {
-        panic!("the tail ends in a block");
-    };
+    let last = false_entries.last_mut().unwrap().block_mut().unwrap();
     assert_ne!(last.signature, other);
     last.signature = other;
     put_run(&archive, &tail, &false_entries);

@@ -45,7 +45,7 @@ fn backups_beside_a_busy_node_pass_the_audit_and_bring_the_service_back() {
     });
     cluster.command("recover").ok();
     witness.pay(120);
-    cluster.settle();
+    cluster.settle_signed();
     let made = back_up(&data, backup).ok();
     assert_eq!(on("audit", backup, &cluster.identity()).ok()["epoch"], 1);
 

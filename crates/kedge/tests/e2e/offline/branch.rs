@@ -102,7 +102,7 @@ impl Branch {
                 term: Term(term),
                 index: Index::after(self.tail.last_id()),
             },
-            payload: Payload::Block(block),
+            payload: Payload::Block(block.into()),
         };
         self.cuts
             .extend(sealer.feed(&entry, Some(&executor.commit())));
@@ -161,7 +161,15 @@ impl Branch {
         for segment in &self.tail.segments {
             let (head, entries) = (segment.head.clone(), segment.entries.clone());
             let path = folder.join(head.open_name().to_string());
-            fs::write(path, Unsealed { head, entries }.encode()).unwrap();
+            fs::write(
+                path,
+                Unsealed {
+                    head,
+                    entries: entries.into(),
+                }
+                .encode(),
+            )
+            .unwrap();
         }
     }
 
@@ -188,7 +196,10 @@ impl Branch {
         }
         let open = self.tail.segments.last().unwrap();
         let (head, entries) = (open.head.clone(), open.entries.clone());
-        let run = Unsealed { head, entries };
+        let run = Unsealed {
+            head,
+            entries: entries.into(),
+        };
         archive.put(&run.name(), run.encode()).unwrap();
     }
 }

@@ -34,13 +34,16 @@ fn split_blocks(parts: &mut SegmentParts) {
         let Some(block) = entry.block() else { continue };
         for (seqno, record) in (block.first.0..).zip(block.records()) {
             let framed = [&(record.len() as u16).to_le_bytes(), record].concat();
-            let payload = Payload::Block(Block {
-                first: kedge_trust::Seqno(seqno),
-                count: 1,
-                records: Bytes::from(framed),
-                closes: None,
-                ..block.clone()
-            });
+            let payload = Payload::Block(
+                Block {
+                    first: kedge_trust::Seqno(seqno),
+                    count: 1,
+                    records: Bytes::from(framed),
+                    closes: None,
+                    ..block.clone()
+                }
+                .into(),
+            );
             Entry { payload, ..entry }.encode(&mut parts.entries);
         }
     }
@@ -174,7 +177,7 @@ fn a_snapshot_from_a_peer_is_fetched_once_although_it_is_kept() {
         History::synth("--size 12MB --accounts 40000 --snapshots ends --snapshot-every 9000");
     let (own, meter) = (
         kedge_store::LocalDisk::new(history.path("own")),
-        kedge_ledger::Meter::default(),
+        kedge_reader::Meter::default(),
     );
     let peer: Arc<dyn FileSource> = Arc::new(history.disk());
     let sources = Sources {

@@ -113,7 +113,7 @@ fn the_audit_refuses_any_damage_to_the_ledger() {
 fn lost_segments_hide_only_their_own_transactions() {
     let history = History::small();
     let (segments, tail) = (history.segments(), history.tail());
-    let tree = kedge_ledger::Tree::committed(tail.head());
+    let tree = kedge_reader::Tree::committed(tail.head());
     for (count, first) in
         (1..=3).flat_map(|count| (0..segments.len() - count).map(move |at| (count, at)))
     {
@@ -122,7 +122,7 @@ fn lost_segments_hide_only_their_own_transactions() {
         lost.iter()
             .for_each(|it| std::fs::rename(history.file_of(it), aside(it)).unwrap());
         let gap = lost[0].first()..=lost[count - 1].last();
-        let reader = kedge_ledger::Reader::new(vec![std::sync::Arc::new(history.disk())]);
+        let reader = kedge_reader::Reader::new(vec![std::sync::Arc::new(history.disk())]);
         for seqno in segments.iter().flat_map(|it| [it.first(), it.last()]) {
             match reader.leaf(&tree, seqno) {
                 Ok((leaf, mut nodes)) => {

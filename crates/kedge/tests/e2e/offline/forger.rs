@@ -158,7 +158,7 @@ fn append(
             term: Term(1),
             index,
         },
-        payload: Payload::Block(block),
+        payload: Payload::Block(block.into()),
     };
     sealer.feed(&entry, Some(&executor.commit()))
 }

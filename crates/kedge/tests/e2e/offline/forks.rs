@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
-use kedge_ledger::Meter;
+use kedge_reader::Meter;
 use kedge_restore::{Search, Sources, furthest, furthest_with};
 use kedge_store::{Archive, FileSource, LocalDisk, Tail, Unsealed};
 use kedge_trust::{Code, Seqno};

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use kedge_store::{Entry, Log, Payload, Tail, snapshot};
+use kedge_store::{Entry, Log, Tail, snapshot};
 use kedge_trust::{BlockHeader, Endorsement, Epoch, Link, leaf};
 
 use super::forger::{Forgery, SegmentParts};
@@ -225,9 +225,7 @@ fn a_tail_that_a_retired_key_signed_is_refused() {
         .unwrap()
         .unwrap();
     let mut entries: Vec<Entry> = tail.entries().cloned().collect();
-    let Payload::Block(block) = &mut entries.last_mut().unwrap().payload else {
-        panic!("synth ends with a block");
-    };
+    let block = entries.last_mut().unwrap().block_mut().unwrap();
     block.signature = BlockHeader::peek(&block.signature)
         .unwrap()
         .sign(&history.signer(Epoch(5)).key);

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use kedge_ledger::Meter;
+use kedge_reader::Meter;
 use kedge_restore::{Expected, ReadAhead, Search, Sources, furthest_with};
 use kedge_store::{Archive, Entry, FileSource, LocalDisk, S3Settings, Tail};
 

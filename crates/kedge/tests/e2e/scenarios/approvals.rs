@@ -51,7 +51,7 @@ fn the_ledger_says_which_key_made_each_change() {
         witness.read("/v1/directory").json()["operator"].take(),
     );
     cluster.carry_out(|| cluster.change(&format!("key add --auditor {key}")));
-    cluster.change(&format!("key revoke {key}")).ok();
+    cluster.carry_out(|| cluster.change(&format!("key revoke {key}")));
     witness.operate(
         "/v1/accounts",
         &json!({"accounts": [{"id": key, "bank": "bank01", "currency": "EUR", "credit_limit": 0}]}),
@@ -73,7 +73,7 @@ fn the_ledger_says_which_key_made_each_change() {
 }
 
 #[test]
-fn one_operator_admits_no_mirror_but_may_revoke_one() {
+fn one_operator_neither_admits_nor_revokes_a_mirror() {
     let (cluster, _) = two_of_three(3);
     let (file, key) = (cluster.dir().join("mirrors.csv"), "ab".repeat(32));
     fs::write(
@@ -99,7 +99,8 @@ fn one_operator_admits_no_mirror_but_may_revoke_one() {
 
     cluster.carry_out(admit);
     assert_eq!(mirrors()[0]["name"], "m1");
-    cluster.change("mirror revoke m1").ok();
+    cluster.change("mirror revoke m1").refused();
+    cluster.carry_out(|| cluster.change("mirror revoke m1"));
     assert_eq!(mirrors(), json!([]));
 }
 
@@ -329,7 +330,7 @@ fn one_approval_covers_every_rerun_of_a_recovery_that_dies() {
 #[test]
 fn a_loss_needs_its_own_approval_even_on_machines_that_remember_nothing() {
     let (cluster, witness) = two_of_three(3);
-    cluster.settle();
+    cluster.settle_signed();
     let lossless = cluster.planned(cluster.recover(), "lossless.json", &[1, 2]);
     let last = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();

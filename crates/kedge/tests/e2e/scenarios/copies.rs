@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use super::archive::{archiving_cluster, oldest, sealed};
 use super::pay_past_a_snapshot;
-use crate::harness::{Backup, Cluster, Witness, alter, eventually, files_under, kedge};
+use crate::harness::{Backup, Cluster, Node, Witness, alter, eventually, files_under, kedge};
 
 #[track_caller]
 fn until_all(cluster: &Cluster, what: &str, holds: impl Fn(&Value) -> bool) {
@@ -39,6 +39,10 @@ fn disks_emptied_three_three_and_one_at_a_time_lose_no_payment() {
         )
     };
     let history = names(&cluster.node("replica1").data);
+    eventually("every replica has sealed as much", || {
+        let has_sealed = |node: &Node| names(&node.data).starts_with(&history);
+        cluster.replicas().iter().all(has_sealed).then_some(())
+    });
     for wave in cluster.replicas().chunks(3) {
         wave.iter().for_each(|node| node.kill());
         wave.iter().for_each(|node| node.empty_disk());
@@ -116,8 +120,13 @@ fn an_emptied_replica_under_a_budget_is_complete_only_with_copies_that_it_has_re
 
 /// Has `swap` put something else in the archive's place while the replicas are stopped, and requires
 /// that they leave it alone and drop nothing. `swap` gets a copy from before the newest segments.
-fn is_left_alone(swap: impl Fn(&Path, &Backup)) -> (Cluster, Witness, tempfile::TempDir, Backup) {
-    let (cluster, witness, archive) = archiving_cluster("--disk-budget 1KB");
+/// Only a service with `keepers` reopens while its own archive is away.
+fn is_left_alone(
+    keepers: usize,
+    swap: impl Fn(&Path, &Backup),
+) -> (Cluster, Witness, tempfile::TempDir, Backup) {
+    let flags = format!("--disk-budget 1KB --keepers {keepers}");
+    let (cluster, witness, archive) = archiving_cluster(&flags);
     until_archived(&cluster);
     cluster.command("down").ok();
     let older = Backup::of(archive.path());
@@ -144,7 +153,7 @@ fn is_left_alone(swap: impl Fn(&Path, &Backup)) -> (Cluster, Witness, tempfile::
 
 #[test]
 fn a_missing_mount_point_is_not_made_afresh() {
-    let (cluster, witness, archive, real) = is_left_alone(|_, _| {});
+    let (cluster, witness, archive, real) = is_left_alone(3, |_, _| {});
     assert!(!archive.path().exists());
     real.restore(archive.path());
     until_archived(&cluster);
@@ -153,7 +162,7 @@ fn a_missing_mount_point_is_not_made_afresh() {
 
 #[test]
 fn an_archive_that_has_gone_backwards_is_used_only_on_the_operators_word() {
-    let (cluster, _, archive, _) = is_left_alone(|path, older| older.restore(path));
+    let (cluster, _, archive, _) = is_left_alone(0, |path, older| older.restore(path));
     let newest = sealed(&cluster.node("replica1").data).pop().unwrap();
     kedge("archive init")
         .with("--archive", archive.path())
@@ -176,7 +185,7 @@ fn another_ledgers_archive_is_not_taken_over() {
         cluster.command("down").ok();
         Backup::of(archive.path())
     };
-    let (cluster, _, archive, _) = is_left_alone(|path, _| foreign.restore(path));
+    let (cluster, _, archive, _) = is_left_alone(3, |path, _| foreign.restore(path));
     let init = kedge("archive init")
         .with("--archive", archive.path())
         .with("--identity", cluster.identity());

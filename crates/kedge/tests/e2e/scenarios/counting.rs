@@ -56,6 +56,7 @@ fn four_disks_that_stopped_need_the_operators_word() {
 #[test]
 fn three_disks_need_the_operator_to_repeat_the_last_seqno() {
     let (cluster, witness) = busy_cluster(7);
+    cluster.settle_signed();
     let last = cluster.wait_open(&cluster.leader())["commit"]
         .as_u64()
         .unwrap();

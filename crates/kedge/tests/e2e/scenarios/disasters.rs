@@ -88,9 +88,7 @@ fn last_of(report: &Value, kind: &str) -> Option<u64> {
 
 fn until_current(cluster: &Cluster, seqno: u64) {
     for node in cluster.nodes() {
-        eventually("it is current", || {
-            (cluster.wait_open(&node)["commit"].as_u64() >= Some(seqno)).then_some(())
-        });
+        cluster.until_holds(&node, seqno);
     }
 }
 
@@ -244,7 +242,12 @@ fn empty_machines_get_what_the_archive_lacks_from_the_one_mirror_that_is_neither
     });
     // From here on the archive takes nothing.
     fs::rename(&archive, &earlier).unwrap();
-    witness.pay(120);
+    let cut = witness.pay(120);
+    // Its evidence takes a seqno, which must not come after the last payment.
+    eventually("the snapshot is recorded", || {
+        let snapshot = cluster.wait_open(&cluster.leader())["snapshot_seqno"].as_u64();
+        snapshot.filter(|&seqno| seqno >= cut)
+    });
     bank.pay().ok();
     let last = witness.pay(1);
     until_current(&cluster, last);
@@ -301,6 +304,12 @@ fn archived(replicas: usize) -> (Cluster, Witness) {
 #[test]
 fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
     let (cluster, witness) = archived(3);
+    // The ledger ends with the evidence of the snapshot that those payments made due.
+    eventually("the snapshot is recorded", || {
+        let snapshot = cluster.wait_open(&cluster.leader())["snapshot_seqno"].as_u64();
+        snapshot.filter(|&seqno| seqno >= 50)
+    });
+    cluster.settle();
     let last = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
     cluster.replicas()[1..].iter().for_each(Node::empty_disk);
@@ -444,9 +453,7 @@ fn recover_beside_a_removed_replica(cluster: &Cluster, witness: &Witness, disks_
     }
     let last = witness.pay(1);
     for node in &cluster.replicas()[..3] {
-        eventually("it is current", || {
-            (cluster.wait_open(node)["commit"].as_u64() >= Some(last)).then_some(())
-        });
+        cluster.until_holds(node, last);
     }
     eventually("any archive has it all", || {
         (disks_left > 0 || cluster.wait_open(&cluster.leader())["unarchived"] == 0).then_some(())

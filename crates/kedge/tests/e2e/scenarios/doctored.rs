@@ -1,10 +1,12 @@
 //! An operator's key in the hands of a recover command that has been changed.
 
+mod keepers;
+
 use std::fs;
 
 use kedge_books::Member;
 use kedge_protocol::statements::Grounds;
-use kedge_protocol::steps::{Install, LogEnd, Mint, Open, RaiseFence, Record, Verdict};
+use kedge_protocol::steps::{Install, LogEnd, Mint, Open, RaiseFence, Record, SignatureOrDoubt};
 use kedge_protocol::{Choices, DiskReport, Prepare, RecoveryStep, Request, Successor};
 use kedge_rules::fence::Ballot;
 use kedge_trust::{Anchor, Code, Completeness, Signed};
@@ -77,11 +79,11 @@ impl Command<'_> {
             changes: Vec::new(),
             replace_keys: false,
             lineages: Vec::new(),
-            witnessed: kedge_protocol::Trailing(None),
+            witnessed: None,
         };
         let minted = self.ask(&self.nodes[0], mint);
         let install = Install {
-            time_floor: kedge_protocol::Trailing(None),
+            time_floor: None,
             ballot,
             minted: minted.clone(),
             minter: members[0].clone(),
@@ -110,7 +112,7 @@ impl Command<'_> {
     }
 
     /// Fences anew, and asks every replica to sign `successor`.
-    fn record(&self, ballot: Ballot, successor: &Successor) -> Vec<Verdict> {
+    fn record(&self, ballot: Ballot, successor: &Successor) -> Vec<SignatureOrDoubt> {
         let reports = self.fence(ballot);
         let record = |(node, own): (&Node, &DiskReport)| {
             let step = Record {
@@ -219,7 +221,8 @@ fn no_step_of_one_operator_stops_a_service_that_needs_two() {
         certificate: pem,
         first: true,
         lineage: None,
-        notices: kedge_protocol::Trailing(None),
+        notices: None,
+        drill_pass: None,
     };
     let operator = key_at(&cluster.dir().join("operators/operator1"));
     for node in &command.nodes {

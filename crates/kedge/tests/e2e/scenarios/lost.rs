@@ -13,6 +13,7 @@ const LOST: u64 = 2 * SNAPSHOT_EVERY + 9;
 /// Gives the fifth, which is left stopped, and the last seqno that all share.
 fn roll_back_four(kept: usize) -> (Cluster, Witness, Node, u64) {
     let (cluster, witness) = busy_cluster(5);
+    cluster.settle_signed();
     let fork = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.command("down").ok();
     let backups = Vec::from_iter(cluster.replicas().iter().map(|it| Backup::of(&it.data)));

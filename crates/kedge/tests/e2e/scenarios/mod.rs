@@ -10,6 +10,7 @@ mod disks;
 mod doctored;
 mod drills;
 mod every_disk_lost;
+mod false_entries;
 mod fences;
 mod history;
 mod holes;

@@ -138,7 +138,7 @@ fn a_log_that_goes_on_with_a_forged_block_is_named_and_passed_over() {
         let mut block = blocks.rfind(|block| block.count > 0).unwrap().clone();
         block.first = block.last().next();
         let EntryId { term, index } = entries[entries.len() - 1].id;
-        let (index, payload) = (Index(index.0 + 1), Payload::Block(block));
+        let (index, payload) = (Index(index.0 + 1), Payload::Block(block.into()));
         let id = EntryId { term, index };
         entries.push(Entry { id, payload });
     });

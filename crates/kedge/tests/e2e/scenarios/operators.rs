@@ -61,6 +61,7 @@ fn assert_only_the_new_key_serves(cluster: &Cluster, witness: &Witness) {
 
 /// Stops the cluster, and gives a replica's disk that holds every payment, with its last seqno.
 fn back_up(cluster: &Cluster) -> (Backup, u64) {
+    cluster.settle_signed();
     let leader = cluster.leader();
     cluster.command("down").ok();
     let report = leader.offline("rehearse", &cluster.identity()).ok();

@@ -50,7 +50,7 @@ fn approved(lineage: &Lineage, held: &Anchor, pins: &Pins) -> Provisional {
 
 /// Leaves one disk, and gives the flag that accepts the loss.
 fn lose_all_but_one(cluster: &Cluster) -> String {
-    cluster.settle();
+    cluster.settle_signed();
     let last = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
     cluster.replicas()[1..].iter().for_each(Node::empty_disk);

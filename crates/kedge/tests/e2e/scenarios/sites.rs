@@ -65,6 +65,8 @@ fn a_spare_is_added_warms_up_without_the_key_and_replaces_a_replica() {
     witness.pay(120);
     cluster.command("add --spare --site south").ok();
     cluster.change("spare add spare2").ok();
+    // One that begins from the last snapshot makes none of its own.
+    cluster.wait_open(&cluster.node("spare2"));
     let last = witness.pay(60);
     for name in ["spare1", "spare2"] {
         let status = eventually("the spare is warm", || {
@@ -166,9 +168,7 @@ fn warm_spares_are_seated_before_one_whose_disk_is_empty() {
     let cluster = Cluster::up("--replicas 3 --spares 4 --banks 1");
     let last = Witness::of(&cluster).pay(5);
     for node in cluster.nodes() {
-        eventually("it is current", || {
-            (cluster.wait_open(&node)["commit"].as_u64() >= Some(last)).then_some(())
-        });
+        cluster.until_holds(&node, last);
     }
     let cold = cluster.node("spare1");
     cluster.replicas().iter().for_each(Node::kill);

@@ -171,7 +171,7 @@ fn a_replica_that_has_the_new_anchor_gives_the_lineage_before_it_can_open() {
 fn nobody_follows_attested_disks_an_accepted_loss_or_operators_that_root_replaced() {
     let (cluster, witness) = busy_cluster(3);
     let lose = |disks: usize| {
-        cluster.settle();
+        cluster.settle_signed();
         let held = anchor_in(&cluster.identity());
         cluster.crash();
         cluster.replicas()[..disks]

@@ -8,12 +8,13 @@ use kedge_books::{Change, Request};
 use kedge_node::replica::Replica;
 use kedge_recovery::Milestone;
 use rand::Rng;
+use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Chaos, Loss, STAYING};
 use crate::banks::DORMANT;
 use crate::tampering;
-use crate::world::{OPERATOR, TICK};
+use crate::world::{Machine, Net, Node, OPERATOR, TICK};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -82,6 +83,31 @@ const MILESTONES: [Milestone; 5] = {
     [Fence, Choose, Mint, Record, Publish]
 };
 
+impl Fault {
+    pub fn strike(self, machine: &mut Machine<impl Node>, net: &Net, random: &mut StdRng) {
+        match self {
+            Fault::Kill => machine.kill(),
+            Fault::Stop => machine.stop(),
+            Fault::PowerLoss => machine.lose_power(),
+            Fault::PowerLossInMidWrite => machine.disk.fail_after(random.random_range(0..80)),
+            Fault::Pause => machine.pause(),
+            Fault::BreakConnections => {
+                net.sever(machine.member.key, Duration::ZERO);
+                net.lose_calls();
+            }
+            Fault::FillDisk => {
+                (machine.disk).set_capacity(machine.disk.used() + random.random_range(0..5000))
+            }
+            Fault::WrongClock => machine.clock_rate = TICK * random.random_range(1..5) / 2,
+            Fault::SpoilSnapshots => {
+                machine.is_tampered = true;
+                tampering::spoil_snapshots(&machine.disk, random);
+            }
+            _ => unreachable!("{self:?} does not strike a machine"),
+        }
+    }
+}
+
 impl Chaos {
     /// One machine, or a few; often the leader is among them.
     fn victims(&mut self) -> Vec<usize> {
@@ -130,7 +156,7 @@ impl Chaos {
             }
             Fault::CorruptMemory => self.corrupt_memory()?,
             Fault::Defect => self.defect()?,
-            Fault::Recover => self.recover(),
+            Fault::Recover => self.recover()?,
             Fault::KillRecovery => self
                 .world
                 .operator
@@ -145,35 +171,17 @@ impl Chaos {
                 let place = *self.fragile.choose(&mut self.random)?;
                 self.strike_disk(fault, place)?;
             }
-            _ => victims
-                .iter()
-                .for_each(|place| self.strike_machine(fault, *place)),
+            _ => {
+                for place in victims {
+                    fault.strike(
+                        &mut self.world.machines[place],
+                        &self.world.net,
+                        &mut self.random,
+                    );
+                }
+            }
         }
         Some(())
-    }
-
-    fn strike_machine(&mut self, fault: Fault, place: usize) {
-        let (machine, random) = (&mut self.world.machines[place], &mut self.random);
-        match fault {
-            Fault::Kill => machine.kill(),
-            Fault::Stop => machine.stop(),
-            Fault::PowerLoss => machine.lose_power(),
-            Fault::PowerLossInMidWrite => machine.disk.fail_after(random.random_range(0..80)),
-            Fault::Pause => machine.pause(),
-            Fault::BreakConnections => {
-                self.world.net.sever(machine.member.key, Duration::ZERO);
-                self.world.net.lose_calls();
-            }
-            Fault::FillDisk => {
-                (machine.disk).set_capacity(machine.disk.used() + random.random_range(0..5000))
-            }
-            Fault::WrongClock => machine.clock_rate = TICK * random.random_range(1..5) / 2,
-            Fault::SpoilSnapshots => {
-                machine.is_tampered = true;
-                tampering::spoil_snapshots(&machine.disk, random);
-            }
-            _ => unreachable!("{fault:?} does not strike a machine"),
-        }
     }
 
     fn strike_disk(&mut self, fault: Fault, place: usize) -> Option<()> {
@@ -257,7 +265,13 @@ impl Chaos {
         (others().count() == 0 || is_safe) && !is_second_rollback
     }
 
-    fn recover(&mut self) {
+    /// Not while clerks are in charge of a seat.
+    fn may_change_members(&self) -> bool {
+        self.shape.spares > 0 && self.world.clerks.iter().all(|it| it.nodes.is_none())
+    }
+
+    fn recover(&mut self) -> Option<()> {
+        let may_change_members = self.may_change_members();
         let (mut plan, random) = (self.world.operator.plan(), &mut self.random);
         plan.choices.full_replay = random.random_ratio(1, 6);
         if random.random_ratio(1, 4) {
@@ -266,7 +280,7 @@ impl Chaos {
                 .map(|bytes| ("saved".into(), bytes.clone()))
                 .collect();
         }
-        if self.shape.spares > 0 && random.random() {
+        if may_change_members && random.random() {
             let members = self
                 .world
                 .machines
@@ -282,12 +296,14 @@ impl Chaos {
             .choose(random)
             .copied()
             .filter(|_| random.random_ratio(1, 3));
+        self.world.have_approved(&mut plan).ok()?;
         self.world.operator.begin(plan, dies_after);
+        Some(())
     }
 
     /// Adds a machine, or removes it unless it is one of those that always stay.
     fn change_members(&mut self, place: usize) -> Option<()> {
-        let leader = self.world.leader().filter(|_| self.shape.spares > 0)?;
+        let leader = self.world.leader().filter(|_| self.may_change_members())?;
         let member = self.world.machines[place].member.clone();
         let mut changes = Vec::new();
         if place >= STAYING && self.random.random() {

@@ -5,22 +5,22 @@
 
 mod disasters;
 mod faults;
+mod keepers;
 mod latecomers;
 mod standing;
+mod weather;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kedge_api::service::Service;
 use kedge_store::MemoryDisk;
 use kedge_trust::Code;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::clerks::{self, Clerks};
 use crate::runner::for_seeds;
-use crate::world::{OPERATOR, SECOND, Shape, TICK, WAIT_TIMEOUT, World};
+use crate::world::{SECOND, Shape, TICK, WAIT_TIMEOUT, World};
 use faults::FAULTS;
 pub use latecomers::Latecomers;
 
@@ -74,31 +74,25 @@ pub fn run(seed: u64) -> Tally {
 /// The same faults, while operators make changes and all writes are delivered again.
 fn run_with_late_writes(seed: u64) -> (usize, u64) {
     let mut chaos = Chaos::new(seed);
-    let (world, everyone) = (&mut chaos.world, 0..chaos.shape.replicas);
-    world.insist(everyone, |it| async move {
-        it.submit(OPERATOR, clerks::account()).await
-    });
-    world.clerks = Some(Clerks::new(seed));
-    world.run_for(SECOND);
+    chaos.world.hire_clerks(None);
     chaos.rage();
     chaos.world.clerks.as_mut().unwrap().is_writing = false;
     chaos.finish();
-    let mut world = chaos.world;
-    world.expect("the clerks have their answers", |world| {
-        world.clerks.iter().all(Clerks::is_idle)
-    });
-    world.run_for(SECOND);
-    let (leader, clerks) = (world.leader().unwrap(), world.clerks.take().unwrap());
-    clerks.check(&world.read_ledger(leader));
-    (clerks.acknowledged(), world.net.trace())
+    (chaos.world.dismiss_clerks(), chaos.world.net.trace())
 }
 
 impl Chaos {
     fn new(seed: u64) -> Self {
+        Self::shaped(seed, |_| {})
+    }
+
+    fn shaped(seed: u64, adjust: impl FnOnce(&mut Shape)) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let shape = Shape {
+        let mut shape = Shape {
             replicas: *[3, 5, 5, 7, 7].choose(&mut random).unwrap(),
             spares: if random.random_ratio(1, 4) { 2 } else { 0 },
+            keepers: 0,
+            unlisted_keepers: 0,
             snapshot_every: *[8, 30, 100, 1000].choose(&mut random).unwrap(),
             has_archive: random.random_ratio(1, 4),
             disk_budget: random
@@ -107,6 +101,7 @@ impl Chaos {
             latency: TICK * *[1, 1, 3, 10].choose(&mut random).unwrap(),
             disk_time: TICK * *[0, 1, 3, 10].choose(&mut random).unwrap(),
         };
+        adjust(&mut shape);
         let fragile = match shape.spares {
             0 => (0..shape.replicas).choose_multiple(&mut random, shape.replicas / 2),
             // One machine is a minority of whatever the members become.
@@ -164,7 +159,7 @@ impl Chaos {
                 machine.disk.set_capacity(u64::MAX);
                 machine.start();
             }
-            if self.random.random() {
+            if self.random.random() && world.lookout.is_none() {
                 machine.certificate.set(anchor.clone());
             }
         }
@@ -226,6 +221,24 @@ fn no_late_write_undoes_a_change_or_pays_twice() {
     let changes: usize = seeds.iter().map(|(changes, _)| changes).sum();
     println!("{} seeds: {changes} acknowledged changes", seeds.len());
     assert!(changes > 0);
+}
+
+#[test]
+fn no_id_pays_twice_and_every_hold_ends_once() {
+    let seeds = for_seeds(0..40, |seed| {
+        let mut chaos = Chaos::new(seed);
+        chaos.world.banks.pay_with_ids_too();
+        chaos.rage();
+        chaos.finish();
+        let banks = chaos.world.banks;
+        (banks.tellers.repeats, banks.dealers.statuses())
+    });
+    let total: usize = seeds.iter().map(|(repeats, _)| repeats).sum();
+    println!("{} seeds: {total} repeats", seeds.len());
+    for status in ["held", "settled", "released", "expired", "rejected"] {
+        assert!(seeds.len() == 1 || seeds.iter().any(|(_, seen)| seen.contains(status)));
+    }
+    assert!(total > 0);
 }
 
 #[test]

@@ -1,35 +1,30 @@
 //! Recoveries that two operators have approved, and what one of them can do with the plan alone.
 
+use std::sync::Arc;
+
 use kedge_api::service::Service;
-use kedge_books::{Change, Plan, Proposal};
+use kedge_books::{Change, Plan, Precondition, Proposal, Reply, Request, TurnedBack};
+use kedge_node::replica::Replica;
 use kedge_protocol::steps::RaiseFence;
-use kedge_protocol::{Connection, Request};
+use kedge_protocol::{Connection, Request as _};
 use kedge_recovery::Milestone;
 use kedge_rules::fence::Ballot;
 use kedge_trust::{BanksFollow, Code, OwnKey, Pins, RecoveryPlan, Route, Seqno};
 
+use super::keepers::kept;
 use super::{SEEDS, busy};
+use crate::banks::{bank_key, bank_name};
 use crate::runner::for_seeds;
-use crate::world::{Machine, OPERATOR, Outcome, Process, SECOND, TICK, World};
-
-pub(super) fn approvers() -> [OwnKey; 2] {
-    [[51; 32], [52; 32]].map(OwnKey::from_seed)
-}
+use crate::world::{
+    Machine, OPERATOR, Outcome, Process, SECOND, TICK, World, approved, approvers, signed,
+};
 
 fn two_of_three(seed: u64, replicas: usize) -> World {
     with_approvals(busy(seed, replicas))
 }
 
 pub(super) fn with_approvals(mut world: World) -> World {
-    let added = approvers().map(|key| Change::AddOperator {
-        key: key.fingerprint(),
-    });
-    let settings = [
-        Change::OperatorsNeeded(2),
-        Change::BanksFollow(BanksFollow::Approved),
-    ];
-    world.change(&[0, 1], [added, settings].concat());
-    world.run_for(SECOND);
+    world.require_approvals();
     world
 }
 
@@ -50,12 +45,7 @@ impl World {
             banks_follow: BanksFollow::Approved,
             ..RecoveryPlan::default()
         });
-        let mut proposal = Proposal::new(self.anchor().fingerprint(), version, plan);
-        let approval = proposal.approval().statement;
-        proposal
-            .signatures
-            .extend(approvers().map(|key| key.sign(&approval)));
-        proposal
+        signed(Proposal::new(self.anchor().fingerprint(), version, plan))
     }
 
     /// Sends a fence on the newest identity to `place` alone, and gives the code of its refusal.
@@ -194,5 +184,136 @@ fn replicas_that_return_with_more_than_an_accepted_loss_kept_raise_an_alarm() {
         world.expect("both say what they hold", |world| {
             (3..5).all(|place| (world.status(place).alarms.iter()).any(|it| it.contains(&both)))
         });
+    });
+}
+
+/// One operator's key is stolen. In every tick its thief asks for the opposite of the plan that revokes
+/// it: with no approval, with its own signature alone, and with an approval that has been used.
+#[test]
+fn a_flood_of_refused_requests_delays_no_approved_one() {
+    for_seeds(0..4, |seed| {
+        let mut world = two_of_three(seed, 3);
+        let (identity, thief) = (world.anchor().fingerprint(), approvers()[0].fingerprint());
+        let relist = vec![Change::AddOperator { key: thief }];
+        let used = approved(identity, 0, relist.clone());
+        let mut alone = signed(Proposal::new(identity, 1, Plan::Changes(relist.clone())));
+        alone.signatures.truncate(1);
+        let alone = [&[Change::Approved(alone.approval().into())], &relist[..]].concat();
+        let flood = [
+            used.clone(),
+            Request::Changes(alone),
+            Request::Changes(relist),
+        ];
+        let mut send = |request: &Request, precondition, flood: &[Request]| {
+            let (request, began) = (request.clone(), world.now);
+            let submit = |it: Arc<Replica>| async move {
+                it.submit_with(OPERATOR, request, precondition).await
+            };
+            let mut task = world.machines[0].request(submit).unwrap();
+            loop {
+                for (machine, request) in world.machines.iter().zip(flood.to_vec()) {
+                    machine.request(|it| async move { it.submit(thief, request).await });
+                }
+                world.step();
+                if let Outcome::Done(answer) = task.outcome() {
+                    assert!(world.now < began + SECOND);
+                    return answer.unwrap().reply;
+                }
+            }
+        };
+        assert_eq!(send(&used, None, &[]), Reply::Changes(Ok(())));
+
+        let plan = approved(identity, 1, vec![Change::RevokeKey { key: thief }]);
+        let Reply::TurnedBack(TurnedBack::Stale(given)) =
+            send(&plan, Some(Precondition::NEW), &flood)
+        else {
+            panic!("it is given no precondition");
+        };
+        assert_eq!(send(&plan, Some(given), &flood), Reply::Changes(Ok(())));
+        world.finish();
+        assert!(!world.directory(&[0]).operator.contains(&thief));
+    });
+}
+
+/// A stop needs no approval, so it does not make earlier plans lapse.
+#[test]
+fn a_late_plan_lifts_no_later_stop() {
+    for_seeds(0..2, |seed| {
+        let mut world = two_of_three(seed, 3);
+        world.come_to_rest();
+        let (bank, identity) = (bank_name(0), world.anchor().fingerprint());
+        let lift = approved(
+            identity,
+            0,
+            vec![Change::LiftStop {
+                bank: bank.clone(),
+                version: None,
+            }],
+        );
+        let stop = Request::Changes(vec![Change::Stop { bank }]);
+        let mut send = |key, request: &Request, precondition| {
+            let answer = world.insist(0..3, |it| {
+                let request = request.clone();
+                async move { it.submit_with(key, request, precondition).await }
+            });
+            match answer.reply {
+                Reply::TurnedBack(TurnedBack::Stale(it) | TurnedBack::Overtaken(it)) => Err(it),
+                Reply::Changes(Ok(())) => Ok(()),
+                other => panic!("{other:?}"),
+            }
+        };
+        send(OPERATOR, &stop, None).unwrap();
+        let held_up = send(OPERATOR, &lift, Some(Precondition::NEW)).unwrap_err();
+        send([OPERATOR, bank_key(0)][seed as usize % 2], &stop, None).unwrap();
+
+        send(OPERATOR, &lift, None).unwrap_err();
+        let renewed = send(OPERATOR, &lift, Some(held_up)).unwrap_err();
+        send(OPERATOR, &lift, Some(renewed)).unwrap();
+        world.finish();
+    });
+}
+
+#[test]
+fn a_change_that_no_keeper_got_refuses_no_approved_recovery() {
+    for_seeds(0..4, |seed| {
+        let mut world = with_approvals(kept(seed, 3, 0));
+        world.operator.gathers_approvals = true;
+        let (leader, version) = (world.by_rank()[0], world.directory(&[0, 1, 2]).version);
+        let key = OwnKey::from_seed([53; 32]).fingerprint();
+        let changes = vec![Change::AddOperator { key }, Change::OperatorsNeeded(3)];
+        let request = approved(world.anchor().fingerprint(), version, changes);
+        world.isolate_keepers(&[0, 1, 2]);
+        let _unanswered =
+            world.machines[leader].request(|it| async move { it.submit(OPERATOR, request).await });
+        world.run_for(SECOND);
+        // On hold they elect no leader, which would send the keepers that change.
+        world.cut_all_power();
+        // The partition has only held its bytes back.
+        world.keepers.iter_mut().for_each(Machine::lose_power);
+        world.run_for(SECOND);
+        world.net.heal();
+        world.keepers.iter_mut().for_each(Machine::start);
+        world.machines.iter_mut().for_each(Machine::start_on_hold);
+        world.run_for(SECOND);
+        world.recover(|_| {}).unwrap();
+        assert!(!world.directory(&[0, 1, 2]).operator.contains(&key));
+        world.until_acknowledged(10);
+        world.audit();
+    });
+}
+
+#[test]
+fn no_roll_call_makes_a_plan_lapse_where_the_service_recovers_by_itself() {
+    for_seeds(0..2, |seed| {
+        let mut world = kept(seed, 3, 0);
+        world.recover_after(SECOND);
+        world.require_approvals();
+        let version = world.directory(&[0, 1, 2]).version;
+        world.cut_all_power();
+        world.start(0..3);
+        world.until_open(0..3);
+        world.until_acknowledged(10);
+        world.run_for(SECOND);
+        assert_eq!(world.directory(&[0, 1, 2]).version, version);
     });
 }

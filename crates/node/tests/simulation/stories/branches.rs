@@ -28,7 +28,7 @@ impl World {
             let status = |place| world.status(place);
             ALL.map(status)
                 .iter()
-                .any(|it| it.commit >= last && it.unarchived == 0)
+                .any(|it| it.commit >= last && it.unarchived == Some(0))
         });
         last
     }
@@ -55,7 +55,7 @@ impl World {
         plan.attestation.accept_loss_after = Some(loss.last);
         let preview = self.dry_run(&plan).unwrap();
         self.recover(|own| *own = plan).unwrap();
-        match preview.completeness {
+        match preview.grounds.completeness {
             Completeness::LossAccepted { after, .. } => Ok(after),
             other => panic!("{other:?}"),
         }

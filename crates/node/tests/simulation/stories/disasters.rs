@@ -9,11 +9,11 @@ use kedge_recovery::{Following, Milestone, Plan, Preview};
 use kedge_trust::{Code, Completeness, Pins, Route, Seqno};
 use rand::Rng;
 
-use super::approvals::{approvers, with_approvals};
+use super::approvals::with_approvals;
 use super::sites::four_sites;
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{SECOND, Shape, TICK, World};
+use crate::world::{SECOND, Shape, TICK, World, approvers};
 
 const FEW_SEEDS: Range<u64> = 0..4;
 
@@ -235,7 +235,7 @@ fn a_clones_history_in_the_archive_gives_way_to_a_real_disk() {
         plan.attestation.accept_loss_after = Some(last);
         let preview = world.dry_run(&plan).unwrap();
         assert!(
-            matches!(preview.completeness, Completeness::LossAccepted { after, .. } if after == last)
+            matches!(preview.grounds.completeness, Completeness::LossAccepted { after, .. } if after == last)
         );
         world.recover(|own| *own = plan).unwrap();
         world.banks.resume();

@@ -1,7 +1,10 @@
 //! Every attempt at a change is delivered again, however late, and to any replica.
 
 use kedge_api::service::Service;
-use kedge_books::{AccountChange, AccountChangeOutcome, Precondition, Reply, Request, TurnedBack};
+use kedge_books::{
+    AccountChange, AccountChangeOutcome, Change, Member, Precondition, Reply, Request, TurnedBack,
+};
+use kedge_trust::Fingerprint;
 use rand::Rng;
 
 use super::{SEEDS, busy};
@@ -9,41 +12,83 @@ use crate::banks::account_id;
 use crate::runner::for_seeds;
 use crate::world::{OPERATOR, World};
 
-/// The credit limit asked for, and the precondition that came with it.
-type Attempt = (u64, Precondition);
+/// Something that an operator turns on and off.
+#[derive(Clone, Copy, Debug)]
+enum Switch {
+    HighLimit,
+    Thawed,
+    Auditor,
+    Mirror,
+}
+
+/// What was asked for, and the precondition that came with it.
+type Attempt = (Switch, bool, Option<Precondition>);
 
 const REPLICAS: usize = 5;
-/// So high that no payment is rejected for either.
-const LIMITS: [u64; 2] = [1 << 50, 1 << 51];
+const SWITCHES: [Switch; 4] = [
+    Switch::HighLimit,
+    Switch::Thawed,
+    Switch::Auditor,
+    Switch::Mirror,
+];
+const AUDITOR: Fingerprint = Fingerprint([0xa1; 32]);
+const MIRROR: Fingerprint = Fingerprint([0xa2; 32]);
+
+impl Switch {
+    fn request(self, on: bool) -> Request {
+        let account = |credit_limit, frozen| {
+            let id = account_id(0);
+            Request::account_changes(vec![AccountChange {
+                id,
+                credit_limit,
+                frozen,
+            }])
+            .unwrap()
+        };
+        let (name, url) = ("late".into(), "https://late".into());
+        Request::Changes(vec![match (self, on) {
+            (Self::HighLimit, _) => return account(Some((1 << 50) + u64::from(on)), None),
+            (Self::Thawed, _) => return account(None, Some(!on)),
+            (Self::Auditor, true) => Change::AddAuditor { key: AUDITOR },
+            (Self::Auditor, false) => Change::RevokeKey { key: AUDITOR },
+            (Self::Mirror, true) => Change::AddMirror(Member {
+                name,
+                url,
+                key: MIRROR,
+            }),
+            (Self::Mirror, false) => Change::RemoveMirror { name },
+        }])
+    }
+}
 
 impl World {
-    fn attempt(&mut self, (limit, precondition): Attempt) -> Reply {
+    fn attempt(&mut self, (switch, on, precondition): Attempt) -> Reply {
         let first = self.random.random_range(0..REPLICAS);
-        let places = (first..REPLICAS).chain(0..first);
-        let change = AccountChange {
-            id: account_id(0),
-            credit_limit: Some(limit),
-            frozen: None,
-        };
-        let done = self.insist(places, |replica| {
-            let request = Request::account_changes(vec![change.clone()]).unwrap();
-            async move { (replica.submit_with(OPERATOR, request, Some(precondition))).await }
+        let done = self.insist((first..REPLICAS).chain(0..first), |replica| async move {
+            (replica.submit_with(OPERATOR, switch.request(on), precondition)).await
         });
         done.reply
     }
 
     /// Gives the attempts that it took, of which the last was never sent if it `gives_up`.
-    fn set_limit(&mut self, limit: u64, gives_up: bool) -> Vec<Attempt> {
-        let mut attempts = vec![(limit, Precondition::NEW)];
+    fn turn(&mut self, switch: Switch, on: bool, gives_up: bool) -> Vec<Attempt> {
+        let mut attempts = vec![(switch, on, Some(Precondition::NEW))];
         while let Reply::TurnedBack(TurnedBack::Stale(given) | TurnedBack::Overtaken(given)) =
             self.attempt(attempts[attempts.len() - 1])
         {
-            attempts.push((limit, given));
+            attempts.push((switch, on, Some(given)));
             if gives_up {
                 break;
             }
         }
         attempts
+    }
+
+    fn has_role(&mut self, key: Fingerprint) -> bool {
+        self.insist(0..REPLICAS, |replica| async move {
+            replica.refresh().await?;
+            Ok(replica.principal(&key)?.is_some())
+        })
     }
 }
 
@@ -51,23 +96,31 @@ impl World {
 fn no_late_attempt_undoes_an_acknowledged_change() {
     for_seeds(SEEDS, |seed| {
         let mut world = busy(seed, REPLICAS);
-        let mut sent = Vec::new();
-        for _ in 0..10 {
-            let [abandoned, limit] = [(); 2].map(|()| LIMITS[world.random.random_range(0..2)]);
-            sent.extend(world.set_limit(abandoned, true));
-            sent.extend(world.set_limit(limit, false));
+        let (mut sent, mut acknowledged) = (Vec::new(), [false; SWITCHES.len()]);
+        for _ in 0..12 {
+            let switch = SWITCHES[world.random.random_range(0..SWITCHES.len())];
+            let [abandoned, on] = [(); 2].map(|()| world.random.random_bool(0.5));
+            sent.extend(world.turn(switch, abandoned, true));
+            sent.extend(world.turn(switch, on, false));
+            if !matches!(switch, Switch::HighLimit) {
+                sent.push((switch, true, None));
+            }
+            acknowledged[switch as usize] = on;
             if world.random.random_bool(0.3) {
                 let leader = world.by_rank()[0];
                 world.machines[leader].kill();
                 world.start([leader]);
                 world.until_open(0..REPLICAS);
             }
-            for attempt in sent.clone() {
-                match world.attempt(attempt) {
-                    Reply::TurnedBack(_) => assert_ne!(attempt.0, limit),
-                    reply => {
+            for attempt @ (switch, asked, _) in sent.clone() {
+                let holds = acknowledged[switch as usize];
+                match (world.attempt(attempt), switch) {
+                    (Reply::TurnedBack(_), _) => assert_ne!(asked, holds, "{attempt:?}"),
+                    (_, Switch::Auditor) => assert_eq!(world.has_role(AUDITOR), holds),
+                    (_, Switch::Mirror) => assert_eq!(world.has_role(MIRROR), holds),
+                    (reply, _) => {
                         let unchanged = vec![AccountChangeOutcome::Unchanged];
-                        assert_eq!(reply, Reply::AccountChanges(unchanged));
+                        assert_eq!(reply, Reply::AccountChanges(unchanged), "{attempt:?}");
                     }
                 }
             }

@@ -7,7 +7,9 @@ mod clocks;
 mod corruption;
 mod disasters;
 mod every_write;
+mod failing_seats;
 mod forgetful_disks;
+mod keepers;
 mod late_attempts;
 mod latecomers;
 mod lost_payments;
@@ -21,6 +23,8 @@ mod replacements;
 mod rivals;
 mod rotation;
 mod sites;
+mod unattended;
+mod visitors;
 mod waves;
 
 use kedge_api::service::{Role, Status};
@@ -28,6 +32,7 @@ use kedge_api::service::{Role, Status};
 use crate::world::{Machine, SECOND, Shape, World};
 
 pub use sites::{SITES, four_sites};
+pub use unattended::unattended;
 
 const SEEDS: std::ops::Range<u64> = 0..8;
 

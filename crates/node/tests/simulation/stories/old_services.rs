@@ -6,9 +6,8 @@ use kedge_rules::safeguards::Safeguard;
 use kedge_trust::OwnKey;
 
 use super::SEEDS;
-use super::approvals::approvers;
 use crate::runner::for_seeds;
-use crate::world::{SECOND, Shape, World};
+use crate::world::{SECOND, Shape, World, approvers};
 
 impl World {
     fn until_voters(&mut self, count: usize) {

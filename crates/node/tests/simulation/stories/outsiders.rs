@@ -56,9 +56,9 @@ fn boast(own: &Member, retired: &ServiceKey) -> Roll {
         grant: Some(Grant::sign(Seqno(u64::MAX), &[own.key].into(), retired)),
         sealed: None,
         members: vec![own.clone()],
-        reached: kedge_protocol::Trailing(None),
-        pledge: kedge_protocol::Trailing(None),
-        operators_noted: kedge_protocol::Trailing(None),
+        reached: None,
+        pledge: None,
+        operators_noted: None,
     }
 }
 

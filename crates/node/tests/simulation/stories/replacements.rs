@@ -49,6 +49,26 @@ fn a_replica_that_was_removed_and_taken_back_keeps_its_keys() {
     });
 }
 
+/// By then the word comes every five seconds, and the replica calls the roll all the while.
+#[test]
+fn a_replica_that_restarts_after_its_removal_leaves_at_the_first_word() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = super::busy(seed, 4);
+        world.come_to_rest();
+        let ranks = world.by_rank();
+        let (others, absent) = (&ranks[..3], ranks[3]);
+        world.machines[absent].kill();
+        let name = world.machines[absent].member.name.clone();
+        world.change(others, vec![Change::RemoveReplica { name }]);
+        world.expect("it is out", |world| !world.votes(absent));
+        world.run_for(10 * SECOND);
+        world.start([absent]);
+        let dismissal = world.dismissal_of(absent);
+        assert!(world.run_until(6 * SECOND, |_| dismissal.is_finished()));
+        world.finish();
+    });
+}
+
 #[test]
 fn a_replica_that_works_stays_until_its_replacement_has_joined() {
     for_seeds(SEEDS, |seed| {

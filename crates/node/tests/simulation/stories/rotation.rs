@@ -134,7 +134,7 @@ fn recover_beside_a_removed_replica(seed: u64, wait: Duration) -> Result<(), Cod
     world.operator.key = NEXT;
     world.run_for(SECOND);
     world.expect("the archive has it all", |world| {
-        (0..3).all(|place| world.status(place).unarchived == 0)
+        (0..3).all(|place| world.status(place).unarchived == Some(0))
     });
     world.cut_all_power();
     (seed as usize % 2..3).for_each(|place| world.machines[place].empty_disk());

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use kedge_api::query::{Query, StateQuery};
 use kedge_api::service::{Role, Service};
-use kedge_books::{Change, Principal, Reply, Request};
+use kedge_books::{Change, Principal, Request};
 use kedge_node::host::Vault;
 use kedge_node::replica::Replica;
-use kedge_protocol::{Connection, FetchKey, Request as _, Submit, Trailing};
+use kedge_protocol::{Connection, FetchKey, Request as _, Submit};
 use kedge_recovery::Milestone;
 use kedge_restore::own_log;
 use kedge_trust::{Code, Seqno};
@@ -46,15 +46,6 @@ pub fn four_sites(seed: u64) -> World {
 }
 
 impl World {
-    #[track_caller]
-    pub(super) fn change(&mut self, places: &[usize], changes: Vec<Change>) {
-        let done = self.insist(places.iter().copied(), |replica| {
-            let request = Request::Changes(changes.clone());
-            async move { replica.submit(OPERATOR, request).await }
-        });
-        assert_eq!(done.reply, Reply::Changes(Ok(())));
-    }
-
     fn kill(&mut self, places: impl IntoIterator<Item = usize>) {
         (places.into_iter()).for_each(|place| self.machines[place].lose_power());
     }
@@ -215,8 +206,8 @@ fn a_spare_is_warm_without_the_key_and_gets_it_only_as_a_replica() {
             let change = Submit(
                 OPERATOR,
                 vec![Request::Changes(vec![Change::SitesNeeded(1)])],
-                Trailing(None),
-                Trailing(None),
+                None,
+                None,
             );
             async move {
                 let key = leader.ask(&FetchKey.under(identity), SECOND).await.err();

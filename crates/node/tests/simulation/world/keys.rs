@@ -45,7 +45,7 @@ impl MemoryVault {
             planned_stop: (*self.planned_stop.lock()).into(),
             marks: self.marks.lock().clone().into(),
             pledge: (*self.pledge.lock()).into(),
-            ..Self::new(0)
+            ..Self::new(self.random.lock().random())
         }
     }
 

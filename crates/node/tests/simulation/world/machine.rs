@@ -1,11 +1,11 @@
-//! One machine with one disk, and the real replica that runs on it.
+//! One machine with one disk, and the real replica or keeper that runs on it.
 
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use kedge_api::service::{Readiness, Service, Status};
+use kedge_api::service::{Readiness, Status};
 use kedge_books::Member;
 use kedge_node::host::Setup;
 use kedge_node::replica::Replica;
@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 
 use super::keys::{Certificate, MemoryVault};
 use super::network::{Files, Listener, Net};
+use super::node::Node;
 use super::process::{Outcome, Process, Task};
 use super::{OPERATOR, TICK};
 
@@ -32,7 +33,7 @@ pub fn disk_delay() -> Duration {
     DISK_DELAY.get()
 }
 
-pub struct Machine {
+pub struct Machine<N = Replica> {
     pub member: Member,
     /// The secret of its own key. The released disks came without theirs, so those sign nothing valid.
     pub own_seed: [u8; 32],
@@ -54,8 +55,8 @@ pub struct Machine {
     holds: bool,
     surroundings: Surroundings,
     random: StdRng,
-    running: Option<Running>,
-    /// Some other program, in the replica's place.
+    running: Option<Running<N>>,
+    /// Some other program, in the node's place.
     impostor: Option<Process>,
 }
 
@@ -70,8 +71,8 @@ pub struct Surroundings {
     pub disk_budget: Option<u64>,
 }
 
-struct Running {
-    replica: Arc<Replica>,
+struct Running<N> {
+    node: Arc<N>,
     /// Ends when the process would exit by itself, with the reason if it failed.
     exit: Task<Option<Refusal>>,
     /// For how long it has been paused, if it is.
@@ -80,13 +81,14 @@ struct Running {
     process: Process,
 }
 
-fn files_of(replica: Arc<Replica>) -> Files {
-    Arc::new(move |key, call| replica.answer_in_place(key, call))
+fn files_of(node: Arc<impl Node>) -> Files {
+    Arc::new(move |key, call| node.answer_in_place(key, call))
 }
 
-impl Machine {
+impl<N: Node> Machine<N> {
     pub fn new(member: Member, anchor: Anchor, surroundings: Surroundings, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
+        surroundings.net.plug_in(&member);
         Self {
             own_seed: member.key.0,
             member,
@@ -107,7 +109,7 @@ impl Machine {
         }
     }
 
-    /// Starts the replica, or lets it go on if it is paused.
+    /// Starts the node, or lets it go on if it is paused.
     pub fn start(&mut self) {
         let _span = self.span();
         if self.is_shelved {
@@ -115,7 +117,7 @@ impl Machine {
         }
         if let Some(running) = &mut self.running {
             (self.surroundings.net)
-                .answer_for_files(self.member.key, Some(files_of(running.replica.clone())));
+                .answer_for_files(self.member.key, Some(files_of(running.node.clone())));
             return running
                 .paused
                 .take()
@@ -123,24 +125,24 @@ impl Machine {
                 .for_each(|span| running.process.jump(span));
         }
         let (process, setup) = (Process::new(self.random.random()), self.setup());
-        let replica = process.call(|| Replica::start(setup)).expect("it starts");
+        let node = process.call(|| N::start(setup)).expect("it starts");
         let (accept, mut callers) = mpsc::unbounded_channel();
         (self.surroundings.net).listen(
             self.member.key,
             Some(Listener {
                 accept,
-                files: Some(files_of(replica.clone())),
+                files: Some(files_of(node.clone())),
             }),
         );
-        let (serving, failing) = (replica.clone(), replica.clone());
+        let (serving, failing) = (node.clone(), node.clone());
         process.spawn(async move {
             while let Some((key, stream)) = callers.recv().await {
-                let replica = serving.clone();
-                tokio::spawn(async move { replica.serve_peer(key, stream).await });
+                let node = serving.clone();
+                tokio::spawn(async move { node.serve_peer(key, stream).await });
             }
         });
         self.running = Some(Running {
-            replica,
+            node,
             exit: process.spawn(async move { Some(failing.failed().await) }),
             paused: None,
             is_stopping: false,
@@ -148,7 +150,7 @@ impl Machine {
         });
     }
 
-    /// Starts the replica so that it does nothing until a recovery fences it.
+    /// Starts the node so that it does nothing until a recovery fences it.
     pub fn start_on_hold(&mut self) {
         self.holds = true;
         self.start();
@@ -186,6 +188,7 @@ impl Machine {
             disk: Arc::new(self.disk.clone()),
             archive,
             disk_budget,
+            leader_timeout: Default::default(),
             import: None,
             drill: kedge_node::host::DrillRole::None,
             hold: self.holds,
@@ -204,7 +207,7 @@ impl Machine {
         }
     }
 
-    /// Kills the replica, and uses its key to do `work` and to `serve` each caller.
+    /// Kills the node, and uses its key to do `work` and to `serve` each caller.
     pub fn run_instead<F>(
         &mut self,
         work: impl Future<Output: Send> + Send + 'static,
@@ -233,14 +236,13 @@ impl Machine {
         self.impostor = Some(process);
     }
 
-    /// Asks the replica to stop, which takes it a moment.
+    /// Asks the node to stop, which takes it a moment.
     pub fn stop(&mut self) {
         if let Some(running) = &mut self.running {
-            let replica = running.replica.clone();
+            let node = running.node.clone();
             running.is_stopping = true;
             running.exit = running.process.spawn(async move {
-                replica.hand_over().await;
-                replica.shutdown().await;
+                node.stop().await;
                 None
             });
         }
@@ -273,7 +275,7 @@ impl Machine {
         }
     }
 
-    /// Kills the replica, and puts another disk in the machine.
+    /// Kills the node, and puts another disk in the machine.
     pub fn swap_disk(&mut self, disk: MemoryDisk) {
         self.kill();
         self.disk = disk;
@@ -283,6 +285,33 @@ impl Machine {
     pub fn put_back(&mut self, disk: MemoryDisk) {
         self.swap_disk(disk);
         self.vault.forget_marks();
+    }
+
+    /// Nothing is left but the machine's own key and its settings.
+    pub fn wipe(&mut self) {
+        self.lose_power();
+        self.empty_disk();
+        self.vault = Arc::new(MemoryVault::new(self.random.random()));
+    }
+
+    /// An image of the whole machine, which will join `net` when it is started.
+    pub fn image(&mut self, net: Net) -> Self {
+        let surroundings = Surroundings {
+            net,
+            ..self.surroundings.clone()
+        };
+        Self {
+            own_seed: self.own_seed,
+            disk: self.disk.backup(),
+            vault: Arc::new(self.vault.image()),
+            is_tampered: self.is_tampered,
+            ..Self::new(
+                self.member.clone(),
+                self.certificate.get(),
+                surroundings,
+                self.random.random(),
+            )
+        }
     }
 
     pub fn empty_disk(&mut self) {
@@ -333,12 +362,12 @@ impl Machine {
     }
 
     pub fn status(&self) -> Option<Status> {
-        self.read(Replica::status)
+        self.read(N::status)
     }
 
-    pub fn read<T>(&self, read: impl FnOnce(&Replica) -> T) -> Option<T> {
+    pub fn read<T>(&self, read: impl FnOnce(&N) -> T) -> Option<T> {
         let running = (self.running.as_ref()).filter(|running| running.paused.is_none())?;
-        Some(running.process.call(|| read(&running.replica)))
+        Some(running.process.call(|| read(&running.node)))
     }
 
     pub fn is_open_under(&self, anchor: &Anchor) -> bool {
@@ -347,16 +376,16 @@ impl Machine {
         })
     }
 
-    /// Hands the replica a caller's request, unless no process is there to take it.
-    pub fn request<F>(&self, work: impl FnOnce(Arc<Replica>) -> F) -> Option<Task<F::Output>>
+    /// Hands the node a caller's request, unless no process is there to take it.
+    pub fn request<F>(&self, work: impl FnOnce(Arc<N>) -> F) -> Option<Task<F::Output>>
     where
         F: Future<Output: Send> + Send + 'static,
     {
         let running = self.running.as_ref()?;
-        Some(running.process.spawn(work(running.replica.clone())))
+        Some(running.process.spawn(work(running.node.clone())))
     }
 
-    fn span(&self) -> impl Drop + use<> {
+    fn span(&self) -> impl Drop + use<N> {
         tracing::info_span!("", "{}", self.member.name).entered()
     }
 }

@@ -61,6 +61,7 @@ impl Mirror {
                 .to_vec(),
             network: self.net.port(self.member.key),
             disk,
+            disk_budget: kedge_mirror::DEFAULT_DISK_BUDGET,
             key_folder,
             named_by_root: None,
             peers,

@@ -3,11 +3,15 @@
 //! In each tick the network delivers what is due, every process runs, and the banks act. Nothing
 //! else happens, and every choice comes from the seed.
 
+mod keepers;
 mod keys;
+mod lookout;
 mod machine;
 mod mirror;
 mod network;
+mod node;
 mod operator;
+mod policy;
 mod process;
 mod released;
 
@@ -15,8 +19,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use kedge_api::service::{Role, Service};
+use kedge_api::service::{Role, Service, Status};
 use kedge_books::{Change, Member, Signer};
+use kedge_node::keeper::Keeper;
 use kedge_node::replica;
 use kedge_restore::FirstSegment;
 use kedge_store::{Archive, MemoryDisk};
@@ -26,7 +31,9 @@ use rand::{Rng, SeedableRng};
 
 pub use machine::Machine;
 pub use network::Net;
+pub use node::Node;
 pub use operator::{Ending, Operator, Run};
+pub use policy::{approved, approvers, signed};
 pub use process::{Outcome, Process, Task};
 
 use crate::banks::{self, Banks};
@@ -40,13 +47,16 @@ pub const WAIT_TIMEOUT: Duration = Duration::from_secs(40);
 pub const OPERATOR: Fingerprint = Fingerprint([0xAA; 32]);
 
 /// The time of day at which a world begins, in milliseconds.
-const BEGINNING: u64 = 1_800_000_000_000;
+pub const BEGINNING: u64 = 1_800_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     pub replicas: usize,
     /// Further machines, which run empty until the operator adds them.
     pub spares: usize,
+    pub keepers: usize,
+    /// Further keepers, which run empty until the operator adds them.
+    pub unlisted_keepers: usize,
     pub snapshot_every: u64,
     pub has_archive: bool,
     /// With an archive, the bytes of archived segments that a replica keeps.
@@ -62,6 +72,8 @@ impl Shape {
         Self {
             replicas,
             spares: 0,
+            keepers: 0,
+            unlisted_keepers: 0,
             snapshot_every: 60,
             has_archive: false,
             disk_budget: None,
@@ -77,11 +89,14 @@ pub struct World {
     pub random: StdRng,
     pub net: Net,
     pub machines: Vec<Machine>,
+    pub keepers: Vec<Machine<Keeper>>,
     pub mirror: Option<mirror::Mirror>,
     pub archive: Option<MemoryDisk>,
     pub operator: Operator,
     pub banks: Banks,
     pub clerks: Option<Clerks>,
+    /// Present once the service recovers by itself.
+    pub lookout: Option<lookout::Lookout>,
     /// The certificate that the banks were first given.
     pub first_anchor: Anchor,
 }
@@ -100,14 +115,10 @@ impl World {
     fn founded(seed: u64, shape: Shape, shelves_spares: bool) -> Self {
         tracing::info!("{shape:?}");
         let mut random = StdRng::seed_from_u64(seed);
-        slow_down_blocking_work(random.random(), shape.disk_time);
-        let seeds = Vec::from_iter((0..shape.replicas + shape.spares).map(|_| random.random()));
-        let members = seeds.iter().enumerate().map(|(place, seed)| Member {
-            name: format!("r{place}"),
-            url: format!("https://r{place}"),
-            key: OwnKey::from_seed(*seed).fingerprint(),
-        });
-        let members: Vec<_> = members.collect();
+        simulate_blocking_work(random.random(), shape.disk_time);
+        let (seeds, members) = invent("r", shape.replicas + shape.spares, &mut random);
+        let (keeper_seeds, keepers) =
+            invent("k", shape.keepers + shape.unlisted_keepers, &mut random);
         let signer = Signer {
             key: Arc::new(ServiceKey::from_seed(random.random())),
             ledger: LedgerId(random.random()),
@@ -118,6 +129,12 @@ impl World {
             Change::SnapshotEvery(shape.snapshot_every),
         ];
         changes.extend(banks::admissions());
+        changes.extend(
+            keepers[..shape.keepers]
+                .iter()
+                .cloned()
+                .map(Change::AddKeeper),
+        );
         let (genesis, anchor) =
             replica::genesis(&signer, &members[..shape.replicas], changes).unwrap();
         let mut world = Self::assemble(random, shape, members, anchor);
@@ -125,6 +142,7 @@ impl World {
             machine.own_seed = seed;
         }
         (world.machines[shape.replicas..].iter_mut()).for_each(|it| it.is_shelved = shelves_spares);
+        world.add_keepers(keepers, keeper_seeds);
         world.found(&signer, &genesis, shape);
         world
     }
@@ -156,6 +174,8 @@ impl World {
             operator: Operator::new(anchor, members, net.clone(), random.random()),
             banks: Banks::new(random.random()),
             clerks: None,
+            lookout: None,
+            keepers: Vec::new(),
             mirror: None,
             archive,
             net,
@@ -181,6 +201,10 @@ impl World {
             )
             .unwrap();
         }
+        for keeper in &self.keepers[..shape.keepers] {
+            genesis.write(&keeper.disk).unwrap();
+        }
+        self.keepers.iter_mut().for_each(Machine::start);
         self.start(0..self.machines.len());
         self.until_open(0..shape.replicas);
         self.insist(0..shape.replicas, |replica| async move {
@@ -195,12 +219,14 @@ impl World {
         let _span = tracing::info_span!("", "{:.3}", self.now.as_secs_f64()).entered();
         self.net.deliver(self.now);
         self.machines.iter_mut().for_each(Machine::step);
+        self.keepers.iter_mut().for_each(Machine::step);
         self.mirror.iter().for_each(mirror::Mirror::step);
         self.operator.step();
         self.banks.step(self.now, &self.machines);
         if let Some(clerks) = &mut self.clerks {
             clerks.step(self.now, &self.machines, &self.banks);
         }
+        self.look_out();
         runner::assert_no_task_panicked();
     }
 
@@ -321,6 +347,7 @@ impl World {
         let side = self.keys(side);
         let everyone = self.machines.iter().map(|machine| machine.member.key);
         let rest: Vec<_> = everyone
+            .chain(self.keepers.iter().map(|keeper| keeper.member.key))
             .chain([OPERATOR, self.operator.key])
             .filter(|key| !side.contains(key))
             .collect();
@@ -330,8 +357,10 @@ impl World {
 
     /// What each replica says of itself.
     pub fn describe(&self) -> String {
-        let line = |machine: &Machine| match machine.status() {
-            None => format!("{} is not running\n", machine.member.name),
+        let replicas = self.machines.iter().map(|it| (&it.member, it.status()));
+        let keepers = self.keepers.iter().map(|it| (&it.member, it.status()));
+        let line = |(member, status): (&Member, Option<Status>)| match status {
+            None => format!("{} is not running\n", member.name),
             Some(s) => format!(
                 "{} {:?} {:?} under {:.8}, term {}, commit {}, {} voters, history {}: {:?} {:?}\n",
                 s.name,
@@ -346,7 +375,7 @@ impl World {
                 s.alarms.last()
             ),
         };
-        let lines: String = self.machines.iter().map(line).collect();
+        let lines: String = replicas.chain(keepers).map(line).collect();
         format!(
             "at {:?}, anchor {:.8}\n{lines}",
             self.now,
@@ -355,7 +384,21 @@ impl World {
     }
 }
 
-fn slow_down_blocking_work(seed: u64, usual: Duration) {
+/// So many nodes, and the secrets of their keys.
+fn invent(prefix: &str, count: usize, random: &mut StdRng) -> (Vec<[u8; 32]>, Vec<Member>) {
+    let node = |place| {
+        let (seed, name) = (random.random(), format!("{prefix}{place}"));
+        let (url, key) = (
+            format!("https://{name}"),
+            OwnKey::from_seed(seed).fingerprint(),
+        );
+        (seed, Member { name, url, key })
+    };
+    (0..count).map(node).unzip()
+}
+
+fn simulate_blocking_work(seed: u64, usual: Duration) {
+    kedge_reader::sources_are_in_memory();
     let mut random = StdRng::seed_from_u64(seed);
     kedge_tasks::delays::set(move || {
         machine::disk_delay()

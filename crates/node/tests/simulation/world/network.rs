@@ -35,7 +35,11 @@ pub struct Listener {
 }
 
 #[derive(Clone)]
-pub struct Net(Arc<Mutex<Wires>>);
+pub struct Net {
+    wires: Arc<Mutex<Wires>>,
+    /// Seen from here, these keys are those of clones.
+    clones: Arc<[Fingerprint]>,
+}
 
 struct Wires {
     now: Duration,
@@ -50,6 +54,8 @@ struct Wires {
     /// The machines that, while they do not listen, do not even refuse a connection.
     dark: BTreeSet<Fingerprint>,
     loses_calls: bool,
+    /// The key at each URL.
+    hosts: BTreeMap<String, Fingerprint>,
     listeners: BTreeMap<Fingerprint, Listener>,
     /// Pipes `2n` and `2n + 1` are the two directions of one connection.
     pipes: BTreeMap<u64, Pipe>,
@@ -73,7 +79,7 @@ struct Pipe {
 impl Net {
     pub fn new(seed: u64, latency: Duration) -> Self {
         let (now, blocked, listeners, pipes, busy, trace) = Default::default();
-        Self(Arc::new(Mutex::new(Wires {
+        let wires = Arc::new(Mutex::new(Wires {
             now,
             random: StdRng::seed_from_u64(seed),
             latency,
@@ -82,12 +88,34 @@ impl Net {
             barred: BTreeSet::new(),
             dark: BTreeSet::new(),
             loses_calls: false,
+            hosts: BTreeMap::new(),
             listeners,
             pipes,
             connections: 0,
             busy,
             trace,
-        })))
+        }));
+        Self {
+            wires,
+            clones: Arc::default(),
+        }
+    }
+
+    /// The network for clones of these machines. They reach each other in place of the originals,
+    /// and everyone else as those do. Only they can call each other.
+    pub fn for_clones(&self, keys: &[Fingerprint]) -> Self {
+        Self {
+            wires: self.wires.clone(),
+            clones: keys.into(),
+        }
+    }
+
+    /// Where the holder of `key` is, seen from here.
+    pub fn address(&self, key: Fingerprint) -> Fingerprint {
+        match self.clones.contains(&key) {
+            true => Fingerprint(key.0.map(|byte| !byte)),
+            false => key,
+        }
     }
 
     /// The network as the holder of `key` uses it.
@@ -96,16 +124,23 @@ impl Net {
         Arc::new(Port { net, key })
     }
 
+    pub fn plug_in(&self, member: &Member) {
+        self.wires
+            .lock()
+            .hosts
+            .insert(member.url.clone(), member.key);
+    }
+
     pub fn listen(&self, key: Fingerprint, listener: Option<Listener>) {
-        let listeners = &mut self.0.lock().listeners;
+        let listeners = &mut self.wires.lock().listeners;
         match listener {
-            Some(listener) => listeners.insert(key, listener),
-            None => listeners.remove(&key),
+            Some(listener) => listeners.insert(self.address(key), listener),
+            None => listeners.remove(&self.address(key)),
         };
     }
 
     pub fn answer_for_files(&self, key: Fingerprint, files: Option<Files>) {
-        if let Some(listener) = self.0.lock().listeners.get_mut(&key) {
+        if let Some(listener) = self.wires.lock().listeners.get_mut(&self.address(key)) {
             listener.files = files;
         }
     }
@@ -116,32 +151,32 @@ impl Net {
             .iter()
             .flat_map(|one| others.iter().map(|other| (*one, *other)));
         let routes = pairs.flat_map(|(one, other)| [(one, other), (other, one)]);
-        self.0
+        self.wires
             .lock()
             .distances
             .extend(routes.map(|route| (route, distance)));
     }
 
     pub fn block(&self, routes: impl IntoIterator<Item = Route>) {
-        self.0.lock().blocked.extend(routes);
+        self.wires.lock().blocked.extend(routes);
     }
 
     /// Holds back all that belongs to calls along `routes`, as a firewall does for a port.
     pub fn bar_calls(&self, routes: impl IntoIterator<Item = Route>) {
-        self.0.lock().barred.extend(routes);
+        self.wires.lock().barred.extend(routes);
     }
 
     pub fn darken(&self, key: Fingerprint) {
-        self.0.lock().dark.insert(key);
+        self.wires.lock().dark.insert(key);
     }
 
     /// Until the network heals, one call for files in 50 is lost.
     pub fn lose_calls(&self) {
-        self.0.lock().loses_calls = true;
+        self.wires.lock().loses_calls = true;
     }
 
     pub fn heal(&self) {
-        let mut wires = self.0.lock();
+        let mut wires = self.wires.lock();
         wires.blocked.clear();
         wires.barred.clear();
         wires.loses_calls = false;
@@ -150,7 +185,8 @@ impl Net {
     /// Breaks the connections of `key`. Some of what is under way is lost, and the other ends find
     /// out only after `silence`.
     pub fn sever(&self, key: Fingerprint, silence: Duration) {
-        let wires = &mut *self.0.lock();
+        let key = self.address(key);
+        let wires = &mut *self.wires.lock();
         for (number, pipe) in &mut wires.pipes {
             if pipe.route.0 == key || pipe.route.1 == key {
                 let kept = wires.random.random_range(0..=pipe.flying.len());
@@ -163,7 +199,7 @@ impl Net {
 
     /// Delivers what is due by `now`.
     pub fn deliver(&self, now: Duration) {
-        let wires = &mut *self.0.lock();
+        let wires = &mut *self.wires.lock();
         wires.now = now;
         wires.busy.retain(|number| {
             let Some(pipe) = wires.pipes.get_mut(number) else {
@@ -185,7 +221,7 @@ impl Net {
 
     /// A digest of when anything arrived where, which two runs share only if they are the same run.
     pub fn trace(&self) -> u64 {
-        self.0.lock().trace.finish()
+        self.wires.lock().trace.finish()
     }
 }
 
@@ -252,18 +288,24 @@ struct Port {
     key: Fingerprint,
 }
 
+impl Port {
+    fn route_to(&self, peer: &Member) -> Route {
+        (self.net.address(self.key), self.net.address(peer.key))
+    }
+}
+
 #[async_trait]
 impl Network for Port {
     async fn connect(&self, peer: &Member) -> io::Result<Stream> {
-        let (route, mut wait) = ((self.key, peer.key), self.net.0.lock().latency);
+        let (route, mut wait) = (self.route_to(peer), self.net.wires.lock().latency);
         tokio::time::sleep(wait).await;
-        while !self.net.0.lock().is_open(route) {
+        while !self.net.wires.lock().is_open(route) {
             wait = Duration::from_millis(500).min(wait * 2);
             tokio::time::sleep(wait).await;
         }
         let (accept, number) = {
-            let mut wires = self.net.0.lock();
-            let listener = wires.listeners.get(&peer.key);
+            let mut wires = self.net.wires.lock();
+            let listener = wires.listeners.get(&self.net.address(peer.key));
             let accept = listener
                 .ok_or(io::ErrorKind::ConnectionRefused)?
                 .accept
@@ -278,6 +320,21 @@ impl Network for Port {
         Ok(end(number))
     }
 
+    async fn connect_to_anyone_at(&self, peer: &Member) -> io::Result<Stream> {
+        let key = *self
+            .net
+            .wires
+            .lock()
+            .hosts
+            .get(&peer.url)
+            .unwrap_or(&peer.key);
+        self.connect(&Member {
+            key,
+            ..peer.clone()
+        })
+        .await
+    }
+
     fn call_in_place(
         &self,
         peer: &Member,
@@ -285,13 +342,16 @@ impl Network for Port {
     ) -> Option<io::Result<Vec<u8>>> {
         let call = call();
         let files = {
-            let wires = self.net.0.lock();
+            let wires = self.net.wires.lock();
             // Calls come from several threads, so the dice may not depend on their order.
             let mut dice = DefaultHasher::new();
             (wires.now, self.key, peer.key, &call).hash(&mut dice);
             let is_lost = wires.loses_calls && dice.finish().is_multiple_of(50);
-            let arrives = wires.is_open((self.key, peer.key)) && !is_lost;
-            let listener = wires.listeners.get(&peer.key).filter(|_| arrives);
+            let arrives = wires.is_open(self.route_to(peer)) && !is_lost;
+            let listener = wires
+                .listeners
+                .get(&self.net.address(peer.key))
+                .filter(|_| arrives);
             listener.and_then(|listener| listener.files.clone())
         };
         let Ok(Call::Files(call)) = postcard::from_bytes(&call) else {
@@ -315,13 +375,19 @@ impl End {
     }
 }
 
+impl kedge_peer::Duplex for End {
+    fn version(&self) -> kedge_peer::Version {
+        kedge_peer::Version::NEWEST
+    }
+}
+
 impl AsyncRead for End {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut wires = self.net.0.lock();
+        let mut wires = self.net.wires.lock();
         let pipe = wires
             .pipes
             .get_mut(&self.reads())
@@ -343,7 +409,10 @@ impl AsyncWrite for End {
         _: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.net.0.lock().send(self.writes, Some(bytes.to_vec()));
+        self.net
+            .wires
+            .lock()
+            .send(self.writes, Some(bytes.to_vec()));
         Poll::Ready(Ok(bytes.len()))
     }
 
@@ -358,7 +427,7 @@ impl AsyncWrite for End {
 
 impl Drop for End {
     fn drop(&mut self) {
-        let mut wires = self.net.0.lock();
+        let mut wires = self.net.wires.lock();
         wires.pipes.remove(&self.reads());
         wires.send(self.writes, None);
     }

@@ -1,12 +1,13 @@
 //! The operator's machine: the newest certificate, and any number of recover commands.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_recovery::{self as recovery, Choices, Milestone, Plan, Refused};
 use kedge_restore::Report;
-use kedge_trust::{Anchor, Code, Fingerprint};
+use kedge_trust::{Anchor, Code, Fingerprint, Lineage};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -20,7 +21,13 @@ pub struct Operator {
     pub certificate: Arc<Certificate>,
     /// The key that the commands present.
     pub key: Fingerprint,
+    /// Whether it has its changes and recoveries approved, unasked.
+    pub gathers_approvals: bool,
     contacts: Vec<Member>,
+    /// The keepers in its file.
+    pub keepers: Vec<Member>,
+    /// The keepers' word for each identity that was published to it.
+    successions: Arc<Mutex<BTreeMap<Fingerprint, Lineage>>>,
     net: Net,
     random: StdRng,
     commands: Vec<Command>,
@@ -50,7 +57,10 @@ impl Operator {
         Self {
             certificate: Arc::new(Certificate::new(anchor)),
             key: OPERATOR,
+            gathers_approvals: false,
             contacts,
+            keepers: Vec::new(),
+            successions: Arc::default(),
             net,
             random: StdRng::seed_from_u64(seed),
             commands: Vec::new(),
@@ -66,8 +76,17 @@ impl Operator {
             ..Choices::default()
         };
         let (anchor, contacts) = (self.certificate.get(), self.contacts.clone());
+        let successions = self.successions.clone();
         Plan {
             choices,
+            keep: Arc::new(move |identity, note| {
+                successions
+                    .lock()
+                    .extend(note.succession.clone().map(|it| (identity, it)));
+                Ok(())
+            }),
+            keepers: self.keepers.clone(),
+            succession: self.successions.lock().get(&anchor.fingerprint()).cloned(),
             ..Plan::new(anchor, contacts, self.random.random())
         }
     }

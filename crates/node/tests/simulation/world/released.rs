@@ -22,7 +22,7 @@ impl World {
         let key = ServiceKey::from_pem(read("service.key")).unwrap();
         let shape = Shape::of(members.len());
         let mut random = StdRng::seed_from_u64(seed);
-        super::slow_down_blocking_work(rand::Rng::random(&mut random), shape.disk_time);
+        super::simulate_blocking_work(rand::Rng::random(&mut random), shape.disk_time);
         let mut world = Self::assemble(random, shape, members, anchor);
         for machine in &world.machines {
             let old = LocalDisk::new(folder.join(&machine.member.name));

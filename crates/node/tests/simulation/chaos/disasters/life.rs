@@ -115,7 +115,7 @@ impl Disasters {
             self.world.run_for(SECOND / 2);
             self.world.expect("all is archived", |world| {
                 let status = world.leader().and_then(|it| world.machines[it].status());
-                status.is_some_and(|status| status.unarchived == 0)
+                status.is_some_and(|status| status.unarchived == Some(0))
             });
             self.world.banks.resume();
         }

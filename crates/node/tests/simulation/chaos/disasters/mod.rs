@@ -80,6 +80,8 @@ impl Disasters {
             has_archive: random.random_ratio(1, 3),
             latency: TICK * *[1, 1, 3].choose(&mut random).unwrap(),
             disk_time: TICK * *[0, 1, 3].choose(&mut random).unwrap(),
+            keepers: 0,
+            unlisted_keepers: 0,
             ..Shape::of(replicas)
         };
         let mut world = World::with_shelved_spares(random.random(), shape);

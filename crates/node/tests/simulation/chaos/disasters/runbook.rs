@@ -237,7 +237,10 @@ impl Disasters {
         preview: Preview,
         upset: Upset,
     ) -> Result<Recovery, Refused> {
-        let is_counted = !matches!(preview.completeness, Completeness::LossAccepted { .. });
+        let is_counted = !matches!(
+            preview.grounds.completeness,
+            Completeness::LossAccepted { .. }
+        );
         let is_under_load = is_counted
             && command.attestation.accept_loss_after.is_none()
             && preview.accepts_loss_after.is_none()
@@ -285,7 +288,10 @@ impl Disasters {
                     && (0..self.world.machines.len()).any(is_open);
                 // Disks that were enough only while they kept running are so no more.
                 let has_lost_grounds = upset == Upset::Restarts
-                    && matches!(preview.completeness, Completeness::MajorityRunning { .. })
+                    && matches!(
+                        preview.grounds.completeness,
+                        Completeness::MajorityRunning { .. }
+                    )
                     && [Code::TooFewLedgers, Code::TooFewReplicas].contains(&why.refusal.code);
                 // The refusal says to start those on hold again.
                 let objectors = why.refusal.message.split_once(" missed changes");

@@ -196,7 +196,7 @@ impl Disasters {
             return;
         };
         let planned = Endorsement {
-            completeness: preview.completeness,
+            completeness: preview.grounds.completeness,
             ..*step
         };
         assert_eq!(

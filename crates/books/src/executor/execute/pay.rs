@@ -1,0 +1,350 @@
+//! From banks' requests to leaves: each channel's turn, each id's one use, and each outcome.
+
+use std::ops::Range;
+
+use kedge_trust::leaf::Kind;
+use kedge_trust::{Format, Seqno, Time};
+
+use super::Draft;
+use crate::batch::{Batch, Order};
+use crate::directory::BankNumber;
+use crate::executor::rules::{Plan, Sent, Turn};
+use crate::executor::together::{Judgement, Members};
+use crate::id_check::{Cancel, Fate, IdCheck, IdClaim, IdUse, PaymentClaims, Placed};
+use crate::outcome::{Outcome, Reason};
+use crate::record::{EmptyRequestRecord, PaymentRecord};
+use crate::request::{Reply, Request};
+use crate::state::channels::Channel;
+
+/// The payments of a run of batches, with a plan for each.
+struct Planned<'a> {
+    payments: Vec<Sent<'a>>,
+    plans: Vec<Plan>,
+}
+
+/// What an atomic request comes to as a whole.
+#[derive(Clone, Copy)]
+enum Atomic {
+    /// Some member's id is used or refused, so no member is new.
+    Stopped,
+    Judged(Judgement),
+}
+
+/// Each of `payments` with its share of `claims`.
+fn with_claims<'a>(
+    payments: &'a [Sent<'a>],
+    mut claims: &'a [IdClaim],
+) -> impl Iterator<Item = (&'a Order<'a>, PaymentClaims<'a>)> {
+    (payments.iter()).map(move |sent| (&sent.order, PaymentClaims::take(&sent.order, &mut claims)))
+}
+
+impl Draft<'_> {
+    /// Executes a run of banks' requests. No account opens or changes within it, so all are planned
+    /// at once.
+    pub(super) fn pay_all(&mut self, run: &[Request], replies: &mut Vec<Reply>) {
+        let mut requests = Vec::with_capacity(run.len());
+        let mut payments = Vec::with_capacity(run.iter().map(Request::items).sum());
+        for request in run {
+            let name = request
+                .paying_bank()
+                .expect("a run holds only banks' requests");
+            let bank = self.books.state.directory.bank_number(name.as_bytes());
+            let start = payments.len();
+            if let (Some(bank), Request::Payments(batch)) = (bank, request) {
+                let open = self.books.state.account_count();
+                payments.extend(batch.orders().map(|order| Sent { bank, order, open }));
+            }
+            requests.push((request, bank, start..payments.len()));
+        }
+        let plans = self.books.plan_all(&payments);
+        let planned = Planned { payments, plans };
+        for (request, bank, own) in requests {
+            let (Ok(reply) | Err(reply)) = match (bank, request) {
+                (Some(bank), Request::Payments(batch)) => self.pay(batch, bank, &planned, own),
+                (Some(bank), Request::Cancel(cancel)) => self.cancel(cancel, bank),
+                (Some(bank), Request::Decisions(decisions)) => self.decide(decisions, bank),
+                _ => Err(Reply::UnknownBank),
+            };
+            replies.push(reply);
+        }
+    }
+
+    /// Executes one batch, whose payments are those of `planned` in `own`.
+    fn pay(
+        &mut self,
+        batch: &Batch,
+        bank: BankNumber,
+        planned: &Planned<'_>,
+        own: Range<usize>,
+    ) -> Result<Reply, Reply> {
+        let (origin, has_ids) = (batch.origin(), batch.is_extended());
+        let claims = if has_ids {
+            self.claims(&batch.check)?
+        } else {
+            &[]
+        };
+        let members = || with_claims(&planned.payments[own.clone()], claims);
+        if origin.has_channel() {
+            let conflict = |expected| Err(Reply::SequenceConflict { expected });
+            match self.books.standing(bank, origin.channel, origin.sequence) {
+                Turn::Next => {}
+                Turn::Repeat(last) if last.digest == *batch.digest() => {
+                    return Ok(match claims {
+                        [] => results(last),
+                        _ => self.repeat(members(), last),
+                    });
+                }
+                Turn::Repeat(last) => return conflict(last.sequence + 1),
+                Turn::Conflict { expected } => return conflict(expected),
+                Turn::TooManyChannels => return Err(Reply::TooManyChannels),
+            }
+        }
+        if !claims.is_empty()
+            && let Some(seqno) = members().filter_map(|it| self.unread_original(&it.1)).max()
+        {
+            return Err(Reply::LookAgain(seqno));
+        }
+        let (first, time) = (self.leaves.next(), self.time());
+        let (payments, plans) = (&planned.payments[own.clone()], &planned.plans[own.clone()]);
+        let has_late_hold = (self.books.late_holds(time.unwrap_or_default()).next()).is_some();
+        if has_late_hold && self.books.may_fail_for_holds(payments, plans) {
+            return Err(Reply::AfterExpiries);
+        }
+        let atomic =
+            (batch.is_atomic()).then(|| match members().any(|it| self.judge(&it.1).is_some()) {
+                true => Atomic::Stopped,
+                false => {
+                    Atomic::Judged(self.settle_together(planned, own.clone(), first, members()))
+                }
+            });
+        let put = |draft: &mut Self,
+                   (position, outcome): (usize, Outcome),
+                   ends_request: Option<&[u8; 32]>| {
+            let record = PaymentRecord {
+                outcome,
+                payee_bank: draft.books.payee_bank(planned.plans[position], outcome),
+                origin,
+                order: planned.payments[position].order,
+                ends_request,
+                held_at: None,
+            };
+            draft.leaves.push(record.kind(), |out| record.put(out));
+        };
+        let (mut outcomes, mut fates) = (Vec::with_capacity(own.len()), Vec::new());
+        // A leaf is written once it is known whether it is the request's last.
+        let mut unwritten = None;
+        for (position, member) in own.clone().zip(members()) {
+            let (order, claims) = member;
+            let answer = match atomic {
+                None => self.judge(&claims),
+                Some(Atomic::Stopped) => self
+                    .judge(&claims)
+                    .or(Some(Fate::Refused(Reason::GroupFailed))),
+                Some(Atomic::Judged(_)) => None,
+            };
+            if let Some(fate) = answer {
+                fates.push(fate);
+                continue;
+            }
+            self.books.fetch_ahead(&planned.plans, position);
+            let outcome = match atomic {
+                Some(Atomic::Judged(group)) => group.outcome(position - own.start, order),
+                _ if order.parts.is_empty() => {
+                    self.books.settle(planned.plans[position], self.effects)
+                }
+                _ => {
+                    let (alone, seqno) = (position..position + 1, first.0 + outcomes.len() as u64);
+                    (self.settle_together(planned, alone, Seqno(seqno), [member].into_iter()))
+                        .outcome(0, order)
+                }
+            };
+            outcomes.push(outcome);
+            if let Some(before) = unwritten.replace((position, outcome)) {
+                put(self, before, None);
+            }
+            if has_ids {
+                let placed = Placed {
+                    expires: order.expires(outcome, time),
+                    ..self.next_place(Some(outcome))
+                };
+                fates.push(self.place(&claims, placed));
+            }
+        }
+        let masked = origin.has_channel().then(|| match self.leaves.stamp {
+            Some(stamp) => stamp.mask(self.leaves.next(), *batch.digest()),
+            None => *batch.digest(),
+        });
+        match (unwritten, masked) {
+            (Some(last), _) => put(self, last, masked.as_ref().map(|digest| &digest.0)),
+            (None, Some(digest)) => {
+                let record = EmptyRequestRecord { origin, digest };
+                self.leaves.push(Kind::EmptyRequest, |out| record.put(out));
+            }
+            (None, None) => return Ok(Reply::Fates(fates)),
+        }
+        let channel = Channel {
+            name: origin.channel.into(),
+            sequence: origin.sequence,
+            digest: *batch.digest(),
+            first,
+            time,
+            outcomes,
+        };
+        let reply = if has_ids {
+            Reply::Fates(fates)
+        } else {
+            results(&channel)
+        };
+        self.books.finish_request(bank, channel, self.effects);
+        Ok(reply)
+    }
+
+    /// Settles those of `planned` in `own`, which are these `members` and get the seqnos from `first`.
+    fn settle_together<'a>(
+        &mut self,
+        planned: &Planned<'_>,
+        own: Range<usize>,
+        first: Seqno,
+        members: impl Iterator<Item = (&'a Order<'a>, PaymentClaims<'a>)>,
+    ) -> Judgement {
+        let members = Members {
+            payments: &planned.payments[own.clone()],
+            plans: &planned.plans[own],
+            bad_return: self.bad_return(members),
+            first,
+            time: self.time(),
+        };
+        self.books.settle_together(&members, self.effects)
+    }
+
+    /// The answer to a faithful repeat of `last`, the last request on its channel.
+    fn repeat<'a>(
+        &self,
+        members: impl Iterator<Item = (&'a Order<'a>, PaymentClaims<'a>)>,
+        last: &Channel,
+    ) -> Reply {
+        let leaves = (last.first.0..)
+            .zip(&last.outcomes)
+            .map(|(seqno, outcome)| Placed {
+                seqno: Seqno(seqno),
+                time: last.time,
+                outcome: Some(*outcome),
+                expires: None,
+            });
+        let mut leaves = leaves.peekable();
+        let fates = members.map(|(order, claims)| {
+            let Some(claim) = claims.own else {
+                return leaves.next().map(Fate::New);
+            };
+            // An id that is still unused was refused for its date or its group, and this turn is over.
+            // If it may have been forgotten instead, which leaf is whose can no longer be told.
+            let Some(used) = self.use_of(claim) else {
+                let was_early = claim.date > last.time && !claim.is_too_old;
+                let has_failed = order.parts.group().is_some() && last.outcomes.is_empty();
+                return match has_failed {
+                    true => (claim.judge(None, last.time.unwrap_or_default()))
+                        .or(Some(Fate::Refused(Reason::GroupFailed))),
+                    false => was_early.then_some(Fate::Refused(Reason::IdFromTheFuture)),
+                };
+            };
+            leaves.next_if(|leaf| leaf.seqno == used.placed.seqno);
+            self.judge(&claims)
+        });
+        let conflict = Reply::SequenceConflict {
+            expected: last.sequence + 1,
+        };
+        Option::from_iter(fates).map_or(conflict, Reply::Fates)
+    }
+
+    fn cancel(&mut self, cancel: &Cancel, bank: BankNumber) -> Result<Reply, Reply> {
+        let claims = self.claims(&cancel.check)?;
+        let claims = PaymentClaims {
+            own: claims.first(),
+            ending: claims.get(1),
+            original: None,
+        };
+        let fate = self.judge(&claims).unwrap_or_else(|| {
+            let fate = self.place(&claims, self.next_place(None));
+            self.effects.parties.insert(bank.0.into());
+            self.leaves
+                .push(Kind::Cancellation, |out| cancel.bank_id().put(out));
+            fate
+        });
+        Ok(Reply::Fates(vec![fate]))
+    }
+
+    /// The ids of a request, if its look-up and the recent ids together cover the whole ledger.
+    pub(super) fn claims<'a>(&mut self, check: &'a IdCheck) -> Result<&'a [IdClaim], Reply> {
+        (self.books.require(Format::V4)).map_err(|why| Reply::Changes(Err(why)))?;
+        match check {
+            IdCheck::Due => Err(Reply::LookAgain(Seqno(0))),
+            IdCheck::Done(lookup) => match self.recent.join(lookup.through) {
+                Ok(()) => Ok(&lookup.claims),
+                Err(through) => Err(Reply::LookAgain(through)),
+            },
+            IdCheck::Waived => Ok(&[]),
+        }
+    }
+
+    #[inline]
+    pub(super) fn use_of(&self, claim: &IdClaim) -> Option<IdUse> {
+        (self.recent.get(&claim.key)).or_else(|| claim.earlier().map(|(used, _)| *used))
+    }
+
+    /// The answer to a payment or a cancellation, unless it is new.
+    #[inline]
+    fn judge(&self, claims: &PaymentClaims<'_>) -> Option<Fate> {
+        let own = claims.own?;
+        let fate = own.judge(self.use_of(own), self.time().unwrap_or_default());
+        let Some(ending) = claims.ending else {
+            return fate;
+        };
+        match fate {
+            Some(Fate::Repeated(first)) => {
+                let ending = self.use_of(ending).map(|used| used.placed);
+                let ending = ending.filter(|ending| ending.seqno > first.seqno);
+                Some(Fate::Repeated(ending.unwrap_or(first)))
+            }
+            // A hold that has waited for days may outlast the memory of its id.
+            None if self.books.open_hold(&own.key).is_some() => {
+                Some(Fate::Refused(Reason::IdConflict))
+            }
+            _ => fate,
+        }
+    }
+
+    /// Where the next leaf will stand.
+    #[inline]
+    pub(super) fn next_place(&self, outcome: Option<Outcome>) -> Placed {
+        Placed {
+            seqno: self.leaves.next(),
+            time: self.time(),
+            outcome,
+            expires: None,
+        }
+    }
+
+    /// Uses up the id of a payment or a cancellation, and the original of a return that settled.
+    #[inline]
+    fn place(&mut self, claims: &PaymentClaims<'_>, placed: Placed) -> Fate {
+        let returned = (claims.original).filter(|_| placed.outcome == Some(Outcome::Settled));
+        for claim in claims.own.into_iter().chain(returned.map(|it| it.returned)) {
+            let usage = claim.usage;
+            self.recent.insert(claim.key, IdUse { placed, usage });
+        }
+        Fate::New(placed)
+    }
+
+    pub(super) fn time(&self) -> Option<Time> {
+        self.leaves.stamp?.time.known()
+    }
+}
+
+/// The answer to a request all of whose payments got a leaf.
+fn results(request: &Channel) -> Reply {
+    Reply::Payments {
+        first: request.first,
+        time: request.time,
+        outcomes: request.outcomes.clone(),
+    }
+}

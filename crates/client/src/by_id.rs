@@ -1,0 +1,191 @@
+//! Paying, deciding, finding and cancelling by id.
+//!
+//! The service makes one payment for each id, so these calls need no channel and store nothing. Any
+//! of them may be repeated by any process, at any replica, before or after a recovery.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use kedge_books::{Decision, Payment, PaymentId, Transaction};
+use kedge_trust::Code;
+use kedge_trust::Seqno;
+use kedge_wire::{
+    DecisionsRequest, LookedUp, LookupRequest, MAX_ITEMS, PaymentResult, PaymentResults,
+    PaymentsRequest, from_json,
+};
+use serde::de::{DeserializeOwned, Error as _};
+
+use crate::calls::{json, segment};
+use crate::{Client, Error};
+
+const ANOTHER: &str = "the answer is to another request";
+
+/// A new UUIDv7, by this machine's clock.
+pub fn new_id() -> PaymentId {
+    PaymentId::v7(SystemTime::now().into(), rand::random())
+}
+
+impl Client {
+    /// Makes each payment once for its id, and returns the results in the same order.
+    ///
+    /// A payment with no id is first given a [`new_id`], in place. So after any error the same
+    /// payments can be sent again. To survive its own crash, a program gives them ids itself.
+    pub async fn pay_by_id(&self, payments: &mut [Payment]) -> Result<Vec<PaymentResult>, Error> {
+        self.name_and_pay(payments, false).await
+    }
+
+    /// The same for payments that are all made, or none of them.
+    pub async fn pay_atomically(
+        &self,
+        payments: &mut [Payment],
+    ) -> Result<Vec<PaymentResult>, Error> {
+        self.name_and_pay(payments, true).await
+    }
+
+    async fn name_and_pay(
+        &self,
+        payments: &mut [Payment],
+        atomic: bool,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        let are_new = payments.iter().all(|it| it.id.is_none());
+        for payment in &mut *payments {
+            payment.id.get_or_insert_with(new_id);
+        }
+        let request = PaymentsRequest::by_id(payments, atomic);
+        match self.pay_telling_doubt(&request).await {
+            // Another worker may have sent an id that this call did not make.
+            Err(error) if !are_new => Err(error.in_doubt()),
+            paid => Ok(paid?.0),
+        }
+    }
+
+    /// The same for payments whose ids nobody has sent before, so that an error can say that
+    /// nothing was applied.
+    pub async fn pay_by_new_id(&self, payments: &[Payment]) -> Result<Vec<PaymentResult>, Error> {
+        let request = PaymentsRequest::by_id(payments, false);
+        Ok(self.pay_telling_doubt(&request).await?.0)
+    }
+
+    /// The same. If an attempt went unanswered, it also gives a seqno that the ledger had reached
+    /// before. That attempt may be why a result after that seqno is `repeated`.
+    pub async fn pay_telling_doubt(
+        &self,
+        request: &PaymentsRequest<'_>,
+    ) -> Result<(Vec<PaymentResult>, Option<Seqno>), Error> {
+        let trust = &self.route.transport.trust;
+        let (era, seen) = (trust.era(), trust.claim());
+        let (reply, in_doubt) = self
+            .call_telling_doubt("/v1/payments", Some(json(request)), Duration::ZERO)
+            .await?;
+        let ids = request.payments.iter().map(|it| it.id);
+        // A recovery may have given out those seqnos anew.
+        let seen = seen.filter(|_| trust.era() == era);
+        let seen = seen.map_or(Seqno(0), |it| it.seqno);
+        Ok((results_for(ids, &reply)?, in_doubt.then_some(seen)))
+    }
+
+    /// Confirms or refuses holds. Each result says how its hold has ended, which may not be as asked.
+    pub async fn decide(&self, decisions: &[Decision]) -> Result<Vec<PaymentResult>, Error> {
+        self.send_decisions(decisions, false).await
+    }
+
+    /// The same for holds that all end as asked, or none of them.
+    pub async fn decide_atomically(
+        &self,
+        decisions: &[Decision],
+    ) -> Result<Vec<PaymentResult>, Error> {
+        self.send_decisions(decisions, true).await
+    }
+
+    async fn send_decisions(
+        &self,
+        decisions: &[Decision],
+        atomic: bool,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        let body = json(&DecisionsRequest {
+            decisions: decisions.into(),
+            atomic,
+        });
+        // Another worker may have sent the same.
+        let reply = (self.call("/v1/decisions", Some(body)).await).map_err(Error::in_doubt)?;
+        results_for(decisions.iter().map(|it| Some(it.id)), &reply)
+    }
+
+    /// This bank's payment with that id as it now stands, or the id's cancellation.
+    ///
+    /// `None` is not final, since a request may still be on its way. [`Self::cancel`] is.
+    pub async fn payment(&self, id: PaymentId) -> Result<Option<Transaction>, Error> {
+        Ok(self.payments(&[id]).await?.pop().flatten())
+    }
+
+    /// The same for an id of any `bank`, if the caller may read its payment.
+    pub async fn payment_of(
+        &self,
+        bank: &str,
+        id: PaymentId,
+    ) -> Result<Option<Transaction>, Error> {
+        let path = format!(
+            "/v1/payments/{}?bank={}",
+            segment(id.as_str())?,
+            segment(bank)?
+        );
+        match self.call(&path, None).await {
+            Err(error) if error.code() == Code::NotFound => Ok(None),
+            reply => Ok(Some(from_json(&reply?)?)),
+        }
+    }
+
+    /// [`Self::payment`] for any number of ids, in order.
+    pub async fn payments(&self, ids: &[PaymentId]) -> Result<Vec<Option<Transaction>>, Error> {
+        let mut all = Vec::with_capacity(ids.len());
+        while let Some(ids) = ids[all.len()..].chunks(MAX_ITEMS).next() {
+            let body = json(&LookupRequest { ids: ids.into() });
+            let reply = match self.call("/v1/payments/lookup", Some(body)).await {
+                // It has a body, but changes nothing.
+                Err(Error::OutcomeUnknown { last }) => Err(Error::Unavailable { last }),
+                reply => reply,
+            }?;
+            let found = from_json::<LookedUp>(&reply)?.payments;
+            let is_own = |(found, id): (&Option<Transaction>, &PaymentId)| {
+                let id_of = |it| PaymentResult::of(it)?.id;
+                found.as_ref().is_none_or(|it| id_of(it) == Some(*id))
+            };
+            if !(1..=ids.len()).contains(&found.len()) || !found.iter().zip(ids).all(is_own) {
+                return Err(serde_json::Error::custom(ANOTHER).into());
+            }
+            all.extend(found);
+        }
+        Ok(all)
+    }
+
+    /// Makes sure that no payment ever uses `id`, unless one has. The result has the status
+    /// `Cancelled`, or is that payment's. It is final unless it is `Held`.
+    pub async fn cancel(&self, id: PaymentId) -> Result<PaymentResult, Error> {
+        let path = format!("/v1/payments/{}/cancel", segment(id.as_str())?);
+        let reply = self.call(&path, Some(Bytes::new())).await?;
+        answer_in(&reply, |it: &PaymentResult| it.id == Some(id))
+    }
+}
+
+fn results_for(
+    ids: impl Iterator<Item = Option<PaymentId>>,
+    reply: &[u8],
+) -> Result<Vec<PaymentResult>, Error> {
+    let is_own = |it: &PaymentResults| it.results.iter().map(|it| it.id).eq(ids);
+    Ok(answer_in(reply, is_own)?.results)
+}
+
+/// A write whose answer cannot be used may have been applied.
+pub(crate) fn answer_in<T: DeserializeOwned>(
+    reply: &[u8],
+    is_own: impl FnOnce(&T) -> bool,
+) -> Result<T, Error> {
+    let last = match from_json::<T>(reply) {
+        Ok(answer) => match is_own(&answer) {
+            true => return Ok(answer),
+            false => ANOTHER.into(),
+        },
+        Err(why) => Error::from(why).to_string(),
+    };
+    Err(Error::OutcomeUnknown { last })
+}

@@ -1,0 +1,160 @@
+//! Watches the machines, before and after `kedge apply` changes the directory.
+//!
+//! Catching up takes as long as it takes. Only a machine that stays silent ends a wait.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use kedge_client::wire::{Readiness, Status};
+use kedge_client::{Change, Client, Member};
+use kedge_node::config::NodeRole::{Keeper, Replica, Spare};
+use kedge_peer::tls::host_and_port;
+use kedge_trust::Code;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::differences::Goal;
+use crate::client::connection::Connection;
+use crate::client::verdict::names;
+use crate::client::waits::{POLL_GAP, wait_for_history, wait_for_keepers, wait_for_leader};
+use crate::output::{Output, Refusal};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Those that `changes` would have the service rely on.
+pub fn newcomers(changes: &[Change]) -> Vec<&Member> {
+    Vec::from_iter(changes.iter().filter_map(|change| match change {
+        Change::AddReplica(node) | Change::AddKeeper(node) => Some(node),
+        _ => None,
+    }))
+}
+
+/// Those of `nodes` that do not listen. One that is not listed yet has no certificate to answer with.
+pub async fn absent<'a>(nodes: &[&'a Member]) -> Vec<&'a str> {
+    let probe = async |node: &&'a Member| {
+        let connect = async { TcpStream::connect(host_and_port(&node.url)?).await };
+        let listens = matches!(timeout(CONNECT_TIMEOUT, connect).await, Ok(Ok(_)));
+        (!listens).then_some(node.name.as_str())
+    };
+    Vec::from_iter(
+        join_all(nodes.iter().map(probe))
+            .await
+            .into_iter()
+            .flatten(),
+    )
+}
+
+/// A newcomer that never starts would keep the others waiting too, with the approval used up.
+pub async fn until_running(nodes: &[&Member], patience: Duration) -> Result<(), Refusal> {
+    let since = Instant::now();
+    loop {
+        let absent = absent(nodes).await;
+        if absent.is_empty() {
+            return Ok(());
+        }
+        if since.elapsed() > patience {
+            let message = format!(
+                "nothing was changed, since these do not answer: {}. Start them and repeat this \
+                 command, or take them out of cluster.toml",
+                absent.join(", ")
+            );
+            return Err(Refusal::new(Code::Unreachable, message));
+        }
+        sleep(POLL_GAP).await;
+    }
+}
+
+/// Waits until the voters and the keepers are those of `goal`, and its running spares are warm. Gives
+/// the replicas, spares and keepers that do not run.
+pub async fn until_settled<'a>(
+    goal: &'a Goal<'_>,
+    connection: &Connection,
+    out: Output,
+) -> anyhow::Result<Vec<&'a str>> {
+    let mut settings = connection.settings()?;
+    let [replicas, spares, keepers] =
+        [Replica, Spare, Keeper].map(|role| Vec::from_iter(goal.with_role(role)));
+    let known = BTreeSet::from_iter(
+        settings
+            .urls
+            .drain(..)
+            .chain(replicas.iter().map(|it| it.url.clone())),
+    );
+    settings.urls.extend(known);
+    let (patience, client) = (settings.patience, Client::new(settings)?);
+    let absent = absent(&[&replicas[..], &spares, &keepers].concat()).await;
+
+    let voters = wait_for_leader(&client, |_| true).await?.voters;
+    let listed = (client
+        .directory()
+        .await
+        .map_err(kedge_client::Error::in_doubt)?)
+    .listed_keepers;
+    let mut joining = [&replicas[..], &keepers].concat();
+    joining.retain(|it| !voters.contains(&it.name) && !listed.contains(&it.name));
+    if !joining.is_empty() {
+        out.say(format_args!(
+            "Waiting for {} to catch up.",
+            names(joining.iter().map(|it| it.name.as_str()))
+        ));
+    }
+    let joined = async {
+        let leader = wait_for_leader(&client, |it| are(&it.voters, &replicas)).await?;
+        wait_for_keepers(&client, |listed| are(listed, &keepers)).await;
+        anyhow::Ok(leader)
+    };
+    let silence = async {
+        try_join_all(
+            joining
+                .iter()
+                .map(|it| watch(&client, it, patience, |_| false)),
+        )
+        .await?;
+        std::future::pending().await
+    };
+    let leader = tokio::select! {
+        leader = joined => leader,
+        silent = silence => silent,
+    }?;
+    for old in (leader.leaving.iter()).filter_map(|name| connection.prepared_node(name).ok()) {
+        out.say(format_args!(
+            "Waiting until the others have the history of {}.",
+            old.name
+        ));
+        wait_for_history(&client, &old, &leader).await?;
+    }
+    let is_open = |status: &Status| status.can_commit && status.state == Readiness::Open;
+    let running = (replicas.iter().chain(&spares)).filter(|it| !absent.contains(&it.name.as_str()));
+    out.say("Waiting until every replica and spare that runs is open.");
+    try_join_all(running.map(|it| watch(&client, it, patience, is_open))).await?;
+    Ok(absent)
+}
+
+fn are(names: &[String], nodes: &[&Member]) -> bool {
+    BTreeSet::from_iter(names) == nodes.iter().map(|it| &it.name).collect()
+}
+
+/// Ends once the node's status is as wanted, or it has given none for as long as `patience`.
+async fn watch(
+    client: &Client,
+    node: &Member,
+    patience: Duration,
+    wanted: impl Fn(&Status) -> bool,
+) -> Result<(), Refusal> {
+    let mut heard = Instant::now();
+    while heard.elapsed() <= patience {
+        match client.status(&node.url).await {
+            Ok(status) if wanted(&status) => return Ok(()),
+            Ok(_) => heard = Instant::now(),
+            Err(_) => {}
+        }
+        sleep(POLL_GAP).await;
+    }
+    let message = format!(
+        "the directory matches cluster.toml, but {} does not answer. The service goes on with the \
+         change once it does. Stop no old node before this command, repeated, succeeds",
+        node.name
+    );
+    Err(Refusal::new(Code::CatchingUp, message))
+}

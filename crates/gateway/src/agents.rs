@@ -1,0 +1,148 @@
+//! Turns a transfer between agents into a payment between accounts.
+
+use std::collections::HashMap;
+
+use chrono::{TimeDelta, Utc};
+use kedge_books::limits::{MAX_ATTACHMENT_BYTES, check_name};
+use kedge_client::{Attachment, Hold, Payment, PaymentId, PaymentName};
+use kedge_iso20022::{Agent, Amount, Fault, MAX_SINGLE_BYTES, Names, Transfer, Uetr};
+use kedge_trust::Hash;
+
+const _: () = assert!(MAX_SINGLE_BYTES <= MAX_ATTACHMENT_BYTES);
+/// How far the earliest time zone is ahead of UTC.
+const EARLIEST_ZONE: TimeDelta = TimeDelta::hours(14);
+
+/// An agent's account in one currency.
+pub struct Route {
+    pub bank: String,
+    pub account: String,
+    pub currency: String,
+    /// How long a transfer to it waits for its bank's word.
+    pub hold_millis: Option<u32>,
+}
+
+#[derive(Default)]
+pub struct Agents {
+    /// No list is empty, and each is of one bank.
+    routes: HashMap<String, Vec<Route>>,
+    banks_by_account: HashMap<String, String>,
+}
+
+impl Agents {
+    pub fn add(&mut self, agent: &str, route: Route) -> Result<(), String> {
+        for (field, name) in [
+            ("agent", agent),
+            ("bank", &route.bank),
+            ("account", &route.account),
+        ] {
+            check_name(field, name).map_err(|why| why.to_string())?;
+        }
+        Amount::new(0, &route.currency).map_err(|why| why.text)?;
+        let routes = self.routes.entry(main_office(agent).into()).or_default();
+        if routes.iter().any(|it| it.currency == route.currency) {
+            return Err(format!("{agent:?} has two accounts in {}", route.currency));
+        }
+        let owner = self
+            .banks_by_account
+            .insert(route.account.clone(), route.bank.clone());
+        if (routes.iter().map(|it| &it.bank).chain(&owner)).any(|it| *it != route.bank) {
+            return Err(format!(
+                "{agent:?} or its account is listed under two banks"
+            ));
+        }
+        routes.push(route);
+        Ok(())
+    }
+
+    pub fn payment(&self, names: &Names, transfer: &Transfer) -> Result<Payment, Fault> {
+        let currency = transfer.amount.currency();
+        let from = self.route(&transfer.payer, currency)?;
+        let to = self.route(&transfer.payee, currency)?;
+        let original = || PaymentName {
+            bank: to.bank.clone(),
+            id: id_of_uetr(&transfer.uetr),
+        };
+        let hold = to.hold_millis.filter(|_| !names.is_return());
+        Ok(Payment {
+            id: Some(id_of(names, &transfer.uetr)),
+            from: from.account.clone(),
+            to: to.account.clone(),
+            amount: transfer.amount.minor_units(),
+            currency: currency.into(),
+            reference: names.end_to_end.clone().unwrap_or_default(),
+            hold: hold.map(|ms| Hold { ms, decider: None }),
+            not_after: None,
+            returns: names.is_return().then(|| Box::new(original())),
+            attachment: Some(Attachment(transfer.single.check_size()?.to_bytes())),
+        })
+    }
+
+    pub(crate) fn bank(&self, agent: &Agent) -> Result<&str, Fault> {
+        Ok(&self.routes(agent)?[0].bank)
+    }
+
+    pub(crate) fn owner(&self, account: &str) -> Option<&str> {
+        self.banks_by_account.get(account).map(String::as_str)
+    }
+
+    fn routes(&self, Agent { element, names }: &Agent) -> Result<&[Route], Fault> {
+        let found = names.iter().find_map(|it| self.routes.get(main_office(it)));
+        found.map(Vec::as_slice).ok_or_else(|| {
+            Fault::new(
+                "RC01",
+                format!("{element} {:?} is not in the file of agents", names[0]),
+            )
+        })
+    }
+
+    fn route(&self, agent: &Agent, currency: &str) -> Result<&Route, Fault> {
+        let found = self
+            .routes(agent)?
+            .iter()
+            .find(|it| it.currency == currency);
+        found.ok_or_else(|| {
+            Fault::new(
+                "AM03",
+                format!(
+                    "{} has no {currency} account in the file of agents",
+                    agent.element
+                ),
+            )
+        })
+    }
+}
+
+/// A BIC of eight characters is the same as with the branch `XXX`.
+fn main_office(name: &str) -> &str {
+    let name = name.trim_ascii();
+    name.strip_suffix("XXX")
+        .filter(|it| it.len() == 8)
+        .unwrap_or(name)
+}
+
+/// The ledger settles at once, so a transfer for a day that has begun nowhere is refused.
+pub fn check_due(transfer: &Transfer) -> Result<(), Fault> {
+    match transfer.date > Some((Utc::now() + EARLIEST_ZONE).date_naive()) {
+        true => Err(Fault::new(
+            "DT01",
+            "IntrBkSttlmDt is in the future; send the message on that day",
+        )),
+        false => Ok(()),
+    }
+}
+
+pub(crate) fn id_of_uetr(uetr: &Uetr) -> PaymentId {
+    PaymentId::new(uetr.as_str()).expect("it is short text")
+}
+
+/// A return has only its original's UETR, and one that was rejected must not bar the next. So its
+/// own id goes in too. A release that derived this otherwise could not answer for earlier returns.
+pub(crate) fn id_of(names: &Names, uetr: &Uetr) -> PaymentId {
+    if !names.is_return() {
+        return id_of_uetr(uetr);
+    }
+    let own = names.transaction.as_deref();
+    let hash = Hash::sha256(own.unwrap_or_default().as_bytes());
+    let id = format!("{}-return-{}", uetr.as_str(), hex::encode(&hash.0[..10]));
+    PaymentId::new(&id).expect("it is 64 bytes")
+}

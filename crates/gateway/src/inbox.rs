@@ -1,0 +1,121 @@
+//! What a bank receives, as pages of its feeds. The bank keeps the cursor.
+//!
+//! Invariant: a message is passed on only if it says what the ledger did. The ledger never reads an
+//! attachment, so a payer could send one cent with a pacs.008 for a million.
+
+use kedge_books::{Outcome, RecordedPayment};
+use kedge_client::wire::{AccountsParameters, Kinds, PageParameters, PaymentResult};
+use kedge_client::{Error, Transaction};
+use kedge_iso20022::cash::{Account, Entry};
+use kedge_iso20022::{Body, Item, Names, Single, Transfer, Uetr, Writer, status};
+
+use crate::{Gateway, new_header, reasons};
+
+impl Gateway {
+    /// A page of settled payments that were never held, or of holds and their endings.
+    pub(crate) async fn inbox(&self, which: &PageParameters) -> Result<String, Error> {
+        let bank = self.bank.get_or_try_init(|| self.own_name()).await?;
+        let page = self.client.page(which).await?;
+        let mut out = Writer::file();
+        let more = page.next.is_some().to_string();
+        out.open("Inbox", [("cursor", &*page.cursor), ("more", &*more)]);
+        out.new_line();
+        for transaction in &page.transactions {
+            let Some(payment) = transaction.payment() else {
+                continue;
+            };
+            let is_incoming = payment.bank != *bank || self.agents.owner(&payment.to) == Some(bank);
+            let is_shown = match payment.held_at {
+                Some(_) => which.kinds == Some(Kinds::Holds),
+                None => is_incoming && matches!(payment.outcome, Outcome::Settled | Outcome::Held),
+            };
+            if is_shown {
+                self.item(&mut out, transaction, payment);
+            }
+        }
+        out.close("Inbox");
+        Ok(out.take())
+    }
+
+    async fn own_name(&self) -> Result<String, Error> {
+        // Only a bank has controls. The operator's key would list any bank's accounts.
+        self.client.controls().await?;
+        let first = AccountsParameters {
+            after: None,
+            limit: Some(1),
+        };
+        let account = self.client.accounts(&first).await?.accounts.pop();
+        let none = || Error::Settings("this bank has no account yet".into());
+        Ok(account.ok_or_else(none)?.bank)
+    }
+
+    fn item(&self, out: &mut Writer, transaction: &Transaction, payment: &RecordedPayment) {
+        let time = transaction.time.map(|it| it.to_string());
+        let facts = [
+            ("seqno", Some(transaction.seqno.to_string())),
+            ("time", time.clone()),
+            ("status", Some(payment.outcome.status().into())),
+            ("bank", Some(payment.bank.clone())),
+            ("id", payment.id.map(|it| it.to_string())),
+            ("expires", payment.expires.map(|it| it.to_string())),
+        ];
+        out.open(
+            "Item",
+            facts
+                .iter()
+                .filter_map(|(name, it)| Some((*name, it.as_deref()?))),
+        );
+        let uetr = |id: Option<kedge_client::PaymentId>| Uetr::new(id?.as_str());
+        if let Some(ending) = payment.held_at.and(PaymentResult::of(transaction)) {
+            let names = Names {
+                uetr: uetr(payment.id),
+                end_to_end: Some(payment.reference.clone()),
+                ..Names::default()
+            };
+            status::write(out, &new_header(), &[reasons::told(names, ending)]);
+        } else if let Some(message) = self.true_message(payment) {
+            message.write(out);
+        } else {
+            let entry = Entry {
+                seqno: transaction.seqno.0,
+                time,
+                minor_units: payment.amount.cast_signed(),
+                is_pending: payment.outcome == Outcome::Held,
+                is_return: payment.returns.is_some(),
+                uetr: uetr(payment.returns.as_ref().map(|it| it.id).or(payment.id)),
+                counterparty: &payment.from,
+                reference: &payment.reference,
+            };
+            let account = Account {
+                id: &payment.to,
+                currency: &payment.currency,
+            };
+            // One payment that ISO cannot express must not hold up those after it.
+            if let Err(fault) = account.notification(out, &new_header(), &entry) {
+                out.open("NoDocument", [("reason", &*fault.text)]);
+                out.close("NoDocument");
+            }
+        }
+        out.close("Item");
+        out.new_line();
+    }
+
+    fn true_message(&self, paid: &RecordedPayment) -> Option<Single> {
+        let (names, transfer) = attached(paid)?;
+        let said = self.agents.payment(&names, &transfer).ok()?;
+        let is_true = (said.id, &said.from, &said.to) == (paid.id, &paid.from, &paid.to)
+            && (said.amount, &said.currency) == (paid.amount, &paid.currency)
+            && said.returns == paid.returns;
+        is_true.then_some(transfer.single)
+    }
+}
+
+/// The one transfer in a payment's attachment.
+pub(crate) fn attached(payment: &RecordedPayment) -> Option<(Names, Transfer)> {
+    let message = kedge_iso20022::read(&payment.attachment.as_ref()?.0);
+    let Ok(Body::Transfers(all)) = message.body else {
+        return None;
+    };
+    let [Item { names, content }] = <[_; 1]>::try_from(all).ok()?;
+    Some((names, content.ok()?))
+}

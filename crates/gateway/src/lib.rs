@@ -1,0 +1,69 @@
+//! A bank's ISO 20022 gateway to the ledger.
+//!
+//! It stores nothing. A message always becomes the same payment, whose id is its UETR, and the
+//! ledger makes one payment for each id. So any message may be sent again, to any gateway.
+
+mod agents;
+mod answer;
+mod gather;
+mod http;
+mod inbox;
+mod listen;
+mod reasons;
+
+use std::time::{Duration, SystemTime};
+
+use kedge_client::wire::PaymentResult;
+use kedge_client::{Client, Decision, Payment, PaymentId, Transaction};
+use kedge_iso20022::status::Header;
+use kedge_trust::Time;
+use tokio::sync::OnceCell;
+
+pub use agents::{Agents, Route, check_due};
+pub use listen::{Tls, serve};
+
+use crate::gather::Gatherer;
+
+pub struct Gateway {
+    client: Client,
+    agents: Agents,
+    /// The longest that a message waits for the service.
+    patience: Duration,
+    /// Asked for when it is first needed, so that a gateway can start while the service is away.
+    bank: OnceCell<String>,
+    payments: Gatherer<Payment, PaymentResult>,
+    decisions: Gatherer<Decision, PaymentResult>,
+    lookups: Gatherer<PaymentId, Option<Transaction>>,
+}
+
+impl Gateway {
+    /// It must be made within a runtime. `patience` is the client's.
+    pub fn new(client: Client, agents: Agents, patience: Duration) -> Self {
+        Self {
+            payments: Gatherer::new(&client, |client, mut all| async move {
+                client.pay_by_id(&mut all).await
+            }),
+            decisions: Gatherer::new(
+                &client,
+                |client, all| async move { client.decide(&all).await },
+            ),
+            lookups: Gatherer::new(
+                &client,
+                |client, all| async move { client.payments(&all).await },
+            ),
+            bank: OnceCell::new(),
+            client,
+            agents,
+            // The client's own error says more, so it is given time to come.
+            patience: patience + Duration::from_secs(2),
+        }
+    }
+}
+
+/// For a message that is written now.
+pub fn new_header() -> Header {
+    Header {
+        id: hex::encode(rand::random::<[u8; 16]>()),
+        time: Time::from(SystemTime::now()).to_string(),
+    }
+}

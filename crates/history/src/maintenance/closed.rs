@@ -1,0 +1,147 @@
+//! Brings the archive level with the log of a replica that is closed, and so executes nothing.
+//!
+//! The power fails, and too few replicas return to reopen. Their last payments are in no archive,
+//! and nothing says so. The operator gives up those disks.
+
+use std::time::Duration;
+
+use kedge_store::{Entry, FileSource, Miss, Prefix, Tail, UNSEALED, Unsealed, UnsealedName};
+use kedge_trust::Seqno;
+
+use super::recognise::{GuardedArchive, cause};
+use super::state::Recognition;
+use super::{Maintenance, Settings, runs};
+use crate::{Error, History, Seqnos};
+
+/// One call sees to so many sealed segments, newest first.
+const SEGMENTS: usize = 16;
+
+/// It writes nothing to the disk, which a recovery may be using.
+pub struct ClosedUpload {
+    archive: GuardedArchive,
+    history: History,
+    /// The committed entries that have yet to be seen in the archive, by segment, oldest first.
+    runs: Vec<Unsealed>,
+    /// Where the disk's log ends. A majority may have had it that far.
+    end: Seqno,
+    uploaded: Seqnos,
+}
+
+/// How the archive stands to a closed replica's log.
+#[derive(Clone, Debug, Default)]
+pub struct ClosedStatus {
+    /// The log's transactions that are not known to be there. `None` if a later identity has the archive.
+    pub unarchived: Option<u64>,
+    pub opening_archived: bool,
+    pub alarm: Option<String>,
+    /// Whether another step would add nothing.
+    pub is_done: bool,
+}
+
+impl ClosedUpload {
+    /// For the verified `log`, which begins where `history` ends. `None` if there is no archive to write.
+    pub fn new(history: History, settings: Settings, log: &Tail, committed: Seqno) -> Option<Self> {
+        let archive = history.archive().filter(|_| !history.chain().is_drill())?;
+        let maintenance = Maintenance::new(&history, settings);
+        maintenance.release_disk();
+        maintenance.start(&history);
+        let is_committed = |entry: &Entry| {
+            entry
+                .block()
+                .is_some_and(|it| it.count > 0 && it.last() <= committed)
+        };
+        let runs = log.segments.iter().map_while(|segment| {
+            let last = segment.entries.iter().rposition(is_committed)?;
+            let (head, entries) = (segment.head.clone(), segment.entries[..=last].to_vec());
+            Some(Unsealed { head, entries })
+        });
+        Some(Self {
+            archive: GuardedArchive::new(&maintenance, archive),
+            runs: runs.collect(),
+            end: log.last_seqno(),
+            uploaded: Seqnos::default(),
+            history,
+        })
+    }
+
+    /// Does a bounded part of the work. Blocks.
+    pub fn step(&mut self) -> ClosedStatus {
+        let mut is_done = false;
+        if self.archive.look(&self.history, Duration::ZERO) == Recognition::Recognised {
+            let uploaded = match self.is_superseded() {
+                Ok(true) => {
+                    return ClosedStatus {
+                        is_done: true,
+                        ..ClosedStatus::default()
+                    };
+                }
+                Ok(false) if !self.archive.may_write() => Ok(true),
+                Ok(false) => self.upload(),
+                Err(error) => Err(error),
+            };
+            self.archive.state().archive().upload_failure = uploaded.as_ref().err().map(cause);
+            is_done = uploaded.unwrap_or(false);
+        }
+        let own = self.archive.maintenance.status(self.end, Duration::ZERO);
+        let lacking = Seqnos::up_to(self.end) - &own.archived.unwrap_or_default() - &self.uploaded;
+        ClosedStatus {
+            unarchived: Some(lacking.count()),
+            opening_archived: is_done && lacking.is_empty(),
+            alarm: own.archive_alarm,
+            is_done,
+        }
+    }
+
+    /// What a recovery has left behind is no part of the ledger any more.
+    fn is_superseded(&self) -> Result<bool, Error> {
+        let names = self.archive.archive.list_after(UNSEALED, "", SEGMENTS);
+        let names = names.map_err(|error| self.archive.failed(UNSEALED, error))?;
+        let head = self.history.open().head();
+        let own = Prefix::from(&head.key.fingerprint());
+        let mut runs = names.iter().filter_map(|name| UnsealedName::parse(name));
+        Ok(runs.any(|run| run.identity != own && run.epoch >= head.epoch))
+    }
+
+    /// Gives whether that was all.
+    fn upload(&mut self) -> Result<bool, Error> {
+        let (history, reader) = (&self.history, self.history.reader());
+        // Until its opening has committed, an identity may yet turn out to be a dangling branch.
+        if history.open().head().previous.is_none()
+            && self.runs.is_empty()
+            && self.uploaded.is_empty()
+        {
+            return Ok(true);
+        }
+        let top = history.sealed_top();
+        let archived = self.archive.state().inventory.archive.archived.clone();
+        let mut lacking =
+            Seqnos::up_to(top.seqno()) - &archived - &self.archive.state().archive().lost;
+        let mut segments = Vec::new();
+        while let Some(run) = lacking.runs().last().filter(|_| segments.len() < SEGMENTS) {
+            match reader.segment(&top, *run.end()) {
+                Ok(segment) => {
+                    lacking.remove(segment.first()..=segment.last());
+                    segments.push(segment);
+                }
+                Err(error) if error.miss() == Miss::Unread => return Err(error),
+                Err(_) => lacking.remove(run),
+            }
+        }
+        self.archive.see_to(history, &reader, segments)?;
+        while let Some(run) = self.runs.first() {
+            let (name, bytes) = (run.name(), run.encode());
+            if self.archive.read(&name, bytes.len())?.as_ref() != Some(&bytes) {
+                runs::keep_rival(&self.archive, &name, &bytes)?;
+                self.archive.put(&name, bytes)?;
+            }
+            let last = run
+                .entries
+                .last()
+                .and_then(Entry::block)
+                .expect("it ends with a block");
+            self.uploaded.insert(run.head.first()..=last.last());
+            self.runs.remove(0);
+        }
+        Ok(lacking.is_empty())
+    }
+}

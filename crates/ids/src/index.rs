@@ -1,0 +1,219 @@
+//! The ids of one open ledger, as the rest of a node uses them.
+//!
+//! Each look-up is its caller's own task. It waits for a disk only if a filter matches, and for
+//! another machine only if this disk fails it, and those two kinds of wait have separate threads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_books::{BankId, IdRole, IdRunRoot, Lookup, Request, hold_parties};
+use kedge_protocol::Refusal;
+use kedge_tasks::{offload, watch};
+use kedge_trust::{Seqno, leaf};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use crate::Shelf;
+use crate::cover::Lead;
+use crate::follow::View;
+use crate::search::{Found, Leads, Reach, Sought};
+
+/// Up to this many ids take less time to hash and screen than to hand to another thread.
+const INLINE_IDS: usize = 64;
+/// How many look-ups may wait at once for this disk, and as many for other machines.
+const WAITING: usize = 64;
+/// How long a look-up waits for filters that are on their way, and how long it may take in all.
+const FILTERS_TIMEOUT: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Cloning is cheap.
+#[derive(Clone)]
+pub struct Ids(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub shelf: Arc<Shelf>,
+    /// `None` until [`Ids::run`] has begun.
+    pub view: watch::Sender<Option<Arc<View>>>,
+    near: Arc<Semaphore>,
+    far: Arc<Semaphore>,
+    pub problem: Mutex<Option<String>>,
+}
+
+impl Ids {
+    pub fn new(shelf: Arc<Shelf>) -> Self {
+        Self(Arc::new(Shared {
+            shelf,
+            view: watch::Sender::new(None),
+            near: Arc::new(Semaphore::new(WAITING)),
+            far: Arc::new(Semaphore::new(WAITING)),
+            problem: Mutex::default(),
+        }))
+    }
+
+    /// The ids of `request`, not yet looked for.
+    pub async fn begin(request: &Request) -> Lookup {
+        let request = request.clone();
+        briefly(request.items(), move || request.lookup()).await
+    }
+
+    /// Extends `lookup` to all that this node has committed, which it waits to see reach `at_least`.
+    pub async fn extend(&self, lookup: &mut Lookup, at_least: Seqno) -> Result<(), Refusal> {
+        let ids = lookup.claims.iter().map(|claim| (claim.key, claim.date));
+        let item = |position: usize| lookup.claims[position].item.into();
+        let (view, found) = self
+            .search(ids.collect(), item, lookup.through, at_least)
+            .await?;
+        for (position, leaf) in found {
+            lookup.claims[position].found(leaf);
+        }
+        for claim in &mut lookup.claims {
+            claim.is_too_old = claim
+                .date
+                .is_some_and(|date| view.cover.may_have_forgotten(date));
+        }
+        lookup.through = view.history.seqno();
+        Ok(())
+    }
+
+    /// Whether extending `lookup` would now take nothing but memory.
+    pub fn is_quick(&self, lookup: &Lookup) -> bool {
+        let ids = lookup.claims.iter().map(|claim| (claim.key, claim.date));
+        let leads = self.view().map(|view| view.screen(ids, lookup.through));
+        leads.is_some_and(|leads| leads.iter().all(|(.., lead)| matches!(lead, Lead::At(_))))
+    }
+
+    /// For each id, the leaf that used it and then any that ended its hold, in the ledger up to `end`.
+    /// In their request, `before` others precede these ids.
+    pub async fn leaves(
+        &self,
+        ids: &[BankId<'_>],
+        before: usize,
+        end: Seqno,
+    ) -> Result<Vec<Vec<Bytes>>, Refusal> {
+        let (mut leaves, mut items) = (vec![Vec::new(); ids.len()], Vec::from_iter(0..ids.len()));
+        for role in [IdRole::Payment, IdRole::Ending] {
+            let sought = items
+                .iter()
+                .map(|&at| (ids[at].key().to(role), ids[at].date()))
+                .collect();
+            let (_, found) = self
+                .search(sought, |position| before + items[position], Seqno(0), end)
+                .await?;
+            for (position, leaf) in found {
+                let own: &mut Vec<Bytes> = &mut leaves[items[position]];
+                // Each begins with its seqno. An earlier ending is that of a use which was forgotten.
+                if leaf::seqno(&leaf) <= Some(end) && own.last() < Some(&leaf) {
+                    own.push(leaf);
+                }
+            }
+            items.retain(|&at| {
+                leaves[at]
+                    .first()
+                    .is_some_and(|it| hold_parties(it).is_some())
+            });
+        }
+        Ok(leaves)
+    }
+
+    /// What was found after `after`, and in which view. `item` gives each id's place in its request.
+    async fn search(
+        &self,
+        ids: Arc<[Sought]>,
+        item: impl Fn(usize) -> usize,
+        after: Seqno,
+        at_least: Seqno,
+    ) -> Result<(Arc<View>, Found), Refusal> {
+        let searching = async {
+            let (began, mut view) = (Instant::now(), self.reaching(at_least).await);
+            loop {
+                let (screened, ids) = (view.clone(), ids.clone());
+                let leads = briefly(ids.len(), move || {
+                    screened.screen(ids.iter().copied(), after)
+                })
+                .await;
+                let (position, why) = match self.resolve(&view, leads).await {
+                    Ok(found) => return Ok((view, found)),
+                    Err(doubt) => doubt,
+                };
+                // A filter may be about to arrive, or a merge may just have replaced the run.
+                let changed = self.next_cover(&view);
+                let left = FILTERS_TIMEOUT.checked_sub(began.elapsed());
+                view = (timeout(left.unwrap_or_default(), changed).await.ok())
+                    .filter(|_| left.is_some())
+                    .ok_or_else(|| unknown(&format!("id number {}", item(position) + 1), &why))?;
+            }
+        };
+        let searched = timeout(TIMEOUT, searching).await;
+        searched.unwrap_or_else(|_| Err(unknown("an id", "the search took too long")))
+    }
+
+    async fn resolve(&self, view: &Arc<View>, leads: Leads) -> Result<Found, (usize, String)> {
+        if leads.is_empty() {
+            return Ok(Vec::new());
+        }
+        let leads = Arc::new(leads);
+        let within = async |threads: &Arc<Semaphore>, reach| {
+            // The thread keeps its place even if the caller gives up, so that hung reads stay few.
+            let place = threads.clone().acquire_owned().await;
+            let (view, leads) = (view.clone(), leads.clone());
+            offload(move || (view.resolve(&leads, reach), drop(place)).0).await
+        };
+        match within(&self.0.near, Reach::OwnDisk).await {
+            Ok(found) => Ok(found),
+            Err(_) => within(&self.0.far, Reach::All).await,
+        }
+    }
+
+    /// Waits for runs whose roots a ledger that reaches `at_least` lacks. A leader records them.
+    pub async fn unvouched(&self, at_least: Seqno) -> Vec<IdRunRoot> {
+        loop {
+            let view = self.until(|it| it.sealed.last.is_some() && it.history.seqno() >= at_least);
+            let view = view.await;
+            match view.unvouched() {
+                none if none.is_empty() => drop(self.next_cover(&view).await),
+                some => return some,
+            }
+        }
+    }
+
+    pub(crate) fn view(&self) -> Option<Arc<View>> {
+        self.0.view.borrow().clone()
+    }
+
+    async fn reaching(&self, seqno: Seqno) -> Arc<View> {
+        self.until(|view| view.history.seqno() >= seqno).await
+    }
+
+    /// Waits for a cut or a step of the upkeep.
+    async fn next_cover(&self, view: &View) -> Arc<View> {
+        self.until(|now| !Arc::ptr_eq(&now.cover, &view.cover))
+            .await
+    }
+
+    pub(crate) async fn until(&self, is_wanted: impl Fn(&View) -> bool) -> Arc<View> {
+        let mut shown = self.0.view.subscribe();
+        let view = shown
+            .wait_for(|view| view.as_deref().is_some_and(&is_wanted))
+            .await;
+        (view.expect("this holds the sender").clone()).expect("it was waited for")
+    }
+}
+
+/// Does `work` on that many ids, here if they are few.
+async fn briefly<T: Send + 'static>(ids: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    match ids <= INLINE_IDS {
+        true => work(),
+        false => offload(work).await,
+    }
+}
+
+/// `why` names the node's files, so it is for the log alone.
+fn unknown(which: &str, why: &str) -> Refusal {
+    tracing::debug!("a look-up of ids failed: {why}");
+    Refusal::catching_up(format!(
+        "this node cannot tell now whether {which} of the request has been used, so nothing was \
+         done; send the same request again later"
+    ))
+}

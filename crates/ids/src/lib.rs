@@ -1,0 +1,30 @@
+//! Finds the transaction that used a payment id, or proves that none did.
+//!
+//! ```text
+//! the open segment --> a table in memory --------------------------.
+//! each sealed segment's list --> a run --8 to 1--> larger runs --> a match --> the transaction
+//! ```
+//!
+//! Invariant: an id is called unused only if every part of the ledger that could hold it was searched
+//! in bytes whose hash is known. Whatever is missing, damaged or unread makes the look-up fail.
+//!
+//! `docs/internals/ids.md` has the design, and `docs/formats/ids.md` the files.
+
+mod cover;
+mod files;
+mod filter;
+mod follow;
+mod index;
+mod jobs;
+mod merge;
+mod part;
+mod run;
+mod scrub;
+mod search;
+mod upkeep;
+mod upload;
+
+pub use cover::{Cover, Shelf};
+pub use files::Files;
+pub use index::Ids;
+pub use upkeep::Upkeep;

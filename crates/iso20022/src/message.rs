@@ -1,0 +1,141 @@
+//! What a message asks for.
+
+use std::sync::Arc;
+
+use chrono::NaiveDate;
+use uuid::fmt::Hyphenated;
+use uuid::{Uuid, Variant, Version};
+
+use crate::{Amount, Fault, MAX_SINGLE_BYTES, Writer};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// Its id and kind, as far as they could be read.
+    pub names: Names,
+    pub body: Result<Body, Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body {
+    /// pacs.008, pacs.009 or pacs.004.
+    Transfers(Vec<Item<Transfer>>),
+    /// pacs.028.
+    Queries(Vec<Item<Query>>),
+    /// pacs.002.
+    Verdicts(Vec<Item<Verdict>>),
+}
+
+/// One transaction of a message. A fault in it leaves the others sound.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Item<T> {
+    /// Those of the payment that it makes or speaks of, as far as they could be read.
+    pub names: Names,
+    pub content: Result<T, Fault>,
+}
+
+/// What a bank knows a payment by.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Names {
+    pub message: Option<String>,
+    /// That message's, such as `pacs.008.001.08`.
+    pub kind: Option<String>,
+    pub instruction: Option<String>,
+    pub end_to_end: Option<String>,
+    /// `TxId`, or a return's `RtrId`.
+    pub transaction: Option<String>,
+    pub uetr: Option<Uetr>,
+}
+
+impl Names {
+    /// If so, the UETR is that of the payment which is returned.
+    pub fn is_return(&self) -> bool {
+        (self.kind.as_ref()).is_some_and(|it| it.starts_with("pacs.004"))
+    }
+}
+
+/// A UUIDv4, in lower case.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Uetr(String);
+
+impl Uetr {
+    pub fn new(text: &str) -> Option<Self> {
+        let uuid = Uuid::try_parse(text).ok()?;
+        let is_sound = text.len() == Hyphenated::LENGTH
+            && uuid.get_version() == Some(Version::Random)
+            && uuid.get_variant() == Variant::RFC4122;
+        is_sound.then(|| Self(text.to_ascii_lowercase()))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+/// A financial institution.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Agent {
+    /// Where the message has it, such as `CdtTrfTxInf/InstdAgt`.
+    pub element: String,
+    /// At least one of its BIC, `SYSTEM:MEMBER`, `MEMBER` and its LEI, in that order.
+    pub names: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transfer {
+    pub uetr: Uetr,
+    pub payer: Agent,
+    pub payee: Agent,
+    pub amount: Amount,
+    /// `IntrBkSttlmDt`.
+    pub date: Option<NaiveDate>,
+    pub single: Single,
+}
+
+impl Transfer {
+    /// Whether it is the same transaction between the same agents, in whatever message.
+    pub fn repeats(&self, first: &Self) -> bool {
+        self.single.rest == first.single.rest
+            && self.payer.names == first.payer.names
+            && self.payee.names == first.payee.names
+    }
+}
+
+/// A transfer as a `Document` of its own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Single {
+    /// Up to the end of the group's header, which all of a message's transfers share.
+    pub(crate) head: Arc<str>,
+    pub(crate) rest: String,
+}
+
+impl Single {
+    /// Whether it can travel with a payment.
+    pub fn check_size(&self) -> Result<&Self, Fault> {
+        if self.head.len() + self.rest.len() > MAX_SINGLE_BYTES {
+            let text = format!("the transaction with GrpHdr is over {MAX_SINGLE_BYTES} bytes");
+            return Err(Fault::new("FF01", text));
+        }
+        Ok(self)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [self.head.as_bytes(), self.rest.as_bytes()].concat()
+    }
+
+    pub fn write(&self, out: &mut Writer) {
+        out.append(&self.head);
+        out.append(&self.rest);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Query {
+    pub uetr: Uetr,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    pub uetr: Uetr,
+    pub payer: Agent,
+    pub accepts: bool,
+}

@@ -1,0 +1,104 @@
+//! From bytes to the one `Document` in them, within the limits.
+
+use std::borrow::Cow;
+
+use encoding_rs::UTF_8;
+use quick_xml::events::Event;
+use roxmltree::{Document, Node};
+
+use crate::{Fault, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_TRANSACTIONS, NAMESPACE};
+
+/// Of an element and those around it. The tree's builder takes their square in time.
+const MAX_ATTRIBUTES: usize = 64;
+/// Tags, texts and comments. Each takes memory in the tree, however short it is.
+const MAX_PARTS: usize = 500_000;
+/// Of one element. Each of a message's transactions looks through its header's.
+const MAX_CHILDREN: usize = 2 * MAX_TRANSACTIONS;
+/// A namespace is declared once, but copied for each element that is in it.
+const MAX_TAG_BYTES: usize = 4 << 10;
+/// What SWIFT's older interfaces put in place of [`NAMESPACE`].
+const SWIFT_NAMESPACE: &str = "urn:swift:xsd:";
+
+pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, Fault> {
+    if bytes.len() > MAX_MESSAGE_BYTES {
+        return Err(Fault::too_large());
+    }
+    // This follows a byte-order mark, and drops it.
+    match UTF_8.decode(bytes) {
+        (text, _, false) => Ok(text),
+        (_, encoding, true) => Err(ill_formed(format_args!("it is not {}", encoding.name()))),
+    }
+}
+
+pub(crate) fn tree(text: &str) -> Result<Document<'_>, Fault> {
+    check_shape(text)?;
+    Document::parse(text).map_err(ill_formed)
+}
+
+/// The tree's builder recurses, so a reader that does not goes first.
+fn check_shape(text: &str) -> Result<(), Fault> {
+    let refuse = |what: &str| Err(Fault::malformed(format!("the message has {what}")));
+    let mut reader = quick_xml::Reader::from_str(text);
+    reader.config_mut().expand_empty_elements = true;
+    // For each open element, the attributes on and around it, and its children so far.
+    let mut open = Vec::new();
+    for _ in 0..=MAX_PARTS {
+        match reader.read_event().map_err(ill_formed)? {
+            Event::DocType(_) => return refuse("a DOCTYPE, and no DTD is allowed"),
+            Event::Start(_) if open.len() == MAX_DEPTH => {
+                return refuse(&format!("elements more than {MAX_DEPTH} deep"));
+            }
+            Event::Start(tag) if tag.len() > MAX_TAG_BYTES => {
+                return refuse(&format!("a tag of over {MAX_TAG_BYTES} bytes"));
+            }
+            Event::Start(tag) => {
+                let mut outside = (0, 0);
+                let (around, siblings) = open.last_mut().unwrap_or(&mut outside);
+                *siblings += 1;
+                if *siblings > MAX_CHILDREN {
+                    return refuse(&format!("an element with over {MAX_CHILDREN} children"));
+                }
+                let own = tag.attributes().take(MAX_ATTRIBUTES + 1).count();
+                let all = *around + own;
+                if all > MAX_ATTRIBUTES {
+                    return refuse(&format!(
+                        "over {MAX_ATTRIBUTES} attributes on and around an element"
+                    ));
+                }
+                open.push((all, 0));
+            }
+            Event::End(_) => drop(open.pop()),
+            Event::Eof => return Ok(()),
+            _ => {}
+        }
+    }
+    refuse(&format!("over {MAX_PARTS} tags and texts"))
+}
+
+fn ill_formed(why: impl ToString) -> Fault {
+    let why = why.to_string();
+    Fault::malformed(format!("the message is not well-formed XML: {why:.160}"))
+}
+
+/// The `Document` in any envelope, and its kind, such as `pacs.008.001.08`.
+pub(crate) fn document<'a>(tree: &'a Document<'a>) -> Result<(Node<'a, 'a>, &'a str), Fault> {
+    let (mut found, mut unseen) = (None, vec![tree.root_element()]);
+    while let Some(node) = unseen.pop() {
+        match kind_of(node) {
+            None => unseen.extend(node.children().filter(Node::is_element)),
+            Some(_) if found.is_some() => {
+                return Err(Fault::malformed(
+                    "Document occurs twice; send each by itself",
+                ));
+            }
+            Some(kind) => found = Some((node, kind)),
+        }
+    }
+    found.ok_or_else(|| Fault::malformed("Document is missing, or is in no namespace of ISO 20022"))
+}
+
+fn kind_of<'a>(node: Node<'a, 'a>) -> Option<&'a str> {
+    let name = node.tag_name();
+    let namespace = name.namespace().filter(|_| name.name() == "Document")?;
+    (namespace.strip_prefix(NAMESPACE)).or_else(|| namespace.strip_prefix(SWIFT_NAMESPACE))
+}

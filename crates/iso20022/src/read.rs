@@ -1,0 +1,294 @@
+//! Reads each kind of message. The elements that are used are alike in all versions with a UETR.
+
+use std::sync::Arc;
+
+use chrono::NaiveDate;
+
+use crate::amount::decimal;
+use crate::element::Element;
+use crate::{
+    Agent, Amount, Body, Fault, Item, MAX_SINGLE_BYTES, MAX_TRANSACTIONS, Message, Names, Query,
+    Single, Transfer, Uetr, Verdict, Writer, parse,
+};
+
+const TOTALS: [&str; 3] = ["CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"];
+/// ACTC is not among them: it says only that the syntax is right, and a rejection may follow.
+const ACCEPTANCES: [&str; 5] = ["ACCP", "ACSP", "ACSC", "ACCC", "ACWP"];
+
+/// Where a transaction has its instruction's id, its end-to-end id, its own id, and the UETR.
+type NamePaths = [&'static str; 4];
+const OF_TRANSFER: NamePaths = [
+    "PmtId/InstrId",
+    "PmtId/EndToEndId",
+    "PmtId/TxId",
+    "PmtId/UETR",
+];
+const OF_RETURN: NamePaths = ["OrgnlInstrId", "OrgnlEndToEndId", "RtrId", "OrgnlUETR"];
+const OF_ORIGINAL: NamePaths = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"];
+
+pub fn read(bytes: &[u8]) -> Message {
+    let mut names = Names::default();
+    let body = read_body(bytes, &mut names);
+    Message { names, body }
+}
+
+fn read_body(bytes: &[u8], names: &mut Names) -> Result<Body, Fault> {
+    let text = parse::decode(bytes)?;
+    let tree = parse::tree(&text)?;
+    let (document, kind) = parse::document(&tree)?;
+    names.kind = Some(format!("{kind:.35}"));
+    let (root, item, body): (_, _, fn(&Group) -> _) = match kind.get(..13) {
+        Some("pacs.008.001.") => ("FIToFICstmrCdtTrf", "CdtTrfTxInf", transfers),
+        Some("pacs.009.001.") => ("FICdtTrf", "CdtTrfTxInf", transfers),
+        Some("pacs.004.001.") => ("PmtRtr", "TxInf", transfers),
+        Some("pacs.028.001.") => ("FIToFIPmtStsReq", "TxInf", queries),
+        Some("pacs.002.001.") => ("FIToFIPmtStsRpt", "TxInfAndSts", verdicts),
+        _ => {
+            let known = "pacs.008, pacs.009, pacs.004, pacs.028 or pacs.002";
+            return Err(Fault::new(
+                "AG03",
+                format!("Document is a {kind:.35}, and must be a {known}"),
+            ));
+        }
+    };
+    let root = Element(document).need(root)?;
+    let header = root.need("GrpHdr")?;
+    names.message = Some(header.need("MsgId")?.id()?);
+    let items = root.all(item).collect::<Result<Vec<_>, _>>()?;
+    match items.len() {
+        0 => Err(root.lacks(item)),
+        1..=MAX_TRANSACTIONS => body(&Group {
+            names,
+            kind,
+            root,
+            header,
+            items,
+        }),
+        _ => Err(items[0].fault("AM18", format_args!("occurs over {MAX_TRANSACTIONS} times"))),
+    }
+}
+
+struct Group<'a> {
+    names: &'a Names,
+    kind: &'a str,
+    root: Element<'a>,
+    header: Element<'a>,
+    items: Vec<Element<'a>>,
+}
+
+fn transfers(group: &Group) -> Result<Body, Fault> {
+    let (header, is_return) = (group.header, group.names.is_return());
+    let (paths, amount) = match is_return {
+        true => (OF_RETURN, "RtrdIntrBkSttlmAmt"),
+        false => (OF_TRANSFER, "IntrBkSttlmAmt"),
+    };
+    // A return's `OrgnlTxRef` has the agents as the original had them.
+    let (payers, payees): (&[_], &[_]) = match is_return {
+        true => (
+            &["RtrChain/DbtrAgt", "OrgnlTxRef/CdtrAgt"],
+            &[
+                "RtrChain/IntrmyAgt1",
+                "RtrChain/CdtrAgt",
+                "OrgnlTxRef/DbtrAgt",
+            ],
+        ),
+        false => (&["DbtrAgt", "Dbtr"], &["IntrmyAgt1", "CdtrAgt", "Cdtr"]),
+    };
+    group.check_totals(amount)?;
+    let head = group.head_of_singles();
+    let transfer = |item: Element, uetr| {
+        let day = item
+            .find("IntrBkSttlmDt")?
+            .or(header.find("IntrBkSttlmDt")?);
+        Ok(Transfer {
+            uetr,
+            amount: Amount::read(item.need(amount)?)?,
+            payer: group.agent(item, "InstgAgt", payers)?,
+            payee: group.agent(item, "InstdAgt", payees)?,
+            date: day.map(date).transpose()?,
+            single: group.single(&head, item)?,
+        })
+    };
+    Ok(Body::Transfers(group.each(
+        paths,
+        |_| Ok(group.names.clone()),
+        transfer,
+    )))
+}
+
+fn queries(group: &Group) -> Result<Body, Fault> {
+    let query = |_, uetr| Ok(Query { uetr });
+    Ok(Body::Queries(group.each(
+        OF_ORIGINAL,
+        |it| group.original(it),
+        query,
+    )))
+}
+
+fn verdicts(group: &Group) -> Result<Body, Fault> {
+    let of_all = group.root.find("OrgnlGrpInfAndSts/GrpSts");
+    let verdict = |item: Element, uetr| {
+        let status = match item.find("TxSts")? {
+            Some(own) => own,
+            None => of_all.clone()?.ok_or_else(|| item.lacks("TxSts"))?,
+        };
+        let code = status.token()?;
+        let accepts = ACCEPTANCES.contains(&&*code);
+        if !accepts && code != "RJCT" {
+            let known = ACCEPTANCES.join(", ");
+            let problem = format_args!("decides nothing; it must be {known} or RJCT");
+            return Err(status.fault("NARR", problem));
+        }
+        let payer = group.agent(item, "InstdAgt", &["OrgnlTxRef/DbtrAgt"])?;
+        Ok(Verdict {
+            uetr,
+            payer,
+            accepts,
+        })
+    };
+    Ok(Body::Verdicts(group.each(
+        OF_ORIGINAL,
+        |it| group.original(it),
+        verdict,
+    )))
+}
+
+impl<'a> Group<'a> {
+    fn each<T>(
+        &self,
+        [ids @ .., uetr_path]: NamePaths,
+        message_of: impl Fn(Element<'a>) -> Result<Names, Fault>,
+        content: impl Fn(Element<'a>, Uetr) -> Result<T, Fault>,
+    ) -> Vec<Item<T>> {
+        let read = |&item: &Element<'a>| {
+            let (message, uetr) = (message_of(item), item.need(uetr_path).and_then(uetr));
+            let ids = ids.map(|path| item.id_at(path));
+            let mut faults = ids.iter().filter_map(|it| it.as_ref().err());
+            let fault = faults.next().or(message.as_ref().err()).cloned();
+            let [instruction, end_to_end, transaction] = ids.map(Result::unwrap_or_default);
+            Item {
+                names: Names {
+                    instruction,
+                    end_to_end,
+                    transaction,
+                    uetr: uetr.clone().ok(),
+                    ..message.unwrap_or_default()
+                },
+                content: fault.map_or(uetr, Err).and_then(|it| content(item, it)),
+            }
+        };
+        self.items.iter().map(read).collect()
+    }
+
+    /// The message that a transaction speaks of.
+    fn original(&self, item: Element) -> Result<Names, Fault> {
+        let of_all = || {
+            let next = self.header.0.next_sibling_element().map(Element);
+            next.filter(|it| it.name().starts_with("OrgnlGrpInf"))
+        };
+        let Some(original) = item.find("OrgnlGrpInf")?.or_else(of_all) else {
+            return Ok(Names::default());
+        };
+        Ok(Names {
+            message: original.id_at("OrgnlMsgId")?,
+            kind: original.id_at("OrgnlMsgNmId")?,
+            ..Names::default()
+        })
+    }
+
+    /// The transaction's agent in that role, or else the header's, or else the first of `others`.
+    fn agent(&self, item: Element, role: &str, others: &[&str]) -> Result<Agent, Fault> {
+        let places = [(item, role), (self.header, role)].into_iter();
+        for (parent, path) in places.chain(others.iter().map(|path| (item, *path))) {
+            if let Some(found) = parent.find(path)? {
+                return agent(found);
+            }
+        }
+        Err(item.lacks(role))
+    }
+
+    fn check_totals(&self, amount: &str) -> Result<(), Fault> {
+        let (stated, count) = (self.header.need("NbOfTxs")?, self.items.len());
+        if stated.token()?.parse() != Ok(count) {
+            return Err(stated.fault("AM18", format_args!("must be {count}")));
+        }
+        for name in TOTALS {
+            if let Some(total) = self.header.find(name)? {
+                let mut sum = 0u128;
+                for item in &self.items {
+                    sum = sum.saturating_add(decimal(item.need(amount)?)?);
+                }
+                if decimal(total)? != sum {
+                    return Err(total.fault("AM10", format_args!("is not the sum of {amount}")));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Each payee sees only its own transaction, so it is not shown the totals of several.
+    fn head_of_singles(&self) -> Arc<str> {
+        let mut out = Writer::default();
+        out.open_document(self.kind);
+        out.open(self.root.name(), []);
+        out.within("GrpHdr", |out| {
+            for part in self.header.children() {
+                match part.name() {
+                    "NbOfTxs" => out.text("NbOfTxs", "1"),
+                    name if TOTALS.contains(&name) && self.items.len() > 1 => {}
+                    _ => part.copy(out),
+                }
+            }
+        });
+        self.copy_shared("OrgnlGrpInf", &mut out);
+        out.take().into()
+    }
+
+    fn single(&self, head: &Arc<str>, item: Element) -> Result<Single, Fault> {
+        let mut out = Writer::default();
+        item.copy(&mut out);
+        self.copy_shared("SplmtryData", &mut out);
+        out.close(self.root.name());
+        out.close("Document");
+        let (head, rest) = (head.clone(), out.take());
+        // The header is counted later, since a repeat may come under a longer one.
+        if rest.len() > MAX_SINGLE_BYTES {
+            return Err(
+                item.malformed(format_args!("with GrpHdr is over {MAX_SINGLE_BYTES} bytes"))
+            );
+        }
+        Ok(Single { head, rest })
+    }
+
+    fn copy_shared(&self, name: &str, out: &mut Writer) {
+        let shared = self.root.children().filter(|it| it.name() == name);
+        shared.for_each(|it| it.copy(out));
+    }
+}
+
+fn uetr(element: Element) -> Result<Uetr, Fault> {
+    Uetr::new(&element.token()?).ok_or_else(|| element.malformed("is not a UUID of version 4"))
+}
+
+fn date(element: Element) -> Result<NaiveDate, Fault> {
+    match NaiveDate::parse_and_remainder(&element.token()?, "%Y-%m-%d") {
+        Ok((date, zone)) if zone.is_empty() || zone.starts_with(['Z', '+', '-']) => Ok(date),
+        _ => Err(element.fault("DT01", "is not a date such as 2027-01-31")),
+    }
+}
+
+fn agent(element: Element) -> Result<Agent, Fault> {
+    let id = element.need("FinInstnId")?;
+    let member = id.id_at("ClrSysMmbId/MmbId")?;
+    let system = id.id_at("ClrSysMmbId/ClrSysId/Cd")?;
+    let in_system = system
+        .zip(member.as_ref())
+        .map(|(system, member)| format!("{system}:{member}"));
+    let names = [id.id_at("BICFI")?, in_system, member, id.id_at("LEI")?];
+    let names = Vec::from_iter(names.into_iter().flatten());
+    if names.is_empty() {
+        return Err(element.fault("RC01", "has no BICFI, ClrSysMmbId or LEI"));
+    }
+    let element = element.path();
+    Ok(Agent { element, names })
+}

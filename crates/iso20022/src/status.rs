@@ -1,0 +1,119 @@
+//! Writes pacs.002, which says how payments stand.
+
+use crate::{Fault, Names, Writer};
+
+/// ISO's word for an id that must be given, but is not known.
+const UNKNOWN: &str = "NOTPROVIDED";
+
+/// What every message that is written begins with.
+pub struct Header {
+    /// 1 to 35 characters.
+    pub id: String,
+    /// In RFC 3339, as are all times here.
+    pub time: String,
+}
+
+impl Header {
+    pub(crate) fn write(&self, out: &mut Writer) {
+        out.within("GrpHdr", |out| {
+            out.text("MsgId", &self.id);
+            out.text("CreDtTm", &self.time);
+        });
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Status {
+    Settled {
+        time: Option<String>,
+    },
+    Pending,
+    Rejected(Fault),
+    /// Nothing is said of the payment, which may have settled or may yet.
+    Untold(Fault),
+}
+
+#[derive(Clone, Debug)]
+pub struct Told {
+    pub names: Names,
+    pub status: Status,
+    /// The place in the ledger of what is told.
+    pub seqno: Option<u64>,
+}
+
+pub fn write(out: &mut Writer, header: &Header, payments: &[Told]) {
+    report(out, header, |out| {
+        for told in payments {
+            out.within("TxInfAndSts", |out| transaction(out, told));
+        }
+    });
+}
+
+/// Says that nothing of a message was carried out.
+pub fn write_refusal(out: &mut Writer, header: &Header, message: &Names, fault: &Fault) {
+    report(out, header, |out| {
+        out.within("OrgnlGrpInfAndSts", |out| {
+            original(out, message);
+            out.text("GrpSts", "RJCT");
+            reason(out, fault);
+        });
+    });
+}
+
+fn report(out: &mut Writer, header: &Header, content: impl FnOnce(&mut Writer)) {
+    out.open_document("pacs.002.001.10");
+    out.within("FIToFIPmtStsRpt", |out| {
+        header.write(out);
+        content(out);
+    });
+    out.close("Document");
+}
+
+fn transaction(
+    out: &mut Writer,
+    Told {
+        names,
+        status,
+        seqno,
+    }: &Told,
+) {
+    if names.message.is_some() {
+        out.within("OrgnlGrpInf", |out| original(out, names));
+    }
+    out.id("OrgnlInstrId", names.instruction.as_deref());
+    out.id("OrgnlEndToEndId", names.end_to_end.as_deref());
+    out.id("OrgnlTxId", names.transaction.as_deref());
+    if let Some(uetr) = &names.uetr {
+        out.text("OrgnlUETR", uetr.as_str());
+    }
+    match status {
+        Status::Settled { time } => {
+            out.text("TxSts", "ACSC");
+            out.text(
+                "FctvIntrBkSttlmDt/DtTm",
+                time.as_deref().unwrap_or_default(),
+            );
+        }
+        Status::Pending => out.text("TxSts", "PDNG"),
+        Status::Rejected(fault) => {
+            out.text("TxSts", "RJCT");
+            reason(out, fault);
+        }
+        Status::Untold(fault) => reason(out, fault),
+    }
+    if let Some(seqno) = seqno {
+        out.text("ClrSysRef", &seqno.to_string());
+    }
+}
+
+fn original(out: &mut Writer, names: &Names) {
+    out.text("OrgnlMsgId", names.message.as_deref().unwrap_or(UNKNOWN));
+    out.text("OrgnlMsgNmId", names.kind.as_deref().unwrap_or(UNKNOWN));
+}
+
+fn reason(out: &mut Writer, fault: &Fault) {
+    out.within("StsRsnInf", |out| {
+        out.text("Rsn/Cd", fault.code);
+        out.lines("AddtlInf", &fault.text, 105);
+    });
+}

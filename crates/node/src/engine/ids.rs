@@ -1,0 +1,94 @@
+//! A leader's part in payment ids: it looks them up before it queues a request, and records the roots
+//! of its runs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::{Reply, Request};
+use kedge_ids::Ids;
+use kedge_protocol::{Acknowledgement, Refusal};
+use kedge_trust::{Format, Seqno};
+use tokio::time::sleep;
+
+use super::Engine;
+use super::sequencer::Sender;
+
+/// Only the first look can be slow: a later one covers just what was committed meanwhile.
+const MOST_LOOKS: usize = 5;
+/// A leaf has room for more than this many roots.
+const ROOTS_AT_ONCE: usize = 256;
+const RETRY: Duration = Duration::from_millis(250);
+
+impl Engine {
+    /// [`Self::propose`] for a request that has ids.
+    pub(super) async fn propose_with_ids(
+        &self,
+        sender: Sender,
+        request: Request,
+    ) -> Result<Acknowledgement, Refusal> {
+        let (mut lookup, mut at_least) = (None, Seqno(0));
+        for look in 0..=MOST_LOOKS {
+            let mut request = request.clone();
+            // An open hold is in the state, so most decisions need no look-up at all.
+            if look > 0 || !matches!(request, Request::Decisions(_)) {
+                let lookup = match &mut lookup {
+                    Some(begun) => begun,
+                    none => none.insert(Arc::new(Ids::begin(&request).await)),
+                };
+                (self.core.ledger.ids)
+                    .extend(Arc::make_mut(lookup), at_least)
+                    .await?;
+                request = request.looked_up(lookup.clone());
+            }
+            let done = self.apply(sender, request).await?;
+            match done.reply {
+                Reply::LookAgain(through) => at_least = through,
+                _ => return Ok(done),
+            }
+        }
+        Err(Refusal::overloaded())
+    }
+
+    /// Refuses ids while some replica may be unable to read them.
+    pub(super) async fn check_ids_are_on(&self) -> Result<(), Refusal> {
+        let format = self.core.applied.borrow().format;
+        match format >= Format::V4 || Box::pin(self.catch_up()).await?.format >= Format::V4 {
+            true => Ok(()),
+            false => Err(Refusal::catching_up(
+                "payment ids need format 4, which begins once every replica and spare runs a release \
+                 that writes it; `kedge status` shows their versions",
+            )),
+        }
+    }
+
+    /// Whether the leader may need a disk for `request`, judging by this replica's equal runs. It then
+    /// shares its call with no other, since a call's answers all leave together.
+    pub(super) fn may_be_slow(&self, request: &Request) -> bool {
+        request.has_ids() && !self.core.ledger.ids.is_quick(&request.lookup())
+    }
+}
+
+/// Has the ledger vouch for each new run, so that a node on an empty disk can fetch it.
+pub async fn run(engine: Arc<Engine>) {
+    let mut recorded = Seqno(0);
+    loop {
+        engine
+            .until_leader(|leader| leader == Some(engine.core.host.id))
+            .await;
+        let applied = engine.core.applied.borrow().seqno;
+        let mut roots = engine
+            .core
+            .ledger
+            .ids
+            .unvouched(recorded.max(applied))
+            .await;
+        roots.truncate(ROOTS_AT_ONCE);
+        match engine.sequence(Request::IdRuns(roots)).await {
+            Ok(Acknowledgement {
+                checkpoint: Some(end),
+                ..
+            }) => recorded = end.seqno,
+            _ => sleep(RETRY).await,
+        }
+    }
+}

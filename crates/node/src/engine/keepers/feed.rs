@@ -1,0 +1,214 @@
+//! Feeds one keeper for one term.
+//!
+//! Each block leaves the moment that Raft commits it, whatever is still unanswered, so a payment
+//! waits for one round trip and one sync. Nothing here is shared between keepers: a slow one fills
+//! only its own pipeline.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use kedge_books::Member;
+use kedge_local::{LogReader, end_of};
+use kedge_protocol::keeper::{Delivery, Keep, Pulse};
+use kedge_protocol::{Connection, Refusal, Request};
+use kedge_rules::keepers::{Answer, End};
+use kedge_store::{Entry, EntryId};
+use kedge_trust::{Checkpoint, Seqno, Term};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::engine::release::{Lies, Turn};
+use crate::engine::{Core, Engine};
+
+/// Messages in flight: enough that none for a far keeper waits for an answer.
+const PIPELINE: usize = 64;
+/// No further message leaves while those in flight have this many bytes.
+const PIPELINE_BYTES: usize = 32 << 20;
+/// The entries in one message stop at this size, after the first.
+const MESSAGE_BYTES: usize = 4 << 20;
+const HEARTBEAT: Duration = Duration::from_millis(100);
+/// The same for a listed keeper that does not count yet, since payments may wait for it to.
+const WAKING_HEARTBEAT: Duration = Duration::from_millis(10);
+/// Signs of life are at least this far apart, however many messages there are.
+const PULSE_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY: Duration = Duration::from_millis(50);
+/// Long enough for a keeper to sync a full pipeline on a slow disk.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub async fn run(engine: Arc<Engine>, term: Term, keeper: Member) {
+    let core = &*engine.core;
+    let connection = Connection::new(core.host.setup.network.clone(), keeper);
+    loop {
+        let feed = Feed {
+            engine: &engine,
+            core,
+            term,
+            connection: &connection,
+            reader: core.ledger.reader(),
+            sent: None,
+            told_released: Seqno(0),
+            heartbeat: HEARTBEAT,
+            pulsed: None,
+        };
+        let Err(why) = feed.run().await;
+        tracing::debug!("{} is not being fed: {why}", connection.peer().name);
+        sleep(RETRY).await;
+    }
+}
+
+struct Feed<'a> {
+    engine: &'a Engine,
+    core: &'a Core,
+    term: Term,
+    connection: &'a Connection,
+    reader: LogReader,
+    /// Where the keeper's log ends once it has all that is in flight, if it may be sent more.
+    sent: Option<End>,
+    told_released: Seqno,
+    heartbeat: Duration,
+    pulsed: Option<Instant>,
+}
+
+/// What a message stood for.
+#[derive(Clone, Copy)]
+struct Asked {
+    turn: Turn,
+    committed: Option<EntryId>,
+    /// The last seqno in its entries.
+    through: Option<Seqno>,
+    bytes: usize,
+}
+
+impl Feed<'_> {
+    /// Runs until the keeper fails to take a message.
+    async fn run(mut self) -> Result<std::convert::Infallible, Refusal> {
+        let release = &self.core.log.release;
+        let (mut commits, mut questions) =
+            (release.committed.subscribe(), release.question.subscribe());
+        let (mut in_flight, mut bytes) = (FuturesOrdered::new(), 0);
+        let mut last: Option<(Asked, Instant)> = None;
+        loop {
+            let committed = *commits.borrow_and_update();
+            let question = *questions.borrow_and_update();
+            let committed = committed.filter(|it| it.term == self.term);
+            let has_room = in_flight.len() < PIPELINE && bytes < PIPELINE_BYTES;
+            let delivery = match committed.filter(|_| has_room) {
+                Some(committed) => self.next_delivery(committed).await,
+                None => None,
+            };
+            let is_due = last.is_none_or(|(asked, when)| {
+                asked.committed < committed
+                    || asked.turn < question
+                    || in_flight.is_empty() && when.elapsed() >= self.heartbeat
+            });
+            let sends = delivery.is_some() || has_room && is_due;
+            if sends {
+                let entries = delivery.as_ref().map_or(&[][..], |it| &it.entries);
+                let asked = Asked {
+                    turn: release.next_turn(),
+                    committed,
+                    through: entries.last().and_then(Entry::block).map(|it| it.last()),
+                    bytes: entries.iter().map(Entry::encoded_len).sum(),
+                };
+                let released = delivery.is_none().then(|| self.news_of_release()).flatten();
+                let call = Keep {
+                    released,
+                    delivery,
+                    pulse: self.pulse(),
+                }
+                .under(self.core.identity);
+                let answer = self.connection.send(&call, CALL_TIMEOUT).await;
+                in_flight.push_back(async move { (asked, answer.await) });
+                (last, bytes) = (Some((asked, Instant::now())), bytes + asked.bytes);
+            }
+            let next_beat = last.map_or_else(Instant::now, |(_, when)| when + self.heartbeat);
+            tokio::select! {
+                biased;
+                Some((asked, answer)) = in_flight.next() => {
+                    bytes -= asked.bytes;
+                    self.note(asked, answer?)?;
+                }
+                () = std::future::ready(()), if sends => {}
+                _ = commits.changed(), if has_room => {}
+                _ = questions.changed(), if has_room => {}
+                () = sleep_until(next_beat), if in_flight.is_empty() => {}
+            }
+        }
+    }
+
+    /// The next entries that the keeper lacks of those up to `committed`.
+    async fn next_delivery(&mut self, committed: EntryId) -> Option<Delivery> {
+        let (from, log) = (self.sent?, &self.core.log);
+        let target = log.window.read().end_by(committed.index)?;
+        (from.seqno < target.seqno && log.release.may_feed(self.term)).then_some(())?;
+        let range = from.entry.index.0 + 1..target.entry.index.0 + 1;
+        let entries = match self.place(&from, None) {
+            Lies::Outside => Vec::new(),
+            _ => self.reader.read_to_a_block(range, MESSAGE_BYTES).await,
+        };
+        self.sent = entries.last().and_then(end_of);
+        let after = self.sent.map_or(target, |_| from).checkpoint();
+        let entries = self.core.packer.pack(entries).await;
+        Some(Delivery::new(after, entries, &self.core.signer()?.key))
+    }
+
+    fn pulse(&mut self) -> Option<Pulse> {
+        (self
+            .pulsed
+            .is_none_or(|last| last.elapsed() >= PULSE_INTERVAL))
+        .then_some(())?;
+        let pulse = self.engine.pulse(self.term)?;
+        self.pulsed = Some(Instant::now());
+        Some(pulse)
+    }
+
+    /// What this leader has released, signed, unless the keeper has been told.
+    fn news_of_release(&mut self) -> Option<Bytes> {
+        let seqno = self.core.applied.borrow().seqno;
+        let signer = self.core.signer()?;
+        (self.told_released < seqno && seqno <= self.sent?.seqno).then_some(())?;
+        let released: Checkpoint = self.core.ledger.checkpoint_at(seqno)?;
+        self.told_released = seqno;
+        Some(released.sign(&signer.key, signer.ledger, signer.epoch))
+    }
+
+    /// How `end` lies, as shown in answer to a message that left with the log `committed` so far.
+    fn place(&self, end: &End, committed: Option<EntryId>) -> Lies {
+        let window = self.core.log.window.read();
+        match window.end_by(end.entry.index) {
+            Some(own) if own == *end => {
+                let adds_nothing = |last: &EntryId| window.end_by(last.index) == Some(own);
+                Lies::Within(committed.filter(adds_nothing).unwrap_or(own.entry))
+            }
+            None if window
+                .sealed_end()
+                .is_some_and(|(_, sealed)| end.seqno < sealed) =>
+            {
+                Lies::Earlier
+            }
+            _ => Lies::Outside,
+        }
+    }
+
+    fn note(&mut self, asked: Asked, answer: Answer) -> Result<(), Refusal> {
+        let (log, end) = (&self.core.log, answer.end);
+        if answer.keeper != self.connection.id() {
+            return Err(Refusal::catching_up("it answers for another keeper"));
+        }
+        let lies = end.map_or(Lies::Outside, |end| self.place(&end, asked.committed));
+        let is_waking = !answer.counts && log.release.keeper_lists().contains(&answer.keeper);
+        self.heartbeat = if is_waking {
+            WAKING_HEARTBEAT
+        } else {
+            HEARTBEAT
+        };
+        self.sent = self.sent.max(end).filter(|_| !answer.is_fenced);
+        log.note_kept(self.term, asked.turn, (answer, lies));
+        match end.map(|end| end.seqno) < asked.through {
+            true => Err(Refusal::catching_up("it did not take its entries")),
+            false => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! The keepers' part in a release. [`kedge_rules::keepers`] decides; this notes what the leader hears.
+//!
+//! A keeper's log ends with a block that has transactions. Its answer also stands for the entries
+//! without any that followed, if they were committed before it was asked. So those too are released
+//! only by a majority that is unfenced and holds nothing else: they may carry replies.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kedge_books::{Directory, Member};
+use kedge_rules::keepers::{Answer, End, Kept, Lead, Tally};
+use kedge_rules::quorum::Quorum;
+use kedge_rules::sites::Sites;
+use kedge_store::{EntryId, ReplicaId};
+use kedge_trust::{Fingerprint, Term};
+use kedge_wire::KeepersHeard;
+use tokio::time::Instant;
+
+use super::{Led, Release, Turn};
+use crate::keeper::keepers_in;
+use crate::keeper::listing::ids;
+
+/// A keeper that has not answered for this long is not at work. A leader with too few at work for
+/// this long again stops taking payments.
+const SILENCE: Duration = Duration::from_secs(1);
+
+/// How a keeper's end lies to this leader's log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lies {
+    /// Its answer stands for the log up to this entry.
+    Within(EntryId),
+    /// Before all that the leader has in memory.
+    Earlier,
+    /// The keeper holds what this log lacks.
+    Outside,
+}
+
+impl Lies {
+    fn within(self) -> Option<EntryId> {
+        match self {
+            Self::Within(entry) => Some(entry),
+            Self::Earlier | Self::Outside => None,
+        }
+    }
+}
+
+struct Reply {
+    /// Of the message that it answers.
+    turn: Turn,
+    came: Instant,
+    lies: Lies,
+}
+
+/// What a leader knows of the keepers in one term, beside the rules' [`Kept`].
+#[derive(Default)]
+pub struct Keepers {
+    /// Every keeper that a block of this term has listed or named.
+    members: BTreeMap<ReplicaId, Member>,
+    /// The sites as the last block without a list left them.
+    sites_before: Option<Sites>,
+    replies: BTreeMap<ReplicaId, Reply>,
+    /// No entry goes to any keeper until a majority's ends are seen to lie in this log.
+    is_unchecked: bool,
+    /// When a majority was last at work, or the leader began to need one.
+    last_enough: Option<Instant>,
+}
+
+impl Led {
+    /// Notes the keepers as `block` leaves them.
+    pub(super) fn note_keepers(
+        &mut self,
+        identity: Fingerprint,
+        block: EntryId,
+        directory: &Directory,
+    ) {
+        let members = keepers_in(directory, &identity).into_iter().rev();
+        (self.keepers.members).extend(members.map(|it| (ReplicaId::of(&it.key), it)));
+        let Some(list) = directory.keeper_list(&identity) else {
+            self.keepers.sites_before = Some(Sites::of(directory));
+            return;
+        };
+        if self.lists().is_none() {
+            self.keepers.last_enough = Some(Instant::now());
+            if let Some(before) = &self.keepers.sites_before {
+                self.copies.note_first_listing(block, before);
+            }
+        }
+        self.copies.keepers(identity).note_list(block, &ids(list));
+    }
+
+    /// The lists that have a say, if there are any.
+    fn lists(&self) -> Option<(Quorum, &Kept)> {
+        let kept = self.copies.kept()?;
+        Some((kept.quorum(), kept)).filter(|(lists, _)| *lists != Quorum::default())
+    }
+
+    fn lately(&self, keeper: &ReplicaId) -> Option<(&Answer, Lies)> {
+        let reply = (self.keepers.replies.get(keeper)).filter(|it| it.came.elapsed() < SILENCE)?;
+        Some((self.copies.kept()?.tally().last(keeper)?, reply.lies))
+    }
+
+    fn is_working(&self, keeper: &ReplicaId) -> bool {
+        let confirms = |kept: &Kept| kept.tally().confirming(keeper).is_some();
+        matches!(self.lately(keeper), Some((_, Lies::Within(_))))
+            && self.copies.kept().is_some_and(confirms)
+    }
+
+    /// Whether some keeper has shown `end`, and it lies in this log.
+    fn holds(&self, tally: &Tally, end: &End) -> bool {
+        let shows = |id| {
+            tally
+                .last(id)
+                .is_some_and(|it: &Answer| it.end == Some(*end))
+        };
+        (self.keepers.replies.iter()).any(|(id, reply)| reply.lies.within().is_some() && shows(id))
+    }
+
+    fn lead(&self) -> Option<Lead> {
+        let (lists, kept) = self.lists()?;
+        Some(
+            kept.tally()
+                .lead(&lists, |end| self.holds(kept.tally(), end)),
+        )
+    }
+
+    fn names(&self, lists: &Quorum, among: impl Fn(&ReplicaId) -> bool) -> Vec<String> {
+        let members =
+            (self.keepers.members.iter()).filter(|(id, _)| lists.contains(id) && among(id));
+        let mut names = Vec::from_iter(members.map(|(_, it)| it.name.clone()));
+        names.sort();
+        names
+    }
+
+    fn lack_of_keepers(&self) -> Option<String> {
+        if self.keepers.last_enough?.elapsed() < SILENCE {
+            return None;
+        }
+        let (lists, kept) = self.lists()?;
+        let names = |among: &dyn Fn(&ReplicaId) -> bool| self.names(&lists, among).join(", ");
+        Some(match self.lead()? {
+            Lead::Fenced => format!(
+                "a recovery has ended this identity on these keepers: {}. If it was interrupted, \
+                 run it again",
+                names(&|id| kept
+                    .tally()
+                    .last(id)
+                    .is_some_and(|it| it.is_fenced || it.end.is_none()))
+            ),
+            Lead::Behind => format!(
+                "these keepers hold payments that the replicas' log lacks: {}. The replicas were \
+                 rolled back or cloned. Run a recovery, which brings all of them back",
+                names(
+                    &|id| (self.keepers.replies.get(id)).is_some_and(|it| it.lies == Lies::Outside)
+                )
+            ),
+            Lead::Go | Lead::Wait => format!(
+                "a payment needs a majority of the keepers, and these are silent, fenced or do not \
+                 count yet: {}. Their status says why",
+                names(&|id| !self.is_working(id))
+            ),
+        })
+    }
+}
+
+impl Release {
+    /// Begins the keepers' part of the term whose log ends at `last`. `directories` are the last that
+    /// is known to be released, and each since.
+    pub fn inherit_keepers(&self, last: EntryId, directories: &[Directory]) {
+        let mut led = self.led.lock();
+        if led.enter(last.term) && led.keepers.members.is_empty() {
+            for directory in directories {
+                led.note_keepers(self.identity, last, directory);
+            }
+            led.keepers.is_unchecked = led.lists().is_some();
+        }
+    }
+
+    /// The keepers to feed in `term`: those whose list has a say, and those that are named to join.
+    pub fn keepers(&self, term: Term) -> Vec<Member> {
+        let led = self.led.lock();
+        let lists = led.lists().map(|(lists, _)| lists).unwrap_or_default();
+        let is_named =
+            |it: &Member| (led.directory.iter()).any(|(now, _)| now.keeper(&it.name) == Some(it));
+        let members = led
+            .keepers
+            .members
+            .iter()
+            .filter(|_| led.copies.term() == term);
+        let fed = members.filter(|(id, it)| lists.contains(id) || is_named(it));
+        fed.map(|(_, it)| it.clone()).collect()
+    }
+
+    /// The lists that have a say in the term that this replica last led.
+    pub fn keeper_lists(&self) -> Quorum {
+        (self.led.lock().lists())
+            .map(|(lists, _)| lists)
+            .unwrap_or_default()
+    }
+
+    /// Whether the leader of `term` may send entries to keepers.
+    pub fn may_feed(&self, term: Term) -> bool {
+        let led = self.led.lock();
+        led.copies.term() == term && !led.keepers.is_unchecked
+    }
+
+    /// Waits until it may, or is known to lack keepers.
+    pub async fn until_checked(&self, term: Term) {
+        let checked = async {
+            loop {
+                let news = self.answered.notified();
+                if self.may_feed(term) || self.lack_of_keepers().is_some() {
+                    return;
+                }
+                news.await;
+            }
+        };
+        let _ = tokio::time::timeout(SILENCE, checked).await;
+    }
+
+    /// Notes a keeper's answer to the message of `turn`.
+    pub fn note_kept(
+        &self,
+        term: Term,
+        turn: Turn,
+        (answer, lies): (Answer, Lies),
+        voters: &Quorum,
+    ) {
+        let mut led = self.led.lock();
+        if led.copies.term() != term {
+            return;
+        }
+        let came = Instant::now();
+        led.keepers
+            .replies
+            .insert(answer.keeper, Reply { turn, came, lies });
+        let is_news = (led.copies.keepers(self.identity)).note(answer, |_| lies.within());
+        if (led.lists()).is_some_and(|(lists, _)| lists.may_commit(|id| led.is_working(id))) {
+            led.keepers.last_enough = Some(came);
+        }
+        if led.keepers.is_unchecked && led.lead() == Some(Lead::Go) {
+            led.keepers.is_unchecked = false;
+            self.question.send_modify(|_| ());
+        }
+        let released = is_news.then(|| led.copies.released(voters));
+        drop(led);
+        self.note_released(released.flatten());
+        self.answered.notify_waiters();
+    }
+
+    /// Asks the keepers for their ends, and waits until this leader has released a majority's. Gives
+    /// the last of those, or `None` if there are no keepers.
+    pub async fn confirm_with_keepers(&self, term: Term) -> Option<EntryId> {
+        let turn = self.next_turn();
+        self.question
+            .send_modify(|latest| *latest = turn.max(*latest));
+        let (mut tally, mut released) = (Tally::new(self.identity), self.released.subscribe());
+        loop {
+            let (news, through) = (self.answered.notified(), *released.borrow_and_update());
+            let has_released = |end: &End| Some(end.entry.index) <= through;
+            if let Some(led) = Some(self.led.lock()).filter(|led| led.has_signed_in(term)) {
+                let (lists, kept) = led.lists()?;
+                // The first answer that will do is kept, or a busy log would never be caught.
+                for (id, reply) in &led.keepers.replies {
+                    if reply.turn > turn
+                        && reply.lies.within().is_some()
+                        && tally.confirming(id).is_none()
+                    {
+                        kept.tally()
+                            .last(id)
+                            .cloned()
+                            .into_iter()
+                            .for_each(|it| tally.note(it));
+                    }
+                }
+                if tally.confirms_read(&lists, has_released) {
+                    let ends = lists
+                        .voters()
+                        .into_iter()
+                        .filter_map(|id| tally.last(&id)?.end);
+                    return ends.filter(has_released).map(|end| end.entry).max();
+                }
+            }
+            tokio::select! {
+                biased;
+                () = news => {}
+                _ = released.changed() => {}
+            }
+        }
+    }
+
+    /// Whether `keeper` answers, is not fenced, has `entry`, and counts if it is listed.
+    pub fn is_keeper_ready(&self, keeper: &ReplicaId, entry: Option<EntryId>) -> bool {
+        let led = self.led.lock();
+        let is_listed = led.lists().is_some_and(|(lists, _)| lists.contains(keeper));
+        (led.lately(keeper)).is_some_and(|(it, _)| !it.is_fenced && (it.counts || !is_listed))
+            && led
+                .copies
+                .kept()
+                .is_some_and(|kept| kept.synced(keeper) >= entry)
+    }
+
+    /// Why this leader can release nothing, if keepers have held it up for a while. It only saves
+    /// callers a wait: no answer depends on it.
+    pub fn lack_of_keepers(&self) -> Option<String> {
+        self.led.lock().lack_of_keepers()
+    }
+
+    pub fn keepers_heard(&self) -> Option<KeepersHeard> {
+        let led = self.led.lock();
+        let list = led.lists()?.0.after_change();
+        Some(KeepersHeard {
+            listed: led.names(&list, |_| true),
+            needed: kedge_trust::majority(list.voters().len()) as u32,
+            working: led.names(&list, |id| led.is_working(id)),
+            fenced: led.names(&list, |id| {
+                led.lately(id).is_some_and(|(it, _)| it.is_fenced)
+            }),
+            ahead: led.names(&list, |id| {
+                matches!(led.lately(id), Some((_, Lies::Outside)))
+            }),
+            too_few: led.lack_of_keepers().is_some(),
+        })
+    }
+}

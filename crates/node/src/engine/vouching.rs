@@ -1,0 +1,93 @@
+//! Whether the signatures on this identity's recovery may still come.
+//!
+//! A bank halts if it is told that there are none. So a replica says that only once a majority of the
+//! voters neither holds them nor is gathering them. A majority stores a succession before it is
+//! published, so one of those would know. No clock decides it: on a loaded machine the signatures
+//! take longer, and a bank that has lost nothing would call for a person.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_peer::Version;
+use kedge_protocol::{MayBeVouchedFor, Refusal, Request as _};
+use kedge_rules::clearance::Clearance;
+use kedge_rules::quorum::Quorum;
+use kedge_tasks::gather;
+use tokio::time::sleep;
+
+use super::{Engine, opened};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Vouching {
+    has_gathered: AtomicBool,
+    is_ruled_out: AtomicBool,
+}
+
+pub async fn run(engine: Arc<Engine>) {
+    opened::gather_word(&engine).await;
+    let mut clearance = engine.core.host.watch_clearance();
+    while engine.core.clearance() != Clearance::Cleared {
+        let _the_host_keeps_the_sender = clearance.changed().await;
+    }
+    engine.vouching.has_gathered.store(true, SeqCst);
+    while engine.lacks_word() {
+        if engine.majority_rules_out_a_word().await {
+            return engine.vouching.is_ruled_out.store(true, SeqCst);
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+impl Engine {
+    /// Whether a caller should wait for signatures that this replica lacks.
+    pub fn awaits_word(&self) -> bool {
+        !self.vouching.is_ruled_out.load(SeqCst) && self.lacks_word()
+    }
+
+    pub fn may_be_vouched_for(&self) -> bool {
+        !self.vouching.has_gathered.load(SeqCst)
+            || !self.lacks_word()
+            || self.unrecorded().is_some_and(|it| !it.is_empty())
+    }
+
+    /// Whether the last recovery could have a succession, or its plan a word, that this replica lacks.
+    fn lacks_word(&self) -> bool {
+        let (core, directory) = (&self.core, self.core.directory.load());
+        let (records, state) = (directory.lineage(), core.host.durable_state.get());
+        let noted = state.lineages.get(&core.identity);
+        let lacks_succession = core.chain.links().last().is_some_and(|link| {
+            link.claims().may_be_followed()
+                && !records.has_succession_by(link)
+                && !noted.is_some_and(|noted| noted.has_succession_by(link))
+        });
+        let is_unopened = |plan| noted.and_then(|noted| noted.opened_under(plan)).is_none();
+        lacks_succession || records.unopened_plan().is_some_and(is_unopened)
+    }
+
+    async fn majority_rules_out_a_word(&self) -> bool {
+        let (host, call) = (&self.core.host, &MayBeVouchedFor.under(self.core.identity));
+        let ask = async |member: Member| {
+            let connection = host.connection(&member);
+            let answer = match member.key == host.setup.key {
+                true => Ok(self.may_be_vouched_for()),
+                false => match connection.version().await {
+                    Ok(Version::V2) | Err(_) => Err(Refusal::catching_up("it cannot be asked")),
+                    Ok(_) => connection.ask(call, CALL_TIMEOUT).await,
+                },
+            };
+            (connection.id(), answer)
+        };
+        let membership = self.membership();
+        let quorum = Quorum::new(membership.voters);
+        let is_enough = |got: &BTreeMap<_, bool>| quorum.may_elect(|id| got.contains_key(id));
+        let asked = Vec::from_iter(membership.members.into_values().map(ask));
+        let got = gather(asked, is_enough, PAUSE).await.answers;
+        is_enough(&got) && !got.into_values().any(|may| may)
+    }
+}

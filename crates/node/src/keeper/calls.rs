@@ -1,0 +1,153 @@
+//! Answers replicas, spares, the other keepers and the operator's recovery command, and nobody else.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use kedge_protocol::keeper::{
+    AskEntries, AskLineage, AwaitSilence, Greet, HasHistory, Introduce, Keep, KeeperCall, Plea,
+    Probe, SignList,
+};
+use kedge_protocol::{
+    AskHoldings, Call, FetchEntries, Refusal, ReplicaCall, Reply, Request, files,
+};
+use kedge_rules::rights::{self, FileReader};
+use kedge_tasks::offload;
+use kedge_trust::Fingerprint;
+
+use super::{Held, Keeper};
+
+type Work = BoxFuture<'static, Reply>;
+
+impl Keeper {
+    /// Takes one call, in the order of its connection, and returns the rest of the work.
+    /// Each is judged as it comes, whether or not the caller `was_known` when it connected.
+    pub(super) async fn accept(
+        self: &Arc<Self>,
+        (caller, was_known): (Fingerprint, bool),
+        call: Call,
+    ) -> Work {
+        let work = match call {
+            Call::Keeper(_, KeeperCall::Introduce(Introduce(lineage))) => {
+                let keeper = self.clone();
+                Some(async move { Introduce::reply(Ok(keeper.be_introduced(caller, *lineage).await)) }.boxed())
+            }
+            // The leader of an identity that has ended is told so, and nothing of the successor's log.
+            Call::Keeper(identity, KeeperCall::Keep(_))
+                if self.stance().note.ended.contains(&identity) && was_known =>
+            {
+                Some(done(Keep::reply(Ok(self.answer(|| None).0))))
+            }
+            Call::Keeper(identity, KeeperCall::Keep(keep)) => {
+                self.until_gone_on(&identity).await;
+                let taken = match self.held_for_replica(&identity, &caller) {
+                    Ok(held) => self.clone().keep(held, caller, keep).await,
+                    Err(refusal) => Err(refusal),
+                };
+                Some(async { Keep::reply(taken?.await) }.boxed())
+            }
+            // A node that stops may not wait for the answer.
+            Call::Keeper(identity, KeeperCall::Plead(plea)) => {
+                let heard = match self.held_for_node(&identity, &caller) {
+                    Ok(held) => self.hear_plea(&held, caller, plea).await,
+                    Err(refusal) => Err(refusal),
+                };
+                Some(done(Plea::reply(heard)))
+            }
+            Call::Keeper(identity, call) => {
+                Some(self.clone().reply(caller, identity, call).boxed())
+            }
+            Call::Replica(identity, ReplicaCall::Entries(wanted)) => {
+                let entries = |_| FetchEntries::reply(Ok(self.ledger.entries(&identity, &wanted)));
+                self.file_reader(&caller).map(entries).map(done)
+            }
+            Call::Replica(identity, ReplicaCall::Holdings(_)) if self.is_fellow(&caller) => {
+                let own = self
+                    .held(&identity)
+                    .ok()
+                    .and_then(|held| held.upkeep.maintenance.holdings());
+                let not_yet = || Refusal::catching_up("it has yet to read its history");
+                Some(done(AskHoldings::reply(own.ok_or_else(not_yet))))
+            }
+            Call::Files(call) => self.file_reader(&caller).map(|reader| {
+                let disk = self.host.setup.disk.clone();
+                offload(move || files::answer(reader, &*disk, call)).boxed()
+            }),
+            Call::Recovery(identity, step) => {
+                Some(self.clone().accept_step(caller, identity, *step).boxed())
+            }
+            Call::Service(..) | Call::Replica(..) => None,
+        };
+        work.unwrap_or_else(|| done(Err(self.stranger(&caller))))
+    }
+
+    async fn reply(
+        self: Arc<Self>,
+        caller: Fingerprint,
+        identity: Fingerprint,
+        call: KeeperCall,
+    ) -> Reply {
+        match call {
+            KeeperCall::SignList(SignList(next)) => {
+                SignList::reply(self.sign_list(&self.held_for_replica(&identity, &caller)?, &next))
+            }
+            KeeperCall::Probe(Probe) => {
+                let (answer, _) = self.answer_for(&self.held_for_replica(&identity, &caller)?)?;
+                Probe::reply(Ok(answer))
+            }
+            KeeperCall::HasHistory(HasHistory) => {
+                let held = self.held_for_replica(&identity, &caller)?;
+                HasHistory::reply(Ok(held.has_history.load(Relaxed)))
+            }
+            KeeperCall::Greet(greet) if self.is_fellow(&caller) => {
+                Greet::reply(self.be_greeted(caller, greet).await)
+            }
+            KeeperCall::Entries(asked) if self.is_fellow(&caller) => {
+                AskEntries::reply(Ok(self.held(&identity)?.entries(asked).await))
+            }
+            KeeperCall::Lineage(AskLineage) if self.may_read(&caller) => {
+                AskLineage::reply(self.lineage_from(identity))
+            }
+            KeeperCall::AwaitSilence(asked) => {
+                AwaitSilence::reply(self.await_silence(caller, identity, asked).await)
+            }
+            _ => Err(self.stranger(&caller)),
+        }
+    }
+
+    /// The service key alone feeds no keeper: it may have been copied from a replica that has left.
+    fn held_for_replica(
+        &self,
+        identity: &Fingerprint,
+        key: &Fingerprint,
+    ) -> Result<Arc<Held>, Refusal> {
+        let held = Some(self.held(identity)?).filter(|held| held.has_replica(key));
+        held.ok_or_else(|| self.stranger(key))
+    }
+
+    /// The same for a replica or a spare, whose call shows that this keeper can be reached.
+    pub(super) fn held_for_node(
+        &self,
+        identity: &Fingerprint,
+        key: &Fingerprint,
+    ) -> Result<Arc<Held>, Refusal> {
+        let held = Some(self.held(identity)?).filter(|held| held.has_node(key));
+        (held.inspect(|_| self.signs().note_call())).ok_or_else(|| self.stranger(key))
+    }
+
+    fn file_reader(&self, key: &Fingerprint) -> Option<FileReader> {
+        rights::file_reader(None, self.may_read(key))
+    }
+
+    /// Answers a call for files on the caller's thread: see [`kedge_peer::Network::call_in_place`].
+    #[cfg(feature = "faults")]
+    pub fn answer_in_place(&self, caller: Fingerprint, call: kedge_protocol::FileCall) -> Reply {
+        let reader = (self.file_reader(&caller)).ok_or_else(|| self.stranger(&caller))?;
+        files::answer(reader, &*self.host.setup.disk, call)
+    }
+}
+
+fn done(answer: Reply) -> Work {
+    ready(answer).boxed()
+}

@@ -1,0 +1,194 @@
+//! A keeper's rounds among the others: it greets them to wake, and goes on doing so slowly, to learn
+//! that it lags, is on a branch, or has missed a recovery.
+//!
+//! [`kedge_rules::keepers::Waking`] decides. This carries the messages and keeps the time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_protocol::keeper::{Greet, Greeted};
+use kedge_protocol::steps::KeptSuccessor;
+use kedge_protocol::{Refusal, Request};
+use kedge_rules::keepers::{Disk, Heard};
+use kedge_store::ReplicaId;
+use kedge_tasks::gather;
+use kedge_trust::{Checkpoint, Fingerprint};
+use tokio::time::{sleep, timeout};
+
+use super::load::LogSource;
+use super::{Held, Keeper};
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// The same for a listed keeper that does not count yet.
+const WAKING_INTERVAL: Duration = Duration::from_millis(50);
+/// Rounds are at least this far apart, however the keeper is stirred.
+const LEAST_INTERVAL: Duration = Duration::from_millis(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the rest have to answer, once a majority of the others has.
+const GRACE: Duration = Duration::from_millis(100);
+
+/// The replies of one round.
+pub type Round = BTreeMap<ReplicaId, (Member, Greeted)>;
+
+impl Keeper {
+    /// Stores another keeper's start, and only then says how this one stands.
+    pub(super) async fn be_greeted(
+        &self,
+        caller: Fingerprint,
+        greet: Greet,
+    ) -> Result<Greeted, Refusal> {
+        let (held, caller) = (self.held(&self.identity())?, ReplicaId::of(&caller));
+        if self.stance().note.standing.starts.of(&caller) < greet.start {
+            (self.change_note(move |note, _| note.standing.greet(caller, greet.start))).await?;
+        }
+        let (answer, stance) = self.answer_for(&held)?;
+        let sealed = held.log.ledger.window.read().sealed_end();
+        let sealed = sealed.map(|(_, seqno)| seqno).unwrap_or_default();
+        Ok(Greeted {
+            answer,
+            ending: stance.note.standing.ending.clone(),
+            released: held.log.released_end(),
+            sealed,
+            lull: self.lull(&held),
+            holds: held.holds(greet.point).await,
+        })
+    }
+
+    /// Runs until the keeper's log must give way to another.
+    pub(super) async fn keep_up(&self, held: &Arc<Held>) -> LogSource {
+        let (mut before, mut may_hurry) = (Round::new(), false);
+        loop {
+            let end = held.log.end();
+            // A keeper on a branch makes a quick majority useless, so every other round waits for all.
+            may_hurry = !may_hurry || self.stance().waking.counts();
+            let round = self.greet_all(held, end.checkpoint(), may_hurry).await;
+            let elsewhere = self.hear(held, round.clone()).await;
+            self.follow(elsewhere).await;
+            let saw = Vec::from_iter(round.values().filter_map(|(_, it)| it.lull));
+            self.hear_of_lull(&saw).await;
+            // What was released a round ago and is not here yet, the leader is not bringing.
+            let is_waking = !self.stance().waking.counts() && held.lists().contains(&self.host.id);
+            self.catch_up(held, if is_waking { &round } else { &before })
+                .await;
+            self.try_to_wake(held, &round).await;
+            if let Some(source) = self.better_log(held, end, &round).await {
+                return source;
+            }
+            before = round;
+            sleep(LEAST_INTERVAL).await;
+            let interval = if is_waking { WAKING_INTERVAL } else { INTERVAL };
+            let _either_way = timeout(interval, self.stirred.notified()).await;
+        }
+    }
+
+    /// Greets the others, asking whether they hold `point`.
+    pub(super) async fn greet_all(&self, held: &Held, point: Checkpoint, may_hurry: bool) -> Round {
+        let start = self.stance().note.standing.start();
+        let call = &Greet { start, point }.under(held.log.ledger.identity);
+        let ask = async |fellow: Member| {
+            let connection = self.host.connection(&fellow);
+            let greeted = connection.ask(call, CALL_TIMEOUT).await;
+            if greeted.as_ref().is_err_and(|why| !why.is_silence()) {
+                self.introduce_to(&connection).await;
+            }
+            (connection.id(), greeted.map(|greeted| (fellow, greeted)))
+        };
+        let others = held.lists().without(&self.host.id);
+        let is_enough = |round: &Round| may_hurry && others.may_elect(|id| round.contains_key(id));
+        let asked = Vec::from_iter(self.fellows().into_iter().map(ask));
+        let mut round = gather(asked, is_enough, GRACE).await.answers;
+        round.retain(|id, (_, greeted)| greeted.answer.keeper == *id);
+        round
+    }
+
+    /// Takes in the replies, and gives the keepers that have gone on under another identity.
+    async fn hear(&self, held: &Held, round: Round) -> Vec<Member> {
+        let parent_end = |successor: &KeptSuccessor| Checkpoint::of(&successor.opening.head.start);
+        let mut held_ends = BTreeSet::new();
+        for (_, greeted) in round.values() {
+            if let Some(ending) = &greeted.ending
+                && let Some((_, successor)) = &ending.fence.record
+                && held.holds(parent_end(successor)).await == Some(true)
+            {
+                held_ends.insert(parent_end(successor));
+            }
+        }
+        let hearing = self.change_note(move |note, waking| {
+            let is_elsewhere = |(_, it): &(Member, Greeted)| {
+                let (standing, ending) = (&mut note.standing, it.ending.as_ref());
+                let holds_log_of = |successor: &_| held_ends.contains(&parent_end(successor));
+                waking.hear(standing, &it.answer, ending, holds_log_of) == Heard::Elsewhere
+            };
+            let elsewhere = round.into_values().filter(is_elsewhere);
+            elsewhere.map(|(fellow, _)| fellow).collect()
+        });
+        hearing.await.unwrap_or_default()
+    }
+
+    /// Syncs the ends that the others showed until the keeper counts. The commonest come first, so
+    /// that it takes no lone branch that it could do without.
+    async fn try_to_wake(&self, held: &Held, round: &Round) {
+        let (stance, mut synced) = (self.stance(), BTreeSet::new());
+        if stance.waking.counts() {
+            return;
+        }
+        let mut ends = Vec::from_iter(stance.waking.ends());
+        let showing = |end| stance.waking.ends().filter(|(_, it)| *it == end).count();
+        ends.sort_by_key(|(_, end)| (Reverse(showing(*end)), *end));
+        for (id, end) in ends {
+            let is_listed = held.lists().contains(&id) && held.lists().contains(&self.host.id);
+            if let Some((fellow, _)) = round.get(&id).filter(|_| is_listed) {
+                self.fetch(held, fellow, end).await;
+            }
+            let is_held = held.holds(end.checkpoint()).await == Some(true);
+            synced.extend(is_held.then(|| end.checkpoint()));
+            if let Disk::Owes(rival) = stance.note.standing.disk {
+                synced.extend((held.holds(rival).await == Some(true)).then_some(rival));
+            }
+            if !is_held {
+                let _failure_stops_the_node =
+                    self.change_note(move |_, waking| waking.forget(&id)).await;
+            }
+            if self.wake(held, synced.clone()).await {
+                return;
+            }
+        }
+        // Keepers that were heard under an earlier identity show no end.
+        if !self.wake(held, synced).await {
+            self.wait_because(self.why_it_waits(held, round));
+        }
+    }
+
+    async fn wake(&self, held: &Held, synced: BTreeSet<Checkpoint>) -> bool {
+        let lists = held.lists();
+        let woken = self.change_note(move |note, waking| {
+            waking.wake(&mut note.standing, &lists, |it| synced.contains(it))
+        });
+        let counts = woken.await == Ok(true);
+        if counts {
+            let now = (self.host.setup.clock)().millis() as f64 / 1000.0;
+            self.life.lock().open_since.get_or_insert(now);
+            tracing::info!("this keeper counts, from seqno {}", held.log.end().seqno);
+        }
+        counts
+    }
+
+    fn why_it_waits(&self, held: &Held, round: &Round) -> String {
+        let (lists, mut silent) = (held.lists(), self.fellows());
+        if !lists.contains(&self.host.id) {
+            return "the list of keepers does not name this one. A new keeper is listed once it has \
+                    caught up; one that was removed may be stopped"
+                .into();
+        }
+        silent.retain(|it| !round.contains_key(&ReplicaId::of(&it.key)));
+        let waits = "this keeper counts once it has heard a majority of the others, and holds all \
+                     that they hold";
+        match Vec::from_iter(silent.into_iter().map(|it| it.name)).join(", ") {
+            names if names.is_empty() => waits.into(),
+            names => format!("{waits}. Start these, or mend the links to them: {names}"),
+        }
+    }
+}

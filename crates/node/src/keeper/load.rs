@@ -1,0 +1,193 @@
+//! From the anchor to a verified state and a log of the keeper's own, by the one restore path.
+//!
+//! The log is the disk's if that is sound, and otherwise a copy of another node's as far as that was
+//! released. A keeper that may have lost part of its log stops counting, and wakes again.
+
+use std::sync::Arc;
+
+use kedge_books::{Directory, Member};
+use kedge_local::{AppendOnly, Loaded, Owner, Supply};
+use kedge_protocol::Refusal;
+use kedge_reader::Error::Storage;
+use kedge_restore::{Error, Options, intact_log, verify_blocks};
+use kedge_rules::discard;
+use kedge_rules::keepers::{Disk, End, Waking};
+use kedge_store::{EntryId, FileSource, Log, Tail};
+use kedge_tasks::offload;
+use kedge_trust::{Anchor, Chain, Fingerprint, Seqno};
+
+use super::Keeper;
+use super::supervisor::Job;
+use crate::host::Host;
+
+pub enum LogSource {
+    Own,
+    /// That keeper has sealed the ledger past this end of the keeper's own log.
+    Beyond(Member, End),
+    /// That node's log is of another history, for which the keeper's own is set aside.
+    Instead(Member),
+}
+
+impl Keeper {
+    pub(super) async fn load(
+        &self,
+        anchor: &Anchor,
+        source: &LogSource,
+        job: &Job,
+    ) -> Result<Loaded, Refusal> {
+        let own = self.own_log(anchor).await?;
+        let mut contacts = self.contacts();
+        let mut put_first = |donor: &Member| {
+            contacts.retain(|other| other.key != donor.key);
+            contacts.insert(0, donor.clone());
+            1
+        };
+        let (own, donors, least) = match (own, source) {
+            // The leader may have brought more since, which the copy need not have.
+            (Ok(own), LogSource::Beyond(donor, end)) if own.last_seqno() == end.seqno => {
+                (None, put_first(donor), end.seqno)
+            }
+            (Ok(_), LogSource::Instead(donor)) => (None, put_first(donor), Seqno(0)),
+            (Ok(own), _) => (Some(own), 0, Seqno(0)),
+            (Err(why), _) => {
+                self.note_missing_log(&why).await?;
+                (None, contacts.len(), Seqno(0))
+            }
+        };
+        // A log that starts the ledger is all of it, and a search for snapshots could wait for long.
+        if own.as_ref().is_some_and(|own| own.head().start.size() == 0) {
+            contacts.clear();
+        }
+        let (host, anchor) = (self.host.clone(), anchor.clone());
+        let files_of = |peer| self.files_of(peer, &job.cancelled);
+        let mut peers = Vec::from_iter(contacts.iter().map(files_of));
+        let is_copy = own.is_none();
+        let tail = match own {
+            Some(own) => own,
+            None => {
+                let (donors, anchor) = (peers[..donors].to_vec(), anchor.clone());
+                let (place, copy) = offload(move || first_copy(&donors, &anchor, least)).await?;
+                peers[..=place].rotate_right(1);
+                copy
+            }
+        };
+        self.wait_because("this keeper is verifying its ledger".into());
+        let supply = self.supply(peers, is_copy);
+        let options = Options {
+            progress: job.progress.clone(),
+            ..Options::default()
+        };
+        offload(move || {
+            let restored = supply.restore(&*owner(&host), &anchor, &tail, &options)?;
+            if is_copy {
+                Log::replace(host.setup.disk.clone(), &tail)?;
+            }
+            Ok(Loaded::restored(restored, tail, &host.own_sources()))
+        })
+        .await
+    }
+
+    pub(super) fn supply(&self, peers: Vec<Arc<dyn FileSource>>, needs_peer: bool) -> Supply {
+        let host = &self.host;
+        Supply {
+            own: vec![host.setup.disk.clone()],
+            archive: host.archive_source(),
+            archive_reader: host.archive_source(),
+            peers,
+            needs_peer,
+            restored: Arc::default(),
+            keep_on: host.setup.disk.clone(),
+        }
+    }
+
+    /// The disk's log, or why it has no sound one. Refuses if that could not be found out.
+    async fn own_log(&self, anchor: &Anchor) -> Result<Result<Tail, Error>, Refusal> {
+        let keeper = self.this.upgrade().expect("the supervisor holds it");
+        let anchor = anchor.clone();
+        offload(move || {
+            keeper.ledger.check_own(&anchor)?;
+            keeper.note.remove_partial_files()?;
+            match intact_log(&*keeper.host.setup.disk, &anchor) {
+                Err(unread @ Error::Ledger(Storage { .. })) => Err(unread.into()),
+                Err(unsound) => Ok(Err(unsound)),
+                Ok(mut tail) => {
+                    AppendOnly::trim(&mut tail, Seqno(u64::MAX));
+                    Ok(Ok(tail))
+                }
+            }
+        })
+        .await
+    }
+
+    async fn note_missing_log(&self, why: &Error) -> Result<(), Refusal> {
+        // A keeper that has only just left the parent has said nothing under this identity.
+        if self.life.lock().has_just_followed {
+            return Ok(());
+        }
+        if !matches!(why, Error::NoLog { .. } | Error::UnknownIdentity { .. }) {
+            (self.host).alarm_of_loss(format!("this keeper's log is damaged: {why}"));
+        }
+        let random = self.host.setup.start;
+        self.change_note(move |note, waking| {
+            if note.standing.disk == Disk::Whole {
+                note.standing.disk = Disk::Emptied;
+                *waking = Waking::start(&mut note.standing, random);
+            }
+        })
+        .await
+    }
+}
+
+/// The released part of the first sound log among `donors` that reaches the seqno `least`, with
+/// that donor's place. Blocks.
+fn first_copy(
+    donors: &[Arc<dyn FileSource>],
+    anchor: &Anchor,
+    least: Seqno,
+) -> Result<(usize, Tail), Refusal> {
+    let copy = |(place, donor): (usize, &Arc<dyn FileSource>)| {
+        let mut tail = Tail::read(&**donor, &anchor.fingerprint()).ok()??;
+        let released = discard::signed_commit(tail.entries(), &anchor.key());
+        AppendOnly::trim(&mut tail, released);
+        tail.damage = None;
+        (tail.last_seqno() >= least && verify_blocks(anchor, &tail).is_ok())
+            .then_some((place, tail))
+    };
+    donors.iter().enumerate().find_map(copy).ok_or_else(|| {
+        Refusal::catching_up(format!(
+            "no other node gives this keeper the ledger of identity {}. If it is new, name it with \
+             `kedge keeper add`; otherwise mend its links to the other keepers",
+            anchor.fingerprint()
+        ))
+    })
+}
+
+/// A keeper's process, as its ledger sees it. A replica marks its progress beside its key, to notice
+/// a rollback. A keeper learns of one from the others, and saves that second sync.
+struct Unmarked(Arc<Host>);
+
+pub fn owner(host: &Arc<Host>) -> Arc<dyn Owner> {
+    Arc::new(Unmarked(host.clone()))
+}
+
+impl Owner for Unmarked {
+    fn alarm(&self, what: String) {
+        self.0.alarm(what);
+    }
+
+    fn fail(&self, cause: Refusal) {
+        self.0.fail(cause);
+    }
+
+    fn note_directory(&self, _: Fingerprint, _: Seqno, _: &Directory) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn note_synced(&self, _: Fingerprint, _: EntryId) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn check_descent(&self, _: &Chain) -> Result<(), Refusal> {
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! What a keeper must remember beside its log, and whether it counts.
+//!
+//! Invariant: no change shows before it is durable. A lost note is no worse than an emptied disk,
+//! since a keeper learns its standing again from the others before it counts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use kedge_protocol::Refusal;
+use kedge_protocol::keeper::Standing;
+use kedge_rules::keepers::{Answer, End, Waking};
+use kedge_store::{Disk, Miss, read_note, write_note};
+use kedge_tasks::offload;
+use kedge_trust::{Anchor, Epoch, Fingerprint, Lineage};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::Keeper;
+use crate::host::Host;
+
+const FILE: &str = "keeper";
+
+/// The order of the fields is part of the format.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Note {
+    pub standing: Standing,
+    /// The identities that this keeper has left for a successor.
+    pub ended: BTreeSet<Fingerprint>,
+    /// The last steps to that successor. Its ledger records them only once it has opened.
+    pub lineage: Option<Lineage>,
+    /// The newest HTTPS certificate, after the identity that issued it. A parent's serves until the
+    /// successor issues another, since that is just when banks ask where the service has gone.
+    pub certificate: Option<(Fingerprint, Vec<u8>)>,
+    /// The service was stopped on purpose, and no leader has been heard since.
+    pub is_stopped: bool,
+}
+
+impl Note {
+    /// Takes up `anchor`. Under any but a later identity, the keeper begins again as an empty one.
+    pub fn move_to(&mut self, waking: &mut Waking, anchor: &Anchor) {
+        let (standing, identity) = (&mut self.standing, anchor.fingerprint());
+        self.is_stopped &= standing.identity == identity;
+        standing.follow(identity, epoch_of(anchor));
+        if standing.identity != identity {
+            let random = standing.start().attempt;
+            *standing = Standing {
+                starts: standing.starts.clone(),
+                ..Standing::empty(standing.keeper, identity, epoch_of(anchor))
+            };
+            *waking = Waking::start(standing, random);
+        }
+    }
+
+    /// The identity under which the keeper has gone on, if it has left `anchor`.
+    fn successor_of(&self, anchor: &Anchor) -> Option<Anchor> {
+        let has_left = self.ended.contains(&anchor.fingerprint());
+        Anchor::from_pem(
+            self.lineage
+                .as_ref()
+                .filter(|_| has_left)?
+                .certificate
+                .as_bytes(),
+        )
+        .ok()
+    }
+}
+
+fn epoch_of(anchor: &Anchor) -> Epoch {
+    anchor.minted_for().map_or(Epoch(0), |(_, epoch)| epoch)
+}
+
+/// The note, and how far this process has come towards counting, at one moment.
+#[derive(Clone)]
+pub struct Stance {
+    pub note: Note,
+    pub waking: Waking,
+}
+
+pub struct NoteFile {
+    disk: Arc<dyn Disk>,
+    current: ArcSwap<Stance>,
+    /// What the disk holds. The lock is held while that changes.
+    stored: Mutex<Option<Note>>,
+}
+
+impl NoteFile {
+    /// Begins a new start, and gives the identity to serve. The first change stores that start.
+    pub fn read(host: &Host, supplied: Anchor) -> Result<(Self, Anchor), Refusal> {
+        let disk = host.setup.disk.clone();
+        let stored = match read_note::<Note>(&*disk, FILE) {
+            Err(damage) if damage.miss() == Miss::Damaged => {
+                host.alarm(format!("{damage}; the other keepers know what it said"));
+                None
+            }
+            read => read?,
+        };
+        let mut note = stored.clone().unwrap_or_else(|| Note {
+            standing: Standing::empty(host.id, supplied.fingerprint(), epoch_of(&supplied)),
+            ended: BTreeSet::new(),
+            lineage: None,
+            certificate: None,
+            is_stopped: false,
+        });
+        // A disk that was copied from another keeper vouches for nothing that this one has said.
+        if note.standing.keeper != host.id {
+            let Standing {
+                identity, epoch, ..
+            } = note.standing;
+            (note.standing, note.certificate) = (Standing::empty(host.id, identity, epoch), None);
+        }
+        let anchor = note.successor_of(&supplied).unwrap_or(supplied);
+        let mut waking = Waking::start(&mut note.standing, host.setup.start);
+        note.move_to(&mut waking, &anchor);
+        let file = Self {
+            disk,
+            current: ArcSwap::from_pointee(Stance { note, waking }),
+            stored: Mutex::new(stored),
+        };
+        Ok((file, anchor))
+    }
+
+    /// Blocks.
+    pub fn remove_partial_files(&self) -> kedge_store::Result<()> {
+        let _no_note_in_flight = self.stored.lock();
+        kedge_store::remove_partial_files(&*self.disk)
+    }
+
+    /// Blocks.
+    fn update<T>(
+        &self,
+        change: impl FnOnce(&mut Note, &mut Waking) -> T,
+    ) -> kedge_store::Result<T> {
+        let mut stored = self.stored.lock();
+        let mut stance = Stance::clone(&self.current.load());
+        let result = change(&mut stance.note, &mut stance.waking);
+        // A keeper's rounds come here twice a second, so a note that was deleted is soon back.
+        if stored.as_ref() != Some(&stance.note) || self.disk.length(FILE).is_err() {
+            write_note(&*self.disk, FILE, &stance.note)?;
+            *stored = Some(stance.note.clone());
+        }
+        self.current.store(Arc::new(stance));
+        Ok(result)
+    }
+}
+
+impl Keeper {
+    pub(super) fn stance(&self) -> Arc<Stance> {
+        self.note.current.load_full()
+    }
+
+    /// What the keeper says of itself, with the stance that it had while `end` was read.
+    pub(super) fn answer(&self, end: impl Fn() -> Option<End>) -> (Answer, Arc<Stance>) {
+        loop {
+            let (stance, end) = (self.stance(), end());
+            if Arc::ptr_eq(&stance, &self.stance()) {
+                return (stance.waking.answer(&stance.note.standing, end), stance);
+            }
+        }
+    }
+
+    /// Changes the note durably. Every answer that is made after this returns shows the change.
+    pub(super) async fn change_note<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Note, &mut Waking) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let note = self.note.clone();
+        let changed = offload(move || note.update(change)).await;
+        self.changed.notify_waiters();
+        (changed.map_err(Refusal::from)).inspect_err(|cause| self.host.fail(cause.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_store::{LocalDisk, encode_note};
+
+    use super::*;
+
+    const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v4");
+
+    /// Release 0.5.0 wrote each in the midst of a recovery, once it had recorded the successor.
+    #[test]
+    fn the_golden_notes_keep_their_fences() {
+        for (name, epoch, has_runner) in [
+            ("keeper-approved", Epoch(0), false),
+            ("keeper-unattended", Epoch(2), true),
+        ] {
+            let note: Note = read_note(&LocalDisk::new(GOLDEN), name).unwrap().unwrap();
+            assert!(encode_note(&note) == std::fs::read(format!("{GOLDEN}/{name}")).unwrap());
+            assert_eq!((note.standing.epoch, note.is_stopped), (epoch, false));
+            assert_eq!(note.certificate.unwrap().0, note.standing.identity);
+            let authority = note.standing.ending.unwrap().authority;
+            assert_eq!(authority.runner().is_some(), has_runner);
+        }
+    }
+}

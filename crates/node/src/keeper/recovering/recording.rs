@@ -1,0 +1,312 @@
+//! How a keeper comes to hold a successor, records it, and goes on under it.
+//!
+//! Invariant: it records only a successor whose opening is on its disk, with the log up to that.
+//! Otherwise the record outlives the log's only copy, and no later run can finish it or pass it over.
+
+use std::sync::Arc;
+
+use futures::future::OptionFuture;
+use kedge_books::Member;
+use kedge_local::{Goal, Loaded, Supply};
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::{KeeperGrounds, KeeperRecord, KeeperRecorded, KeptSuccessor};
+use kedge_restore::{Finished, FirstSegment, Options};
+use kedge_rules::keepers::{Choice, End};
+use kedge_store::SegmentName;
+use kedge_tasks::offload;
+use kedge_trust::{Anchor, Chain, Code, Fingerprint, Lineage, Pins, Route};
+
+use super::judging::{self, Chosen};
+use super::{Runner, refusal_of};
+use crate::keeper::{Held, Keeper, load};
+
+/// The state at a recovery's chosen end.
+pub struct EndedEpoch {
+    end: End,
+    finished: Finished,
+    /// The opening that was last stored after it, and its identity's chain.
+    stored: Option<(FirstSegment, Chain)>,
+}
+
+impl Keeper {
+    pub(super) async fn prepare(
+        &self,
+        runner: Runner,
+        identity: Fingerprint,
+        grounds: &KeeperGrounds,
+    ) -> Result<(), Refusal> {
+        let mut slot = self.recovering.ended.lock().await;
+        let chosen = self.admit(runner, identity, grounds).await?;
+        self.reach(&mut slot, &chosen.choice, grounds).await?;
+        *slot = Some(self.end_epoch(slot.take(), &chosen.choice, grounds).await?);
+        Ok(())
+    }
+
+    /// The signature leaves this keeper only once the record is durable.
+    pub(super) async fn record(
+        &self,
+        runner: Runner,
+        identity: Fingerprint,
+        KeeperRecord { grounds, successor }: KeeperRecord,
+    ) -> Result<KeeperRecorded, Refusal> {
+        let mut slot = self.recovering.ended.lock().await;
+        let Chosen {
+            choice,
+            reports,
+            adopted,
+        } = self.admit(runner, identity, &grounds).await?;
+        let (ballot, anchor) = (
+            grounds.ballot,
+            Anchor::from_pem(successor.lineage.certificate.as_bytes())?,
+        );
+        let succession = successor.succession(ballot, &choice.keepers);
+        let succession = succession.ok_or_else(|| judging::invalid("it names no keepers"))?;
+        match adopted {
+            // A keeper judged it under the plan of its own attempt, and it may be final.
+            Some(hash) if hash == successor.hash() => {
+                self.begin_rest(identity).await?;
+                self.hold_adopted(anchor, &successor, &grounds).await?
+            }
+            Some(_) => return Err(judging::invalid("another successor may be final")),
+            None => {
+                let held = self.reach(&mut slot, &choice, &grounds).await?;
+                let plan = match runner {
+                    Runner::Operator(key) => self.approved_plan(
+                        &held,
+                        (choice.end, true),
+                        key,
+                        grounds.approval.as_ref(),
+                    )?,
+                    Runner::Node(_) => None,
+                };
+                if successor.is_automatic != runner.is_automatic() {
+                    return Err(judging::invalid("it is untrue about who asked for it"));
+                }
+                judging::check_successor(&held, &choice, plan, &successor)?;
+                let mut ended = self.end_epoch(slot.take(), &choice, &grounds).await?;
+                let (disk, opening) = (self.host.setup.disk.clone(), successor.opening.clone());
+                let storing = offload(move || {
+                    let chain = ended.finished.store(&*disk, &anchor, &opening);
+                    (
+                        chain.map(|chain| ended.stored = Some((opening, chain))),
+                        ended,
+                    )
+                });
+                let (stored, ended) = storing.await;
+                *slot = Some(ended);
+                stored?;
+            }
+        }
+        let recording = self.change_note(move |note, waking| {
+            if note.standing.identity != identity {
+                return Err(Refusal::superseded());
+            }
+            note.standing
+                .record(ballot, successor, &reports)
+                .map_err(refusal_of)?;
+            waking.attest(&note.standing, &choice, &reports);
+            Ok(waking.answer(&note.standing, Some(choice.end)))
+        });
+        let answer = recording.await??;
+        let signature = self.host.setup.own_key.sign(&succession);
+        Ok(KeeperRecorded { answer, signature })
+    }
+
+    /// Goes on under the identity to which `lineage` leads, if the keepers have signed each step.
+    pub(super) async fn take_succession(&self, lineage: Lineage) -> Result<(), Refusal> {
+        let mut slot = self.recovering.ended.lock().await;
+        let successor = Anchor::from_pem(lineage.certificate.as_bytes())?;
+        if successor.fingerprint() == self.identity() {
+            return Ok(());
+        }
+        self.check_succession(&lineage, &successor).await?;
+        let loaded = slot.take().and_then(
+            |EndedEpoch {
+                 finished, stored, ..
+             }| {
+                let (opening, chain) =
+                    stored.filter(|(opening, _)| opening.head.key == successor.key())?;
+                Some(Loaded::installed(
+                    finished.enter(chain, &opening),
+                    opening.tail(),
+                ))
+            },
+        );
+        self.go_on(lineage, loaded).await
+    }
+
+    async fn check_succession(&self, lineage: &Lineage, successor: &Anchor) -> Result<(), Refusal> {
+        let (anchor, identity) = (self.anchor.load_full(), self.identity());
+        let directory = self
+            .until_held(&identity)
+            .await?
+            .log
+            .reach
+            .borrow()
+            .released_directory()
+            .clone();
+        let pins = Pins {
+            roster: directory.lineage().rosters_of(&identity).pop().cloned(),
+            keepers: directory.keeper_list(&identity).cloned(),
+            ..Pins::default()
+        };
+        let is_signed =
+            |onward: Lineage| matches!(onward.verify(&anchor, &pins), Ok(Route::Signed(_)));
+        // No bank follows an attested recovery by the keepers' word, but those that recorded it do.
+        let stance = self.stance();
+        let mut records = stance
+            .note
+            .standing
+            .ending
+            .iter()
+            .flat_map(|it| &it.fence.record);
+        let is_recorded = records.any(|(_, recorded)| {
+            let signed = lineage.keeper_successions.last();
+            signed.is_some_and(|it| {
+                it.successor(identity, &recorded.lists_of_parent()).as_ref() == Ok(successor)
+            })
+        });
+        (is_recorded || lineage.since(identity).is_some_and(is_signed))
+            .then_some(())
+            .ok_or_else(|| {
+                Refusal::new(
+                    Code::BadRequest,
+                    "the keepers have not signed that succession",
+                )
+            })
+    }
+
+    /// Refuses a step of any attempt but the one that this keeper was last fenced for.
+    async fn admit(
+        &self,
+        runner: Runner,
+        identity: Fingerprint,
+        grounds: &KeeperGrounds,
+    ) -> Result<Chosen, Refusal> {
+        let (held, stance) = (self.until_held(&identity).await?, self.stance());
+        (stance
+            .note
+            .standing
+            .admit(grounds.ballot, runner.is_automatic()))
+        .map_err(refusal_of)?;
+        if runner.is_automatic() && self.runner().map(Runner::Node) != Some(runner) {
+            return Err(Refusal::superseded());
+        }
+        // Only people can attest that no disk was restored.
+        judging::choose(
+            &held,
+            grounds,
+            grounds.is_attested && !runner.is_automatic(),
+        )
+    }
+
+    /// Syncs and executes the chosen log as this keeper's own. One on another branch cannot, and is
+    /// not needed: it is no witness.
+    async fn reach(
+        &self,
+        slot: &mut Option<EndedEpoch>,
+        choice: &Choice,
+        grounds: &KeeperGrounds,
+    ) -> Result<Arc<Held>, Refusal> {
+        if slot.as_ref().is_some_and(|ended| ended.end == choice.end) {
+            return self.held(&choice.identity);
+        }
+        *slot = None;
+        self.end_rest().await?;
+        let held = self.until_held(&choice.identity).await?;
+        for source in self.others_among(&grounds.sources) {
+            self.fetch_if(&held, source, choice.end, || true).await;
+        }
+        let executed = held.log.settle().await.executed;
+        if executed >= Some(choice.end) && held.holds(choice.end.checkpoint()).await == Some(true) {
+            return Ok(held);
+        }
+        let message = format!(
+            "no other keeper gives it the log up to seqno {}",
+            choice.end.seqno
+        );
+        Err(Refusal::new(Code::LogUnavailable, message))
+    }
+
+    async fn end_epoch(
+        &self,
+        earlier: Option<EndedEpoch>,
+        choice: &Choice,
+        grounds: &KeeperGrounds,
+    ) -> Result<EndedEpoch, Refusal> {
+        self.begin_rest(choice.identity).await?;
+        if let Some(earlier) = earlier.filter(|it| it.end == choice.end) {
+            return Ok(earlier);
+        }
+        let goal = Goal {
+            anchor: Anchor::clone(&self.anchor.load()),
+            end: choice.end.into(),
+            root: Some(choice.end.root),
+            holder: self.host.setup.name.clone(),
+            shared: None,
+            floor: None,
+            from_files: false,
+            options: Options::default(),
+        };
+        let own = self.held(&choice.identity)?.log.ledger.tail();
+        let drafting = own
+            .as_ref()
+            .and_then(|own| self.ledger.begin_draft(own, goal.end));
+        let mut finished = self
+            .ledger
+            .end_epoch(goal, own, async |_| None, self.supply_from(grounds))
+            .await?;
+        finished.draft = OptionFuture::from(drafting)
+            .await
+            .and_then(Result::ok)
+            .flatten();
+        Ok(EndedEpoch {
+            end: choice.end,
+            finished,
+            stored: None,
+        })
+    }
+
+    /// Fetches and verifies what `successor` rests on, unless this keeper has stored it before.
+    async fn hold_adopted(
+        &self,
+        anchor: Anchor,
+        successor: &KeptSuccessor,
+        grounds: &KeeperGrounds,
+    ) -> Result<(), Refusal> {
+        let (opening, supply, owner) = (
+            successor.opening.clone(),
+            self.supply_from(grounds),
+            load::owner(&self.host),
+        );
+        offload(move || {
+            let logs = SegmentName::list_open(&*supply.keep_on)?;
+            if !logs
+                .iter()
+                .any(|name| name.is_open_under(&anchor.fingerprint()))
+            {
+                supply.restore(&*owner, &anchor, &opening.tail(), &Options::default())?;
+                opening.write(&*supply.keep_on)?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    fn others_among<'a>(&self, keepers: &'a [Member]) -> Vec<&'a Member> {
+        keepers
+            .iter()
+            .filter(|one| one.key != self.host.setup.key)
+            .collect()
+    }
+
+    fn supply_from(&self, grounds: &KeeperGrounds) -> Supply {
+        let others = self.others_among(&grounds.sources).into_iter();
+        self.supply(
+            others
+                .map(|one| self.files_of(one, &self.stopping))
+                .collect(),
+            true,
+        )
+    }
+}

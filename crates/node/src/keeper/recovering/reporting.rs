@@ -1,0 +1,157 @@
+//! What a keeper tells a recovery, before its fence and behind it.
+//!
+//! Invariant: a report ends before any block that does not execute. Otherwise whoever has the service
+//! key appends one, and defeats every recovery.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::{KeeperLook, KeeperReport, KeepersWord, Outlook, Settings};
+use kedge_rules::fence::Fence;
+use kedge_rules::keepers::Report;
+use kedge_rules::strength::full_strength;
+use kedge_store::ReplicaId;
+use kedge_tasks::offload;
+use kedge_trust::{Checkpoint, Code, Fingerprint, Signed};
+use tokio::time::{Instant, timeout_at};
+
+use super::Runner;
+use crate::keeper::{Held, Keeper};
+
+/// How long a step waits for a keeper that has just started to verify its ledger.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(100);
+/// An old point may lie in an archive that hangs.
+const COMPARE_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Keeper {
+    pub(super) async fn be_looked_at(
+        &self,
+        runner: Runner,
+        identity: Fingerprint,
+        step: KeeperLook,
+    ) -> Result<KeeperReport, Refusal> {
+        let is_behind =
+            self.identity() != identity && !self.stance().note.ended.contains(&identity);
+        if let Some(lineage) = step.succession.filter(|_| is_behind) {
+            self.take_succession(lineage).await?;
+        }
+        let (held, disk) = (
+            self.until_held(&identity).await?,
+            self.host.setup.disk.clone(),
+        );
+        self.welcome(runner, step.readers);
+        if let Runner::Operator(operator) = runner {
+            let visit = (operator, Instant::now());
+            let visitors = step.visitors.iter().map(|key| (*key, visit));
+            self.recovering.visitors.lock().extend(visitors);
+        }
+        let unwritable = |why| {
+            Refusal::new(
+                Code::StorageFailed,
+                format!("its disk cannot be written: {why}"),
+            )
+        };
+        offload(move || kedge_store::check_writable(&*disk))
+            .await
+            .map_err(unwritable)?;
+        self.report(&held, &step.points).await
+    }
+
+    /// The ledger of `identity`, which has executed its log or is doing so.
+    pub(in crate::keeper) async fn until_held(
+        &self,
+        identity: &Fingerprint,
+    ) -> Result<Arc<Held>, Refusal> {
+        if self
+            .held(identity)
+            .is_ok_and(|held| !held.log.reach.borrow().is_settled())
+        {
+            self.end_rest().await?;
+        }
+        self.until_loaded(identity).await
+    }
+
+    /// The ledger of `identity`, once any load of the keeper's own files has ended.
+    pub(in crate::keeper) async fn until_loaded(
+        &self,
+        identity: &Fingerprint,
+    ) -> Result<Arc<Held>, Refusal> {
+        let deadline = Instant::now() + LOAD_TIMEOUT;
+        loop {
+            let news = self.changed.notified();
+            let why = match self.held(identity) {
+                Err(why) if why.is(Code::CatchingUp) => why,
+                held => return held,
+            };
+            let (answer, _) = self.answer(|| None);
+            if !answer.is_whole || answer.identity != *identity {
+                let message = format!("it holds no ledger of identity {identity}");
+                return Err(Refusal::new(Code::UnknownIdentity, message));
+            }
+            if timeout_at(deadline, news).await.is_err() {
+                return Err(self
+                    .life
+                    .lock()
+                    .waiting
+                    .clone()
+                    .map_or(why, Refusal::catching_up));
+            }
+        }
+    }
+
+    pub(in crate::keeper) async fn report(
+        &self,
+        held: &Arc<Held>,
+        points: &BTreeSet<Checkpoint>,
+    ) -> Result<KeeperReport, Refusal> {
+        // A keeper that wakes meanwhile must not say that it counts with its end from before.
+        let (mut answer, stance) = self.answer_for(held)?;
+        let (reach, ledger) = (held.log.settle().await, &held.log.ledger);
+        let end = reach
+            .executed
+            .ok_or_else(|| Refusal::new(Code::LedgerDamaged, "its log does not execute"))?;
+        answer.end = Some(end);
+        let (mut holds, mut lacks) = (BTreeSet::new(), BTreeSet::new());
+        let deadline = Instant::now() + COMPARE_TIMEOUT;
+        for point in points.iter().rev().filter(|point| point.seqno <= end.seqno) {
+            match timeout_at(deadline, held.holds(*point)).await {
+                Ok(Some(true)) => _ = holds.insert(*point),
+                Ok(Some(false)) => _ = lacks.insert(*point),
+                Ok(None) | Err(_) => {}
+            }
+        }
+        let (directory, keepers) = (reach.directory_at(end.seqno), held.lists_at(end.seqno));
+        let lists = directory.lineage().keeper_lists_of(&ledger.identity);
+        let listed = lists.iter().rev().flat_map(|list| &list.keepers);
+        let listed = listed.filter(|one| keepers.contains(&ReplicaId::of(&one.key)));
+        let fence = stance.note.standing.ending.as_ref().map(|it| &it.fence);
+        let record = fence.and_then(|fence| fence.record.as_ref());
+        let whole = directory.with_successions(&stance.note.lineage);
+        Ok(KeeperReport {
+            strength: full_strength(&whole) as u32,
+            continued: whole.automatic_ancestors(ledger.identity),
+            lacks,
+            record: record.map(|(_, successor)| successor.clone()),
+            keepers: listed.map(Member::from).collect(),
+            replicas: directory.replicas().cloned().collect(),
+            settings: Settings::of(directory),
+            outlook: Outlook::of(directory, ledger.chain.links().last()),
+            lineage: stance.note.lineage.clone(),
+            word: Signed::new(KeepersWord {
+                report: Report {
+                    answer,
+                    keepers,
+                    holds,
+                },
+                runner: (stance.note.standing.ending.as_ref()).and_then(|it| it.authority.runner()),
+                fence: fence.map(|fence| Fence {
+                    ballot: fence.ballot,
+                    record: record.map(|(ballot, successor)| (*ballot, successor.hash())),
+                }),
+            }),
+        })
+    }
+}

@@ -1,0 +1,310 @@
+//! What a keeper hears of the service, and its report when that falls silent.
+//!
+//! [`kedge_rules::keepers::unattended`] decides. This keeps the time, which says only when a recovery
+//! starts: one that starts needlessly loses nothing.
+//!
+//! Invariant: time counts as silence only while the keeper runs, counts, and can be reached.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use kedge_protocol::Refusal;
+use kedge_protocol::keeper::{AwaitSilence, Awaited, Plea, Pulse, Silent};
+use kedge_protocol::steps::Authority;
+use kedge_rules::keepers::unattended::{
+    Challenges, Fenced, Lull, Recurrences, Vigil, is_planned_stop, refutes_planned_stop,
+};
+use kedge_store::ReplicaId;
+use kedge_trust::{Code, Fingerprint, Signed, Silence};
+use parking_lot::MutexGuard;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Held, Keeper};
+
+const TICK: Duration = Duration::from_millis(100);
+/// A keeper that has not looked at the time for this long was paused.
+const STALL: Duration = Duration::from_millis(400);
+/// Replicas and spares ask all the time. If none has for this long, none could.
+const OUT_OF_TOUCH: Duration = AwaitSilence::LONGEST.saturating_add(STALL);
+/// How long these pleas hold, unless they are repeated.
+const REOPENING_HOLDS: Duration = Duration::from_secs(1);
+const HOLD_HOLDS: Duration = Duration::from_secs(5);
+/// More than any two lists have keepers.
+const MOST_CHALLENGES: usize = 256;
+
+/// Its times count from the keeper's start.
+pub struct Signs {
+    began: Instant,
+    /// When this was last brought up to date.
+    now: Duration,
+    silent_since: Duration,
+    /// When a replica or spare last called.
+    called: Duration,
+    pulse: Option<Pulse>,
+    /// The nodes that were stopped on purpose, and have not run since.
+    stopped: BTreeSet<ReplicaId>,
+    reopening_until: Duration,
+    held_until: Duration,
+    challenges: Challenges,
+    recurrences: Recurrences,
+}
+
+impl Signs {
+    pub fn new() -> Self {
+        let (now, silent_since, called, reopening_until, held_until) = Default::default();
+        Self {
+            began: Instant::now(),
+            now,
+            silent_since,
+            called,
+            pulse: None,
+            stopped: BTreeSet::new(),
+            reopening_until,
+            held_until,
+            challenges: Challenges::default(),
+            recurrences: Recurrences::default(),
+        }
+    }
+
+    /// The keeper has gone on under another identity.
+    pub fn forget(&mut self) {
+        (self.pulse, self.stopped, self.held_until) = Default::default();
+        self.silent_since = self.now;
+    }
+
+    pub fn note_automatic_recovery(&mut self) {
+        self.recurrences.note(self.now);
+    }
+
+    /// Three keepers are cut off from everyone. When the links are back, a spare reaches them a moment
+    /// before the leader does. They would report a silence that was their own.
+    pub fn note_call(&mut self) {
+        if self.now > std::mem::replace(&mut self.called, self.now) + OUT_OF_TOUCH {
+            self.silent_since = self.now;
+        }
+    }
+
+    pub fn is_fresh(&self, challenges: &[u64]) -> bool {
+        self.challenges.is_fresh(self.now, challenges)
+    }
+
+    fn is_held(&self) -> bool {
+        self.now < self.held_until
+    }
+
+    /// Whether the replicas that were stopped on purpose leave no majority of those that were at work.
+    fn is_planned_stop(&self, held: &Held) -> bool {
+        match &self.pulse {
+            Some(Pulse {
+                voters, present, ..
+            }) => {
+                !present.is_disjoint(&self.stopped)
+                    && is_planned_stop(voters, |id| {
+                        self.stopped.contains(id) || !present.contains(id)
+                    })
+            }
+            None => {
+                let voters = held.log.ledger.window.read().quorum();
+                is_planned_stop(&voters, |id| self.stopped.contains(id))
+            }
+        }
+    }
+}
+
+impl Keeper {
+    /// The signs as of now.
+    pub(super) fn signs(&self) -> MutexGuard<'_, Signs> {
+        let (stance, mut signs) = (self.stance(), self.signs.lock());
+        let now = signs.began.elapsed();
+        let unseen = now - std::mem::replace(&mut signs.now, now);
+        let is_listening = stance.waking.counts() && self.held.load().is_some();
+        if !is_listening || stance.note.is_stopped || signs.is_held() {
+            signs.silent_since = now;
+        } else if unseen > STALL {
+            signs.silent_since += unseen;
+        }
+        signs
+    }
+
+    pub(super) async fn keep_time(&self) -> Infallible {
+        loop {
+            drop(self.signs());
+            sleep(TICK).await;
+        }
+    }
+
+    /// Takes a message of the leader's, with or without a sign of life.
+    pub(super) async fn note_pulse(
+        &self,
+        held: &Held,
+        pulse: Option<Pulse>,
+    ) -> Result<(), Refusal> {
+        let is_back = {
+            let mut signs = self.signs();
+            signs.note_call();
+            let Some(pulse) = pulse else { return Ok(()) };
+            signs.silent_since = (signs.silent_since).max(signs.now.saturating_sub(pulse.age));
+            (signs.pulse, signs.reopening_until) = (Some(pulse), Duration::ZERO);
+            self.stance().note.is_stopped && !signs.is_planned_stop(held)
+        };
+        if is_back && !self.stopping.is_cancelled() {
+            self.change_note(|note, _| note.is_stopped = false).await?;
+            self.note_any_planned_stop(held).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn hear_plea(
+        &self,
+        held: &Held,
+        caller: Fingerprint,
+        plea: Plea,
+    ) -> Result<(), Refusal> {
+        let is_last_back = {
+            let (mut signs, id) = (self.signs(), ReplicaId::of(&caller));
+            let was_stopped = signs.stopped.remove(&id);
+            match plea {
+                Plea::Running => {}
+                Plea::Reopening => signs.reopening_until = signs.now + REOPENING_HOLDS,
+                Plea::Held => signs.held_until = signs.now + HOLD_HOLDS,
+                Plea::Stopping => _ = signs.stopped.insert(id),
+            }
+            was_stopped && signs.stopped.is_empty() && signs.pulse.is_some()
+        };
+        // With three of seven down, two more are restarted cleanly, and cannot rejoin. Nobody means the
+        // service to be stopped any longer, and yet it would never be recovered.
+        if is_last_back && self.stance().note.is_stopped && !self.stopping.is_cancelled() {
+            return self.change_note(|note, _| note.is_stopped = false).await;
+        }
+        self.note_any_planned_stop(held).await
+    }
+
+    async fn note_any_planned_stop(&self, held: &Held) -> Result<(), Refusal> {
+        if self.stance().note.is_stopped || !self.signs().is_planned_stop(held) {
+            return Ok(());
+        }
+        self.change_note(|note, _| note.is_stopped = true).await?;
+        // The last of them came back while the note was being synced, and so found nothing to end.
+        if self.signs().stopped.is_empty() && !self.stopping.is_cancelled() {
+            self.change_note(|note, _| note.is_stopped = false).await?;
+        }
+        Ok(())
+    }
+
+    /// The whole service is stopped, the keepers first, so they hear no replica say so. Keepers and spares
+    /// are started first, and would take the missing replicas for a disaster.
+    pub(super) async fn note_own_stop(&self) {
+        let vigil = (self.held(&self.identity()).ok()).map(|held| self.vigil(&held));
+        let is_alive = |vigil: Vigil| {
+            vigil.fenced == Fenced::No && Some(vigil.silent_for) < vigil.recover_after
+        };
+        if vigil.is_some_and(is_alive) && self.signs().pulse.is_some() && !self.host.has_failed() {
+            let _as_after_a_crash = self.change_note(|note, _| note.is_stopped = true).await;
+        }
+    }
+
+    pub(super) fn lull(&self, held: &Held) -> Option<Lull> {
+        self.signs().pulse.as_ref()?;
+        let vigil = self.vigil(held);
+        match vigil.is_stopped {
+            true => Some(Lull::Planned),
+            false => vigil.due_in()?.is_zero().then_some(Lull::Unannounced),
+        }
+    }
+
+    /// Takes the word of the keepers that `saw` the service fall silent, if this one did not.
+    pub(super) async fn hear_of_lull(&self, saw: &[Lull]) {
+        let has_missed_it = self.stance().note.is_stopped && self.signs().pulse.is_none();
+        if has_missed_it && refutes_planned_stop(saw) && self.signs().stopped.is_empty() {
+            let _failure_stops_the_node = self.change_note(|note, _| note.is_stopped = false).await;
+        }
+    }
+
+    fn vigil(&self, held: &Held) -> Vigil {
+        let recover_after = held.log.reach.borrow().newest_directory().recover_after();
+        let ((answer, stance), signs) = (self.answer(|| None), self.signs());
+        Vigil {
+            recover_after,
+            recurrences: signs.recurrences.count(signs.now),
+            counts: answer.counts,
+            silent_for: signs.now - signs.silent_since,
+            is_reopening: signs.now < signs.reopening_until,
+            is_held: signs.is_held(),
+            is_stopped: stance.note.is_stopped,
+            fenced: stance.note.standing.fenced(),
+        }
+    }
+
+    /// Why no recovery would start by itself, although the directory asks for that.
+    pub(super) fn why_it_reports_nothing(&self, held: &Held) -> Option<String> {
+        let vigil = self.vigil(held);
+        let why = match (vigil.is_held, vigil.is_stopped) {
+            (true, _) => "while a replica or spare runs with --hold",
+            (_, true) => "until the service has opened again, since it was stopped on purpose",
+            _ => return None,
+        };
+        (vigil.recover_after).map(|_| format!("no recovery starts by itself {why}"))
+    }
+
+    /// Answers at the instant that a report is due.
+    pub(super) async fn await_silence(
+        &self,
+        caller: Fingerprint,
+        identity: Fingerprint,
+        AwaitSilence { challenges }: AwaitSilence,
+    ) -> Result<Awaited, Refusal> {
+        if challenges.len() > MOST_CHALLENGES {
+            return Err(Refusal::new(Code::BadRequest, "too many challenges"));
+        }
+        self.held_for_node(&identity, &caller)?;
+        let (is_fresh, began) = (self.signs().is_fresh(&challenges), Instant::now());
+        let silent = loop {
+            let (news, held) = (self.changed.notified(), self.held(&identity)?);
+            let (vigil, left) = (
+                self.vigil(&held),
+                AwaitSilence::LONGEST.saturating_sub(began.elapsed()),
+            );
+            let due_in = vigil.due_in().unwrap_or(Duration::MAX);
+            if is_fresh && due_in.is_zero() {
+                let is_fenced = vigil.fenced != Fenced::No;
+                break Some(
+                    self.report_silence(Silence {
+                        identity,
+                        challenges,
+                        is_fenced,
+                    })
+                    .await?,
+                );
+            }
+            if !is_fresh || left.is_zero() {
+                break None;
+            }
+            let lapse = match vigil.is_reopening {
+                true => TICK,
+                false => left,
+            };
+            let _either_way = timeout(left.min(due_in).min(lapse), news).await;
+        };
+        let random = || u64::from_le_bytes((self.host.setup.entropy)().as_chunks().0[0]);
+        let signs = &mut *self.signs();
+        let challenge = signs.challenges.issue(signs.now, random);
+        Ok(Awaited { challenge, silent })
+    }
+
+    async fn report_silence(&self, silence: Silence) -> Result<Silent, Refusal> {
+        let held = self.until_held(&silence.identity).await?;
+        let look = self.report(&held, &BTreeSet::new()).await?;
+        let fenced_by = match (self.stance().note.standing.ending.as_ref()).map(|it| &it.authority)
+        {
+            Some(Authority::Silence { reports, .. }) => reports.clone(),
+            _ => Vec::new(),
+        };
+        Ok(Silent {
+            word: Signed::by(&self.host.setup.own_key, silence),
+            fenced_by,
+            look,
+            last_step: self.runner_idle_for(),
+        })
+    }
+}

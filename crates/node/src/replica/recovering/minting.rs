@@ -1,0 +1,401 @@
+//! Minting and installing a new identity on a restored state.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kedge_books::{Change, Directory, Member, Principal, Signer};
+use kedge_protocol::Minted;
+use kedge_protocol::Refusal;
+use kedge_protocol::statements::{Installation, certificate_hash};
+use kedge_protocol::steps::{LogEnd, Mint, NOTED_STEPS};
+use kedge_restore::{EpochPlan, Finished, FirstSegment};
+use kedge_rules::admission::dismissed_spares;
+use kedge_store::Membership;
+use kedge_trust::{
+    Anchor, BanksFollow, Chain, Completeness, Epoch, Fingerprint, Format, Hash, KeeperList,
+    LedgerId, Lineage, LineageRecords, Link, Policy, PublicKey, Roster, Signature, Signed,
+    Statement,
+};
+
+use super::approvals;
+use crate::engine::changes_between;
+use crate::host::Host;
+use crate::replica::operators::{NewOperators, changes_in};
+
+/// How many recoveries back a replica that stays behind can answer for.
+const MINTED_STEPS: usize = 100;
+
+/// The changes that make the directory name exactly these replicas and `operators`, around the
+/// operator's own.
+fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Change> {
+    let operators = &new.keys;
+    let (replicas, mut own) = (&step.replicas, step.changes.clone());
+    for &key in operators {
+        let admission = Change::AddOperator { key };
+        if old.principal(&key) != Some(Principal::Operator) && !own.contains(&admission) {
+            own.push(admission);
+        }
+    }
+    let is_kept = |member: &Member| {
+        replicas
+            .iter()
+            .any(|new| new.name == member.name && new.key == member.key)
+    };
+    let removed = old.replicas().filter(|member| !is_kept(member));
+    let removed = removed.map(|member| Change::RemoveReplica {
+        name: member.name.clone(),
+    });
+    // The lost part has taken a key from its role, and made it an operator's. A key has only one.
+    let promoted = operators.iter().filter(|_| !new.are_replaced);
+    let freed = promoted.filter_map(|&key| match old.principal(&key)? {
+        Principal::Bank(_) | Principal::Auditor => Some(Change::RevokeKey { key }),
+        Principal::Mirror(name) => Some(Change::RemoveMirror { name }),
+        Principal::Spare(name) => Some(Change::RemoveSpare { name }),
+        Principal::Operator | Principal::Replica(_) | Principal::Keeper(_) => None,
+    });
+    let added = replicas
+        .iter()
+        .filter(|new| old.replica(&new.name) != Some(new))
+        .cloned()
+        .map(Change::AddReplica);
+    let is_renewed = |key: &Fingerprint| {
+        own.iter().any(|change| matches!(change, Change::AddBank { key: new, .. } | Change::AddOperator { key: new } if new == key))
+    };
+    let gives_way = |key: &Fingerprint, role: &Principal| match role {
+        Principal::Operator => !operators.contains(key),
+        Principal::Replica(_)
+        | Principal::Spare(_)
+        | Principal::Keeper(_)
+        | Principal::Mirror(_) => false,
+        _ => step.replace_keys,
+    };
+    let revoked = old
+        .keys()
+        .filter(|(key, role)| gives_way(key, role) && !is_renewed(key));
+    let revoked = Vec::from_iter(revoked.map(|(key, _)| Change::RevokeKey { key: *key }));
+    // A drill must not hand the real service's mirrors to anyone who reads its directory.
+    let mirrors = old.mirrors().filter(|_| step.completeness.is_drill());
+    let dismissed = mirrors.map(|mirror| Change::RemoveMirror {
+        name: mirror.name.clone(),
+    });
+    // A drill or an import must not feed the real service's keepers. And keepers follow no loss, so a
+    // successor that listed them could never acknowledge a payment.
+    let is_loss = matches!(step.completeness, Completeness::LossAccepted { .. });
+    let leaves_keepers = is_loss || step.completeness.is_drill() || step.replace_keys;
+    let dismissed = dismissed.chain(old.keepers().filter(|_| leaves_keepers).map(|keeper| {
+        Change::RemoveKeeper {
+            name: keeper.name.clone(),
+        }
+    }));
+    // Keys can be revoked only while few enough are needed.
+    let is_own_count = |change: &&Change| matches!(change, Change::OperatorsNeeded(_));
+    let needed = match own.iter().rfind(is_own_count) {
+        Some(Change::OperatorsNeeded(needed)) => *needed,
+        _ => new.threshold.needed,
+    };
+    let before = old.threshold().needed;
+    let is_changing = needed != before || !revoked.is_empty();
+    let lowered = (is_changing && before > 1).then_some(Change::OperatorsNeeded(1));
+    let raised = (is_changing && needed > 1).then_some(Change::OperatorsNeeded(needed));
+    (removed
+        .chain(lowered)
+        .chain(freed)
+        .chain(dismissed)
+        .chain(added)
+        .chain(own)
+        .chain(revoked)
+        .chain(raised))
+    .collect()
+}
+
+/// Ends `changes` with the replicas' sites, and with a `sites_needed` that they and the spares can meet.
+fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
+    // A plan may place a spare that its first run has removed.
+    let is_node =
+        |name: &str| old.spare(name).is_some() || step.replicas.iter().any(|it| it.name == name);
+    let moved =
+        (step.sites.iter()).filter(|(name, site)| is_node(name) && old.site_of(name) != *site);
+    changes.extend(moved.map(|(name, site)| Change::Site {
+        name: name.clone(),
+        site: site.clone(),
+    }));
+    let replicas = Vec::from_iter(old.replicas().cloned());
+    let spares = Vec::from_iter(old.spares().cloned());
+    let lost = (step.witnessed.as_ref()).map_or(&[][..], |it| &it.lost_spares);
+    let dismissed = dismissed_spares(
+        (&replicas, &spares),
+        &step.replicas,
+        (step.completeness, lost),
+    );
+    changes.extend(dismissed.iter().map(|spare| Change::RemoveSpare {
+        name: spare.name.clone(),
+    }));
+    let site = |one: &Member| match step.sites.get(&one.name) {
+        Some(site) => site.clone(),
+        None => old.site_of(&one.name).to_owned(),
+    };
+    let kept = spares.iter().filter(|spare| !dismissed.contains(spare));
+    let sites = BTreeSet::from_iter(step.replicas.iter().chain(kept).map(site)).len() as u32;
+    let needed = step.sites_needed.unwrap_or(old.sites_needed()).min(sites);
+    changes.extend((needed != old.sites_needed()).then_some(Change::SitesNeeded(needed)));
+}
+
+/// The changes that give the seats to `replicas`, and keep every other listed node as a spare.
+fn change_of_seats(old: &Directory, replicas: &[Member]) -> Vec<Change> {
+    let seated = old.spares().filter(|spare| replicas.contains(spare));
+    let unseated = old.replicas().filter(|replica| !replicas.contains(replica));
+    let seated = seated.cloned().map(Change::AddReplica);
+    (seated.chain(unseated.cloned().map(Change::AddSpare))).collect()
+}
+
+/// Makes a key and its epoch's opening. With no `operators`, nobody has asked for it, and only the
+/// seats change. Blocks.
+pub fn mint(
+    host: &Host,
+    finished: &mut Finished,
+    (parent, log): &(Anchor, LogEnd),
+    mut step: Mint,
+    operators: Option<&NewOperators>,
+) -> Result<Minted, Refusal> {
+    if finished.chain.is_drill() {
+        let ((disks, of), after) = (step.completeness.disks(), finished.report.seqno);
+        step.completeness = Completeness::Drill { disks, of, after };
+    }
+    let (ledger, epoch) = (finished.head().ledger, Epoch(finished.head().epoch.0 + 1));
+    let signer = Signer {
+        key: Arc::new(host.setup.vault.generate()),
+        ledger,
+        epoch,
+    };
+    let (directory, identity) = (
+        finished.executor.committed().directory(),
+        signer.key.public(),
+    );
+    let (mut records, roster) =
+        with_roster(finished, parent, &step.lineages, identity, &step.replicas);
+    let mut changes = match operators {
+        Some(operators) => opening_changes(&directory, &step, operators),
+        None => change_of_seats(&directory, &step.replicas),
+    };
+    for change in &changes {
+        if let Change::Plan(approved) = change {
+            records.add_plan(approved);
+        }
+    }
+    if operators.is_some() && finished.executor.committed().format() >= Format::V3 {
+        place_replicas(&directory, &step, &mut changes);
+    }
+    changes.retain(|change| !change.is_lineage());
+    // Format 1 cannot record them, so there they wait in the replicas' notes for the upgrade.
+    if finished.executor.committed().format() >= Format::V2 {
+        changes.extend(changes_between(directory.lineage(), &records));
+    }
+    let policy = add_first_policy(&directory, &mut changes, identity.fingerprint());
+    let inherited = directory.keeper_list(&parent.fingerprint());
+    let keepers = add_first_keepers(
+        &directory,
+        inherited,
+        &mut changes,
+        (ledger, identity.fingerprint()),
+    );
+    let epoch_plan = EpochPlan {
+        operators_replaced: operators.is_some_and(|it| it.are_replaced),
+        ..finished.epoch_plan(step.completeness, Membership::of(step.replicas), changes)
+    };
+    let opening = finished.succeed_by(&signer, epoch_plan)?;
+    host.setup.vault.put(&signer.key)?;
+    let (successor, minter) = (
+        signer
+            .key
+            .anchor_with_keepers(&roster, policy.as_ref(), keepers.as_ref(), epoch),
+        host.setup.key,
+    );
+    let installation = installation(&successor, &opening, *log, minter);
+    Ok(Minted {
+        certificate: successor.pem().into(),
+        lineage: last_steps(records, &successor, &finished.chain, &opening),
+        installation: Signed::by(&host.setup.own_key, installation),
+        opening,
+    })
+}
+
+/// Verifies the opening and stores it; from then on this disk counts in the new epoch. Gives the
+/// new identity's chain, and this replica's word for it. Blocks.
+pub fn install(
+    host: &Host,
+    finished: &mut Finished,
+    (parent, log): &(Anchor, LogEnd),
+    minted: &Minted,
+) -> Result<(Chain, Option<Signature>), Refusal> {
+    let (successor, opening) = (
+        Anchor::from_pem(minted.certificate.as_bytes())?,
+        &minted.opening,
+    );
+    let membership = opening
+        .tail()
+        .membership()
+        .map(|(_, all)| all)
+        .unwrap_or_default();
+    let members = Vec::from_iter(membership.members.values().cloned());
+    let noted = std::slice::from_ref(&minted.lineage);
+    let (records, roster) = with_roster(finished, parent, noted, successor.key(), &members);
+    // Nothing signs the membership, and those whom it names are given the key.
+    if successor.roster() != Some(roster.hash()) || membership != Membership::of(members) {
+        let why = "its replicas are not the roster that its certificate names";
+        return Err(kedge_restore::Error::BadOpening(why.into()).into());
+    }
+    // A replica that is named as the minter must not become one by signing.
+    let minter = minted.installation.statement.minter;
+    let own = installation(&successor, opening, *log, minter);
+    let agrees =
+        own == minted.installation.statement && minted.installation.signers().contains(&minter);
+    let lineage = last_steps(records, &successor, &finished.chain, opening);
+    approvals::check_custody(host, &successor, &lineage, agrees.then_some(minter))?;
+    let chain = finished.store(&*host.setup.disk, &successor, opening)?;
+    host.durable_state.update(|durable_state| {
+        durable_state.counts_for.insert(successor.fingerprint());
+        durable_state.note_lineage(lineage.last(NOTED_STEPS));
+    })?;
+    Ok((chain, agrees.then(|| host.setup.own_key.sign(&own))))
+}
+
+/// Ends the `changes` that open `identity` with its first policy, if it has one. Where they leave
+/// too few operators to approve, as after root replaced them, banks follow no approvals any more.
+fn add_first_policy(
+    before: &Directory,
+    changes: &mut Vec<Change>,
+    identity: Fingerprint,
+) -> Option<Policy> {
+    let after = changed(before, changes);
+    if (after
+        .banks_follow()
+        .check(after.threshold().needed, after.operators().len()))
+    .is_err()
+    {
+        changes.push(Change::BanksFollow(BanksFollow::Lossless));
+        return None;
+    }
+    let policy = after.due_policy(identity)?;
+    changes.push(Change::Policy(Signed::new(policy.clone()).into()));
+    Some(policy)
+}
+
+/// Ends the `changes` that open `identity` with its first list of keepers, if it has one. That names
+/// the `inherited` keepers, unless the opening itself changes who they are.
+fn add_first_keepers(
+    before: &Directory,
+    inherited: Option<&KeeperList>,
+    changes: &mut Vec<Change>,
+    (ledger, identity): (LedgerId, Fingerprint),
+) -> Option<KeeperList> {
+    let after = changed(before, changes);
+    let keepers = match after.keepers().eq(before.keepers()) {
+        true => inherited?.keepers.clone(),
+        false => after.keepers().map(Into::into).collect(),
+    };
+    let last = after.lineage().last_keeper_list();
+    let list = (!keepers.is_empty()).then(|| KeeperList::after(last, ledger, identity, keepers))?;
+    changes.push(Change::KeeperList(Signed::new(list.clone()).into()));
+    Some(list)
+}
+
+fn changed(before: &Directory, changes: &[Change]) -> Directory {
+    let mut after = before.clone();
+    for change in changes {
+        let _refused_with_the_opening = after.apply(change);
+    }
+    after
+}
+
+/// The records at the end of `parent`'s epoch, followed by the first roster of `identity`.
+fn with_roster(
+    finished: &Finished,
+    parent: &Anchor,
+    noted: &[Lineage],
+    identity: PublicKey,
+    replicas: &[Member],
+) -> (LineageRecords, Roster) {
+    let mut records = finished.executor.committed().directory().lineage().clone();
+    noted.iter().for_each(|one| records.complete(parent, one));
+    let (ledger, entries) = (finished.head().ledger, replicas.iter().map(Into::into));
+    let last = records.last_roster();
+    let roster = Roster::after(last, ledger, identity.fingerprint(), entries.collect());
+    let _unfit_if_the_identity_is_old = records.add_roster(&Signed::new(roster.clone()));
+    (records, roster)
+}
+
+/// Its last plan lacks the word on what opened only if it is the `successor`'s own.
+fn last_steps(
+    mut records: LineageRecords,
+    successor: &Anchor,
+    earlier: &Chain,
+    opening: &FirstSegment,
+) -> Lineage {
+    let changes = changes_in(opening.tail().entries());
+    let changes = Vec::from_iter(changes.into_iter().map(|(_, change)| change));
+    let approval = changes.iter().find_map(|change| match change {
+        Change::Approved(approval) => Some(&approval.statement),
+        _ => None,
+    });
+    for change in &changes {
+        match change {
+            Change::Plan(approved) => _ = records.add_plan(approved),
+            Change::Policy(policy) => _ = records.add_policy(policy),
+            Change::KeeperList(list) => _ = records.add_keeper_list(list),
+            _ => {}
+        }
+    }
+    let skipped = earlier.links().len().saturating_sub(MINTED_STEPS - 1);
+    let links = earlier
+        .links()
+        .iter()
+        .skip(skipped)
+        .chain(&opening.head.link);
+    let mut lineage = records.lineage(successor, &Vec::from_iter(links.cloned()));
+    if (records.unopened_plan()).is_some_and(|last| Some(&last.approval.statement) != approval) {
+        lineage.plans.pop();
+    }
+    lineage
+}
+
+fn installation(
+    successor: &Anchor,
+    opening: &FirstSegment,
+    log: LogEnd,
+    minter: Fingerprint,
+) -> Installation {
+    Installation {
+        certificate: certificate_hash(successor.pem()),
+        link: opening.head.link.as_ref().map_or(Hash([0; 32]), Link::hash),
+        log,
+        minter,
+    }
+}
+
+/// The opening of a new ledger on `replicas`, and the certificate that names them.
+pub fn genesis(
+    signer: &Signer,
+    replicas: &[Member],
+    mut changes: Vec<Change>,
+) -> Result<(FirstSegment, Anchor), Refusal> {
+    let (identity, entries) = (
+        signer.key.public().fingerprint(),
+        replicas.iter().map(Into::into),
+    );
+    let roster = Roster::after(None, signer.ledger, identity, entries.collect());
+    changes.splice(..0, replicas.iter().cloned().map(Change::AddReplica));
+    changes.extend(Some(Change::Roster(Signed::new(roster.clone()).into())).filter(Change::fits));
+    let policy = add_first_policy(&Directory::default(), &mut changes, identity);
+    let keepers = add_first_keepers(
+        &Directory::default(),
+        None,
+        &mut changes,
+        (signer.ledger, identity),
+    );
+    let anchor =
+        signer
+            .key
+            .anchor_with_keepers(&roster, policy.as_ref(), keepers.as_ref(), signer.epoch);
+    let membership = Membership::of(replicas.iter().cloned());
+    Ok((FirstSegment::genesis(signer, membership, changes)?, anchor))
+}

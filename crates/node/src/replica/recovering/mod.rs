@@ -1,0 +1,16 @@
+//! A replica's or a spare's part in a disaster recovery, or in a drill of one.
+
+pub(super) mod approvals;
+pub(super) mod attempt;
+pub(super) mod disk_report;
+pub(super) mod drill;
+pub(super) mod minting;
+pub(super) mod prefetch;
+pub(super) mod search;
+pub(super) mod shared_archive;
+pub(super) mod signing;
+pub(super) mod sources;
+mod staging;
+pub(super) mod steps;
+pub(super) mod unseated;
+pub(super) mod workers;

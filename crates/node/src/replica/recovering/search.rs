@@ -1,0 +1,570 @@
+//! A replica's search for the furthest history, when too few disks count. It writes only missing segments.
+//!
+//! What it finds may be nobody's own log: the archive's runs, say, and a mirror's entries after
+//! them. So it is kept in memory, and the other new replicas fetch it from here. They thereby agree
+//! on the parts that nothing signs, whatever a mirror tells each of them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kedge_books::{Directory, Member};
+use kedge_local::Summary;
+use kedge_protocol::steps::{
+    CompareRoots, Cost, FetchFound, Found, Gap, Rehearse, Rehearsed, Search, Searched, Settings,
+};
+use kedge_protocol::{Connection, Refusal, Request};
+use kedge_reader::Meter;
+use kedge_restore::{
+    Disputed, Expected, Furthest, Lacking, MirrorSnapshot, ReadAhead, Sources, Unread,
+    check_unbroken, furthest_with, holds, last_gap, last_gap_after, missing_history, restore,
+    verify_blocks,
+};
+use kedge_store::{
+    Conflict, Entry, FileSource, Head, LostLogs, ReplicaId, SegmentName, Tail, write_atomic,
+};
+use kedge_tasks::offload;
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
+use parking_lot::Mutex;
+
+use super::disk_report::foresee;
+use crate::replica::{Replica, serving::files};
+
+/// How many histories are kept: that of a search, of a merge, and of the search before the mint.
+const KEPT: usize = 3;
+/// A part of a history ends with the entry that takes it past this.
+const PART_BYTES: usize = 8 << 20;
+/// The best mirror is read alone for this long, so that the others need send only their ends.
+const MIRROR_HEAD_START: Duration = Duration::from_secs(2);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Searches {
+    /// The newest first, each with its signed end.
+    found: Mutex<VecDeque<(Checkpoint, Arc<Tail>)>>,
+    /// The mirror's snapshot on which the last such history rests.
+    snapshot: Mutex<Option<Arc<MirrorSnapshot>>>,
+    /// The machines of the operator's last search.
+    readers: Mutex<BTreeSet<Fingerprint>>,
+    /// What the last search of the archive asked it, if there was one.
+    expected: Mutex<Option<Expected>>,
+    /// The directory that the last rehearsal restored, and where. The run need not do that again.
+    pub rehearsed: Mutex<Option<(Head, Arc<Directory>)>>,
+    /// The holder that the last dry run named.
+    pub fetched_from: Mutex<Option<ReplicaId>>,
+    /// The segment that an operator is handing in, as far as it has come. It is locked while it is written.
+    pub handed_in: Arc<Mutex<Option<PartOfFile>>>,
+    /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
+    /// so that a second one waits for it.
+    fetched: tokio::sync::Mutex<Option<(Fingerprint, Checkpoint, Tail)>>,
+}
+
+type PartOfFile = (SegmentName, Vec<u8>);
+
+/// The disks to search in place of this one's alone, and the mirrors.
+type Merged = Option<(Vec<Arc<dyn FileSource>>, Sources)>;
+
+impl Searches {
+    pub fn may_read(&self, key: &Fingerprint) -> bool {
+        self.readers.lock().contains(key)
+    }
+
+    pub fn has_read_archive(&self) -> bool {
+        self.expected.lock().is_some()
+    }
+
+    /// A mirror's snapshot that a restore of what was found may need.
+    pub fn snapshot(&self) -> Option<Arc<dyn FileSource>> {
+        self.snapshot.lock().clone().map(|it| it as _)
+    }
+
+    /// What other machines may read of this one's, which has `disk`.
+    pub fn shared(&self, disk: Arc<dyn FileSource>) -> Arc<dyn FileSource> {
+        match self.snapshot.lock().clone() {
+            Some(snapshot) => snapshot.beside(disk),
+            None => disk,
+        }
+    }
+
+    pub fn forget(&self) {
+        self.expected.lock().take();
+        self.rehearsed.lock().take();
+        self.fetched_from.lock().take();
+        self.handed_in.lock().take();
+        self.forget_fetched();
+        self.found.lock().clear();
+        self.snapshot.lock().take();
+        self.readers.lock().clear();
+    }
+
+    pub fn forget_fetched(&self) {
+        let _unless_under_way = self.fetched.try_lock().map(|mut fetched| fetched.take());
+    }
+
+    pub fn part(&self, wanted: &FetchFound) -> Option<(Head, Vec<Entry>)> {
+        let (log, mut bytes) = (self.get(wanted.end)?, 0);
+        if wanted
+            .skipped
+            .is_some_and(|theirs| theirs != beginning(&log, wanted.skip))
+        {
+            return None;
+        }
+        let fits = |entry: &&Entry| {
+            let before = bytes;
+            bytes += entry.encoded_len();
+            before < PART_BYTES
+        };
+        let entries = log.entries().skip(wanted.skip).take_while(fits).cloned();
+        Some((log.head().clone(), entries.collect()))
+    }
+
+    pub fn get(&self, end: Checkpoint) -> Option<Arc<Tail>> {
+        let found = self.found.lock();
+        (found.iter().find(|(own, _)| *own == end)).map(|(_, log)| log.clone())
+    }
+
+    /// A history that is found again stays as it was first found, since others may be fetching it.
+    fn keep(&self, end: Checkpoint, log: Tail) -> Arc<Tail> {
+        let log = self.get(end).unwrap_or_else(|| Arc::new(log));
+        let mut found = self.found.lock();
+        found.retain(|(own, _)| *own != end);
+        found.push_front((end, log.clone()));
+        found.truncate(KEPT);
+        log
+    }
+}
+
+/// Stands for the head and the first `count` entries of a verified log. A block's signature fixes its
+/// transactions, so those are left out.
+fn beginning(log: &Tail, count: usize) -> Hash {
+    let mut bytes = log.head().encode();
+    for entry in log.entries().take(count) {
+        let mut entry = entry.clone();
+        if let Some(block) = entry.block_mut() {
+            block.records.clear();
+        }
+        entry.encode(&mut bytes);
+    }
+    Hash::sha256(&bytes)
+}
+
+impl Replica {
+    /// Opens the other nodes' files that `step` names.
+    pub(crate) fn sources_of(&self, step: &Search) -> Merged {
+        *self.searches.readers.lock() = step.readers.iter().copied().collect();
+        let open = |node: &Member| match node.key == self.host.setup.key {
+            true => self.offered(),
+            false => files::of_peer(&self.host, node, &self.stopping),
+        };
+        let merge = step.merge.as_ref()?;
+
+        let is_patient = step.terms.as_ref().is_some_and(|it| it.is_patient);
+        let of_mirror = |(place, mirror): (usize, &Member)| {
+            files::of_mirror(&self.host, mirror, &self.stopping, is_patient && place == 0)
+        };
+        let sources = merge.mirrors.iter().enumerate().map(of_mirror).collect();
+        Some((merge.disks.iter().map(open).collect(), Sources { sources }))
+    }
+
+    /// Blocks.
+    pub(crate) fn search(&self, step: Search, merged: Merged) -> Result<Searched, Refusal> {
+        let (anchor, disk) = (Anchor::from_pem(step.anchor.as_bytes())?, self.offered());
+        let (began, meter) = (Instant::now(), Meter::default());
+        let archive = self.host.archive_source().filter(|_| step.reads_archive);
+        let archive = archive.map(|archive| meter.on(&archive));
+        let ahead = archive.clone().and_then(|archive| {
+            let expected = (self.searches.expected.lock().get_or_insert_default()).clone();
+            (archive.is_object_store()).then(|| ReadAhead::begin(archive, &expected))
+        });
+        let archive = ahead.clone().map(|ahead| ahead as _).or(archive);
+        let identity = anchor.fingerprint();
+        let (mut disks, mut mirrors) = merged.unwrap_or_default();
+        let others = disks.iter_mut().filter(|one| one.label() != disk.label());
+        (others.chain(&mut mirrors.sources)).for_each(|other| *other = meter.on(other));
+        if !step.skips_disk && disks.iter().all(|one| one.label() != disk.label()) {
+            disks.push(disk.clone());
+        }
+        let machines = Vec::from_iter(step.merge.iter().flat_map(|it| it.disks.clone()));
+        let wanted = kedge_restore::Search {
+            mirrors,
+            head_start: MIRROR_HEAD_START,
+            floor: step.merge.and_then(|merge| merge.floor),
+            supersedes: step.supersedes,
+            gap: step.gap,
+            only_descendants: step.terms.as_ref().is_some_and(|it| it.has_disks),
+            known: self.verified_logs(&anchor),
+            own_disk: Some(disk.clone()),
+        };
+        let set_aside: Arc<dyn FileSource> = Arc::new(LostLogs(self.host.setup.disk.clone()));
+        let search = |disks: Vec<_>, wanted: &kedge_restore::Search| {
+            let sources = disks.into_iter().chain(archive.clone());
+            let sources = sources.chain([set_aside.clone()]).collect();
+            furthest_with(&Sources { sources }, &anchor, wanted)
+        };
+        let mut found = search(disks.clone(), &wanted);
+        let dispute = (archive.as_ref()).and_then(|archive| Disputed::read(archive, &anchor));
+        let disowned = (archive.as_ref()).and_then(|it| Conflict::disowned(&**it, &anchor).ok()?);
+        // What is wrong with the archive is judged against all of this disk's files.
+        let is_clean = |found: &Furthest| found.warnings.len() == found.unread.len();
+        let is_plain = dispute.is_none() && found.as_ref().is_ok_and(is_clean);
+        if step.skips_disk && archive.is_some() && !is_plain {
+            if disks.iter().all(|one| one.label() != disk.label()) {
+                disks.push(disk.clone());
+            }
+            found = search(disks.clone(), &wanted);
+        }
+        if let (Ok(found), Some(dispute)) = (&mut found, &dispute) {
+            let has_served = |one: &Arc<dyn FileSource>| {
+                let own = (one.label() == disk.label()).then_some(self.host.setup.key);
+                let named = || machines.iter().find(|it| it.name == one.label());
+                let key = own.or_else(|| Some(named()?.key));
+                (step.terms.as_ref())
+                    .is_none_or(|terms| key.is_some_and(|it| terms.servers.contains(&it)))
+            };
+            let sources = disks
+                .iter()
+                .filter(|one| has_served(one))
+                .cloned()
+                .collect();
+            let served = || furthest_with(&Sources { sources }, &anchor, &wanted).ok();
+            let up_to = |last| {
+                let gap = Some(wanted.gap.map_or(last, |gap| gap.min(last)));
+                let wanted = kedge_restore::Search {
+                    gap,
+                    ..wanted.clone()
+                };
+                search(disks.clone(), &wanted).ok()
+            };
+            dispute.judge(found, wanted.floor, served, up_to);
+        }
+        if let Some(ahead) = ahead {
+            *self.searches.expected.lock() = Some(ahead.expected());
+        }
+        let end_on = |source: &Arc<dyn FileSource>| {
+            let mut ends = found.iter().flat_map(|found| &found.ends);
+            ends.find(|(place, _)| *place == source.label())
+                .map(|(_, end)| *end)
+        };
+        let unread = match &found {
+            Ok(found) => {
+                (found.unread.iter().find(|it| it.is_archive)).map(|it| it.error().to_string())
+            }
+            Err(error) if error.code() == Code::ArchiveUnread => Some(error.to_string()),
+            // An archive in which nothing was found is empty only if it is still the archive.
+            Err(_) => (archive.clone())
+                .and_then(|it| Unread::of(it, anchor.minted_for().map(|(ledger, _)| ledger)))
+                .map(|it| it.error().to_string()),
+        };
+        let on_disk = end_on(&disk);
+        let archived =
+            (archive.as_ref()).map(|it| unread.map_or(Ok(end_on(it).unwrap_or_default()), Err));
+        let found = (found.map(|found| self.keep_found(&identity, found))).map_err(Refusal::from);
+        let cost = Cost {
+            seconds: began.elapsed().as_secs_f64(),
+            requests: meter.reads(),
+            bytes: meter.bytes(),
+        };
+        tracing::info!(
+            cost.seconds,
+            cost.requests,
+            cost.bytes,
+            "searched for the ledger's end"
+        );
+        Ok(Searched {
+            found,
+            on_disk,
+            archived,
+            cost,
+            disowned,
+        })
+    }
+
+    /// The log in memory, and what earlier searches found.
+    fn verified_logs(&self, anchor: &Anchor) -> Vec<Tail> {
+        let own = (self.ledger.loaded(&anchor.fingerprint())).and_then(|open| open.tail());
+        let found = self.searches.found.lock().clone().into_iter();
+        let logs = found.map(|(_, log)| Tail::clone(&log)).chain(own);
+        logs.filter(|log| log.head().key == anchor.key()).collect()
+    }
+
+    fn keep_found(&self, identity: &Fingerprint, found: Furthest) -> Found {
+        // The same end may have been found with a start that cannot be restored, or beyond a hole.
+        let (head, is_on_snapshot) = (found.tail.head(), found.snapshot.is_some());
+        let is_spent = |(end, log): &(_, Arc<Tail>)| {
+            *end == found.signed.end
+                && log.head() != head
+                && (is_on_snapshot || head.first() < log.head().first())
+        };
+        self.searches.found.lock().retain(|it| !is_spent(it));
+        if let Some(snapshot) = found.snapshot {
+            *self.searches.snapshot.lock() = Some(snapshot);
+        }
+        let log = self.searches.keep(found.signed.end, found.tail);
+        let (mut summary, members, replicas) = self.describe(identity, &Summary::from(&*log));
+        summary.counts = false;
+        Found {
+            log: summary,
+            signed: found.signed,
+            is_on_disk: found.place == self.offered().label(),
+            is_in_memory: false,
+            place: found.place,
+            members,
+            replicas,
+            forks: found.forks,
+            warnings: found.warnings,
+        }
+    }
+
+    /// Blocks.
+    pub(crate) fn compare_roots(&self, step: &CompareRoots) -> Result<Vec<Option<bool>>, Refusal> {
+        let (anchor, sources) = (Anchor::from_pem(step.anchor.as_bytes())?, self.near());
+        let log = match self.searches.get(step.end) {
+            Some(found) => found,
+            None => Arc::new(self.read_log(&anchor)?),
+        };
+        if !holds(&sources, &log, step.end)? {
+            return Err(Refusal::catching_up("that history is no longer here"));
+        }
+        let compare = |point: &Checkpoint| holds(&sources, &log, *point).ok();
+        Ok(step.points.iter().map(compare).collect())
+    }
+
+    /// The history that `holder` has found, verified. `on_part` sees it grow, still unverified.
+    pub(crate) async fn fetch_found(
+        &self,
+        anchor: &Anchor,
+        holder: &Member,
+        end: Checkpoint,
+        on_part: impl Fn(&Tail),
+    ) -> Result<Tail, Refusal> {
+        let message = format!("{} cannot supply the history that it found", holder.name);
+        let gone = || Refusal::new(Code::LogUnavailable, &message);
+        if holder.key == self.host.setup.key {
+            return Ok(Tail::clone(&*self.searches.get(end).ok_or_else(gone)?));
+        }
+        let mut fetched = self.searches.fetched.lock().await;
+        // The holder is asked all the same, for it may have found an earlier start since.
+        let same = fetched
+            .as_ref()
+            .filter(|it| (it.0, it.1) == (holder.key, end));
+        let same = same.map(|(.., log)| log.clone());
+        // The usual connection may date from before the holder knew this machine, and carries the
+        // small calls that must not wait behind these.
+        let connection = Connection::new(self.host.setup.network.clone(), holder.clone());
+        // An earlier fetch serves as far as it goes, although its holder or its end was another.
+        let mut log = fetched.as_ref().map(|(.., log)| log.clone());
+        let mut is_earlier = log.is_some();
+        let log = loop {
+            let skip = log.iter().flat_map(Tail::entries).count();
+            let skipped = log.as_ref().map(|log| beginning(log, skip));
+            let call = FetchFound { end, skip, skipped }.under(anchor.fingerprint());
+            let part = connection.ask(&call, FETCH_TIMEOUT).await;
+            if let Some(same) = same.as_ref().filter(|_| is_earlier)
+                && !matches!(part, Ok(None))
+            {
+                return Ok(same.clone());
+            }
+            let part = part?;
+            if std::mem::take(&mut is_earlier) && part.is_none() {
+                log = None;
+                continue;
+            }
+            let (head, entries) = part.ok_or_else(gone)?;
+            let is_last = entries.iter().map(Entry::encoded_len).sum::<usize>() < PART_BYTES;
+            let mut longer = log.unwrap_or_else(|| Tail::new(head, Vec::new()));
+            longer.extend(entries)?;
+            if is_last {
+                break longer;
+            }
+            on_part(&longer);
+            log = Some(longer);
+        };
+        let anchor = anchor.clone();
+        let log = offload(move || verify_blocks(&anchor, &log).map(|()| log)).await?;
+        *fetched = Some((holder.key, end, log.clone()));
+        Ok(log)
+    }
+
+    /// Restores a log as a recovery would, for its directory and the operator's receipts. Blocks.
+    pub(crate) fn rehearse(&self, step: Rehearse) -> Result<Rehearsed, Refusal> {
+        let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
+        let peers = (step.sources.iter().flatten()).filter(|it| it.key != self.host.setup.key);
+        let peers = Vec::from_iter(peers.map(|it| files::of_peer(&self.host, it, &self.stopping)));
+        let mut sources = self.near();
+        sources.sources.extend(peers.iter().cloned());
+        let rehearse = || self.rehearse_from((&sources, &peers), &anchor, step.clone());
+        let mirrors = step.mirrors.as_ref().filter(|(all, _)| !all.is_empty());
+        let Some((mirrors, parent)) = mirrors.filter(|_| !self.is_kept_whole(&step, &anchor))
+        else {
+            return rehearse();
+        };
+        let log = match step.found {
+            Some(end) => self.searches.get(end),
+            None => self.read_log(&anchor).ok().map(Arc::new),
+        };
+        let Some(log) = log else { return rehearse() };
+        let [hurried, patient] = [false, true].map(|is_patient| {
+            let open = |it| files::of_mirror(&self.host, it, &self.stopping, is_patient);
+            Vec::from_iter(mirrors.iter().map(open))
+        });
+        let find = || Lacking::find(&sources, (&anchor, &log), &hurried);
+        let (rehearsed, lacking) = std::thread::scope(|scope| {
+            let finding = scope.spawn(find);
+            (rehearse(), finding.join().expect("a check does not panic"))
+        });
+        let parent = parent.as_ref().map(|it| Anchor::from_pem(it.as_bytes()));
+        let parent = parent.transpose()?;
+        let keep = |name: SegmentName, bytes: &[u8]| {
+            let _no_sweep_meanwhile = self.searches.handed_in.lock();
+            write_atomic(&*self.host.setup.disk, &name.to_string(), bytes)
+        };
+        let fill = |lacking: Result<Lacking, _>| {
+            let ledger = (&anchor, &*log, parent.as_ref());
+            (lacking.and_then(|it| it.fill(&sources, ledger, &patient, keep)))
+                .inspect_err(|why| tracing::warn!("could not take segments from a mirror: {why}"))
+                .unwrap_or(false)
+        };
+        if !fill(lacking) {
+            return rehearsed;
+        }
+        // What a gap kept from being proved may be lacking too.
+        fill(find());
+        rehearse()
+    }
+
+    /// Whether the log is this replica's own, whose history its upkeep has seen to.
+    fn is_kept_whole(&self, step: &Rehearse, anchor: &Anchor) -> bool {
+        step.found.is_none() && self.host.durable_state.get().opened == Some(anchor.fingerprint())
+    }
+
+    fn rehearse_from(
+        &self,
+        (sources, peers): (&Sources, &[Arc<dyn FileSource>]),
+        anchor: &Anchor,
+        step: Rehearse,
+    ) -> Result<Rehearsed, Refusal> {
+        let log = match step.found {
+            Some(end) => self.searches.get(end).as_deref().cloned(),
+            None => Some(self.read_log(anchor)?),
+        };
+        // A receipt that a shorter log lacks would say nothing about the ledger.
+        let mut log = (log.filter(|log| log.last_id() >= step.log.last()))
+            .ok_or_else(|| Refusal::catching_up("this disk holds less than was looked at"))?;
+        let must_replay = step.choices.full_replay;
+        let options = kedge_restore::Options {
+            full_replay: false,
+            ..step.choices.clone().into_options()
+        };
+        let rehearse = |log: &Tail| {
+            let known = self.searches.rehearsed.lock().clone();
+            let known = known.filter(|(head, _)| head == log.head() && options.receipts.is_empty());
+            if let Some((_, directory)) = known {
+                return Ok(directory);
+            }
+            let restored = restore(sources, anchor, log, &options)?;
+            let directory = restored.executor.committed().directory();
+            *self.searches.rehearsed.lock() = Some((log.head().clone(), directory.clone()));
+            match options.receipts.is_empty() {
+                true => Ok(directory),
+                false => restored.finish(log).map(|_| directory),
+            }
+        };
+        let is_damaged = |error: &kedge_restore::Error| error.code() == Code::LedgerDamaged;
+        let (mut rehearsed, hole) = std::thread::scope(|scope| {
+            let is_kept_whole = self.is_kept_whole(&step, anchor);
+            let head = log.head();
+            let look = move || (!is_kept_whole).then(|| missing_history(sources, head))?;
+            let looking = scope.spawn(look);
+            (
+                rehearse(&log),
+                looking.join().expect("a listing does not panic"),
+            )
+        });
+        // Another disk may hold the missing segment's entries, still unsealed.
+        let others =
+            (peers.iter()).filter_map(|it| Tail::read(&**it, &anchor.fingerprint()).ok()?);
+        let hole = hole.filter(|_| rehearsed.is_ok());
+        if rehearsed
+            .as_ref()
+            .is_err_and(kedge_restore::Error::lacks_files)
+            && others.filter(|other| log.extend_back(other)).count() > 0
+        {
+            rehearsed = rehearse(&log);
+        }
+        if must_replay && rehearsed.is_ok() {
+            check_unbroken(sources, anchor, &log)?;
+        }
+        let (settings, outlook) = match rehearsed {
+            Ok(directory) => {
+                let (settings, it) = foresee(&directory, log.entries(), log.head().link.as_ref());
+                (settings, Ok(it))
+            }
+            Err(error) => {
+                let may_be_gap = is_damaged(&error) && step.sources.is_some();
+                // Only a history that was searched for has others to give way to.
+                let gap = may_be_gap.then(|| match step.found {
+                    Some(_) => last_gap_after(&error, sources, log.head()),
+                    None => last_gap(sources, log.head()),
+                });
+                let gap = gap.flatten();
+                let (first, last) = gap.ok_or(error)?;
+                (Settings::default(), Err(Gap { first, last }))
+            }
+        };
+        Ok(Rehearsed {
+            settings,
+            outlook: Some(outlook),
+            hole,
+        })
+    }
+
+    fn near(&self) -> Sources {
+        let own = [self.offered()].into_iter();
+        let others = self
+            .searches
+            .snapshot()
+            .into_iter()
+            .chain(self.host.archive_source());
+        let sources = own.chain(others).collect();
+        Sources { sources }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_store::{EntryId, Index};
+    use kedge_trust::merkle::Frontier;
+    use kedge_trust::{Format, LedgerId, ServiceKey, Term};
+
+    use super::*;
+
+    #[test]
+    fn a_holder_goes_on_only_from_a_beginning_that_is_its_own() {
+        let head = Head::genesis(
+            Format::NEWEST,
+            LedgerId([1; 16]),
+            ServiceKey::generate().public(),
+        );
+        let log = |terms: &[u64]| {
+            let blank = |(index, term): (u64, &u64)| Entry {
+                id: EntryId {
+                    term: Term(*term),
+                    index: Index(index),
+                },
+                payload: kedge_store::Payload::Blank,
+            };
+            Tail::new(
+                head.clone(),
+                (0..).zip(terms).map(blank).collect::<Vec<_>>(),
+            )
+        };
+        let (searches, end) = (Searches::default(), Checkpoint::of(&Frontier::new()));
+        searches.keep(end, log(&[1, 1, 2]));
+        let beyond = |terms: &[u64]| {
+            let (skip, skipped) = (terms.len(), Some(beginning(&log(terms), terms.len())));
+            Some(searches.part(&FetchFound { end, skip, skipped })?.1.len())
+        };
+        assert_eq!([beyond(&[1]), beyond(&[1, 1, 2])], [Some(2), Some(0)]);
+        assert_eq!([beyond(&[1, 2]), beyond(&[1, 1, 2, 2])], [None, None]);
+    }
+}

@@ -1,0 +1,91 @@
+//! The [early restore](super::prefetch) of a recovery through keepers, from a keeper's log.
+//!
+//! Invariant: nothing is written, and nothing that the replica is doing is stopped. The recovery
+//! treats that log as it does a replica's own: it must lead to the chosen end, by root.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::Stage;
+use kedge_restore::verify_blocks;
+use kedge_store::{FileSource, LEDGER, Tail};
+use kedge_tasks::offload;
+use kedge_trust::{Anchor, Code, Fingerprint};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::replica::{Replica, serving::files};
+
+/// An archive that takes longer to answer is read only where the keepers fail.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Replica {
+    /// Returns once the state at the start of the keepers' log is in memory.
+    pub(crate) async fn stage(self: Arc<Self>, step: Stage) -> Result<(), Refusal> {
+        let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
+        let ballot = || {
+            let fences = &self.host.durable_state.get().fences;
+            fences.get(&anchor.fingerprint()).map(|fence| fence.ballot)
+        };
+        let before = ballot();
+        let reading = self.keepers_log(&anchor, &step.keepers);
+        let (read, has_archive) = join(reading, self.archive_answers()).await;
+        let (keeper, log) = read?;
+        // What comes from the archive need not be copied to this disk before the service opens, and
+        // costs the keepers of a running service nothing.
+        let sources = |cancelled: &CancellationToken| {
+            let open = |keeper| files::of_peer(&self.host, keeper, cancelled);
+            let keepers = step.keepers.iter().map(open);
+            let archive = self.shared_archive(&step.restorers, cancelled);
+            match has_archive {
+                true => archive.into_iter().chain(keepers).collect(),
+                false => keepers.chain(archive).collect(),
+            }
+        };
+        let busy = || Refusal::new(Code::Interrupted, "it has begun to recover or to serve");
+        if ballot() != before {
+            return Err(busy());
+        }
+        self.early_restore.lock().take_if(|early| early.is_spent());
+        let early = self.restore_early((&anchor, &log), &step.choices, sources);
+        let early = early.ok_or_else(busy)?;
+        *early.kept_log.lock() = Some((keeper, log));
+        early.until_ready().await
+    }
+
+    /// The first of their logs that verifies, and whose it is.
+    async fn keepers_log(
+        &self,
+        anchor: &Anchor,
+        keepers: &[Member],
+    ) -> Result<(Fingerprint, Tail), Refusal> {
+        for keeper in keepers {
+            let files = files::of_peer(&self.host, keeper, &self.stopping);
+            let anchor = anchor.clone();
+            if let Some(log) = offload(move || verified_log(&*files, &anchor)).await {
+                return Ok((keeper.key, log));
+            }
+        }
+        let message = "it cannot read any keeper's log";
+        Err(Refusal::new(Code::LogUnavailable, message))
+    }
+
+    async fn archive_answers(&self) -> bool {
+        let Some(archive) = self.host.archive_source() else {
+            return false;
+        };
+        let listing = offload(move || archive.list_after(LEDGER, "", 1));
+        matches!(timeout(ARCHIVE_TIMEOUT, listing).await, Ok(Ok(_)))
+    }
+}
+
+/// Blocks.
+fn verified_log(files: &dyn FileSource, anchor: &Anchor) -> Option<Tail> {
+    let mut log = Tail::read(files, &anchor.fingerprint()).ok()??;
+    // A running keeper may be half-way through an append.
+    log.damage = None;
+    verify_blocks(anchor, &log).is_ok().then_some(log)
+}

@@ -1,0 +1,106 @@
+//! A roll call's candidate: it collects promises, and stands if there are enough.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kedge_protocol::{Permit, Promise, Request, Roll, TypedCall};
+use kedge_rules::clearance::Candidacy;
+use kedge_rules::marks::Marks;
+use kedge_rules::roll_call;
+use kedge_store::ReplicaId;
+use kedge_tasks::gather;
+use kedge_trust::Term;
+use tokio::time::Instant;
+
+use super::roll::{Rolls, SYNC_TIMEOUT};
+use crate::engine::Engine;
+
+/// Those that are a little slower than the rest get this long, to save them asking for a barrier.
+const GRACE: Duration = Duration::from_millis(25);
+
+/// A candidate that has begun no roll call for this long is passed over.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// A wait that was not looked at for this long is over.
+const FORGOTTEN: Duration = Duration::from_secs(2);
+
+/// The candidates that this replica has been waiting for, each from when to when.
+///
+/// The best log's replica answers the roll, but cannot call out. All others wait for it for ever.
+/// To pass it over is as safe as if it had not answered.
+#[derive(Default)]
+pub struct Deferred(BTreeMap<ReplicaId, (Instant, Instant)>);
+
+impl Deferred {
+    pub fn is_in_vain(&mut self, candidate: ReplicaId, is_under_way: bool) -> bool {
+        let now = Instant::now();
+        (self.0).retain(|_, (_, last)| !is_under_way && last.elapsed() < FORGOTTEN);
+        let (since, last) = self.0.entry(candidate).or_insert((now, now));
+        *last = now;
+        since.elapsed() > PATIENCE
+    }
+}
+
+pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls, marks: &Marks) {
+    let (host, identity) = (&engine.core.host, engine.core.identity);
+    let before = Term(candidacy.term.0 - 1);
+    if engine.step_into(before).await != Ok(true) {
+        return;
+    }
+    let own = engine.log_summary();
+    let ask = async |id: &ReplicaId, call: TypedCall<()>| {
+        (
+            *id,
+            host.connection(&rolls[id].0).ask(&call, SYNC_TIMEOUT).await,
+        )
+    };
+    let enough = |others: &BTreeMap<ReplicaId, ()>| {
+        let promised = others.keys().copied().chain([host.id]).collect();
+        own.counts
+            && roll_call::may_stand(&own.quorum, &promised)
+            && marks.admit(&own, |id| promised.contains(id))
+    };
+    let promises = rolls.iter().map(|(id, (_, roll))| {
+        let (last, start) = (own.last, roll.start);
+        ask(
+            id,
+            Promise {
+                candidacy,
+                last,
+                start,
+            }
+            .under(identity),
+        )
+    });
+    let promised = gather(promises, enough, GRACE).await.answers;
+    if !enough(&promised) || engine.term() != before {
+        return;
+    }
+    let is_reopening = own.last.is_some_and(|last| last.term > Term(0));
+    let permit = async |id: &ReplicaId| {
+        let (member, Roll { start, .. }) = &rolls[id];
+        let call = Permit {
+            candidacy,
+            start: *start,
+        }
+        .under(identity);
+        let reply = host.connection(member).send(&call, SYNC_TIMEOUT).await;
+        // The votes are asked for on the same connections. Only release 0.4.0, which opens no new
+        // epoch beside this one, may take the two out of order.
+        (*id, if is_reopening { reply.await } else { Ok(()) })
+    };
+    gather(Vec::from_iter(promised.keys().map(permit)), enough, GRACE).await;
+    // It has promised a rival meanwhile, and would stand in a term for which nobody has a permit.
+    if engine.term() != before {
+        return;
+    }
+    tracing::info!(
+        "{} replicas answered the roll; standing in term {}",
+        promised.len() + 1,
+        candidacy.term
+    );
+    host.change_clearance(identity, |clearance| clearance.permit(candidacy));
+    if is_reopening {
+        engine.note_reopening();
+    }
+    engine.stand().await;
+}

@@ -1,0 +1,126 @@
+//! A replica's or spare's part in a recovery that starts by itself.
+//!
+//! ```text
+//! vigil    asks the keepers for reports of silence, and the other nodes for signs of life
+//! running  waits for this node's turn, and runs the machine of `kedge recover` under its key
+//! mandate  takes another node's steps, on the keepers' word
+//! ```
+//!
+//! Invariant: nothing here is trusted. The keepers decide whether a run may fence, and record only a
+//! successor that has lost nothing and seats listed nodes. All the waits only keep rivals apart.
+
+mod mandate;
+mod running;
+mod strength;
+mod vigil;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use kedge_api::service::Service;
+use kedge_books::Member;
+use kedge_peer::{Network, Stream};
+use kedge_protocol::Connections;
+use kedge_trust::KeeperList;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use self::mandate::Mandate;
+use self::vigil::Signs;
+use super::Replica;
+
+const PIPE_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct Unattended {
+    /// The newest list of keepers that another node has proved to this one.
+    pub shown: Mutex<Option<KeeperList>>,
+    signs: Mutex<Signs>,
+    /// A keeper has reported.
+    news: Notify,
+    mandate: Mutex<Option<Mandate>>,
+    /// When another node's run last looked at this one.
+    looked_at: Mutex<Option<Instant>>,
+    /// Why a recovery is due, and has not happened.
+    trouble: Mutex<Option<String>>,
+}
+
+impl Replica {
+    /// Recovers the service whenever its keepers call for that.
+    pub(super) async fn stand_by(self: Arc<Self>) -> Infallible {
+        let network = Arc::new(WithItself(self.clone()));
+        let connections = Arc::new(Connections::new(network.clone()));
+        tokio::select! {
+            biased;
+            never = self.keep_vigil(&connections) => never,
+            never = self.take_turns(network, &connections) => never,
+        }
+    }
+
+    /// Its directory may be old, so the keepers' word on the setting outranks it.
+    fn may_stand_by(&self) -> bool {
+        let is_off = (self.open())
+            .is_ok_and(|open| open.engine.core.directory.load().recover_after().is_none())
+            && self.signs().reported.is_none();
+        !(is_off || self.is_held() || self.host.setup.is_drill())
+    }
+
+    /// The anchor's keepers, unless this node may call none.
+    fn known_keepers(&self) -> Option<KeeperList> {
+        (!self.is_held() && !self.host.setup.is_drill()).then_some(())?;
+        let (identity, directory) = (self.anchor.load().fingerprint(), self.known_directory());
+        let (state, shown) = (self.host.durable_state.get(), self.unattended.shown.lock());
+        let own = directory.iter().flat_map(|it| it.keeper_list(&identity));
+        let noted = (state.lineages.get(&identity)).and_then(|it| it.keeper_lists.last());
+        let lists = own.chain(noted.map(|it| &it.statement)).chain(&*shown);
+        let lists = lists.filter(|list| list.identity == identity);
+        lists.max_by_key(|list| list.version).cloned()
+    }
+
+    /// The replicas and spares: by the keepers if they have called for a recovery, or else by this
+    /// node's directory, if that asks for any.
+    fn listed(&self) -> BTreeSet<Member> {
+        let own = || {
+            let directory = self.known_directory()?;
+            (directory.recover_after()).map(|_| directory.log_holders().cloned().collect())
+        };
+        let reported = self.signs().reported.as_ref().map(|it| it.nodes.clone());
+        reported.or_else(own).unwrap_or_default()
+    }
+
+    fn note_trouble(&self, trouble: Option<String>) {
+        let before = std::mem::replace(&mut *self.unattended.trouble.lock(), trouble.clone());
+        if let Some(why) = trouble.filter(|why| Some(why) != before.as_ref()) {
+            tracing::warn!("the recovery that is due has not happened yet: {why}");
+        }
+    }
+
+    /// They end by themselves, with their cause.
+    pub(super) fn add_unattended_alarms(&self, status: &mut kedge_wire::Status) {
+        let trouble = (self.unattended.trouble.lock().clone()).map(|why| {
+            format!("the keepers call for a recovery, which this node keeps trying: {why}")
+        });
+        status.below_strength = self.open().ok().and_then(|it| strength::alarm(&it.engine));
+        (status.alarms).extend(trouble.into_iter().chain(status.below_strength.clone()));
+    }
+}
+
+/// The node's network, on which it reaches itself too. Its own URL may lead nowhere from inside.
+struct WithItself(Arc<Replica>);
+
+#[async_trait]
+impl Network for WithItself {
+    async fn connect(&self, peer: &Member) -> io::Result<Stream> {
+        let (replica, own) = (self.0.clone(), self.0.host.setup.key);
+        if peer.key != own {
+            return replica.host.setup.network.connect(peer).await;
+        }
+        let (near, far) = tokio::io::duplex(PIPE_BYTES);
+        tokio::spawn(async move { replica.serve_peer(own, Box::new(far)).await });
+        Ok(Box::new(near))
+    }
+}

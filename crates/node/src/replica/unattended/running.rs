@@ -1,0 +1,145 @@
+//! Waits until a recovery is due and it is this node's turn, and runs it, until one succeeds.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_peer::Network;
+use kedge_protocol::Connections;
+use kedge_protocol::keeper::Silent;
+use kedge_protocol::steps::{Contact, KeeperReport};
+use kedge_recovery::{Plan, Unattended, recover_unattended};
+use kedge_rules::keepers::unattended::{FEWEST_SEATS, RUN_PATIENCE, backoff};
+use kedge_store::ReplicaId;
+use kedge_trust::Anchor;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::vigil::furthest;
+use crate::replica::Replica;
+
+/// How long each node gives the one before it to raise its fence.
+const TURN: Duration = Duration::from_millis(400);
+/// How often a node looks at its reports, if no new one comes.
+const IDLE: Duration = Duration::from_millis(250);
+
+impl Replica {
+    pub(super) async fn take_turns(
+        &self,
+        network: Arc<dyn Network>,
+        connections: &Arc<Connections>,
+    ) -> Infallible {
+        let (mut failures, mut due_since) = (0, None);
+        loop {
+            let _either_way = timeout(IDLE, self.unattended.news.notified()).await;
+            let anchor = self.anchor.load_full();
+            let is_due = || **self.anchor.load() == *anchor && self.signs().due().is_some();
+            if !is_due() {
+                (failures, due_since) = (0, None);
+                self.note_calm();
+                continue;
+            }
+            let Some(plan) = self.plan_if_own_turn(&anchor, &mut due_since) else {
+                continue;
+            };
+            let identity = anchor.fingerprint();
+            tracing::warn!("the keepers hear no leader of identity {identity}; recovering it");
+            match recover_unattended(plan, network.clone(), connections.clone(), &is_due).await {
+                Ok(outcome) => {
+                    let steps =
+                        (outcome.steps.iter()).map(|it| format!("{} {:.3}", it.name, it.seconds));
+                    let steps = Vec::from_iter(steps).join(", ");
+                    tracing::info!("recovered identity {identity} unattended; seconds: {steps}");
+                    self.note_trouble(None);
+                }
+                Err(refused) => {
+                    self.note_trouble(Some(refused.refusal.message));
+                    failures += 1;
+                    let pause = backoff(failures, self.random());
+                    let _either_way = timeout(pause, async {
+                        while is_due() {
+                            sleep(IDLE).await;
+                        }
+                    })
+                    .await;
+                }
+            }
+        }
+    }
+
+    fn note_calm(&self) {
+        self.note_trouble(None);
+        if self.open().is_ok_and(|open| open.engine.is_at_work()) {
+            self.signs().reported = None;
+        }
+    }
+
+    /// `due_since` is since when a recovery has been due with no run at work.
+    fn plan_if_own_turn(&self, anchor: &Anchor, due_since: &mut Option<Instant>) -> Option<Plan> {
+        let (signs, since) = (self.signs(), due_since.take());
+        let reports = signs.due()?;
+        let is_rivals = |it: &&Silent| {
+            it.last_step.is_some_and(|ago| ago < RUN_PATIENCE)
+                && it.look.word.statement.runner != Some(self.host.setup.key)
+        };
+        (!reports.iter().any(is_rivals)).then_some(())?;
+        let since = *due_since.insert(since.unwrap_or_else(Instant::now));
+        let dark = signs
+            .links()
+            .into_iter()
+            .filter(|(_, it)| *it != Contact::Works);
+        let dark = BTreeSet::from_iter(dark.map(|(id, _)| id).filter(|id| *id != self.host.id));
+        let look = furthest(&reports)?;
+        let listed = look.replicas.iter().chain(&look.outlook.spares);
+        let live = Vec::from_iter(listed.filter(|node| !dark.contains(&ReplicaId::of(&node.key))));
+        if live.len() < FEWEST_SEATS {
+            let names = Vec::from_iter(live.iter().map(|node| &*node.name)).join(" and ");
+            self.note_trouble(Some(format!(
+                "it needs three listed replicas or spares, and hears only {names}. Bring more back, or \
+                 run a recovery by hand"
+            )));
+            return None;
+        }
+        // A rival that has begun is only slow. One that keeps looking in vain delays this node once.
+        let has_rival = self
+            .unattended
+            .looked_at
+            .lock()
+            .is_some_and(|it| it.elapsed() < RUN_PATIENCE);
+        let wait = TURN * turn_of(self.host.id, &live, look)? + RUN_PATIENCE * u32::from(has_rival);
+        (since.elapsed() >= wait).then_some(())?;
+        let behind_fence = (reports.iter().map(|it| &it.fenced_by)).max_by_key(|it| it.len());
+        let silences = (reports.iter().map(|it| &it.word)).chain(behind_fence?);
+        Some(Plan {
+            spares: look.outlook.spares.clone(),
+            keepers: BTreeSet::from_iter(look.keepers.clone())
+                .into_iter()
+                .collect(),
+            unattended: Some(Unattended {
+                runner: self.host.id,
+                silences: silences.cloned().collect(),
+                looks: reports.iter().map(|it| it.look.clone()).collect(),
+                dark,
+            }),
+            ..Plan::new(anchor.clone(), look.replicas.clone(), self.random())
+        })
+    }
+
+    fn random(&self) -> u64 {
+        u64::from_le_bytes((self.host.setup.entropy)().as_chunks().0[0])
+    }
+}
+
+/// How many of the `live` nodes go before `own`. Those in the fullest site are nearest to the seats.
+fn turn_of(own: ReplicaId, live: &[&Member], look: &KeeperReport) -> Option<u32> {
+    let sites = BTreeMap::from_iter(look.settings.sites.iter().map(|(id, site)| (id, site)));
+    let live = Vec::from_iter(live.iter().map(|node| ReplicaId::of(&node.key)));
+    let place = |id: &ReplicaId| {
+        let beside = live.iter().filter(|it| sites.get(it) == sites.get(id));
+        (Reverse(beside.count()), *id)
+    };
+    let before = live.iter().filter(|id| place(id) < place(&own));
+    live.contains(&own).then_some(before.count() as u32)
+}

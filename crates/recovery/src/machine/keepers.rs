@@ -1,0 +1,376 @@
+//! Whether an identity has keepers, and which of their logs its recovery takes.
+//!
+//! Invariant: once any source shows a list of keepers, the recovery goes through them, or records a
+//! possible loss. Otherwise seven good disks choose one successor while the keepers choose another.
+//!
+//! The decisions are those of [`kedge_rules::keepers`]. No mirror is asked, and no archive searched.
+
+mod refusals;
+mod steps;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kedge_books::Member;
+use kedge_protocol::steps::{KeeperLook, KeeperReport, Stage};
+use kedge_protocol::{Call, RecoveryStep, Successor};
+use kedge_rules::disks::LogSummary;
+use kedge_rules::keepers::{self, PossibleLoss, Reports};
+use kedge_rules::quorum::Quorum;
+use kedge_store::ReplicaId;
+use kedge_trust::{Checkpoint, Lineage};
+
+use super::choose::Choice;
+use super::mirrors::Tip;
+use super::{Machine, Step, Topic, require};
+use crate::round::{Obstacle, Round};
+use crate::{Health, Ids, Timer, id_of};
+
+/// The keepers' reports, and what was chosen from them.
+#[derive(Clone)]
+pub struct Kept {
+    pub choice: keepers::Choice,
+    pub reports: BTreeMap<ReplicaId, KeeperReport>,
+}
+
+impl Kept {
+    /// The report of the keeper whose log is taken.
+    pub fn holder(&self) -> &KeeperReport {
+        &self.reports[&self.choice.holder]
+    }
+
+    /// The report with an earlier attempt's successor, which may be final.
+    fn adopted(&self) -> Option<&KeeperReport> {
+        let fences = self
+            .reports
+            .values()
+            .flat_map(|it| &it.word.statement.fence);
+        let adopted = kedge_rules::fence::adopted(fences)?;
+        (self.reports.values()).find(|it| it.record.iter().any(|one| one.hash() == *adopted))
+    }
+}
+
+impl Machine {
+    /// A drill ends nothing, and an import leaves the service alone whose history it takes.
+    fn heeds_keepers(&self) -> bool {
+        !self.plan.drill && self.plan.import.is_none()
+    }
+
+    pub(super) fn goes_through_keepers(&self) -> bool {
+        self.has_keepers && !self.plan.without_keepers
+    }
+
+    pub(super) fn abandons_keepers(&self) -> bool {
+        let may_have = self.has_keepers || (self.heeds_keepers() && !self.plan.keepers.is_empty());
+        may_have && self.plan.without_keepers
+    }
+
+    pub(super) fn keeper_reports(&self, is_fenced: bool) -> &Round<KeeperReport> {
+        match is_fenced {
+            true => &self.rounds.keeper_fences,
+            false => &self.rounds.keeper_looks,
+        }
+    }
+
+    /// Looks at every keeper that any source names, and waits to know whether the identity has any.
+    ///
+    /// Keepers are listed, and every replica is then restored from an image of the day before. Only the
+    /// operator's file and the keepers themselves know of them.
+    pub(super) fn find_keepers(&mut self) -> Step<()> {
+        if !self.heeds_keepers() {
+            return Ok(());
+        }
+        let identity = self.plan.anchor.fingerprint();
+        let noted = self
+            .rounds
+            .looks
+            .answers
+            .values()
+            .flat_map(|it| &it.lineage);
+        let by_keepers =
+            (self.rounds.keeper_looks.answers.values()).flat_map(|it| it.keepers.clone());
+        let shown = Vec::from_iter(by_keepers.chain(noted.flat_map(|it| listed_in(it, identity))));
+        self.has_keepers |= self.plan.anchor.keepers().is_some();
+        if let Some(done) = self.unreported.as_ref().filter(|_| !self.has_keepers) {
+            // The run that went on without them did not live to take them out of the file.
+            let is_dropped = |one: &Member| done.lost.contains(&one.name);
+            if self.plan.keepers.iter().any(is_dropped) {
+                (Arc::make_mut(&mut self.plan).keepers).retain(|one| !is_dropped(one));
+            }
+        }
+        self.note_keepers(shown);
+        let looks = &self.rounds.keeper_looks;
+        let fresh = Ids::from_iter(
+            self.all_keepers()
+                .into_iter()
+                .filter(|id| !looks.was_asked(id)),
+        );
+        self.ask_keepers(Topic::KeeperLook, fresh, self.keeper_look(BTreeSet::new()));
+
+        // No dark machine's answer could change that.
+        if !self.plan.without_keepers {
+            self.check_keepers_are_current(false)?;
+        }
+        let (all, looks) = (self.all_keepers(), &self.rounds.keeper_looks);
+        let is_unlisted = |id: &ReplicaId| {
+            looks.answers.contains_key(id)
+                || (looks.refusals.get(id)).is_some_and(|why| Obstacle::Empty.is(why))
+        };
+        let is_known = self.has_keepers || self.plan.without_keepers || all.is_empty();
+        // The file may have many that were never added, and any two may be a majority of a list.
+        if is_known || all.iter().filter(|id| !is_unlisted(id)).count() < 2 {
+            return Ok(());
+        }
+        self.await_all_keepers(false)?;
+        Err(self.keepers_unheard().into())
+    }
+
+    pub(super) fn note_keepers(&mut self, listed: Vec<Member>) {
+        for keeper in listed {
+            self.has_keepers = true;
+            if self.plan.keeper(&id_of(&keeper)).is_none() {
+                Arc::make_mut(&mut self.plan).keepers.push(keeper);
+            }
+        }
+    }
+
+    fn all_keepers(&self) -> Ids {
+        self.plan.keepers.iter().map(id_of).collect()
+    }
+
+    fn keeper_look(&self, points: BTreeSet<Checkpoint>) -> KeeperLook {
+        KeeperLook {
+            succession: self.plan.succession.clone(),
+            readers: (self.plan.machines().map(|machine| machine.key))
+                .filter(|_| self.plan.without_keepers)
+                .collect(),
+            visitors: Vec::new(),
+            points,
+        }
+    }
+
+    fn ask_keepers(&mut self, topic: Topic, ids: Ids, step: impl Into<RecoveryStep>) {
+        let (plan, step) = (self.plan.clone(), step.into());
+        for keeper in ids.iter().filter_map(|id| plan.keeper(id)) {
+            let call = Call::from((plan.anchor.fingerprint(), step.clone()));
+            self.call(topic, keeper, call);
+        }
+    }
+
+    /// A real run refuses only once every call to a dark keeper has failed.
+    fn await_all_keepers(&self, is_fenced: bool) -> Step<()> {
+        let round = self.keeper_reports(is_fenced);
+        self.hear_out(round)?;
+        require(self.is_dry_run || round.pending.is_empty())
+    }
+
+    /// The log that holds all that was released, or why the keepers cannot show one.
+    pub(super) fn choose_among_keepers(&mut self, is_fenced: bool) -> Step<Choice> {
+        self.check_keepers_are_current(is_fenced)?;
+        let kept = match self.judge_keepers(is_fenced, self.plan.attestation.disks_intact)? {
+            Ok(kept) => kept,
+            Err(why) => {
+                self.await_all_keepers(is_fenced)?;
+                return Err(self.too_few_keepers(why, is_fenced).into());
+            }
+        };
+        self.check_not_outrun(&kept, is_fenced)?;
+        self.check_floor_is_kept(&kept, is_fenced)?;
+        self.check_sites_are_left_alone()?;
+        let (end, replicas) = (kept.choice.end, kept.holder().replicas.clone());
+        let has_it = |(_, report): &(_, &KeeperReport)| report.end() == Some(end);
+        let adopts = kept.adopted().and_then(|it| it.record.as_ref());
+        Ok(Choice {
+            holder: kept.choice.holder,
+            holders: kept
+                .reports
+                .iter()
+                .filter(has_it)
+                .map(|(id, _)| *id)
+                .collect(),
+            sole_holders: Ids::new(),
+            log: LogSummary {
+                last: Some(end.entry),
+                seqno: end.seqno,
+                committed: end.seqno,
+                loss: None,
+                quorum: Quorum::new([replicas.iter().map(id_of).collect()]),
+                counts: true,
+                cleared: true,
+            },
+            end: end.into(),
+            signed: None,
+            is_in_files: false,
+            forks: Vec::new(),
+            members: replicas.clone(),
+            replicas,
+            completeness: kept.choice.completeness(),
+            adopts: adopts.map(Successor::from),
+            abandons: BTreeSet::new(),
+            warnings: self.absent_keepers(&kept, is_fenced),
+            kept: Some(kept.into()),
+        })
+    }
+
+    /// What those of the new replicas `onto` that have no log could restore before the approval.
+    pub(super) fn to_stage(&self, choice: &Choice, onto: &[Member]) -> Option<Stage> {
+        let (kept, choices) = (choice.kept.as_ref()?, &self.plan.choices);
+        let is_empty = |one: &&Member| {
+            (self.rounds.looks.answers.get(&id_of(one))).is_some_and(|it| it.log_summary.is_none())
+        };
+        let restorers = Vec::from_iter(onto.iter().filter(is_empty).cloned());
+        let mut keepers = self.keeper_sources(kept);
+        keepers.retain(|one| choice.holders.contains(&id_of(one)));
+        // The replicas divide a full replay, and an earlier attempt's successor has another ledger.
+        let is_of_use = !restorers.is_empty() && !choices.full_replay && choice.adopts.is_none();
+        is_of_use.then(|| Stage {
+            anchor: self.plan.anchor.pem().into(),
+            keepers,
+            restorers,
+            choices: choices.clone(),
+        })
+    }
+
+    /// Refuses `--without-keepers` while the keepers could prove that nothing is lost.
+    pub(super) fn check_keepers_fall_short(&mut self) -> Step<()> {
+        if self.plan.supersedes.is_empty() {
+            self.check_keepers_are_current(false)?;
+        }
+        match self.judge_keepers(false, self.plan.attestation.disks_intact)? {
+            Ok(kept) if self.check_not_outrun(&kept, false).is_ok() => {
+                Err(self.keepers_suffice(&kept).into())
+            }
+            _ => {
+                self.await_all_keepers(false)?;
+                Ok(self.check_no_keeper_withholds()?)
+            }
+        }
+    }
+
+    /// Makes each keeper that is left a source of the history, like a mirror.
+    ///
+    /// Three keepers are destroyed with the replicas. The recovery takes last night's backup, and drops
+    /// the day's payments, although the other two keepers hold them.
+    pub(super) fn note_keepers_ends(&mut self) {
+        let (looks, fences) = (&self.rounds.keeper_looks, &self.rounds.keeper_fences);
+        for (id, report) in looks.answers.iter().chain(&fences.answers) {
+            let end = report.end().map(|end| (end.entry.term, end.checkpoint()));
+            self.sources.tips.insert(
+                *id,
+                Tip {
+                    end,
+                    committed: None,
+                },
+            );
+        }
+    }
+
+    /// The keepers whose files a recovery without keepers may read.
+    pub(super) fn keepers_left(&self) -> impl Iterator<Item = Member> {
+        let has_answered = |one: &&Member| self.sources.tips.contains_key(&id_of(one));
+        self.plan.keepers.iter().filter(has_answered).cloned()
+    }
+
+    /// Chooses from the reports so far, once their logs are compared. With enough of them, it waits
+    /// briefly for the others: a keeper that has no part in the record must load the successor afresh.
+    fn judge_keepers(
+        &mut self,
+        is_fenced: bool,
+        is_attested: bool,
+    ) -> Step<Result<Kept, PossibleLoss>> {
+        self.compare_keepers(is_fenced)?;
+        let identity = self.plan.anchor.fingerprint();
+        let chosen = keepers::choose(identity, &self.keepers_words(is_fenced), is_attested);
+        let (round, looks) = (self.keeper_reports(is_fenced), &self.rounds.keeper_looks);
+        let is_coming = |id: &ReplicaId| match self.health_of(id) {
+            _ if is_fenced && !looks.answers.contains_key(id) => false,
+            // Nobody reads its look, and the fence goes to all.
+            _ if !is_fenced && self.is_unattended() => false,
+            health => matches!(health, Health::Unheard | Health::Live),
+        };
+        if chosen.is_ok() {
+            let (is_coming, timer) = (
+                round.pending.iter().any(is_coming),
+                Timer::SlowKeepers(is_fenced),
+            );
+            self.linger(timer, is_coming)?;
+        }
+        let reports = self.keeper_reports(is_fenced).answers.clone();
+        Ok(chosen.map(|choice| Kept { choice, reports }))
+    }
+
+    /// Before the fence the logs may be growing, so each keeper's first end stands.
+    fn keepers_words(&self, is_fenced: bool) -> Reports {
+        let word = |(id, report): (&ReplicaId, &KeeperReport)| {
+            let mut word = report.word.statement.report.clone();
+            let later = self
+                .rounds
+                .keeper_comparisons
+                .answers
+                .get(id)
+                .filter(|_| !is_fenced);
+            (word.holds).extend(later.iter().flat_map(|it| &it.word.statement.report.holds));
+            (word.answer.keeper == *id).then_some((*id, word))
+        };
+        self.keeper_reports(is_fenced)
+            .answers
+            .iter()
+            .filter_map(word)
+            .collect()
+    }
+
+    /// The ends that keepers have shown, what machines show to be released, and the operator's floor.
+    fn keepers_points(&self) -> BTreeSet<Checkpoint> {
+        let rounds = [&self.rounds.keeper_looks, &self.rounds.keeper_fences];
+        let ends = rounds
+            .iter()
+            .flat_map(|it| it.answers.values().filter_map(KeeperReport::end));
+        ends.map(|end| end.checkpoint())
+            .chain(self.shown_by_machines(false))
+            .chain(self.shown_by_machines(true))
+            .chain(self.plan.floor)
+            .filter(|point| point.seqno.0 > 0)
+            .collect()
+    }
+
+    /// Has each keeper say which of the shorter logs it holds. After a disaster no log grows, so the
+    /// fence has asked that already.
+    fn compare_keepers(&mut self, is_fenced: bool) -> Step<()> {
+        let (topic, round) = match is_fenced {
+            true => (Topic::KeeperFence, &self.rounds.keeper_fences),
+            false => (Topic::KeeperCompare, &self.rounds.keeper_comparisons),
+        };
+        let points = self.keepers_points();
+        let is_due = |(id, report): &(&ReplicaId, &KeeperReport)| {
+            let asked = self.compared_points.get(&(**id, is_fenced));
+            let is_new = |point: &Checkpoint| {
+                report.end().is_some_and(|end| point.seqno < end.seqno)
+                    && asked.is_none_or(|asked| !asked.contains(point))
+            };
+            !round.pending.contains(id) && points.iter().any(is_new)
+        };
+        let reports = self.keeper_reports(is_fenced).answers.iter();
+        let due = Ids::from_iter(reports.filter(is_due).map(|(id, _)| *id));
+        let asked_again = &round.pending & &self.keeper_reports(is_fenced).answered();
+        let is_coming = |id| matches!(self.health_of(id), Health::Unheard | Health::Live);
+        let is_awaited = asked_again.iter().chain(&due).any(is_coming);
+        match is_fenced {
+            true => self.fence_keepers(due),
+            false => {
+                (self.compared_points).extend(due.iter().map(|id| ((*id, false), points.clone())));
+                self.ask_keepers(topic, due, self.keeper_look(points));
+            }
+        }
+        require(!is_awaited)
+    }
+}
+
+/// Everyone on the last two lists of `identity`, which are all that can be in force.
+pub(super) fn listed_in(lineage: &Lineage, identity: kedge_trust::Fingerprint) -> Vec<Member> {
+    let lists = lineage.keeper_lists.iter().rev().map(|it| &it.statement);
+    let lists = lists.filter(|list| list.identity == identity).take(2);
+    lists
+        .flat_map(|list| &list.keepers)
+        .map(Member::from)
+        .collect()
+}

@@ -1,0 +1,233 @@
+//! Why a recovery cannot go through its keepers, or may not go without them.
+
+use std::cmp::Ordering;
+
+use kedge_books::{Member, Principal};
+use kedge_protocol::{DiskReport, Refusal};
+use kedge_restore::Warning;
+use kedge_rules::keepers::{self, PossibleLoss};
+use kedge_store::ReplicaId;
+use kedge_trust::{Checkpoint, Code};
+
+use super::Kept;
+use crate::id_of;
+use crate::machine::Machine;
+use crate::machine::choose::Choice;
+use crate::machine::refusals::grouped;
+use crate::outcome::names;
+use crate::round::{Obstacle, Round};
+
+const LAST_RESORT: &str = "add --without-keepers, which records a possible loss";
+
+impl Machine {
+    /// Why each of these keepers has not done what `round` asks.
+    pub(super) fn reasons_of<'a, T>(
+        &self,
+        round: &Round<T>,
+        ids: impl IntoIterator<Item = &'a ReplicaId>,
+    ) -> String {
+        let unanswered = ids.into_iter().filter(|id| !round.answers.contains_key(id));
+        grouped(unanswered.map(|id| {
+            let name = self.plan.name(id);
+            let why = round
+                .refusals
+                .get(id)
+                .map_or("no answer", |why| &why.message);
+            let why = why.strip_prefix(name).unwrap_or(why);
+            (name, why.trim_start_matches([':', ' ']).to_owned())
+        }))
+    }
+
+    pub(super) fn check_keepers_are_current(&self, is_fenced: bool) -> Result<(), Refusal> {
+        let round = self.keeper_reports(is_fenced);
+        match round
+            .refused(Obstacle::Replaced)
+            .or(round.refused(Obstacle::Outbid))
+        {
+            None => Ok(()),
+            Some(_) if is_fenced => Err(Refusal::superseded()),
+            Some(why) => {
+                let message = format!("{why}; recover with the newest certificate");
+                Err(Refusal::new(why.code, message))
+            }
+        }
+    }
+
+    pub(super) fn too_few_keepers(&self, why: PossibleLoss, is_fenced: bool) -> Refusal {
+        let (round, anchor) = (self.keeper_reports(is_fenced), &self.plan.anchor);
+        let reasons = self.reasons_of(round, &self.all_keepers());
+        let attested = keepers::choose(anchor.fingerprint(), &self.keepers_words(is_fenced), true);
+        if let Some(refusal) = round.refused(Obstacle::TurnedAway) {
+            let message = format!("too few keepers accept this recovery.\n{reasons}");
+            return Refusal::new(refusal.code, message);
+        }
+        let message = match why {
+            _ if self.plan.keepers.is_empty() => format!(
+                "the certificate names keepers at {}, and operator.toml lists none. Add their \
+                 [[keepers]] tables",
+                anchor.keeper_urls().join(", ")
+            ),
+            _ if attested.is_ok() => format!(
+                "a bare majority of the keepers answers, and not all of those have kept running.\n\
+                 {reasons}\nBring another keeper back. Or ask their administrators, and if none of \
+                 these disks was restored or damaged, attest to that with --disks-intact"
+            ),
+            PossibleLoss::Conflict => format!(
+                "the keepers hold rival histories, either of which may have been acknowledged.\n\
+                 {reasons}\nBring the other keepers back. If they are gone for good, {LAST_RESORT}"
+            ),
+            PossibleLoss::TooFew { heard, of } => format!(
+                "only {heard} of the {} keepers answer with their ledgers.\n{reasons}\nBring more of \
+                 them back, and nothing is lost. If they are gone for good, {LAST_RESORT}",
+                if of == 0 { self.plan.keepers.len() } else { of }
+            ),
+        };
+        Refusal::new(Code::TooFewKeepers, message)
+    }
+
+    pub(super) fn keepers_unheard(&self) -> Refusal {
+        let message = format!(
+            "operator.toml lists keepers, and too few answer to say whether the service has used \
+             them.\n{}\nStart them. If they were never added, delete their tables from that file. If \
+             they are gone for good, {LAST_RESORT}",
+            self.reasons_of(&self.rounds.keeper_looks, &self.all_keepers())
+        );
+        Refusal::new(Code::TooFewKeepers, message)
+    }
+
+    /// Refuses a history from files whose directory names keepers that nobody has asked.
+    pub(in crate::machine) fn check_no_keeper_is_unfiled(&self) -> Result<(), Refusal> {
+        let roles = self.outlook().into_iter().flat_map(|it| &it.roles);
+        let unfiled = Vec::from_iter(roles.filter_map(|(key, role)| match role {
+            Principal::Keeper(name) if self.plan.keeper(&ReplicaId::of(key)).is_none() => {
+                Some(format!("{name} (key {key})"))
+            }
+            _ => None,
+        }));
+        if unfiled.is_empty() || self.plan.without_keepers || !self.heeds_keepers() {
+            return Ok(());
+        }
+        let message = format!(
+            "the ledger names the keepers {}, and operator.toml does not. Add their [[keepers]] \
+             tables, and nothing is lost. If they are gone for good, {LAST_RESORT}",
+            unfiled.join(", ")
+        );
+        Err(Refusal::new(Code::TooFewKeepers, message))
+    }
+
+    /// Most keepers are restored from one night's images, and agree with each other. A replica has the
+    /// service's signature on later payments. The link would say that nothing is lost.
+    pub(super) fn check_not_outrun(&self, kept: &Kept, is_fenced: bool) -> Result<(), Refusal> {
+        let is_serving =
+            |it: &DiskReport| it.fence.is_none() && it.log_summary.iter().any(|log| log.cleared);
+        let is_growing = !is_fenced && self.rounds.looks.answers.values().any(is_serving);
+        let (own, compared) = (
+            kept.choice.end.checkpoint(),
+            &self.rounds.keeper_comparisons.answers,
+        );
+        let (end, holder) = (
+            own.seqno,
+            [Some(kept.holder()), compared.get(&kept.choice.holder)],
+        );
+        let is_lacking = |point: &Checkpoint| match point.seqno.cmp(&end) {
+            Ordering::Greater => !is_growing,
+            Ordering::Equal => *point != own,
+            Ordering::Less => holder.iter().flatten().any(|it| it.lacks.contains(point)),
+        };
+        let Some(shown) = self.shown_by_machines(is_fenced).filter(is_lacking).max() else {
+            return Ok(());
+        };
+        let message = format!(
+            "a replica or spare shows acknowledged transactions up to seqno {}, which the keepers' \
+             ledger, up to seqno {end}, does not hold. If that machine is an old image or may be in \
+             the wrong hands, copy its disk and stop it. Otherwise several keepers were rolled back: \
+             bring back their later disks, or {LAST_RESORT}",
+            shown.seqno
+        );
+        Err(Refusal::new(Code::TooFewKeepers, message))
+    }
+
+    /// The keepers would refuse such an opening, but only behind the fence.
+    pub(super) fn check_sites_are_left_alone(&self) -> Result<(), Refusal> {
+        let message = "with keepers, sites_needed is 1; leave out --sites-needed";
+        (self.plan.sites_needed.is_none_or(|needed| needed == 1))
+            .then_some(())
+            .ok_or_else(|| Refusal::new(Code::BadSettings, message))
+    }
+
+    pub(super) fn check_floor_is_kept(&self, kept: &Kept, is_fenced: bool) -> Result<(), Refusal> {
+        let (end, words) = (kept.choice.end, self.keepers_words(is_fenced));
+        let is_held =
+            |it: &_| *it == end.checkpoint() || words[&kept.choice.holder].holds.contains(it);
+        self.plan.floor.filter(|it| !is_held(it)).map_or(Ok(()), |floor| {
+            let message = format!(
+                "the keepers' ledger, which ends at seqno {}, does not hold seqno {} with the root {}. \
+                 Check the floor",
+                end.seqno, floor.seqno, floor.root
+            );
+            Err(Refusal::new(Code::TooFewLedgers, message))
+        })
+    }
+
+    pub(super) fn keepers_suffice(&self, kept: &Kept) -> Refusal {
+        let (heard, of) = kept.choice.completeness().disks();
+        let message = format!(
+            "{heard} of the {of} keepers answer, which proves that nothing is lost. Leave out \
+             --without-keepers"
+        );
+        Refusal::new(Code::BadSettings, message)
+    }
+
+    /// A keeper that runs and takes no part may have a whole ledger, which is no loss to accept.
+    pub(super) fn check_no_keeper_withholds(&self) -> Result<(), Refusal> {
+        let round = &self.rounds.keeper_looks;
+        round.refused(Obstacle::TurnedAway).map_or(Ok(()), |why| {
+            let message =
+                format!("{why}. No recovery goes on without a keeper that runs and turns it away");
+            Err(Refusal::new(why.code, message))
+        })
+    }
+
+    pub(super) fn absent_keepers(&self, kept: &Kept, is_fenced: bool) -> Vec<Warning> {
+        let reasons = self.reasons_of(
+            self.keeper_reports(is_fenced),
+            &kept.choice.keepers.voters(),
+        );
+        let message =
+            format!("these keepers take no part, and follow when they return:\n{reasons}");
+        Vec::from_iter((!reasons.is_empty()).then(|| Warning::new(Code::NoReply, message)))
+    }
+
+    /// What a recovery without its keepers leaves behind. Those that were only cut off can still
+    /// acknowledge payments, or recover by themselves.
+    pub(in crate::machine) fn abandoned_keepers(
+        &self,
+        choice: &Choice,
+        is_fenced: bool,
+    ) -> Option<Warning> {
+        let is_fenced = |id| {
+            self.reports(is_fenced).answers.contains_key(&id)
+                || self.keeper_reports(is_fenced).answers.contains_key(&id)
+        };
+        let listed = [
+            choice.replicas.clone(),
+            self.listed_spares(),
+            self.plan.keepers.clone(),
+        ]
+        .concat();
+        let unfenced = Vec::from_iter(listed.iter().filter(|one: &&Member| !is_fenced(id_of(one))));
+        let mut message =
+            "the new identity has NO KEEPERS; add some with `kedge keeper add` as soon as \
+                           it is open"
+                .to_owned();
+        if !unfenced.is_empty() {
+            message += &format!(
+                ". These nodes are NOT FENCED, and could go on as a second service, so see that they \
+                 never run again: {}",
+                names(unfenced)
+            );
+        }
+        self.abandons_keepers()
+            .then(|| Warning::new(Code::TooFewKeepers, message))
+    }
+}

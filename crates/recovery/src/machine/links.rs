@@ -1,0 +1,119 @@
+//! Whether the new replicas can reach what they need: each other, the log, and enough sites.
+//!
+//! The operator reaches every machine, and one of three is cut off from the other two. The run
+//! fences a service that was paying. That replica never gets the key, so nothing opens.
+
+use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::{Contact, Reach};
+use kedge_store::ReplicaId;
+use kedge_trust::Code;
+
+use super::choose::Choice;
+use super::refusals::grouped;
+use super::{Machine, Step, Stop, Topic, require};
+use crate::seats::are_enough;
+use crate::{Ids, id_of};
+
+impl Machine {
+    /// Gives the new replicas around which the identity could open. It waits for no more links than
+    /// one of them needs.
+    pub(super) fn find_hubs(&mut self, choice: &Choice, members: &[Member]) -> Step<Ids> {
+        let has_reported = |one: &&Member| self.rounds.looks.answers.contains_key(&id_of(one));
+        let present = Vec::from_iter(members.iter().filter(has_reported).cloned());
+        let needed = self.sites_needed_after(members);
+        let spares = self.seating.kept_spares.iter().filter(has_reported);
+        let spares = Vec::from_iter(spares.filter(|_| needed > 1).cloned());
+        let holders = choice.holders.iter().filter_map(|id| self.plan.source(id));
+        let holders = Vec::from_iter(holders.cloned());
+        for from in present.iter().map(id_of) {
+            let holders = holders.iter().filter(|_| !choice.holders.contains(&from));
+            for to in present.iter().chain(&spares).chain(holders) {
+                self.probe(from, to);
+            }
+        }
+        let hubs = |hopes: bool| {
+            let reaches = |from: &Member, to: &Member| self.reaches(from, to).unwrap_or(hopes);
+            let is_hub = |hub: &&Member| {
+                let joins = |one: &&Member| {
+                    reaches(hub, one)
+                        && reaches(one, hub)
+                        && holders.iter().any(|holder| reaches(one, holder))
+                };
+                let joined = Vec::from_iter(present.iter().filter(joins));
+                let fed = spares.iter().filter(|spare| reaches(hub, spare));
+                are_enough(members, |id| joined.iter().any(|one| id_of(one) == *id))
+                    && self.count_sites(joined.into_iter().chain(fed)) >= needed
+            };
+            Ids::from_iter(present.iter().filter(is_hub).map(id_of))
+        };
+        let (found, failures) = (hubs(false), self.failed_links());
+        let is_pending = self.rounds.probes.values().any(|it| !it.pending.is_empty());
+        if !found.is_empty() || (failures.is_empty() && !is_pending) {
+            return Ok(found);
+        }
+        for round in self.rounds.probes.values() {
+            self.look_again_if_quiet(round, "reach the others")?;
+        }
+        require(!failures.is_empty() && hubs(true).is_empty())?;
+        let message = format!(
+            "the new identity could not open, since its replicas do not reach enough other nodes.\n\
+             {failures}\nMend those links, or name other replicas with --onto"
+        );
+        let why = Refusal::new(Code::TooFewReplicas, message);
+        // A node may have died since the look, and then loses its seat in a new attempt.
+        Err(match self.setbacks {
+            0 => Stop::Again(why),
+            _ => why.into(),
+        })
+    }
+
+    /// Whether every machine that has tried it lately has found `id` silent, and two at least have. That
+    /// only saves a wait: through keepers nothing is lost whoever is left out.
+    pub(super) fn is_said_to_be_dark(&self, id: &ReplicaId) -> bool {
+        let looks = self.rounds.looks.answers.values();
+        let said = looks.filter_map(|report| report.details()?.links.get(id));
+        self.heeds_hearsay
+            && self.goes_through_keepers()
+            && said.clone().count() >= 2
+            && said.clone().all(|link| *link == Contact::Silent)
+    }
+
+    fn probe(&mut self, from: ReplicaId, to: &Member) {
+        let is_asked = (self.rounds.probes.get(&id_of(to))).is_some_and(|it| it.was_asked(&from));
+        let is_known = self.known_link(from, to).is_some();
+        if from != id_of(to) && !is_asked && !is_known && !self.plan.drill {
+            self.ask(Topic::Reach(id_of(to)), [from], Reach(to.clone()));
+        }
+    }
+
+    /// What `from` has said of a link that it keeps trying. Only an operator's run tries a bad one again.
+    fn known_link(&self, from: ReplicaId, to: &Member) -> Option<bool> {
+        let links = &self.rounds.looks.answers.get(&from)?.details()?.links;
+        let link = links.get(&id_of(to)).filter(|_| from != id_of(to));
+        let works = link.map(|link| *link == Contact::Works);
+        works.filter(|works| *works || self.is_unattended())
+    }
+
+    /// `None` while it is trying. A link that could not be tried is taken to work.
+    pub(super) fn reaches(&self, from: &Member, to: &Member) -> Option<bool> {
+        if let Some(works) = self.known_link(id_of(from), to) {
+            return Some(works);
+        }
+        let Some(round) = self.rounds.probes.get(&id_of(to)) else {
+            return Some(true);
+        };
+        let works = round.answers.get(&id_of(from)).is_none_or(Result::is_ok);
+        (!round.pending.contains(&id_of(from))).then_some(works)
+    }
+
+    fn failed_links(&self) -> String {
+        grouped(self.rounds.probes.iter().flat_map(|(to, round)| {
+            round.answers.iter().filter_map(move |(from, reached)| {
+                let why = reached.as_ref().err()?;
+                let line = format!("cannot reach {} ({why})", self.plan.name(to));
+                Some((self.plan.name(from), line))
+            })
+        }))
+    }
+}

@@ -1,0 +1,31 @@
+//! The decisions by which keepers know where the ledger ends, and whether an identity is over.
+//!
+//! A keeper is a node that somebody else administers. It only appends, and nothing is released
+//! until a majority of keepers has it. Keepers may crash or fall silent, and one at a time may be
+//! rolled back or emptied. They do not understate what they hold.
+//!
+//! Invariant: what a majority of keepers that count has once held, be it an entry, a fence or a
+//! record, some member of every later such majority holds.
+//!
+//! Logs are compared only by asking whether one *holds* an [`End`]: whether it has that root at that
+//! seqno. Wherever a log does not hold a keeper's end, that keeper is as good as silent. Keepers are
+//! named as replicas are, by [`ReplicaId::of`](kedge_store::ReplicaId::of) their keys.
+
+mod answer;
+mod ending;
+mod lists;
+mod recovery;
+mod release;
+mod standing;
+#[cfg(test)]
+mod tests;
+pub mod unattended;
+mod waking;
+
+pub use answer::{Answer, End, Lead, Start, Starts, Tally};
+pub use ending::{Authority, Ending, Fenced, LONGEST_JUMP, NotFenced};
+pub use lists::{List, ListRefusal, in_force, may_change, next_list};
+pub use recovery::{Choice, Grounds, PossibleLoss, Report, Reports, choose};
+pub use release::Kept;
+pub use standing::{Append, Disk, Standing};
+pub use waking::{Heard, Waking};

@@ -1,0 +1,138 @@
+//! The decisions that the model does not reach: late orders, bounded ballots, the first listing.
+
+use kedge_store::{EntryId, Index, ReplicaId};
+use kedge_trust::{Epoch, Fingerprint, Hash, Seqno, Term};
+
+use super::*;
+use crate::fence::Ballot;
+use crate::quorum::Quorum;
+use crate::sites::{Copies, Sites};
+
+const IDENTITY: Fingerprint = Fingerprint([1; 32]);
+
+#[derive(Clone)]
+enum By {
+    Operators,
+    Silence,
+}
+
+impl Authority for By {
+    fn is_automatic(&self) -> bool {
+        matches!(self, Self::Silence)
+    }
+}
+
+fn unfenced() -> Standing<(), By> {
+    Standing::empty(ReplicaId(0), IDENTITY, Epoch(0))
+}
+
+fn round(round: u64) -> Ballot {
+    Ballot { round, attempt: 0 }
+}
+
+fn list(ids: impl IntoIterator<Item = u64>) -> List {
+    ids.into_iter().map(ReplicaId).collect()
+}
+
+#[test]
+fn operators_suspend_automatic_runs_even_while_they_are_outbid() {
+    let mut standing = unfenced();
+    assert_eq!(standing.fence(round(5), By::Silence), Ok(()));
+    assert_eq!(
+        standing.fence(round(1), By::Operators),
+        Err(NotFenced::Outbid(round(5)))
+    );
+    assert_eq!(
+        standing.fence(round(9), By::Silence),
+        Err(NotFenced::Suspended)
+    );
+    assert_eq!(standing.fence(round(6), By::Operators), Ok(()));
+}
+
+#[test]
+fn a_late_copy_of_a_withdrawn_fence_suspends_nothing() {
+    let mut standing = unfenced();
+    assert_eq!(standing.withdraw(round(1)), Ok(()));
+    assert_eq!(standing.fenced(), Fenced::No);
+    assert_eq!(standing.fence(round(1), By::Operators), Ok(()));
+    assert_eq!(standing.admit(round(1), true), Err(NotFenced::Suspended));
+    assert_eq!(standing.withdraw(round(2)), Ok(()));
+    let outbid = Err(NotFenced::Outbid(round(2)));
+    assert_eq!(standing.fence(round(1), By::Operators), outbid);
+    assert_eq!(standing.fenced(), Fenced::Withdrawn);
+    assert_eq!(standing.fence(round(3), By::Silence), Ok(()));
+    assert_eq!(standing.admit(round(3), true), Ok(()));
+}
+
+#[test]
+fn a_request_for_the_last_round_can_still_be_outbid() {
+    let mut standing = unfenced();
+    let too_far = Err(NotFenced::TooFar(round(LONGEST_JUMP)));
+    assert_eq!(standing.fence(round(u64::MAX), By::Operators), too_far);
+    assert_eq!(
+        standing.fence(round(2 * LONGEST_JUMP), By::Operators),
+        Ok(())
+    );
+}
+
+#[test]
+fn a_list_changes_by_one_keeper_that_has_caught_up() {
+    use ListRefusal::*;
+    let (none, three) = (Quorum::default(), Quorum::new([list(0..3)]));
+    assert_eq!(may_change(&none, &list(0..2), |_| true), Err(TooShort));
+    assert_eq!(may_change(&three, &list(1..4), |_| true), Err(NotOneStep));
+    assert_eq!(
+        may_change(&three, &list(0..4), |id| id.0 < 3),
+        Err(NewcomerLags)
+    );
+    assert_eq!(
+        may_change(&three, &list(0..4), |id| id.0 > 1),
+        Err(WouldStop)
+    );
+    let both = in_force(Some(list(0..3)), list(0..4), false);
+    assert_eq!(may_change(&both, &list(1..4), |_| true), Err(InMidChange));
+
+    assert_eq!(next_list(&none, &list(0..5), |_| true), Some(list(0..5)));
+    assert_eq!(next_list(&three, &list(1..4), |_| true), Some(list(0..4)));
+}
+
+#[test]
+fn the_first_listing_needs_the_old_sites_and_a_majority_of_keepers() {
+    let entry = EntryId {
+        term: Term(1),
+        index: Index(1),
+    };
+    let sites = |needed| Sites::new((0..).map(ReplicaId).zip(["a", "b", "c"]), needed);
+    let answer = |keeper| Answer {
+        keeper,
+        identity: IDENTITY,
+        epoch: Epoch(0),
+        starts: Starts::default(),
+        counts: true,
+        is_whole: true,
+        is_fenced: false,
+        end: Some(End {
+            seqno: Seqno(1),
+            entry,
+            root: Hash([2; 32]),
+        }),
+    };
+    let released = |replicas: List, keepers: List| {
+        let mut copies = Copies::new(entry.term);
+        copies.note_block(entry, &sites(1));
+        copies.note_first_listing(entry, &sites(3));
+        copies.keepers(IDENTITY).note_list(entry, &list(10..13));
+        for replica in replicas {
+            copies.note_synced(replica, Some(entry));
+        }
+        for keeper in keepers {
+            copies
+                .keepers(IDENTITY)
+                .note(answer(keeper), |end| Some(end.entry));
+        }
+        copies.released(&Quorum::new([list(0..3)]))
+    };
+    assert_eq!(released(list(0..2), list(10..13)), None);
+    assert_eq!(released(list(0..3), list(10..11)), None);
+    assert_eq!(released(list(0..3), list(10..12)), Some(entry));
+}

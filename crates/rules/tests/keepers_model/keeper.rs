@@ -1,0 +1,197 @@
+//! Keepers restart, are rolled back, wake, follow successors and set branches aside.
+
+use std::ops::Range;
+
+use kedge_rules::keepers::{Disk, Standing, Starts, Tally, Waking};
+use kedge_rules::quorum::Quorum;
+
+use crate::log::Log;
+use crate::scenario::{Run, Scenario, Step};
+use crate::world::{By, Keeper, World, id};
+
+/// What is left on a disk that goes back. It has always forgotten every start.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Image {
+    Nothing,
+    Unfenced(Log),
+    BeforeTheRecord,
+}
+
+fn standing_at(keeper: usize, log: Log) -> Standing<Log, By> {
+    Standing::empty(id(keeper), log.identity(), log.epoch())
+}
+
+/// A keeper that woke long ago, under a start that everyone knows.
+pub fn awake(keeper: usize) -> Keeper {
+    let log = Log::GENESIS;
+    let [mut standing, mut other] = [keeper, keeper + 1].map(|at| standing_at(at, log));
+    let mut waking = Waking::start(&mut standing, 0);
+    other.greet(standing.keeper, standing.start());
+    waking.hear(&mut standing, &waking.answer(&other, None), None, |_| true);
+    let both = Quorum::new([[standing.keeper, other.keeper].into()]);
+    assert!(waking.wake(&mut standing, &both, |_| true));
+    standing.starts = Starts::default();
+    Keeper {
+        standing,
+        waking,
+        log,
+        is_restored: false,
+        silence: None,
+    }
+}
+
+impl World {
+    pub fn restart(&mut self, keeper: usize) {
+        self.restarts_left -= 1;
+        self.start(keeper);
+    }
+
+    pub fn roll_back(&mut self, at: usize, to: Image) {
+        self.rollbacks_left -= 1;
+        let keeper = self.keeper(at);
+        match to {
+            Image::Nothing => {
+                (keeper.standing, keeper.log) = (standing_at(at, Log::EMPTY), Log::EMPTY)
+            }
+            Image::Unfenced(log) => {
+                (keeper.standing, keeper.log) = (standing_at(at, log), log);
+                keeper.standing.disk = Disk::Whole;
+            }
+            Image::BeforeTheRecord => {
+                keeper.standing.starts = Starts::default();
+                if let Some(ending) = &mut keeper.standing.ending {
+                    ending.fence.record = None;
+                }
+            }
+        }
+        keeper.is_restored = true;
+        self.start(at);
+    }
+
+    /// Each start draws a lower random number than the last, which is the unlucky order.
+    fn start(&mut self, keeper: usize) {
+        let random = u64::from(self.restarts_left + self.rollbacks_left);
+        let keeper = self.keeper(keeper);
+        keeper.waking = Waking::start(&mut keeper.standing, random);
+    }
+
+    pub fn follow(&mut self, keeper: usize) -> Option<()> {
+        let successor = self.successor_for(keeper)?;
+        let keeper = self.keeper(keeper);
+        keeper
+            .standing
+            .follow(successor.identity(), successor.epoch());
+        keeper.log = successor;
+        Some(())
+    }
+
+    fn successor_for(&self, keeper: usize) -> Option<Log> {
+        self.published()
+            .find(|it| it.epoch() > self.keepers[keeper].standing.epoch)
+    }
+
+    /// One at a time: any other has woken since its rollback, and no run still goes by what it said
+    /// before that.
+    fn may_roll_back(&self, keeper: usize) -> bool {
+        let is_restored = |other: usize| {
+            let mut words = self.words.iter().filter_map(|words| words.of(other));
+            self.keepers[other].is_restored || words.any(|word| word.is_restored)
+        };
+        !(0..self.keepers.len()).any(|other| other != keeper && is_restored(other))
+    }
+}
+
+impl Scenario {
+    pub fn steps_of_keeper(
+        &self,
+        world: &World,
+        keeper: usize,
+        up: Range<usize>,
+        steps: &mut Vec<Step>,
+    ) {
+        let it = &world.keepers[keeper];
+        let goes_on = !self.writes[2].is_empty() || self.runs.contains(&Run::Successor);
+        if goes_on && world.successor_for(keeper).is_some() {
+            steps.push(Step::Follow { keeper });
+        }
+        for other in up.filter(|other| *other != keeper) {
+            if !it.waking.counts() {
+                steps.push(Step::Greet {
+                    keeper,
+                    other,
+                    fetches: true,
+                });
+                steps.extend(self.fetches_fail.then_some(Step::Greet {
+                    keeper,
+                    other,
+                    fetches: false,
+                }));
+            }
+            if world.set_asides_left > 0 && !it.log.agrees_with(world.keepers[other].log) {
+                steps.push(Step::SetAside { keeper, other });
+            }
+        }
+        if !self.victims.contains(&keeper) {
+            return;
+        }
+        if world.restarts_left > 0 {
+            steps.push(Step::Restart { keeper });
+        }
+        if world.rollbacks_left > 0 && world.may_roll_back(keeper) {
+            let fenced = it.standing.ending.as_ref().map(|_| Image::BeforeTheRecord);
+            let images = it.log.prefixes().map(Image::Unfenced).chain(fenced);
+            steps.extend(
+                images
+                    .chain([Image::Nothing])
+                    .map(|to| Step::RollBack { keeper, to }),
+            );
+        }
+    }
+
+    pub fn greet(&self, world: &mut World, at: usize, other: usize, fetches: bool) {
+        let start = world.keepers[at].standing.start();
+        world.keeper(other).standing.greet(id(at), start);
+        let other = world.keepers[other].clone();
+        let (answer, ending) = (other.answer(), other.standing.ending.as_ref());
+
+        let Keeper {
+            standing,
+            waking,
+            log,
+            ..
+        } = world.keeper(at);
+        if fetches && answer.identity == standing.identity && other.log.holds(*log) {
+            *log = other.log;
+        }
+        let log = *log;
+        waking.hear(standing, &answer, ending, |it| log.holds(it.before_last()));
+        let keepers = self.in_force(world, log);
+        let keeper = world.keeper(at);
+        if keeper
+            .waking
+            .wake(&mut keeper.standing, &keepers, |it| log.has_root(it.root))
+        {
+            keeper.is_restored = false;
+        }
+    }
+
+    /// The keeper asks all who holds the first entry in which `other` differs from it.
+    pub fn set_aside(&self, world: &mut World, at: usize, other: usize) -> Option<()> {
+        world.set_asides_left -= 1;
+        let log = world.keepers[at].log;
+        let rivals = world.keepers[other].log.prefixes();
+        let rival = rivals.take_while(|it| !log.holds(*it)).last()?;
+        let holders = world.keepers.iter().filter(|it| it.log.holds(rival));
+        let holders = Tally::of(log.identity(), holders.map(|it| it.answer()));
+        let keepers = self.in_force(world, log);
+        let keeper = world.keeper(at);
+        keeper.log = Log::EMPTY;
+        (keeper.waking)
+            .set_aside(
+                &mut keeper.standing,
+                &keepers,
+                (rival.checkpoint(), &holders),
+            )
+            .then_some(())
+    }
+}

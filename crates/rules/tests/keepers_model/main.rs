@@ -1,0 +1,453 @@
+//! A model of keepers, in which every decision is made by [`kedge_rules::keepers`].
+//!
+//! Each test searches all that can happen within its bounds, and finds the promises kept and a goal
+//! reached. It then leaves safeguards out one at a time, and must find a promise broken in the same
+//! search. `docs/internals/model.md` says what the model covers. `--nocapture` prints each trace.
+
+mod keeper;
+mod leader;
+mod log;
+mod recovery;
+mod scenario;
+mod unattended;
+mod unattended_searches;
+mod world;
+
+use std::collections::BTreeSet;
+
+use kedge_rules::safeguards::Safeguard::{self, *};
+use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
+
+use crate::log::{BRANCH, CHANGE, PAYMENT};
+use crate::scenario::Run::{First, Successor};
+use crate::scenario::*;
+use crate::world::World;
+
+fn checker(scenario: &Scenario, until: HasDiscoveries) -> CheckerBuilder<Scenario> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    scenario
+        .clone()
+        .checker()
+        .threads(threads.min(4))
+        .finish_when(until)
+}
+
+/// Checks `scenario`, and that leaving out each of these safeguards breaks the promise beside it.
+#[track_caller]
+fn check(scenario: &Scenario, needed: &[(Safeguard, &'static str)]) {
+    let search = checker(scenario, HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join();
+    if search.discoveries().keys().any(|found| *found != GOAL) {
+        let shortest = checker(scenario, HasDiscoveries::AnyFailures)
+            .spawn_bfs()
+            .join();
+        let mut broken = shortest
+            .discoveries()
+            .into_iter()
+            .filter(|(it, _)| *it != GOAL);
+        panic!(
+            "{:?}",
+            broken
+                .next()
+                .map(|(promise, path)| (promise, path.into_actions()))
+        );
+    }
+    search.assert_any_discovery(GOAL);
+    println!(
+        "{}: {} states",
+        std::panic::Location::caller(),
+        search.unique_state_count()
+    );
+    for &(safeguard, promise) in needed {
+        breaks(&without(safeguard, scenario), promise);
+    }
+}
+
+fn without(safeguard: Safeguard, scenario: &Scenario) -> Scenario {
+    Scenario {
+        left_out: Some(safeguard),
+        ..scenario.clone()
+    }
+}
+
+fn with(mistake: Mistake, scenario: &Scenario) -> Scenario {
+    Scenario {
+        mistake: Some(mistake),
+        ..scenario.clone()
+    }
+}
+
+/// The steps to an example of `property`. Retracing them leaves the safeguard out, so it has a thread.
+fn find(scenario: &Scenario, property: &'static str) -> Option<Vec<Step>> {
+    let until = HasDiscoveries::AnyOf(BTreeSet::from([property]));
+    let search = || {
+        checker(scenario, until)
+            .spawn_bfs()
+            .join()
+            .discovery(property)
+    };
+    let path = std::thread::scope(|scope| scope.spawn(search).join().unwrap());
+    path.map(|path| path.into_actions())
+}
+
+fn breaks(scenario: &Scenario, promise: &'static str) {
+    let flaw = (scenario.left_out, scenario.mistake);
+    let steps = find(scenario, promise).unwrap_or_else(|| panic!("despite {flaw:?}, {promise}"));
+    println!(
+        "{flaw:?} breaks \"{promise}\" in {} steps: {steps:?}",
+        steps.len()
+    );
+}
+
+fn all_count(world: &World) -> bool {
+    world.keepers.iter().all(|keeper| keeper.waking.counts())
+}
+
+fn has_paid(world: &World) -> bool {
+    all_count(world) && world.leaders[0].released.last() == PAYMENT
+}
+
+fn has_recovered_a_payment(world: &World) -> bool {
+    has_paid(world) && world.published().count() > 0
+}
+
+fn two_runs_published(world: &World) -> bool {
+    world.published().count() == 2
+}
+
+fn successor_has_paid(world: &World) -> bool {
+    world.leaders[2].released.last() == PAYMENT
+}
+
+fn clones(keepers: usize) -> Scenario {
+    Scenario {
+        writes: [&[PAYMENT], &[BRANCH], &[]],
+        reads: true,
+        rollbacks: 1,
+        fetches_fail: true,
+        set_asides: 1,
+        goal: has_paid,
+        ..Scenario::quiet(keepers)
+    }
+}
+
+fn recovery(keepers: usize) -> Scenario {
+    Scenario {
+        writes: [&[PAYMENT], &[], &[]],
+        runs: &[First],
+        attests: true,
+        rollbacks: 1,
+        goal: has_recovered_a_payment,
+        ..Scenario::quiet(keepers)
+    }
+}
+
+fn rivals(keepers: usize) -> Scenario {
+    Scenario {
+        runs: &[First, First],
+        rollbacks: 1,
+        goal: two_runs_published,
+        ..Scenario::quiet(keepers)
+    }
+}
+
+fn branches(keepers: usize) -> Scenario {
+    Scenario {
+        writes: [&[PAYMENT], &[BRANCH, BRANCH], &[]],
+        ..recovery(keepers)
+    }
+}
+
+fn second_disaster(keepers: usize) -> Scenario {
+    Scenario {
+        writes: [&[PAYMENT], &[], &[PAYMENT]],
+        runs: &[First, Successor],
+        goal: |world| successor_has_paid(world) && two_runs_published(world),
+        ..recovery(keepers)
+    }
+}
+
+/// The last keeper gives way to a new one. A fault strikes either, or one that stays.
+fn replacement(keepers: usize, victims: &'static [usize]) -> Scenario {
+    Scenario {
+        lists: lists(keepers, (0..keepers - 1).chain([keepers])),
+        writes: [&[CHANGE, CHANGE, PAYMENT], &[], &[]],
+        victims,
+        ..recovery(keepers)
+    }
+}
+
+#[test]
+fn cloned_replicas_release_and_read_nothing_false_while_a_keeper_is_rolled_back() {
+    check(
+        &clones(3),
+        &[
+            (RestartedKeepersWait, ONE_HISTORY),
+            (WakingCopiesLogs, ONE_HISTORY),
+            (KeepersEndsAreComparedByRoot, ONE_HISTORY),
+            (ReadsAwaitKeepersEnds, FRESH_READS),
+            (OnlyAMajorityDisplacesABranch, ONE_HISTORY),
+        ],
+    );
+    check(
+        &Scenario {
+            set_asides: 0,
+            ..clones(5)
+        },
+        &[
+            (StartsAreNumbered, ONE_HISTORY),
+            (WakingHearsAMajorityOfOthers, ONE_HISTORY),
+        ],
+    );
+}
+
+#[test]
+fn keepers_that_all_restart_wake_each_other() {
+    let scenario = Scenario {
+        victims: &[0, 1, 2],
+        restarts: 2,
+        runs: &[],
+        goal: |world| {
+            has_paid(world) && world.keepers.iter().all(|it| it.standing.start().round > 0)
+        },
+        ..recovery(3)
+    };
+    check(
+        &Scenario {
+            reads: true,
+            ..scenario
+        },
+        &[],
+    );
+}
+
+#[test]
+fn keepers_may_be_rolled_back_one_after_another() {
+    check(
+        &Scenario {
+            victims: &[0, 1],
+            rollbacks: 2,
+            ..clones(3)
+        },
+        &[],
+    );
+    check(
+        &Scenario {
+            victims: &[0, 1],
+            rollbacks: 2,
+            ..recovery(3)
+        },
+        &[],
+    );
+}
+
+#[test]
+fn a_recovery_beside_a_running_leader_loses_nothing() {
+    check(
+        &Scenario {
+            reads: true,
+            ..recovery(5)
+        },
+        &[
+            (BareMajoritiesHaveKeptRunning, NOTHING_LOST),
+            (StartsAreNumbered, NOTHING_LOST),
+            (WakingCopiesFences, NOTHING_LOST),
+            (FencedKeepersConfirmNothing, FRESH_READS),
+        ],
+    );
+}
+
+#[test]
+fn a_recovery_takes_no_branch_however_long() {
+    check(
+        &Scenario {
+            rollbacks: 0,
+            ..branches(5)
+        },
+        &[(BranchesAreNoWitnesses, NOTHING_LOST)],
+    );
+    check(
+        &Scenario {
+            set_asides: 1,
+            ..branches(3)
+        },
+        &[],
+    );
+}
+
+#[test]
+fn rival_recoveries_agree_on_one_successor() {
+    check(&rivals(3), &[(WakingCopiesRecords, ONE_SUCCESSOR)]);
+    check(
+        &Scenario {
+            rollbacks: 0,
+            ..rivals(5)
+        },
+        &[],
+    );
+}
+
+#[test]
+fn a_successor_is_recovered_in_its_turn() {
+    check(
+        &second_disaster(3),
+        &[(WakingFollowsSuccessors, NOTHING_LOST)],
+    );
+}
+
+#[test]
+fn only_an_attestation_lets_a_keeper_skip_waking() {
+    let scenario = Scenario {
+        attests: true,
+        restarts: 1,
+        victims: &[0, 1],
+        ..rivals(3)
+    };
+    check(&scenario, &[(OnlyAttestedKeepersSkipWaking, ONE_SUCCESSOR)]);
+}
+
+#[test]
+fn a_keeper_is_replaced_beside_a_recovery() {
+    check(
+        &Scenario {
+            rollbacks: 0,
+            ..replacement(3, &[])
+        },
+        &[],
+    );
+    check(
+        &Scenario {
+            rollbacks: 0,
+            ..replacement(5, &[])
+        },
+        &[],
+    );
+}
+
+#[test]
+fn a_keeper_is_added_beside_a_recovery_and_a_rollback() {
+    let scenario = Scenario {
+        lists: lists(3, 0..4),
+        writes: [&[CHANGE], &[], &[]],
+        goal: |world| world.leaders[0].released.last() == CHANGE && world.published().count() > 0,
+        ..recovery(3)
+    };
+    check(&scenario, &[(BothKeeperListsAgree, NOTHING_LOST)]);
+}
+
+#[test]
+fn only_a_recovery_that_hears_four_survives_a_keeper_that_understates() {
+    let scenario = with(
+        Mistake::Understating,
+        &Scenario {
+            rollbacks: 0,
+            ..recovery(5)
+        },
+    );
+    breaks(&scenario, NOTHING_LOST);
+    check(
+        &Scenario {
+            needs_margin: true,
+            ..scenario
+        },
+        &[],
+    );
+}
+
+#[test]
+fn a_recovery_without_keepers_cannot_rule_out_a_rival() {
+    let scenario = Scenario {
+        rollbacks: 0,
+        ..rivals(5)
+    };
+    breaks(
+        &with(Mistake::LosslessWithoutKeepers, &scenario),
+        ONE_SUCCESSOR,
+    );
+}
+
+#[test]
+fn a_record_never_outlives_its_log() {
+    let scenario = Scenario {
+        fetches_fail: true,
+        ..recovery(3)
+    };
+    check(
+        &scenario,
+        &[(RecordsAreCopiedWithTheirLogs, RECORDS_HAVE_LOGS)],
+    );
+    breaks(
+        &with(Mistake::RecordingWithoutTheLog, &scenario),
+        RECORDS_HAVE_LOGS,
+    );
+}
+
+#[test]
+fn with_two_keepers_down_and_a_third_restarted_an_attested_recovery_reopens() {
+    let scenario = Scenario {
+        down: 2,
+        writes: [&[], &[], &[PAYMENT]],
+        restarts: 1,
+        rollbacks: 0,
+        goal: |world| all_count(world) && successor_has_paid(world),
+        ..recovery(5)
+    };
+    check(&scenario, &[]);
+    assert_eq!(find(&without(AttestedKeepersCount, &scenario), GOAL), None);
+}
+
+/// Each takes minutes.
+mod deeper {
+    use super::*;
+
+    #[test]
+    #[ignore = "slow"]
+    fn five_keepers_with_a_branch_and_a_rollback() {
+        check(
+            &Scenario {
+                writes: [&[PAYMENT], &[BRANCH], &[]],
+                ..branches(5)
+            },
+            &[],
+        );
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn five_keepers_with_rivals_and_a_rollback() {
+        check(&rivals(5), &[]);
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn five_keepers_with_two_disasters() {
+        check(
+            &Scenario {
+                writes: [&[], &[], &[PAYMENT]],
+                ..second_disaster(5)
+            },
+            &[],
+        );
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn a_slow_rival_beside_a_second_disaster() {
+        let (writes, runs) = ([&[][..], &[], &[PAYMENT]], &[First, First, Successor]);
+        check(
+            &Scenario {
+                writes,
+                runs,
+                ..second_disaster(3)
+            },
+            &[],
+        );
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn any_keeper_is_rolled_back_during_a_replacement() {
+        check(&replacement(3, &[0, 2, 3]), &[]);
+    }
+}

@@ -1,0 +1,303 @@
+//! The bounds of one search, its steps, and the promises that it checks.
+
+use std::sync::Arc;
+
+use kedge_rules::keepers::{List, in_force, next_list};
+use kedge_rules::quorum::Quorum;
+use kedge_rules::safeguards::Safeguard;
+use stateright::{Model, Property};
+
+use crate::keeper::{Image, awake};
+use crate::log::{Block, Log};
+use crate::world::{Attempt, LEADERS, Leader, World, id};
+
+pub const NOTHING_LOST: &str = "a successor holds all that its parent released";
+pub const ONE_HISTORY: &str = "no rival entries are released";
+pub const FRESH_READS: &str = "a read shows all that was released before it arrived";
+pub const ONE_SUCCESSOR: &str = "an identity has one successor";
+pub const RECORDS_HAVE_LOGS: &str = "whoever has a record has its log";
+pub const ONLY_AFTER_SILENCE: &str =
+    "no node begins a recovery unless a majority has just reported";
+pub const OPERATORS_OUTRANK: &str = "no node outbids the operators";
+pub const CAN_BE_FINISHED: &str = "whatever runs have left, one more node can finish";
+pub const GOAL: &str = "the search reaches its goal";
+
+/// A mistake that the rules cannot make, so the model makes it for them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Mistake {
+    /// A victim may tell a recovery that it holds no payment.
+    Understating,
+    /// A run fences a minority of keepers, takes the replicas' log, and calls that lossless.
+    LosslessWithoutKeepers,
+    /// A keeper records a successor whose log it lacks.
+    RecordingWithoutTheLog,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Run {
+    /// Operators recover the first identity.
+    First,
+    /// They recover its successor.
+    Successor,
+    /// A node recovers the first identity.
+    Automatic,
+    /// Operators withdraw their runs before this one.
+    Withdrawal,
+}
+
+#[derive(Clone)]
+pub struct Scenario {
+    /// Each [`CHANGE`](crate::log::CHANGE) moves on to the next.
+    pub lists: Vec<List>,
+    /// So many of the last keepers never answer.
+    pub down: usize,
+    /// What the first leader, its clone and the successor's leader write.
+    pub writes: [&'static [Block]; LEADERS],
+    pub reads: bool,
+    pub runs: &'static [Run],
+    /// Whether reports of silence are made and lapse step by step. Otherwise nodes always have fresh ones.
+    pub follows_reports: bool,
+    /// Whether [`CAN_BE_FINISHED`] is checked, which is slow.
+    pub must_finish: bool,
+    /// Whether operators attest disks, which they do only truly, and nodes claim that they have.
+    pub attests: bool,
+    /// Whether a run waits for more than a bare majority.
+    pub needs_margin: bool,
+    /// The keepers that faults may strike. The others are like one of these.
+    pub victims: &'static [usize],
+    pub restarts: u8,
+    /// A disk goes back to any image, or is emptied.
+    pub rollbacks: u8,
+    /// Whether a waking keeper may hear of an end and fail to fetch it.
+    pub fetches_fail: bool,
+    /// How often a keeper may give up a branch.
+    pub set_asides: u8,
+    pub goal: fn(&World) -> bool,
+    pub left_out: Option<Safeguard>,
+    pub mistake: Option<Mistake>,
+}
+
+/// The lists by which the product gets from the `first` keepers to the `wanted`.
+pub fn lists(first: usize, wanted: impl IntoIterator<Item = usize>) -> Vec<List> {
+    let wanted = wanted.into_iter().map(id).collect();
+    let next = |list: &List| next_list(&Quorum::new([list.clone()]), &wanted, |_| true);
+    std::iter::successors(Some((0..first).map(id).collect()), next).collect()
+}
+
+impl Scenario {
+    /// So many keepers, to which nothing happens.
+    pub fn quiet(keepers: usize) -> Self {
+        Self {
+            lists: lists(keepers, 0..keepers),
+            down: 0,
+            writes: [&[]; LEADERS],
+            reads: false,
+            runs: &[],
+            follows_reports: false,
+            must_finish: false,
+            attests: false,
+            needs_margin: false,
+            victims: &[0],
+            restarts: 0,
+            rollbacks: 0,
+            fetches_fail: false,
+            set_asides: 0,
+            goal: |_| false,
+            left_out: None,
+            mistake: None,
+        }
+    }
+
+    /// The lists that bind a keeper with this log. It learns of a release at once, which is the worst
+    /// case: until it does, it only asks for more.
+    pub fn in_force(&self, world: &World, log: Log) -> Quorum {
+        let version = log.changes().count();
+        let is_released =
+            |change| log.opening().holds(change) || world.released().any(|it| it.holds(change));
+        let previous = version.checked_sub(1).map(|at| self.lists[at].clone());
+        let newest = self.lists[version].clone();
+        in_force(previous, newest, log.changes().all(is_released))
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Step {
+    Commit {
+        leader: usize,
+    },
+    Send {
+        leader: usize,
+        keeper: usize,
+    },
+    Read {
+        leader: usize,
+    },
+    Fence {
+        run: usize,
+        keeper: usize,
+        understates: bool,
+    },
+    Choose {
+        run: usize,
+    },
+    GoWithoutKeepers {
+        run: usize,
+    },
+    Record {
+        run: usize,
+        keeper: usize,
+    },
+    Withdraw {
+        run: usize,
+        keeper: usize,
+    },
+    Report {
+        keeper: usize,
+    },
+    Lapse,
+    Follow {
+        keeper: usize,
+    },
+    Restart {
+        keeper: usize,
+    },
+    RollBack {
+        keeper: usize,
+        to: Image,
+    },
+    Greet {
+        keeper: usize,
+        other: usize,
+        fetches: bool,
+    },
+    SetAside {
+        keeper: usize,
+        other: usize,
+    },
+}
+
+impl Model for Scenario {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        let count = Quorum::new(self.lists.clone()).voters().len();
+        let is_in_all = |at: &usize| self.lists.iter().all(|list| list.contains(&id(*at)));
+        let leader = |log| Leader {
+            log,
+            released: log,
+            is_reading: false,
+        };
+        vec![World {
+            keepers: (0..count).map(|at| Arc::new(awake(at))).collect(),
+            alike: (0..count).take_while(is_in_all).count(),
+            leaders: [Log::GENESIS, Log::GENESIS, Log::EMPTY].map(leader),
+            runs: std::array::from_fn(|_| Attempt::Fencing),
+            words: Default::default(),
+            restarts_left: self.restarts,
+            rollbacks_left: self.rollbacks,
+            set_asides_left: self.set_asides,
+            has_read_stale: false,
+            was_fenced_rightly: None,
+        }]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        let up = 0..world.keepers.len() - self.down;
+        for (leader, it) in world.leaders.iter().enumerate() {
+            if !it.is_reading && self.next_block(world, leader).is_some() {
+                steps.push(Step::Commit { leader });
+            }
+            if it.is_reading || it.log != it.released {
+                steps.extend(up.clone().map(|keeper| Step::Send { leader, keeper }));
+            } else if self.reads && world.is_stale(leader) {
+                steps.push(Step::Read { leader });
+            }
+        }
+        for run in 0..self.runs.len() {
+            self.steps_of_run(world, run, up.clone(), steps);
+        }
+        for keeper in up.clone() {
+            self.steps_of_keeper(world, keeper, up.clone(), steps);
+        }
+        self.steps_of_silence(up, steps);
+    }
+
+    fn next_state(&self, before: &World, step: Step) -> Option<World> {
+        if let Some(safeguard) = self.left_out {
+            safeguard.leave_out();
+        }
+        let mut after = before.clone();
+        let world = &mut after;
+        match step {
+            Step::Commit { leader } => self.commit(world, leader)?,
+            Step::Send { leader, keeper } => self.send(world, leader, keeper)?,
+            Step::Read { leader } => world.leaders[leader].is_reading = true,
+            Step::Fence {
+                run,
+                keeper,
+                understates,
+            } => self.fence(world, run, keeper, understates)?,
+            Step::Choose { run } => self.choose(world, run)?,
+            Step::GoWithoutKeepers { run } => world.go_without_keepers(run)?,
+            Step::Record { run, keeper } => self.record(world, run, keeper)?,
+            Step::Withdraw { run, keeper } => world.withdraw(run, keeper)?,
+            Step::Report { keeper } => world.report(keeper, true)?,
+            Step::Lapse => world.let_reports_lapse(),
+            Step::Follow { keeper } => world.follow(keeper)?,
+            Step::Restart { keeper } => world.restart(keeper),
+            Step::RollBack { keeper, to } => world.roll_back(keeper, to),
+            Step::Greet {
+                keeper,
+                other,
+                fetches,
+            } => self.greet(world, keeper, other, fetches),
+            Step::SetAside { keeper, other } => self.set_aside(world, keeper, other)?,
+        }
+        Some(after)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOTHING_LOST, |_, world: &World| {
+                all_pairs(world.published(), world.released(), |successor, log| {
+                    successor.holds(log) || log.holds(successor)
+                })
+            }),
+            Property::always(ONE_HISTORY, |_, world: &World| {
+                all_pairs(world.released(), world.released(), Log::agrees_with)
+            }),
+            Property::always(FRESH_READS, |_, world: &World| !world.has_read_stale),
+            Property::always(ONE_SUCCESSOR, |_, world: &World| {
+                all_pairs(world.published(), world.published(), Log::agrees_with)
+            }),
+            Property::always(RECORDS_HAVE_LOGS, |_, world: &World| {
+                world.keepers.iter().all(|keeper| {
+                    let mut records = keeper.standing.ending.iter().flat_map(|it| it.fence.record);
+                    records.all(|(_, successor)| keeper.log.holds(successor.before_last()))
+                })
+            }),
+            Property::always(ONLY_AFTER_SILENCE, |_, world: &World| {
+                world.was_fenced_rightly != Some(false)
+            }),
+            Property::always(OPERATORS_OUTRANK, |scenario: &Self, world| {
+                !scenario.are_operators_outbid(world)
+            }),
+            Property::always(CAN_BE_FINISHED, |scenario: &Self, world| {
+                scenario.left_out.into_iter().for_each(Safeguard::leave_out);
+                !scenario.must_finish || scenario.can_be_finished(world)
+            }),
+            Property::sometimes(GOAL, |scenario: &Self, world: &World| {
+                world.restarts_left + world.rollbacks_left == 0 && (scenario.goal)(world)
+            }),
+        ]
+    }
+}
+
+fn all_pairs(
+    mut these: impl Iterator<Item = Log>,
+    those: impl Iterator<Item = Log> + Clone,
+    fit: impl Fn(Log, Log) -> bool,
+) -> bool {
+    these.all(|this| those.clone().all(|that| fit(this, that)))
+}

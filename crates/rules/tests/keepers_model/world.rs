@@ -1,0 +1,217 @@
+//! The model's state, which holds the product's own standings and answers.
+//!
+//! A step is a request with its answer. The sender remembers the answer for as long as it likes, so
+//! answers can be late. A lost message is a step not taken, and so is the death of a leader or a run.
+
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use foldhash::quality::FixedState;
+use kedge_rules::fence::Fence;
+use kedge_rules::keepers::{Answer, Authority, Choice, Standing, Waking};
+use kedge_rules::quorum::Quorum;
+use kedge_store::ReplicaId;
+
+use crate::log::Log;
+use crate::unattended::Silence;
+
+/// The first leader, its clone, and the leader of the first successor.
+pub const LEADERS: usize = 3;
+/// The last is kept for the node that finishes what the others leave.
+pub const MOST_RUNS: usize = 5;
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub enum By {
+    Operators,
+    Silence,
+}
+
+impl Authority for By {
+    fn is_automatic(&self) -> bool {
+        *self == Self::Silence
+    }
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Keeper {
+    /// A recorded successor is its log, up to its opening.
+    pub standing: Standing<Log, By>,
+    pub waking: Waking,
+    pub log: Log,
+    /// It was rolled back or emptied, and has not woken since. No rule sees this.
+    pub is_restored: bool,
+    pub silence: Option<Silence>,
+}
+
+impl Keeper {
+    pub fn answer(&self) -> Answer {
+        self.waking.answer(&self.standing, self.log.end())
+    }
+
+    pub fn word(&self) -> Word {
+        Word {
+            answer: self.answer(),
+            report: None,
+            has_recorded: false,
+            is_restored: self.is_restored,
+        }
+    }
+}
+
+/// What a leader or a run remembers of a keeper.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Word {
+    pub answer: Answer,
+    /// Its fence and its lists, until the run has chosen.
+    pub report: Option<(Fence<Log>, Quorum)>,
+    pub has_recorded: bool,
+    pub is_restored: bool,
+}
+
+/// One asker's words, by keeper.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Words(Arc<[Option<Arc<Word>>; 6]>);
+
+impl Words {
+    pub fn of(&self, keeper: usize) -> Option<&Word> {
+        self.0[keeper].as_deref()
+    }
+
+    pub fn note(&mut self, word: Word) {
+        let keeper = word.answer.keeper.0 as usize;
+        Arc::make_mut(&mut self.0)[keeper] = Some(Arc::new(word));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Word> {
+        self.0.iter().filter_map(Option::as_deref)
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = Answer> {
+        self.iter().map(|word| word.answer.clone())
+    }
+}
+
+/// A leader stands for its replicas too: what is in its log, Raft has committed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Leader {
+    pub log: Log,
+    pub released: Log,
+    pub is_reading: bool,
+}
+
+/// One run of a recovery. Its round is its place in the scenario.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Attempt {
+    Fencing,
+    Recording(Arc<Choice>, Log),
+    Published(Log),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct World {
+    pub keepers: Vec<Arc<Keeper>>,
+    /// Keepers below this number are in every list, so those that never restarted are alike.
+    pub alike: usize,
+    pub leaders: [Leader; LEADERS],
+    pub runs: [Attempt; MOST_RUNS],
+    /// The leaders' words, then the runs'.
+    pub words: [Words; LEADERS + MOST_RUNS],
+    pub restarts_left: u8,
+    pub rollbacks_left: u8,
+    pub set_asides_left: u8,
+    pub has_read_stale: bool,
+    /// Whether the very first fence was the operators', or followed a majority's silence.
+    pub was_fenced_rightly: Option<bool>,
+}
+
+pub fn id(keeper: usize) -> ReplicaId {
+    ReplicaId(keeper as u64)
+}
+
+impl World {
+    pub fn keeper(&mut self, keeper: usize) -> &mut Keeper {
+        Arc::make_mut(&mut self.keepers[keeper])
+    }
+
+    pub fn published(&self) -> impl Iterator<Item = Log> + Clone {
+        self.runs.iter().filter_map(|run| match run {
+            Attempt::Published(successor) => Some(*successor),
+            _ => None,
+        })
+    }
+
+    pub fn released(&self) -> impl Iterator<Item = Log> + Clone {
+        self.leaders.iter().map(|leader| leader.released)
+    }
+
+    /// Everything about one keeper, with its name only if it differs from the others by more than that.
+    fn hash_keeper(&self, at: usize) -> u64 {
+        let hash_answer = |answer: &Answer, hasher: &mut _| {
+            let flags = [answer.counts, answer.is_whole, answer.is_fenced];
+            let log = answer.end.map(|end| Log::with_root(end.root));
+            (answer.identity, &answer.starts, flags, log).hash(hasher);
+        };
+        let (keeper, mut hasher) = (&self.keepers[at], FixedState::default().build_hasher());
+        let standing = &keeper.standing;
+        (at >= self.alike || standing.start().round > 0)
+            .then_some(at)
+            .hash(&mut hasher);
+        (
+            standing.identity,
+            &standing.starts,
+            standing.disk,
+            &standing.ending,
+        )
+            .hash(&mut hasher);
+        (
+            keeper.log,
+            keeper.waking.counts(),
+            keeper.is_restored,
+            keeper.silence,
+        )
+            .hash(&mut hasher);
+        for (hearer, other) in self.keepers.iter().enumerate() {
+            if other.waking.has_heard(&id(at)) {
+                let end = other.waking.ends().find(|(shower, _)| *shower == id(at));
+                (hearer, end.map(|(_, end)| end.root)).hash(&mut hasher);
+            }
+        }
+        for word in self.words.iter().map(|words| words.of(at)) {
+            word.is_some().hash(&mut hasher);
+            if let Some(word) = word {
+                hash_answer(&word.answer, &mut hasher);
+                (&word.report, word.has_recorded, word.is_restored).hash(&mut hasher);
+            }
+        }
+        hasher.finish()
+    }
+}
+
+/// Ignores the order of keepers that are alike.
+impl Hash for World {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let keepers = (0..self.keepers.len()).map(|at| self.hash_keeper(at));
+        keepers.fold(0, u64::wrapping_add).hash(hasher);
+        for run in &self.runs {
+            match run {
+                Attempt::Fencing => 0.hash(hasher),
+                Attempt::Recording(choice, successor) => {
+                    (1, choice.grounds, &choice.keepers, successor).hash(hasher);
+                }
+                Attempt::Published(successor) => (2, successor).hash(hasher),
+            }
+        }
+        let left = (
+            self.restarts_left,
+            self.rollbacks_left,
+            self.set_asides_left,
+        );
+        (
+            self.leaders,
+            left,
+            self.has_read_stale,
+            self.was_fenced_rightly,
+        )
+            .hash(hasher);
+    }
+}

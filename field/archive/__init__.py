@@ -1,0 +1,1 @@
+"""What is called archived can be had from the archive alone."""

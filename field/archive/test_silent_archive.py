@@ -1,0 +1,148 @@
+"""An archive that stops answering holds up nothing that a bank needs before it can pay."""
+
+import os
+import re
+import shutil
+import threading
+from contextlib import closing
+from http.client import HTTPException
+
+import pytest
+
+from rigs.bucket import Bucket
+from rigs.desk import Desk, code, expect_paid, invoices, payment_file
+from rigs.service import LONG, expect, require, sealed_ends, within
+
+# What replicas with no keepers must hear before they reopen. It includes no history.
+ABOUT_RECOVERIES = re.compile(r"/kedge-archive(-ended-\w+)?$|prefix=p%2Funsealed")
+
+
+@pytest.fixture
+def is_answering(site, bucket):
+    """While it is clear, each reply is held for its `delay`, or for good."""
+    is_answering = threading.Event()
+    is_answering.delay, is_answering.tells_of_recoveries = None, False
+
+    class Silent(Bucket):
+        def reply(self, *words, **headers):
+            if not (is_answering.tells_of_recoveries and ABOUT_RECOVERIES.search(self.path)):
+                is_answering.wait(is_answering.delay)
+            super().reply(*words, **headers)
+
+    bucket.RequestHandlerClass = Silent
+    is_answering.set()
+    site.callback(is_answering.set)
+    return is_answering
+
+
+def on_a_small_disk(site):
+    return site.service(names=["replica1"], archive="s3://b/p", disk_budget="1MB")
+
+
+def drop_old_segments(service):
+    service.pay(20_000, os.urandom(100).hex())
+    await_dropping(service, 5000)
+
+
+def await_dropping(service, seqno):
+    """A segment that was uploaded late stays until the disk is over its budget again."""
+
+    def is_dropped():
+        return min(sealed_ends(service.data("replica1")), default=0) > seqno
+
+    def is_pushed_out():
+        return within(10, is_dropped) or service.pay(2000, os.urandom(100).hex())
+
+    require(within(LONG, is_pushed_out), "the old segments were not dropped")
+
+
+def test_a_silent_archive_holds_up_no_proof(site, is_answering):
+    drop_old_segments(service := on_a_small_disk(site))
+
+    def proof(seqno):
+        # A read of a silent archive gives up after 50 s.
+        node = service.connect("replica1", timeout=30)
+        try:
+            node.request("GET", f"/v1/checkpoint?from={seqno}")
+            return node.getresponse().status
+        except (OSError, HTTPException) as error:
+            return error
+        finally:
+            node.close()
+
+    is_answering.clear()
+    for seqno, status in (500, 503), (1500, 503), (2500, 503), (service.seqno, 200):
+        expect((got := proof(seqno)) == status, f"{status} from seqno {seqno}", got)
+    is_answering.set()
+    expect(within(LONG, lambda: proof(500) == 200), "a proof once the archive is back", "none")
+
+
+def test_a_silent_archive_stops_only_the_files_that_it_may_hold(site, is_answering):
+    service = on_a_small_disk(site)
+    desk, timeout = Desk(site, service), ("--timeout", 30)
+    old, new = (("--file", payment_file(site.dir / it, invoices(3, it))) for it in ("old", "new"))
+    require(desk.pay(*old).ok, "the old file")
+    drop_old_segments(service)
+
+    is_answering.clear()
+    # They take both of the bank's turns to read history, for 50 s.
+    for seqno in 1500, 2500:
+        statement = site.enter_context(closing(service.connect("replica1")))
+        statement.request("GET", f"/v1/transactions?from={seqno}")
+    expect((done := desk.pay(*new, *timeout)).ok, "a new file to be paid", done)
+    expect(desk.is_left_unread(*old), "a refusal", "none")
+    is_answering.set()
+    expect(within(LONG, lambda: code(desk.pay(*old)) == "already_sent"), "its rows", "none")
+    expect_paid(service, service.paid + 6)
+
+
+@pytest.mark.parametrize("delay", [4.5, None])
+def test_a_new_file_is_paid_after_a_restart_beside_a_slow_archive(site, is_answering, delay):
+    drop_old_segments(service := on_a_small_disk(site))
+    service.stop()
+    service.start()
+    require(within(LONG, lambda: service.status("replica1").get("index_complete")), "no index")
+    is_answering.delay = delay
+    is_answering.clear()
+    file = payment_file(site.dir / "new", invoices(3))
+    # The slow archive alone takes a minute of this.
+    done = Desk(site, service).pay("--file", file, "--timeout", 2 * LONG if delay else LONG)
+    require(done.ok or code(done) == "history_unread", done)
+    expect(done.ok, "a new file to be paid", done)
+
+
+@pytest.mark.parametrize(
+    ("payments", "is_kept"),
+    # The index makes a file of each 131,072.
+    [(20_000, True), (170_000, True), (20_000, False)],
+)
+def test_a_replica_that_restarts_beside_a_silent_archive(site, is_answering, payments, is_kept):
+    settings = {"archive": "s3://b/p", "disk_budget": "1MB", "snapshot_every": payments // 20}
+    service = site.service(names=["replica1"], **settings)
+    desk, data = Desk(site, service), service.data("replica1")
+    old, new = (("--file", payment_file(site.dir / it, invoices(3, it))) for it in ("old", "new"))
+    require(desk.pay(*old).ok, "the old file")
+    service.pay(payments, os.urandom(100).hex())
+    await_dropping(service, payments * 0.8)
+
+    def is_saved():
+        """A memo begins with the last seqno that was sealed, as a varint."""
+        memo, top = data / "index/memo/newest", max(sealed_ends(data))
+        start = bytes([top % 128 + 128, top // 128 % 128 + 128, top // 128**2])
+        is_last = top + settings["snapshot_every"] > service.seqno
+        return is_last and memo.exists() and memo.read_bytes().startswith(start)
+
+    within(LONG, is_saved)
+    service.kill()
+    if not is_kept:
+        shutil.rmtree(data / "index")
+    is_answering.clear()
+    is_answering.tells_of_recoveries = True
+    service.start()
+    require(service.opens(2 * LONG), service.status("replica1"))
+    is_answering.tells_of_recoveries = False
+    done = desk.pay(*new, "--timeout", 2 * LONG)
+    require(done.ok or code(done) == "history_unread", done)
+    require(desk.is_left_unread(*old), "the old file was read")
+    expect(done.ok, "a new file to be paid", done)
+    expect_paid(service, service.paid + 6)

@@ -1,0 +1,1 @@
+"""Payments flow while enough nodes are well and reach each other."""

@@ -1,0 +1,1 @@
+"""Backups, drills and audits claim only what holds, and destroy nothing."""

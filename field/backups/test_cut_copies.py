@@ -1,0 +1,27 @@
+"""A copy of a backup that was cut short fails the drill."""
+
+import os
+import shutil
+
+import pytest
+
+from rigs.service import LONG, expect, kedge, require, within
+
+
+@pytest.mark.parametrize("harm", ["deleted", "cut in half", "left empty"])
+def test_a_copy_whose_older_segments_are_not_whole_fails_the_drill(site, harm):
+    """`cp` onto a disk that fills makes every file, and leaves the later ones empty."""
+    service = site.service(names=["replica1"], snapshot_every=250)
+    service.pay(5000)
+    require(within(LONG, lambda: service.snapshot_seqno("replica1") > 4000), "snapshot")
+    backup = site.dir / "backup"
+    require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
+    copy = shutil.copytree(backup, site.dir / "copy")
+    require(service.offline("rehearse", copy).ok, "the whole copy fails")
+    for segment in sorted(copy.glob("ledger/*"))[1:12]:
+        if harm == "deleted":
+            segment.unlink()
+        else:
+            os.truncate(segment, segment.stat().st_size // 2 if harm == "cut in half" else 0)
+    drill = service.offline("rehearse", copy)
+    expect(not drill.ok, "a refusal", drill)

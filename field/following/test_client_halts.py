@@ -1,0 +1,229 @@
+"""Only a person accepts the loss of what a client was told."""
+
+import re
+import shutil
+import signal
+from contextlib import contextmanager
+
+import pytest
+
+from kedge import Halted, Payment
+from rigs.bank_programs import (
+    APPROVALS,
+    PAY,
+    Desk,
+    go_back_to,
+    image_of,
+    recover_approved,
+    roll_back,
+)
+from rigs.operators import FIVE, add_clean_machines, settle
+from rigs.outages import pay_while_pausing
+from rigs.service import LONG, THREE, empty, require, within
+
+SPARES = ("spare1", "spare2", "spare3")
+BOTH = ("command", "python")
+
+
+@contextmanager
+def read_only(folder):
+    modes = {path: path.stat().st_mode for path in (folder, *folder.iterdir())}
+    for path, mode in modes.items():
+        path.chmod(mode & 0o555)
+    yield
+    for path, mode in modes.items():
+        path.chmod(mode)
+
+
+def test_a_program_with_a_state_of_its_own_halts_though_another_has_followed(site):
+    service = site.service(**APPROVALS)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    for by, desk in desks.items():
+        require(desk.pay(by) == desk.pay(by, desk.dir / "idle") == "settled", "no payment")
+    backup = image_of(service, site.dir / "backup")
+    for by, desk in desks.items():
+        require(desk.pay(by, desk.dir / "told") == "settled", "no payment")
+    go_back_to(service, backup)
+
+    for by, desk in desks.items():
+        require(desk.pay(by) == "settled", "the first program did not follow")
+        assert [desk.pay(each, desk.dir / "told") for each in (by, *BOTH)] == ["loss_accepted"] * 3
+        assert desk.pay(by, desk.dir / "idle") == "settled"
+        desk.accept(service, "--state", desk.dir / "told")
+        assert desk.pay(by, desk.dir / "told") == "settled"
+
+
+def test_a_program_that_stores_no_checkpoint_halts_though_another_has_followed(site):
+    service = site.service(**APPROVALS)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    for by, desk in desks.items():
+        require(desk.pay(by) == "settled", "no payment")
+    backup = image_of(service, site.dir / "backup")
+
+    def pay_without_storing(desk):
+        with read_only(desk.dir):
+            return [desk.pay(by) for by in (*BOTH, "bare")]
+
+    for desk in desks.values():
+        require(pay_without_storing(desk) == ["settled"] * 3, "no payment")
+    go_back_to(service, backup)
+
+    for by, desk in desks.items():
+        require(desk.pay(by) == "settled", "the first program did not follow")
+        assert pay_without_storing(desk) == ["loss_accepted"] * 3
+        desk.accept(service)
+        assert pay_without_storing(desk) == ["settled"] * 3
+
+
+def test_no_client_follows_a_loss_for_a_stack_that_has_follow_on_a_timer(site):
+    service = site.service(**APPROVALS)
+    desk = Desk(service, site.dir / "desk")
+    require(desk.run("follow", "--once").ok and desk.pay("command") == "settled", "no payment")
+    backup = image_of(service, site.dir / "backup")
+    service.pay(1)
+    go_back_to(service, backup)
+    assert [desk.pay(by) for by in BOTH] == ["loss_accepted"] * 2
+
+
+def test_a_new_clients_choice_of_lossless_outlasts_the_old_ones_closing(site):
+    service = site.service(**APPROVALS)
+    desk = Desk(service, site.dir / "desk")
+    with desk.client(follow="approved") as old:
+        old.channel("gateway").pay([Payment("A", "B", 1, "EUR")])
+        new = desk.client(follow="lossless")
+    with new:
+        new.account("B")
+        go_back_to(service, image_of(service, site.dir / "backup"))
+        with pytest.raises(Halted, match="only lossless"):
+            new.account("B")
+
+
+def test_a_bank_that_has_halted_does_not_pay_at_lost_replicas_that_return(site):
+    service = site.service(names=THREE + SPARES, **APPROVALS)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    for by, desk in desks.items():
+        require(desk.run("accounts", "--follow", "lossless").ok, "no answer")
+        require(desk.pay(by) == "settled", "no payment")
+    # Replicas that are paused ask nobody what has become of the service before they go on.
+    require(service.opens(LONG), "the spares are not level")
+    service.signal(signal.SIGSTOP, *THREE)
+    recover_approved(service, "--accept-loss")
+    for by, desk in desks.items():
+        require(desk.pay(by) == "loss_accepted", "it did not halt")
+    service.kill(*SPARES)
+    service.signal(signal.SIGCONT, *THREE)
+    for desk in desks.values():
+        assert [desk.pay(by) for by in BOTH] == ["loss_accepted"] * 2
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        lambda reader, cursor: reader.page(cursor=cursor),
+        lambda reader, _: reader.page(1),
+        lambda reader, _: reader.transaction(10**6),
+    ],
+    ids=["cursor", "page", "not_found"],
+)
+def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site, read):
+    service = site.service(names=(*THREE, "mirror1"), snapshot_every=200)
+    service.pay(300)
+    service.stop(*THREE)
+    for name in THREE:
+        shutil.copytree(service.data(name), site.dir / "images" / name)
+    service.start(*THREE)
+    desk = Desk(service, site.dir / "desk", THREE)
+    require(within(LONG, lambda: service.call("mirror1", "/v1/accounts/B")[0] == 200), "no mirror")
+    with desk.client(urls=[f"https://127.0.0.1:{service.ports['mirror1']}"]) as reader:
+        require(desk.pay("command") == "settled", "no payment")
+        cursor = reader.page(1).cursor
+        roll_back(service, site.dir / "images")
+        service.pay(1000)
+
+        def has_caught_up():
+            return service.call("mirror1", "/v1/accounts/B")[1].get("balance") == 1300
+
+        require(within(LONG, has_caught_up), "the mirror did not catch up")
+        with pytest.raises(Halted, match="history_diverged"):
+            read(reader, cursor)
+    assert desk.pay("command") == "history_diverged"
+
+
+@pytest.mark.parametrize(
+    ("caller", "words"),
+    [("banks/bank", "does not hold seqno"), ("lost", "has not shown that it holds seqno")],
+    ids=["alone", "with its key"],
+)
+def test_a_halt_at_attested_disks_says_that_a_payment_is_gone(site, caller, words):
+    service = site.service()
+    service.stop()
+    for name in THREE:
+        shutil.copytree(service.data(name), site.dir / "images" / name)
+    empty(site.dir / "images/replica3")
+    service.start()
+    service.operate("key", "add", "--bank", "bank", service.new_key("lost"))
+    desk = Desk(service, site.dir / "desk", caller=caller)
+    require(desk.pay("command") == "settled", "no payment")
+    service.stop()
+    for name in THREE:  # Whole machines go back, or their marks could show the loss.
+        (service.node(name) / "marks").unlink()
+    roll_back(service, site.dir / "images")
+    require(within(LONG, lambda: service.recover("--disks-intact").ok), "no recovery")
+    assert desk.run("accounts").names(words)
+    with desk.client() as bank, pytest.raises(Halted, match=words):
+        bank.account("B")
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True], ids=["control", "rolled back"])
+def test_a_halt_at_a_loss_says_that_an_earlier_payment_is_gone(site, is_rolled_back):
+    service = site.service()
+    service.stop()
+    shutil.copytree(service.office / "nodes", site.dir / "images")
+    service.start()
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    require(all(desk.pay(by) == "settled" for by, desk in desks.items()), "no payment")
+    if is_rolled_back:
+        service.stop()
+        shutil.rmtree(service.office / "nodes")
+        shutil.copytree(site.dir / "images", service.office / "nodes")
+        service.start()
+    service.pay(100)
+    service.pay(1, "shows that those were committed")
+    go_back_to(service, image_of(service, site.dir / "backup"))
+    with desks["python"].client() as bank, pytest.raises(Halted) as halt:
+        bank.account("B")
+    for text in (str(desks["command"].run("accounts").json), str(halt.value)):
+        assert "loss_accepted" in text
+        assert "has not shown" not in text
+        assert ("does not hold seqno" in text) == is_rolled_back, text
+
+
+def test_a_halt_dates_the_loss_before_a_deposed_leaders_tail(site):
+    """The recovery keeps that tail, so it ends far beyond the payment that the bank lost."""
+    service = site.service(names=FIVE)
+    service.pay(100)
+    settle(service)
+    shared, leader = service.seqno, service.leader()
+    others = [name for name in FIVE if name != leader]
+    payments = [{"from": "A", "to": "B", "amount": 7, "currency": "EUR"}] * 300
+    pay_while_pausing(service, leader, others, payments)
+    service.kill()
+    service.start(*others)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    lost = desks["command"].run(*PAY).json["results"][0]["seqno"]
+    require(desks["python"].pay("python") == "settled", "no payment")
+    service.kill(*others)
+    service.start(leader)
+    add_clean_machines(service)
+    recovery = service.recover_as_advised()
+    require(recovery.ok and recovery.json["seqno"] >= shared + 300, f"no tail: {recovery}")
+
+    for desk in desks.values():
+        desk.urls = [f"https://127.0.0.1:{port}" for port in service.ports.values()]
+    with desks["python"].client() as bank, pytest.raises(Halted) as halted:
+        bank.account("B")
+    messages = str(halted.value), desks["command"].run("balance", "B").text
+    named = [int(re.search(r"after seqno (\d+)", it)[1]) for it in messages]
+    assert all(shared <= after < lost for after in named), (named, lost)
+    claims = desks["command"].run("follow", "--once").json["claims"]
+    assert named == [halted.value.loss["after"], claims["after"]]

@@ -1,0 +1,62 @@
+"""Messages at the limits, and what a new MsgId does to them."""
+
+import pytest
+
+from rigs.holds import add_payee, funds
+from rigs.iso20022 import (
+    BANK,
+    OTHER,
+    Gateway,
+    agents,
+    document,
+    new_uetr,
+    pacs004,
+    pacs008,
+    text,
+    transfer,
+)
+from rigs.service import expect, require
+
+
+@pytest.fixture
+def service(site):
+    return add_payee(site.service(names=["replica1"]), limit=10_000)
+
+
+def transfer_of_size(size):
+    bare = transfer(new_uetr())
+    return bare.replace("A shop", "A shop" + "x" * (size - len(pacs008(bare).encode())))
+
+
+def test_the_limits_are_exact_and_a_pacs009_pays(site, service):
+    payer = Gateway(site, service, "bank")
+    assert payer.send(pacs008(transfer_of_size(8192))) == ["ACSC"]
+    assert payer.send(pacs008(transfer_of_size(8193))) == ["RJCT FF01"]
+    many = [
+        f"<CdtTrfTxInf><PmtId><EndToEndId>e</EndToEndId><UETR>{new_uetr()}</UETR></PmtId>"
+        f'<IntrBkSttlmAmt Ccy="EUR">0.01</IntrBkSttlmAmt>{agents(Dbtr=BANK, Cdtr=OTHER)}'
+        "</CdtTrfTxInf>"
+        for _ in range(1001)
+    ]
+    status, report = payer.post(document("pacs.009.001.08", "FICdtTrf", many))
+    assert (status, text(report, "Rsn/Cd")) == (400, "AM18")
+    assert payer.send(document("pacs.009.001.08", "FICdtTrf", many[1:])) == ["ACSC"] * 1000
+    assert funds(service) == (-1100, 0)
+
+
+def test_the_largest_transfer_is_known_under_a_longer_msgid(site, service):
+    payer, largest = Gateway(site, service, "bank"), transfer_of_size(8192)
+    for id in "m1", "m2":
+        require(payer.send(pacs008(largest, id=id)) == ["ACSC"], "it did not settle")
+    again = payer.send(pacs008(largest, id="m10"))
+    expect(again == ["ACSC"], "ACSC for a settled transfer", again)
+
+
+def test_a_return_with_no_id_is_known_under_a_new_msgid(site, service):
+    payer, payee = Gateway(site, service, "bank"), Gateway(site, service, "other")
+    require(payer.send(pacs008(transfer(uetr := new_uetr()))) == ["ACSC"], "it did not settle")
+    back = pacs004(uetr, "0.4", "r1").replace("<RtrId>r1</RtrId>", "")
+    require(payee.send(back) == payee.send(back) == ["ACSC"], "it was not returned")
+    again = payee.send(back.replace(">m1<", ">m2<"))
+    require(funds(service) == (-60, 0), "it was returned twice")
+    expect(again == ["ACSC"], "ACSC for a settled return", again)

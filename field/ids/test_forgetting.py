@@ -1,0 +1,35 @@
+"""The setting that forgets old ids, under a clock on which an hour takes 36 ms."""
+
+import time
+from datetime import datetime
+
+from rigs.clocks import clocks_off_by
+from rigs.ids import send, uuid7
+from rigs.service import LONG, within
+
+
+def test_a_forgotten_uuid7_is_refused_and_any_other_forgotten_id_is_new(site):
+    service = site.service(snapshot_every=5, names=("replica1",))
+    old = [uuid7(), "text"]
+    first = send(service, old)
+    service.stop()
+    with clocks_off_by("+0 x100000"):
+        service.start()
+
+    def seal_one():
+        return send(service, [f"{time.time_ns()}-{n}" for n in range(5)])[0]
+
+    for _ in range(30):
+        seal_one()
+        time.sleep(0.04)
+    assert send(service, old) == [result | {"repeated": True} for result in first]
+
+    service.operate("policy", "--forget-ids-after", 1)
+    assert within(LONG, lambda: seal_one() and service.ask("/v1/payments/text")[0] == 404)
+    service.operate("policy", "--forget-ids-after", "off")
+    now = datetime.fromisoformat(seal_one()["time"]).timestamp()
+    refused, again, fresh = send(service, [*old, uuid7(ahead=now - time.time())])
+    assert (refused["status"], refused["reason"]) == ("refused", "id_too_old")
+    assert again["seqno"] > first[1]["seqno"] and fresh["status"] == "settled"
+    service.stop()
+    assert service.offline("audit", service.data("replica1")).ok

@@ -1,0 +1,1 @@
+"""With keepers, nothing that befalls the operator's machines loses a payment."""

@@ -1,0 +1,87 @@
+"""A recovery that cannot rest on the keepers alone keeps what it can reach, and admits the rest."""
+
+import shutil
+
+from rigs.disasters import destroy, expect_nothing_lost, kept_service, lose_everything
+from rigs.keepers import copy_machines
+from rigs.operators import code, kept, loss_after, settle
+from rigs.service import KEEPERS, LONG, THREE, expect
+
+
+def give_keepers(service, names):
+    service.prepare(*names)
+    service.start(*names)
+    service.operate("keeper", "add", *names, "--timeout", LONG)
+
+
+def lose_all_but(service, backup):
+    lose_everything(service)
+    service.stop("spare7")
+    shutil.copytree(backup, service.data("spare7"), dirs_exist_ok=True)
+    service.start("spare7")
+
+
+def test_without_keepers_takes_the_log_of_those_that_are_left(site):
+    service = kept_service(site)
+    service.pay(10)
+    backup = service.back_up(site.dir / "backup")
+    service.pay(700)
+    settle(service)
+    destroy(service, *KEEPERS[:3])
+    lose_all_but(service, backup)
+    recovery = service.recover_as_advised("--without-keepers")
+    assert recovery.ok, recovery
+    expect(kept(service) == service.paid, f"{service.paid} payments", kept(service))
+
+
+def test_prepared_machines_do_not_prove_that_a_service_has_no_keepers(site):
+    service, unused = site.service(), [f"keeper{number}" for number in range(4, 8)]
+    backup = service.back_up(site.dir / "backup")
+    give_keepers(service, KEEPERS[:3])
+    service.pay(100)
+    service.prepare(*unused)
+    service.start(*unused)
+    service.kill(*KEEPERS[:3])
+    lose_all_but(service, backup)
+    recovery = service.recover_as_advised()
+    expect(code(recovery) == "too_few_keepers", "a call for the keepers", recovery)
+    service.start(*KEEPERS[:3])
+    expect_nothing_lost(service, service.recover())
+
+
+def test_a_shorter_branch_that_was_acknowledged_is_a_loss(site):
+    service = site.service()
+    roll_back = copy_machines(service, site.dir / "images", *THREE)
+    give_keepers(service, KEEPERS)
+    service.pay(100)
+    roll_back()
+    service.start(*THREE)
+    for _ in range(3):
+        service.pay(1)
+    recovery = service.recover()
+    expect(recovery.json.get("completeness") != "keepers", "no claim of no loss", recovery)
+
+
+def test_a_number_of_sites_that_keepers_refuse_stops_no_payment(site):
+    sites = dict(zip(THREE, ("north", "east", "west"), strict=True))
+    service = site.service(names=sites | dict.fromkeys(KEEPERS))
+    recovery = service.recover("--sites-needed", 2)
+    fenced = [name for name in KEEPERS if service.status(name).get("keeper", {}).get("fenced")]
+    expect(recovery.ok or not fenced, "a refusal before the fence", recovery)
+    service.pay(1)
+
+
+def test_a_loss_is_dated_before_the_keepers_payments_that_it_drops(site):
+    service = site.service()
+    roll_back = copy_machines(service, site.dir / "images", *THREE)
+    give_keepers(service, KEEPERS)
+    service.pay(1)
+    dropped = service.seqno
+    roll_back()
+    service.start(*THREE)
+    for _ in range(3):
+        service.pay(100)
+    service.recover()
+    recovery = service.recover_as_advised("--without-keepers")
+    after = loss_after(recovery)
+    expect(not recovery.ok or after < dropped, f"a loss before seqno {dropped}", after)

@@ -1,0 +1,1 @@
+"""A key has the rights that the ledger gives it, and no others."""

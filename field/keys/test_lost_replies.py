@@ -1,0 +1,90 @@
+"""A change whose reply is lost is sent again. If it was made, nobody hears that it was refused."""
+
+from contextlib import contextmanager, suppress
+
+import pytest
+
+from kedge import Client, OutcomeUnknown, Refused
+from rigs.link import Link
+from rigs.service import LONG, expect, kedge, require
+
+
+class Forgetful(Link):
+    """Asks `loses` before it passes on any of a reply, and breaks every connection if so.
+
+    A client whose reply is late checks the node on a second one, which may be the first to ask.
+    """
+
+    def __init__(self, *ports):
+        self.loses, self.ends = None, []
+        super().__init__(*ports)
+
+    def _carry(self, source, sink, wire):
+        self.ends.append(sink)
+        with suppress(OSError):
+            while chunk := source.recv(8192):
+                with wire:
+                    if wire is self.outward and self.loses and self.loses():
+                        self.loses = None
+                        self.hang_up(*self.ends)
+                        break
+                sink.sendall(chunk)
+        self.hang_up(source, sink)
+
+
+@pytest.fixture
+def service(site, monkeypatch):
+    """Clients know its one replica only through the link. The rig's own calls go around that."""
+    monkeypatch.setattr("rigs.service.Link", Forgetful)
+    service = site.service(names=["replica1"], operators=3, proxied=True)
+    service.url = f"https://127.0.0.1:{service.ports['replica1']}"
+    service.ports["replica1"] = service.links["replica1"].node_port
+    return service
+
+
+def directory(service, *changes):
+    body = {"changes": changes} if changes else None
+    status, reply = service.ask("/v1/directory", body, "operator", LONG)
+    require(status == 200, reply)
+    return reply
+
+
+@contextmanager
+def losing_the_reply(service, is_made, *then):
+    """`then` are changes that come before the repeat."""
+    link = service.links["replica1"]
+    link.loses = lambda: is_made(directory(service)) and directory(service, *then)
+    yield
+    require(not link.loses, "no reply was lost")
+
+
+def command(service, *words):
+    return kedge(*words, "--dir", service.office, "--timeout", LONG)
+
+
+def test_the_repeat_of_a_change_that_needed_no_approval_needs_none(service):
+    with losing_the_reply(service, lambda now: now["operators_needed"] == 2):
+        required = command(service, "key", "require", 2)
+    expect(required.ok, "success", required)
+
+
+def add_by_command(service, key):
+    return command(service, "key", "add", "--auditor", key).json["error"]["code"]
+
+
+def add_in_python(service, key):
+    keys = {"certificate": service.office / "operator.pem", "key": service.office / "operator.key"}
+    with (
+        Client([service.url], identity=service.identity, patience=LONG, **keys) as operator,
+        pytest.raises((OutcomeUnknown, Refused)) as raised,
+    ):
+        operator.call("/v1/directory", {"changes": [{"add_auditor": {"key": key}}]})
+    return "outcome_unknown" if raised.type is OutcomeUnknown else raised.value.code
+
+
+@pytest.mark.parametrize("add", [add_by_command, add_in_python])
+def test_a_refused_repeat_leaves_the_first_attempt_in_doubt(service, add):
+    auditor = service.new_key("auditor")
+    with losing_the_reply(service, lambda now: now["auditors"], {"operators_needed": 2}):
+        code = add(service, auditor)
+    expect(code == "outcome_unknown", "outcome_unknown", code)

@@ -1,0 +1,191 @@
+"""A key or a machine that was shut out, or should have been, does not get in unsaid."""
+
+import shutil
+
+import pytest
+
+from rigs.operators import (
+    APPROVALS,
+    CLEAN,
+    add_clean_machines,
+    await_archive,
+    change,
+    directory,
+    planned,
+    rotate_operator,
+    settle,
+)
+from rigs.outages import lose_disks, replicas
+from rigs.service import LONG, SAMPLE, THREE, empty, expect, known_issue, require, within
+
+
+def listed(service, kind):
+    answer = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]
+    return {node["name"] for node in answer.get(kind, [])}
+
+
+@pytest.mark.parametrize("mirror", ["answers", "returns later"])
+def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
+    archive, away = site.dir / "store", site.dir / "away"
+    archive.mkdir()
+    service = site.service(names=(*THREE, "mirror1"), archive=archive)
+    service.kill("mirror1")
+    stolen = service.office / "stolen.pem"
+    key = service.new_key("stolen")
+    service.operate("key", "add", "--bank", "bank", stolen)
+    service.pay(500)
+    settle(service, *THREE)
+    await_archive(service)
+    archive.rename(away)
+    service.pay(2000)
+    within(LONG, lambda: all((service.status(n).get("snapshot_seqno") or 0) > 1500 for n in THREE))
+    empty(service.data("mirror1"))  # It starts from a snapshot that the archive does not reach.
+    service.start("mirror1")
+    settle(service)
+    service.operate("key", "revoke", stolen)
+    service.pay(1)
+    settle(service)
+
+    service.kill(*THREE)
+    if mirror != "answers":
+        service.stop("mirror1")
+    shutil.rmtree(archive, ignore_errors=True)
+    away.rename(archive)
+    lose_disks(service, *THREE)
+    recovery = service.recover_as_advised()
+    expect(recovery.ok, "a recovery", recovery)
+    if mirror != "answers":
+        shutil.copy(service.identity, service.node("mirror1") / "service.pem")
+        service.start("mirror1")
+
+    def is_refused_or_named():
+        is_named = f"revoked the key {key}" in str(service.alarms())
+        return is_named or service.ask("/v1/accounts/A", caller="stolen")[0] in (401, 403)
+
+    expect(within(LONG, is_refused_or_named), "the key to be refused, or named", "neither")
+    if mirror != "answers":
+        expect_named_until_revoked(service, "mirror1", key)
+
+
+def expect_named_until_revoked(service, name, key):
+    def restart():
+        service.stop(name)
+        service.start(name)
+        require(within(LONG, lambda: service.is_current(name)), f"{name} did not come back")
+
+    def is_named():
+        return key in str(within(LONG, lambda: service.status(name))["alarms"])
+
+    service.pay(1)
+    restart()
+    expect(is_named(), "the key to be named after a restart", service.status(name))
+    stolen = service.office / "stolen.pem"
+    service.operate("key", "revoke", stolen)
+    expect(within(LONG, lambda: not is_named()), "the alarm to end", service.status(name))
+    service.operate("key", "add", "--bank", "bank", stolen)
+    restart()
+    expect(not is_named(), "no alarm for a key that was listed on purpose", service.status(name))
+
+
+@pytest.mark.parametrize("witness", ["replica5", "spare1"])
+def test_a_node_that_returns_names_the_revocations_that_the_directory_lacks(site, witness):
+    service = site.service(names=(*replicas(5), "spare1"))
+    keys = {name: service.new_key(name) for name in ("stolen", "found", "brief")}
+
+    def add(name):
+        service.operate("key", "add", "--bank", "bank", service.office / f"{name}.pem")
+
+    add("stolen")
+    add("found")
+    service.pay(1)
+    backup = service.back_up(site.dir / "backup")
+    add("brief")
+    for name in keys:
+        service.operate("key", "revoke", service.office / f"{name}.pem")
+    add("found")
+    service.pay(1)
+    require(service.opens(LONG), "some node is behind")
+    service.kill()
+    others = [name for name in service.names if name != witness]
+    for name in others:
+        empty(service.data(name))
+    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    service.start(*others)
+    recovery = service.recover_as_advised("--onto", ",".join(replicas(5)))
+    require(recovery.ok, recovery)
+    shutil.copy(service.identity, service.node(witness) / "service.pem")
+    service.start(witness)
+
+    def named():
+        alarms = str(service.status(witness).get("alarms"))
+        return [name for name, key in keys.items() if key in alarms]
+
+    expect(within(LONG, lambda: named() == ["stolen"]), "the stolen key alone", named())
+    expect_named_until_revoked(service, witness, keys["stolen"])
+
+
+@known_issue(
+    "a mirror that is not given the new certificate cannot tell that a revocation was lost"
+)
+def test_a_lost_revocation_is_named_before_its_mirror_has_the_new_certificate(site):
+    service = site.service(names=(*THREE, "mirror1"))
+    key, stolen = service.new_key("stolen"), service.office / "stolen.pem"
+    service.operate("key", "add", "--bank", "bank", stolen)
+    service.pay(1)
+    backup = service.back_up(site.dir / "backup")
+    service.operate("key", "revoke", stolen)
+    service.pay(1)
+    settle(service)
+    service.stop("mirror1")
+    service.kill(*THREE)
+    for name in THREE:
+        empty(service.data(name))
+    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    service.start(*THREE)
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    service.start("mirror1")
+    asks = within(LONG, lambda: "put that certificate in its service.pem" in service.log("mirror1"))
+    require(asks, "the mirror does not ask for the certificate")
+    is_out = service.ask("/v1/accounts/A", caller="stolen", seconds=LONG)[0] == 401
+    expect(is_out or key in service.log("mirror1"), "the key to be refused, or named", "neither")
+
+
+def test_spares_that_ransomware_reached_are_removed(site):
+    service = site.service(names=SAMPLE, sites_needed=3, **APPROVALS)
+    service.pay(100)
+    settle(service)
+    reached = {name for name, place in SAMPLE.items() if place in ("north", "south")}
+    service.kill(*reached)
+    service.sites |= zip(CLEAN, ("one", "two", "three"), strict=True)
+    add_clean_machines(service)
+    dry_run, plan = planned(service, "--accept-loss")
+    expect(dry_run.ok, "a plan", dry_run)
+    recovery = service.recover("--approved", plan)
+    expect(recovery.ok, "a recovery", recovery)
+    left = listed(service, "spares") & reached
+    expect(not left, "no spare that was reached", left)
+
+
+def test_a_replica_that_joined_after_the_backup_keeps_a_revoked_key_out(site):
+    service = site.service(operators=3, operators_needed=2)
+    service.pay(10)
+    backup = service.back_up(site.dir / "backup")
+    service.prepare("replica4")
+    service.start("replica4")
+    change(service, "replica", "add", "replica4")
+    revoked = rotate_operator(service)
+    service.pay(1)
+    settle(service)
+    service.kill()
+    empty(service.data("replica4"))
+    service.prepare(*CLEAN)
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start("replica4", *CLEAN)
+    for kind in ("pem", "key"):
+        unchanged = service.office / f"operators/operator2.{kind}"
+        shutil.copy(unchanged, service.office / f"operator.{kind}")
+    dry_run, plan = planned(service, "--accept-loss", "--onto", ",".join(["replica4", *CLEAN[:2]]))
+    require(dry_run.ok, dry_run)
+    recovery = service.recover("--approved", plan)
+    expect(recovery.ok, "the run that the dry run planned", recovery)
+    expect(revoked not in directory(service)["operator"], "the key to stay revoked", "it back")

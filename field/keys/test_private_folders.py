@@ -1,0 +1,38 @@
+"""Folders of payments that the commands make on the operator's machine."""
+
+import os
+
+import pytest
+
+from rigs.service import expect, kedge, require
+
+
+@pytest.fixture(autouse=True)
+def usual_umask():
+    before = os.umask(0o022)
+    yield
+    os.umask(before)
+
+
+def expect_private(folder):
+    require(any(folder.rglob("*.segment")), f"{folder} has no segment")
+    mode = folder.stat().st_mode
+    expect(mode & 0o077 == 0, f"only its owner to enter {folder.name}", oct(mode))
+
+
+def test_the_opening_that_a_recovery_keeps(site):
+    service = site.service()
+    service.pay(1500)
+    require(service.recover().ok, "the recovery failed")
+    expect_private(service.office / "service.opening")
+
+
+def test_the_archive_of_a_cluster_that_opens_from_a_history(site):
+    history, office = site.dir / "history", site.dir / "office"
+    shape = ("--size", "300KB", "--accounts", 50, "--snapshot-every", 500)
+    require(kedge("synth", *shape, "--dir", history).ok, "no history was made")
+    site.callback(kedge, "cluster", "down", "--dir", office)
+    source = ("--from", history / "data", "--identity", history / "service.pem")
+    done = kedge("cluster", "up", "--replicas", 1, *source, "--dir", office)
+    require(done.ok, done)
+    expect_private(office / "archive")

@@ -1,0 +1,1 @@
+"""Nodes join, move and leave without putting a payment at risk."""

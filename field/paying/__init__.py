@@ -1,0 +1,1 @@
+"""A payment is made once, however often it is sent."""

@@ -1,0 +1,1 @@
+"""A read is true and final, or is refused."""

@@ -1,0 +1,1 @@
+"""A recovery keeps all that survived, says truly what it lost, and opens the service."""

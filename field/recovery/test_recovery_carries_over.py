@@ -1,0 +1,209 @@
+"""What a recovery must carry over to the new identity, or tell of it, besides the ledger."""
+
+import shutil
+import time
+
+import pytest
+
+from rigs.clocks import balance_at, clocks_off_by, stamp
+from rigs.mirrors import (
+    await_mirror,
+    await_saved,
+    await_whole,
+    expect_all_kept,
+    lose_replicas,
+    mirrored,
+)
+from rigs.operators import (
+    APPROVALS,
+    CLEAN,
+    await_archive,
+    code,
+    copy_live_archive,
+    copy_office,
+    directory,
+    kept,
+    loss_after,
+    planned,
+    put_office_back,
+    rotate_operator,
+    settle,
+    warnings,
+)
+from rigs.outages import WATCH, leader_first, lose_disks, repeat_until_done, takes_payments
+from rigs.service import LONG, THREE, expect, kedge, known_issue, require, sealed_ends, within
+
+
+def test_a_time_stays_final_on_new_machines_whose_clocks_are_behind(site):
+    service = site.service()
+    service.pay(3)
+    time.sleep(0.1)
+    closed = stamp()
+    require(balance_at(service, THREE[0], closed) == 3, "the balance is wrong")
+    service.prepare(*CLEAN)
+    with clocks_off_by("-10m"):
+        service.start(*CLEAN)
+    recovery = service.recover("--onto", ",".join(CLEAN))
+    require(recovery.ok, recovery)
+    service.kill(*THREE)
+    service.pay(2)
+    later = balance_at(service, CLEAN[0], closed)
+    expect(later == 3, "the balance that was told", later)
+
+
+def test_a_time_stays_final_if_only_the_archive_is_left_and_the_clocks_are_behind(site):
+    (archive := site.dir / "archive").mkdir()
+    service = site.service(archive=archive)
+    service.pay(3)
+    time.sleep(0.1)
+    closed = stamp()
+    require(balance_at(service, THREE[0], closed) == 3, "the balance is wrong")
+    require(within(LONG, service.is_archived), "nothing is archived")
+    service.kill()
+    service.prepare(*CLEAN)
+    with clocks_off_by("-10m"):
+        service.start(*CLEAN)
+    require((recovery := service.recover_as_advised("--onto", ",".join(CLEAN))).ok, recovery)
+    service.pay(2)
+    later = balance_at(service, CLEAN[0], closed)
+    expect(later == 3, "the balance that was told", later)
+
+
+# It shows only if the payment reaches the leader before that steps down.
+@known_issue("a tail that is kept beyond a loss can be dated before a final time", always=False)
+def test_a_time_stays_final_although_a_deposed_leaders_tail_is_kept(isolated_site):
+    service = isolated_site.service()
+    service.pay(3)
+    settle(service)
+    leader, *others = leader_first(service)
+    isolated_site.network.cut(service.ports_of(leader), service.ports_of(*others))
+    require(not takes_payments(service, leader), "it was not cut off")
+    closed = stamp()
+    require(balance_at(service, others[0], closed) == 3, "the balance is wrong")
+    service.kill()
+    isolated_site.network.heal()
+    lose_disks(service, *others)
+    service.start(leader)
+    require(loss_after(service.recover_as_advised()), "no recovery")
+    later = balance_at(service, leader, closed)
+    expect(later == 3, "the balance that was told", later)
+
+
+def test_the_run_itself_says_that_root_replaces_the_operators(site):
+    service = site.service()
+    service.pay(3)
+    settle(service)
+    service.kill()
+    service.new_key("next")
+    for kind in ("pem", "key"):
+        shutil.copy(service.office / f"next.{kind}", service.office / f"operator.{kind}")
+    for name in THREE:
+        shutil.copy(service.office / "next.pem", service.node(name) / "operator.pem")
+    service.start(flags=["--hold"])
+    recovery = service.recover()
+    expect(recovery.ok and recovery.names("ONLY operator"), "a warning", recovery.text)
+
+
+def test_the_kept_opening_is_used_although_a_mirrors_snapshot_would_do(site):
+    service, backup = mirrored(site), site.dir / "backup"
+    service.pay(1200)
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    service.pay(2000)
+    require(service.recover().ok, "no recovery")
+    opened = service.seqno
+    service.pay(1200)
+    await_mirror(service)
+    await_saved(service, opened)
+    lose_replicas(service)
+    shutil.copytree(backup, service.data(THREE[0]), dirs_exist_ok=True)
+    expect_all_kept(service)
+    readable = service.payments_from(1, LONG)
+    expect(readable == (service.paid, 200), "all of the history", readable)
+
+
+@pytest.mark.parametrize("way_on", ["another key", "the loss"])
+def test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead(site, way_on):
+    archive = site.dir / "store"
+    archive.mkdir()
+    service = mirrored(site, archive=archive, **APPROVALS)
+    service.pay(100)
+    await_archive(service)
+    # It stays empty, and so knows nothing against the key. That says nothing for it.
+    service.prepare(*CLEAN, "mirror2")
+    older, before = copy_office(service, "older"), copy_live_archive(archive, site.dir / "before")
+    revoked = rotate_operator(service)
+    service.pay(300)
+    await_mirror(service)
+    service.kill(*THREE)
+    shutil.rmtree(archive)
+    before.rename(archive)
+    put_office_back(service, older)
+    assert "mirror2" in (service.office / "operator.toml").read_text()
+    service.start(*CLEAN, "mirror2")
+
+    def is_refused():
+        dry_run = service.recover("--dry-run", "--plan", site.dir / "plan.json", "--accept-loss")
+        return code(dry_run) == "not_admitted" and dry_run.names("mirror1: ") and dry_run
+
+    refused = within(LONG, is_refused)
+    expect(refused, "a refusal that names the mirror", "a plan")
+    if way_on == "the loss":
+        dry_run, plan = planned(service, "--accept-loss-after", refused.json["error"]["last"])
+        assert dry_run.ok and service.recover("--approved", plan).ok
+        return
+    for kind in ("pem", "key"):
+        listed = service.office / f"operators/operator2.{kind}"
+        shutil.copy(listed, service.office / f"operator.{kind}")
+    recovery = service.recover("--approved", planned(service, "--accept-loss")[1])
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+    assert revoked not in directory(service)["operator"]
+
+
+def test_a_mirror_on_an_empty_disk_casts_no_doubt_on_the_key(site):
+    archive = site.dir / "store"
+    archive.mkdir()
+    service = mirrored(site, archive=archive, **APPROVALS)
+    service.pay(100)
+    await_archive(service)
+    lose_disks(service, *service.names)
+    dry_run, plan = planned(service, "--accept-loss")
+    expect(dry_run.ok and not dry_run.json["silent_mirrors"], "a plan", dry_run)
+    recovery = service.recover("--approved", plan)
+    expect(recovery.ok and not recovery.names("not_admitted"), "no doubt", recovery.text)
+    assert kept(service) == service.paid
+
+
+@pytest.mark.parametrize("since", ["a snapshot", "no snapshot", "two recoveries"])
+def test_a_mirrors_log_of_an_earlier_identity_fills_a_hole(site, since):
+    service, backup = mirrored(site, snapshot_every=200), site.dir / "backup"
+    service.pay(500)
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    if since == "two recoveries":
+        service.pay(500)
+        require(service.recover().ok, "no recovery")
+    # More segments than `service.opening/` keeps.
+    for _ in range(20):
+        service.pay(1000)
+        await_mirror(service)
+    await_whole(service)
+    require(service.recover().ok, "no recovery")
+    opened, ended = service.seqno, max(sealed_ends(service.office / "service.opening"))
+    service.pay(500)
+    await_saved(service, opened)
+    await_mirror(service)
+    lose_replicas(service)
+    service.kill("mirror1")
+    # As if it had not yet fetched the last identity's last segment, which `service.opening/` has.
+    for last in service.data("mirror1").glob(f"ledger/*-{ended:020}-*.segment"):
+        last.unlink()
+    if since == "no snapshot":
+        shutil.rmtree(service.data("mirror1") / "snapshots")
+    service.start("mirror1")
+    shutil.copytree(backup, service.data(THREE[0]), dirs_exist_ok=True)
+    service.start(*THREE)
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+    expect("history_incomplete" not in warnings(recovery), "no hole", recovery.json["warnings"])
+    readable = service.payments_from(1, WATCH)
+    expect(readable == (service.paid, 200), "all of the history", readable)
+    assert within(LONG, lambda: service.offline("audit", service.data(THREE[1])).ok)

@@ -1,0 +1,177 @@
+"""A recovery says no more, and no less, of a loss than it has verified."""
+
+import shutil
+import time
+
+from kedge import Payment
+from rigs.bank_programs import PAY, Desk, go_back_to, image_of
+from rigs.operators import (
+    CLEAN,
+    await_archive,
+    change,
+    directory,
+    kept,
+    killed_recovery,
+    loss_after,
+    settle,
+)
+from rigs.outages import leader_first, lose, replicas
+from rigs.service import LONG, THREE, expect, require, within
+
+
+def verdicts(dry_run):
+    """Whether each bank's payments were found, by a dry run that passed or was refused."""
+    return [bank.get("found") for bank in dry_run.json.get("error", dry_run.json).get("banks", [])]
+
+
+def test_a_reconciled_loss_is_not_reported_again(site):
+    service = site.service()
+    desk = Desk(service, site.dir / "desk")
+    require(desk.run(*PAY).ok, "no first payment")
+    backup = image_of(service, site.dir / "backup")
+    service.pay(100)
+    require(desk.run(*PAY).ok, "no second payment")
+    go_back_to(service, backup)
+    require(not desk.run("accounts").ok, "the bank did not halt")
+    desk.accept(service)
+    desk.run("acknowledge", 1)
+    again = desk.run(*PAY)
+    expect(again.ok, "a payment after the reconciliation", again)
+    service.seqno = again.json["results"][0]["seqno"]
+    desk.run("accounts")
+    settle(service)
+
+    service.kill(*leader_first(service)[1:])
+    dry_run = service.recover("--dry-run")
+    expect(False not in verdicts(dry_run), "no payment to be missed", verdicts(dry_run))
+
+
+def test_an_idle_banks_lost_payments_are_not_called_found(isolated_site):
+    service = isolated_site.service()
+    *lost, survivor = leader_first(service)
+    early = Desk(service, isolated_site.dir / "early", [survivor])
+    require(early.run(*PAY).ok and early.run("accounts").ok, "the survivor heard of no payment")
+    isolated_site.network.cut(service.ports_of(survivor), service.ports_of(*lost))
+    with Desk(service, isolated_site.dir / "gateway", lost).client() as gateway:
+        gateway.channel("gateway").pay([Payment("A", "B", 1, "EUR")] * 100)
+    service.kill(*lost)
+    dry_run = service.recover("--dry-run")
+    expect(True not in verdicts(dry_run), "no word that its payments are found", verdicts(dry_run))
+
+
+def test_a_bank_that_called_a_cut_off_node_and_paid_on_is_not_called_found(isolated_site):
+    service = isolated_site.service()
+    *lost, survivor = leader_first(service)
+    desk = Desk(service, isolated_site.dir / "desk", [service.leader()])
+    require(desk.run(*PAY).ok, "no payment")
+    service.pay(1)
+    settle(service)
+    isolated_site.network.cut(service.ports_of(survivor), service.ports_of(*lost))
+    desk.urls = [f"https://127.0.0.1:{service.ports[survivor]}"]
+    is_cut_off = within(LONG, lambda: service.call(survivor, "/v1/accounts/B")[0] != 200)
+    require(is_cut_off, "it still answers")
+    for _ in range(3):
+        desk.run("accounts", timeout=1)
+    with Desk(service, isolated_site.dir / "gateway", lost).client() as gateway:
+        gateway.channel("gateway").pay([Payment("A", "B", 1, "EUR")] * 100)
+    service.kill(*lost)
+    for _ in range(2):
+        said = within(LONG, lambda: verdicts(service.recover("--dry-run")))
+        expect(said == [None], "no word on its payments", said)
+
+
+def test_a_bank_that_calls_after_the_disaster_has_its_payments_found(site):
+    service = site.service()
+    *lost, survivor = leader_first(service)
+    desk = Desk(service, site.dir / "desk", [survivor])
+    require(desk.run(*PAY).ok, "no payment")
+    service.pay(1)
+    settle(service)
+    service.kill(*lost)
+
+    def is_found():
+        desk.run("accounts", timeout=1)
+        return verdicts(service.recover("--dry-run")) == [True]
+
+    expect(within(LONG, is_found), "its payments to be found", "no such word")
+
+
+def test_disks_that_stopped_cleanly_during_an_election_lose_nothing(site):
+    service = site.service(names=replicas(7), proxied=True)
+    lose(service, *leader_first(service)[4:])
+    leader, *followers = filter(service.is_running, leader_first(service))
+    service.slow_down(round_trip=0.06)
+    time.sleep(1)
+
+    def written(name):
+        return (service.data(name) / "standing").stat().st_mtime_ns
+
+    before, deadline = {name: written(name) for name in followers}, time.monotonic() + 5
+    service.processes[leader].terminate()
+    waiting = followers
+    while waiting and time.monotonic() < deadline:  # The candidate stores its vote first.
+        last_to_vote = waiting[0]
+        waiting = [name for name in waiting if written(name) == before[name]]
+        time.sleep(0.001)
+    time.sleep(0.025)
+    service.stop(last_to_vote)
+    service.stop(leader, *followers)
+    service.slow_down()
+    service.start(leader, *followers)
+    recovery = service.recover_as_advised("--disks-intact")
+    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery.text[:400])
+
+
+def test_a_backup_from_when_two_operators_were_needed_is_named_before_any_fence(site):
+    (site.dir / "store").mkdir()
+    service = site.service(archive=site.dir / "store", operators=3, operators_needed=2)
+    service.pay(10)
+    backup = service.back_up(site.dir / "backup")
+    change(service, "key", "require", 1)
+    service.pay(10)
+    await_archive(service)
+    service.kill()
+    service.prepare(*CLEAN)
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start(*CLEAN)
+    accepted = "--accept-loss-after", service.recover("--dry-run").json["error"]["last"]
+    for refused in (service.recover("--dry-run", *accepted), service.recover(*accepted)):
+        is_named = refused.names(f"{CLEAN[0]} missed changes")
+        expect(not refused.ok and is_named, "a refusal that names the machine", refused)
+    assert not any((service.node(name) / "marks").exists() for name in CLEAN), "a fence"
+    service.stop(CLEAN[0])
+    service.start(CLEAN[0], flags=["--hold"])
+    recovery = service.recover(*accepted)
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
+    assert len(directory(service)["operator"]) == 3
+
+
+def test_an_unsigned_recovery_that_was_never_reported_halts_banks_and_the_dry_run_says_so(site):
+    service = site.service(names=replicas(5))
+    service.pay(10)
+    settle(service)
+    service.kill()
+    running = replicas(3)
+    service.start(*running, flags=["--hold"])
+    killed_recovery(service, "publish", "--disks-intact", "--onto", ",".join(running))
+    for name in running:
+        shutil.copy(service.identity, service.node(name) / "service.pem")
+    service.pay(1)
+    settle(service, *running)
+    said, done = service.recover("--dry-run"), service.recover()
+    require(said.ok and done.ok, f"{said}, {done}")
+    expect(said.json["following"] == done.json["following"], done.json["following"], said.json)
+
+
+def test_the_dry_run_knows_that_no_replica_signs_once_one_of_a_bare_majority_has_restarted(site):
+    service = site.service(names=[*THREE, "spare1"])
+    service.kill("replica3")
+    service.pay(1)
+    settle(service, *THREE[:2], "spare1")
+    killed_recovery(service, "record")
+    service.kill("replica1")
+    service.start("replica1")
+    dry_run = within(LONG, lambda: (it := service.recover("--dry-run", "--disks-intact")).ok and it)
+    require(dry_run and (recovery := service.recover("--disks-intact")).ok, "no recovery")
+    said, done = dry_run.json["following"], recovery.json["following"]
+    expect(said == done, f"{said}, as the dry run said", done)

@@ -1,0 +1,1 @@
+"""What the process tests share: real services, and the faults that they are put through."""

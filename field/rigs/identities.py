@@ -1,0 +1,32 @@
+"""Identities that have ended, and the recoveries that end them."""
+
+from rigs.operators import (
+    planned,
+)
+from rigs.service import LONG, THREE, expect, require, within
+
+NEW = ("spare1", "spare2", "spare3")
+# A roll call that may be held at all is over in about a second.
+WATCH = 6
+TWO_OPERATORS = {"operators": 3, "operators_needed": 2}
+
+
+def answering(service, names=THREE):
+    return [name for name in names if service.call(name, "/v1/accounts/B")[0] == 200]
+
+
+def expect_shut(service, *names):
+    """These lost replicas return, and find only the archive."""
+    service.start(*names)
+    stale = within(WATCH, lambda: answering(service, names))
+    expect(not stale, "no answer under the ended identity", stale)
+    assert within(LONG, lambda: all(service.status(n).get("state") == "recovering" for n in names))
+
+
+def recover(service, settings, *flags):
+    if not settings:
+        return service.recover_as_advised(*flags)
+    after = service.recover("--dry-run", *flags).json.get("error", {}).get("last")
+    dry_run, plan = planned(service, *flags, *(["--accept-loss-after", after] if after else []))
+    require(dry_run.ok, dry_run)
+    return service.recover("--approved", plan, *flags)

@@ -1,0 +1,1 @@
+"""Old disks and ended identities acknowledge nothing false."""

@@ -1,0 +1,1 @@
+"""With keepers and `recover_after`, the service recovers by itself."""

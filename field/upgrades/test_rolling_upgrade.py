@@ -1,0 +1,176 @@
+"""An earlier release's service is upgraded one node at a time, while its own banks pay."""
+
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import nullcontext
+from itertools import pairwise
+
+import pytest
+
+from rigs.service import kedge, release, released, require, sealed_ends, within
+
+REPLICAS = [f"replica{number}" for number in range(1, 6)]
+MIRRORS = ["mirror1", "mirror2"]
+STATE = ("seqno", "epoch", "state_digest")
+REQUEST = 20
+
+# What a bank wrote against that release's documents. It pays until its input ends.
+RELEASED_BANK = f"""
+import pathlib, select, sys, time
+import kedge
+
+home, urls = pathlib.Path(sys.argv[1]), sys.argv[2:]
+assert pathlib.Path(kedge.__file__).is_relative_to(sys.path[0]), kedge.__file__
+keys = {{"certificate": home / "bank.pem", "key": home / "bank.key"}}
+with kedge.Client(urls, identity=home / "service.pem", **keys) as bank:
+    channel = bank.channel("gateway")
+    while not select.select([sys.stdin], [], [], 0.005)[0]:
+        outcomes = channel.pay([kedge.Payment("A", "B", 1, "EUR", "old client")] * {REQUEST})
+        print(time.monotonic(), outcomes[-1].seqno, flush=True)
+"""
+
+
+class ReleasedBank:
+    """It holds its own copy of the certificate, which no operator replaces."""
+
+    def __init__(self, site, service, version):
+        self.home = shutil.copytree(service.office / "banks", site.dir / "gateway")
+        shutil.copy(service.identity, self.home)
+        self.urls = [f"https://127.0.0.1:{service.ports[name]}" for name in REPLICAS]
+        self.journal = self.home / "journal"
+        with self.journal.open("w") as journal:
+            self.process = subprocess.Popen(
+                [sys.executable, "-P", "-c", RELEASED_BANK, self.home, *self.urls],
+                env=os.environ | {"PYTHONPATH": str(released(version) / "python")},
+                stdin=subprocess.PIPE,
+                stdout=journal,
+            )
+        site.enter_context(self.process)
+        site.callback(self.process.kill)
+
+    def times(self):
+        return [float(line.split()[0]) for line in self.journal.read_text().split("\n")[:-1]]
+
+    def pays_on(self):
+        due = len(self.times()) + 30
+        assert within(60, lambda: len(self.times()) > due), self.process.poll()
+
+    def stop(self):
+        self.process.stdin.close()
+        assert self.process.wait() == 0
+
+
+def state(command, data, identity, *flags):
+    done = kedge(*command.split(), "--data", data, "--identity", identity, *flags)
+    assert done.ok, done
+    return [done.json.get(part) for part in STATE]
+
+
+def change_limit_through_each_replica(service, version):
+    """Either release's command, at a node of either release, under a leader of either."""
+    for number, name in enumerate(REPLICAS):
+        url = f"https://127.0.0.1:{service.ports[name]}"
+        with release(version) if number % 2 else nullcontext():
+            service.operate("change-accounts", "B", "--credit-limit", number, "--url", url)
+        assert service.ask("/v1/accounts/B")[1]["credit_limit"] == number
+
+
+def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
+    version = "0.4.0"
+    archive = site.dir / "store"
+    archive.mkdir()
+    with release(version):
+        service = site.service(names=REPLICAS + MIRRORS, archive=archive)
+        service.pay(1500)
+        require(service.recover().json.get("followed") and service.opens(), "no recovery")
+        bank = ReleasedBank(site, service, version)
+        bank.pays_on()
+
+    for name in MIRRORS + REPLICAS:
+        service.stop(name)
+        service.start(name)
+        assert within(60, lambda name=name: service.is_current(name)), service.status(name)
+        bank.pays_on()
+        change_limit_through_each_replica(service, version)
+    assert within(60, lambda: service.status("replica1").get("storage_format") == 4)
+    bank.pays_on()
+    longest_gap = max(later - earlier for earlier, later in pairwise(bank.times()))
+    print(f"the longest gap between acknowledgements was {longest_gap:.2f} s")
+    # Only a quiet machine can judge a time, so `.ci/run` runs this test alone and sets the limit.
+    assert longest_gap <= float(os.environ.get("KEDGE_LONGEST_GAP", "inf"))
+
+    recovery = service.recover()
+    assert recovery.json.get("followed"), recovery
+    with release(version):
+        # The bank is running, so its drafts come and go. Its own files are replaced whole.
+        drafts = shutil.ignore_patterns("*.new")
+        commands = shutil.copytree(bank.home, site.dir / "commands", ignore=drafts)
+        paid = kedge(
+            *("pay", "--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR"),
+            *("--url", ",".join(bank.urls), "--identity", commands / "service.pem"),
+            *("--cert", commands / "bank.pem", "--key", commands / "bank.key"),
+        )
+        assert paid.ok, paid
+    bank.pays_on()
+    bank.stop()
+    total = service.paid + REQUEST * len(bank.times()) + 1
+    assert service.balance() == total
+    assert service.payments_from(1) == (total, 200)
+    for mirror in MIRRORS:
+        # Its first answer must be right. A second call could get a 503 from a busy machine.
+        first = within(60, lambda m=mirror: service.call(m, "/v1/accounts/B")[1].get("balance"))
+        assert first == total
+
+    service.stop()
+    disk = service.data("replica1"), service.identity, "--archive", archive
+    state("audit", *disk)
+    assert state("rehearse", *disk) == state("rehearse --full-replay", *disk)
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+def test_a_released_backup_opens_whole(site, version):
+    with release(version):
+        service = site.service()
+        service.pay(1500)
+        require(service.recover().ok, "no recovery")
+        service.pay(1700)
+        backup = service.back_up(site.dir / "backup")
+        service.stop()
+        stored = state("rehearse", backup, service.identity)
+    assert state("rehearse", backup, service.identity) == stored
+    assert state("rehearse --full-replay", backup, service.identity) == stored
+    state("audit", backup, service.identity)
+
+    service.restore(backup)
+    recovery = service.recover_as_advised()
+    assert recovery.ok, recovery
+    loss = service.ask("/v1/recoveries")[1]["recoveries"][-1]
+    assert service.as_bank("acknowledge", loss["epoch"]).ok
+    service.pay(1200)
+    assert service.balance() == service.paid
+    assert service.payments_from(1) == (service.paid, 200)
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+def test_a_released_data_directory_and_its_archive_open_whole(tmp_path, version):
+    folder = tmp_path / "history"
+    archive, data, identity = folder / "archive", folder / "data", folder / "service.pem"
+    with release(version):
+        made = kedge(
+            *("synth", "--dir", folder, "--archive", archive, "--size", "2MB", "--accounts", 200),
+            *("--snapshot-every", 1000, "--recoveries", 3, "--crashed", 1),
+        )
+    require(made.ok, made)
+    stored = [made.json[part] for part in STATE]
+    assert state("rehearse", data, identity, "--archive", archive) == stored
+    assert state("rehearse --full-replay", data, identity, "--archive", archive) == stored
+    state("audit", data, identity, "--archive", archive)
+
+    alone = kedge("rehearse", "--archive", archive, "--identity", identity)
+    assert alone.ok, alone
+    if version == "0.1.0":  # It archived only sealed segments.
+        assert alone.json["seqno"] == max(sealed_ends(archive))
+    else:
+        assert [alone.json[part] for part in STATE] == stored

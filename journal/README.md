@@ -1,0 +1,281 @@
+# Journal
+
+Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/) describes that of today.
+`scripts/index-journal` prints this page.
+
+## Decisions
+
+- [A mirror's ledger](decisions/a-mirrors-ledger.md)
+- [Finding a node that has moved](decisions/addresses.md)
+- [Each bank keeps its share](decisions/admission.md)
+- [Several operators' approval](decisions/approvals.md)
+- [Banks follow the operators' approval, if the plan's machines say that it opened](decisions/approved-succession.md)
+- [The black-box checker](decisions/black-box-checker.md)
+- [A cold restore's memory and processor time](decisions/cold-restores.md)
+- [Design review](decisions/design-review.md)
+- [Dividing a full replay among the replicas](decisions/divided-replay.md)
+- [A pass for a drill's machines](decisions/drill-pass.md)
+- [Drills as guests](decisions/drills-as-guests.md)
+- [Consecutive statements left settled payments out](decisions/final-times.md)
+- [How callers follow the keepers](decisions/following-the-keepers.md)
+- [Following a recovery under load](decisions/following-under-load.md)
+- [Following a recovery](decisions/following.md)
+- [The state in format 3](decisions/format-3-state.md)
+- [Finding the end of the ledger in untidy files](decisions/furthest-history.md)
+- [A long run of the fuzzers](decisions/fuzzing.md)
+- [Versions that a delete or an overwrite hides](decisions/hidden-versions.md)
+- [Telling histories apart, and unread sources from empty ones](decisions/histories-by-roots.md)
+- [Upkeep of history that claims only what it has read](decisions/history-upkeep.md)
+- [Serving old history from files that nobody vouches for](decisions/history.md)
+- [After an accepted loss, only its decider says how a hold had ended](decisions/holds-after-a-loss.md)
+- [Holds: open ones are state, and endings are found like ids](decisions/holds.md)
+- [A gateway with no state](decisions/iso20022-gateway.md)
+- [The keepers' rules, and their model](decisions/keepers-model.md)
+- [Keepers that only append](decisions/keepers-only-append.md)
+- [Two files, or two desks, taken for one](decisions/labelled-runs.md)
+- [A review of the layout](decisions/layout-review.md)
+- [A setting for replicas that are far apart](decisions/leader-timeout.md)
+- [What a revocation cannot reach](decisions/limits-of-revocation.md)
+- [Three limits that no change can lift](decisions/limits-with-no-fix.md)
+- [Running nodes from a command that does not stay](decisions/local-cluster.md)
+- [Making a loss loud](decisions/loud-loss.md)
+- [The live feed](decisions/mirror-feed.md)
+- [Spreading a snapshot: a swarm or a tree](decisions/mirror-swarm.md)
+- [Mirrors as a source of a recovery, and after one](decisions/mirrors-in-a-recovery.md)
+- [Modelling restarts and recovery](decisions/model.md)
+- [Lost replicas reopened after a recovery that no listed node took part in](decisions/notice-of-a-recovery.md)
+- [Making a snapshot's age hardly matter](decisions/old-snapshots.md)
+- [Back to full strength in one request](decisions/one-apply.md)
+- [One judgement for a recovery](decisions/one-judgement.md)
+- [One ledger in each node](decisions/one-ledger.md)
+- [One reader of sealed segments](decisions/one-reader.md)
+- [Who may recover a replica that is not open](decisions/operator-keys.md)
+- [What an operator meant is in the ledger](decisions/operators-intent.md)
+- [Operators' keys in tokens](decisions/operators-keys-in-tokens.md)
+- [The pace of feeds of holds](decisions/pace-of-feeds.md)
+- [Accounts in 46 bytes](decisions/packed-accounts.md)
+- [The leader compresses each block once](decisions/packed-entries.md)
+- [`kedge pay` on payment ids](decisions/paying-by-id.md)
+- [Payment files that come twice](decisions/payment-files.md)
+- [Payment ids: a check before execution, and runs that the ledger vouches for](decisions/payment-ids.md)
+- [Old history after a reopen, and payments before reads](decisions/payments-first.md)
+- [Where a peer's rights come from](decisions/peer-rights.md)
+- [Coming back from a planned stop](decisions/planned-stops.md)
+- [Two rolled-back disks still lost payments in a roll call](decisions/pledges.md)
+- [Checking the recovery that starts by itself](decisions/proving-unattended-recovery.md)
+- [Where a Python bank lost time after a recovery](decisions/python-after-a-recovery.md)
+- [CI took 45 minutes, and mostly waited](decisions/quicker-ci.md)
+- [Snapshots that the log does not notice](decisions/quiet-snapshots.md)
+- [Raft from a library, with the ledger as its log](decisions/raft-library.md)
+- [How banks read holds](decisions/reading-holds.md)
+- [The form of receipts and chains](decisions/receipts.md)
+- [The recover command as a state machine](decisions/recover-machine.md)
+- [Who does the work in a recovery](decisions/recovery-protocol.md)
+- [A recovery through keepers](decisions/recovery-through-keepers.md)
+- [Replicas left too soon, and nodes that had left kept too much](decisions/removals.md)
+- [The restore's side of the slices](decisions/reopening-by-slices.md)
+- [Rolled-back disks reopened the voters that they remembered](decisions/replaced-voters.md)
+- [How keepers tell a disaster from a pause](decisions/reporting-silence.md)
+- [The roll call is an election with one more vote](decisions/roll-call.md)
+- [The round trips of a recovery](decisions/round-trips-of-a-recovery.md)
+- [Following the runbook](decisions/runbook.md)
+- [A salt and a time in each leaf](decisions/salts-and-times.md)
+- [A recovery's searches, and the restore that a dry run begins](decisions/searches-in-one-round-trip.md)
+- [Seeding mirrors without a copy of the balances](decisions/seeding.md)
+- [Segments that outgrew their readers](decisions/segment-bounds.md)
+- [Making a reopened service whole](decisions/sharing-the-verifying.md)
+- [What random disasters and lasting faults found](decisions/simulated-disasters.md)
+- [Simulating whole replicas](decisions/simulation.md)
+- [Warm spares, and entries that wait for enough sites](decisions/sites-and-spares.md)
+- [Snapshots: deltas on a base, not rewritten pieces](decisions/snapshot-layout.md)
+- [Restoring while operators approve](decisions/staging.md)
+- [Slices: the state rotates through the sealed segments](decisions/state-slices.md)
+- [Statements that a false index cannot change](decisions/statements.md)
+- [Tests that failed now and then](decisions/steady-tests.md)
+- [A bank's stop, and caps on credit](decisions/stops-and-caps.md)
+- [Replicas sign the record step, and believe nothing that the command says](decisions/succession.md)
+- [Telling a torn end from damage](decisions/torn-or-damaged.md)
+- [Who runs a recovery that nobody attends](decisions/unattended-runner.md)
+- [What a failed read shows](decisions/what-a-failed-read-shows.md)
+- [What no service without keepers can get right](decisions/what-needs-keepers.md)
+- [Limits in the banks' pages that no client can remove](decisions/what-no-client-can-know.md)
+
+## Measurements
+
+- [Account lookups: wait for memory in bulk](measurements/account-lookups.md)
+- [The baseline](measurements/baseline.md)
+- [0.5.0 beside 0.4.0](measurements/beside-0.4.0.md)
+- [The checker on separate machines](measurements/checker-on-separate-machines.md)
+- [What the fixes since 0.3.0 cost](measurements/cost-of-the-fixes.md)
+- [Measuring a disaster as it comes, and the default of `sites_needed`](measurements/disasters-measured.md)
+- [Which tests were seen to fail](measurements/faults-seen-to-fail.md)
+- [Figures of release 0.2.0 that left the manual](measurements/figures-of-0.2.0.md)
+- [Figures on separate machines, before 0.3.0](measurements/figures-on-machines-before-0.3.0.md)
+- [Full replay near the disk's speed](measurements/full-replay.md)
+- [How much memory a mirror touches](measurements/mirror-memory.md)
+- [A storm on a network whose first packets are slow](measurements/mirror-slow-paths.md)
+- [Payments and the peak, as measured for release 0.1.0](measurements/payments-in-0.1.0.md)
+- [Disasters in regions](measurements/regions.md)
+- [Reopening on separate machines, step by step](measurements/reopening-measured.md)
+- [Single payments, and feeds beside them](measurements/single-payments.md)
+- [The target on separate machines](measurements/target-on-separate-machines.md)
+- [Why the simulation leaves cores idle](measurements/threads-in-the-simulation.md)
+- [Latency and throughput of the write path](measurements/write-path.md)
+
+## Bugs
+
+- [A copy that was cut between two open segments passed for whole](bugs/a-copy-cut-between-open-segments.md)
+- [A silent archive stopped every file](bugs/a-file-beside-a-silent-archive.md)
+- [A first write that was sent twice](bugs/a-first-write-sent-twice.md)
+- [`kedge follow --accept` halted on the loss that it had just accepted](bugs/a-halt-after-accepting.md)
+- [A halt for slow signatures](bugs/a-halt-for-slow-signatures.md)
+- [A halt at attested disks left out that it could not check](bugs/a-halt-that-did-not-say.md)
+- [A halt at an accepted loss hid an earlier rollback](bugs/a-halt-that-hid-a-rollback.md)
+- [A good disk that returned after a recovery did not stop the service](bugs/a-loss-across-a-recovery.md)
+- [Nothing showed that a mirror was ahead of its disk](bugs/a-mirror-ahead-of-its-disk.md)
+- [A mirror that started first never served again](bugs/a-mirror-lost-its-replicas.md)
+- [A number that had been refused paid after all](bugs/a-number-that-came-back.md)
+- [A payment waited behind requests for the API's description](bugs/a-payment-behind-descriptions.md)
+- [A plan ahead of the keepers](bugs/a-plan-ahead-of-the-keepers.md)
+- [A planned stop that never ended](bugs/a-planned-stop-that-never-ended.md)
+- [A change that was made was called refused](bugs/a-repeat-refused.md)
+- [A rerun claimed a quorum that the first run lacked](bugs/a-reruns-grounds.md)
+- [A cursor was told of a loss that began too late](bugs/a-rollback-before-a-loss.md)
+- [A healthy recovery gave up a site that had only spares](bugs/a-site-of-spares.md)
+- [Alarms about a loss ended too soon, or never](bugs/alarms-about-losses.md)
+- [An upload made the archive's folder afresh](bugs/an-upload-remade-the-archive.md)
+- [One `archive init` with a fast clock disabled the later ones](bugs/archive-init-and-clocks.md)
+- [What an archive's upkeep took on trust](bugs/archive-mishaps.md)
+- [Refreshing a backup erased the only copy of payments](bugs/backup-refresh.md)
+- [A bank whose last checkpoint lay in a hole was told to try again for ever](bugs/banks-in-a-hole.md)
+- [What a recovery found out too late, or misjudged](bugs/before-the-fence.md)
+- [A bind mount passed for the missing disk](bugs/bind-mount-for-a-disk.md)
+- [A node that could not start itself again died of SIGPIPE](bugs/broken-pipe-after-a-failed-start.md)
+- [Listings of a bucket that were not whole](bugs/bucket-listings.md)
+- [An abandoned attempt undid the command that took it back](bugs/commands-that-sent-nothing.md)
+- [A cursor read on across a rollback of every disk](bugs/cursors-and-rollbacks.md)
+- [A drill passed a copy with a cut segment before a gap](bugs/cut-before-a-gap.md)
+- [A damaged segment in the archive waited for the daily scrub](bugs/damage-in-the-archive.md)
+- [A segment that was deleted as it was sealed stopped its replica](bugs/deleted-as-it-was-sealed.md)
+- [After a hole in history, a replaced disk never said `open`](bugs/disks-after-a-hole.md)
+- [A removed replica that restarted left only by chance](bugs/dismissal-by-chance.md)
+- [A note of a clone made a recovery pass over the real archive](bugs/disputed-archive.md)
+- [A distant desk's file never got in](bugs/distant-desks.md)
+- [A drill served the real ledger to revoked keys, and its changes edited the real files](bugs/drills-and-revoked-keys.md)
+- [Dry runs and drills that claimed too much](bugs/dry-runs-that-claimed-too-much.md)
+- [An emptied mirror did not find the new replicas](bugs/emptied-mirror-in-a-recovery.md)
+- [An identity that a recovery had ended paid again](bugs/ended-identities.md)
+- ["Nothing is lost", against witnesses that were not heard](bugs/false-lossless.md)
+- [Statuses, drills and audits that claimed too much, or too little](bugs/false-verdicts.md)
+- [Files that were taken for others, or not known again](bugs/files-misjudged.md)
+- [Files that paid twice, or left rows unpaid](bugs/files-paid-twice.md)
+- [Claims of files that were not there](bugs/files-that-are-not-there.md)
+- [Finding the log without a listing](bugs/finding-the-log.md)
+- [A forced removal waited for a replica that never joined](bugs/forced-behind-a-newcomer.md)
+- [A formula after a semicolon, and a file that is cut off](bugs/formulas-and-cut-files.md)
+- [Replicas that were frozen through a recovery paid as they woke](bugs/frozen-through-a-recovery.md)
+- [A flooded replica was taken for lost](bugs/handshakes-in-a-flood.md)
+- [A recovery left a hole, or was refused, although a mirror held everything](bugs/holes-that-a-mirror-could-fill.md)
+- [The newest certificate was left with no way to reopen](bugs/kept-openings.md)
+- [Limits of a recovery that no fix removes](bugs/keys-out-of-reach.md)
+- [A mistyped key took a voter's seat](bugs/keys-that-begin-alike.md)
+- [A key with another role failed every recovery behind its fence](bugs/keys-with-another-role.md)
+- [A rollback of every disk gives a lane's number out again](bugs/lanes-after-a-rollback.md)
+- [A recovery was lossless without the last second before a rollback](bugs/last-second-of-a-rollback.md)
+- [An abandoned attempt undid a freeze or a revocation](bugs/late-attempts.md)
+- [Payments stopped although a healthy majority was there](bugs/leaders-that-cannot-serve.md)
+- [A good disk that had lost its seat found nothing lost](bugs/left-out-good-disk.md)
+- [A replica that was listed again erased its keys](bugs/listed-again.md)
+- [The sequence that the ledger lists paid again](bugs/listed-sequences.md)
+- [A client went on past a loss that no person had accepted](bugs/losses-that-nobody-accepted.md)
+- [`kedge lost --after` passed a disk that it had not compared](bugs/lost-before-the-loss.md)
+- [Telling readers of an accepted loss, and paying a file once](bugs/lost-history.md)
+- [`kedge lost` left out what a rollback took from the first segment](bugs/lost-in-the-first-segment.md)
+- [`kedge lost` listed payments that the recovery had kept](bugs/lost-lists-what-was-kept.md)
+- [`kedge lost` on a mirror listed too little, and then too much](bugs/lost-on-mirrors.md)
+- [`kedge lost` passed what nobody had compared](bugs/lost-passed-the-uncompared.md)
+- [`kedge lost` said "nothing" of a disk with lost payments](bugs/lost-says-nothing.md)
+- [`kedge lost` took a dead log for the living ledger](bugs/lost-twice-from-one-backup.md)
+- [A node that had compared nothing passed for one that had lost nothing](bugs/lost-without-a-comparison.md)
+- [Three wrong clocks of seven dated the ledger a year ahead](bugs/minority-of-clocks.md)
+- [A mirror that was ahead of the service](bugs/mirror-after-a-rollback.md)
+- [A recovery dropped what a running mirror had executed](bugs/mirror-beyond-a-gap.md)
+- [A mirror deleted lost payments that it had not compared](bugs/mirror-deleted-the-uncompared.md)
+- [A mirror that started before rolled-back replicas waited in silence](bugs/mirror-first-after-a-rollback.md)
+- [A mirror did not follow across a hole, and did not say why](bugs/mirror-in-a-hole.md)
+- [A mirror's log from before the last recovery filled no gap](bugs/mirror-log-of-an-earlier-identity.md)
+- [A total restart after a move stranded the mirrors](bugs/mirror-stranded-by-a-restart.md)
+- [A mirror gave up its snapshot for an older one, in a disaster](bugs/mirror-traded-its-snapshot.md)
+- [A mirror that turned the key away was taken for dead](bugs/mirror-turned-the-key-away.md)
+- [An emptied mirror stayed away, a long query cut one off, and a busy one raised a false alarm](bugs/mirror-upkeep.md)
+- [A mirror said that all was well, with a copy that no recovery could use](bugs/mirror-with-a-useless-copy.md)
+- [A mistyped number paid again](bugs/mistyped-numbers.md)
+- [A checkpoint that is known to be the newest](bugs/newest-checkpoint.md)
+- ["Nothing was applied", after it was](bugs/nothing-was-applied.md)
+- [Notices that ended nothing](bugs/notices-that-ended-nothing.md)
+- [A lost payment's number went to a new one](bugs/numbers-after-a-loss.md)
+- [An old file paid its last rows again, after another old one that began alike](bugs/old-files-alike.md)
+- [An old file, whose rows had been sent since](bugs/old-files-and-their-rows.md)
+- [Two old runs that were not looked for](bugs/old-runs-not-looked-for.md)
+- [The opening that was handed in was swept away](bugs/opening-swept-away.md)
+- [The operator's files, unmounted disks and harmless losses](bugs/operators-files.md)
+- [A key that was revoked after a rollback stayed an operator's](bugs/operators-of-a-lost-history.md)
+- [An audit that a recovery overtook called sound snapshots bad](bugs/overtaken-audit.md)
+- [Two callers were not told the truth because their own key had changed](bugs/own-key-changed.md)
+- [An identity that was passed over opened afterwards](bugs/passed-over-and-opened.md)
+- [A read got a 504](bugs/read-with-an-unknown-outcome.md)
+- [Folders of payments that every local user could read](bugs/readable-folders.md)
+- [Readers missed a loss, or were told of one that was not theirs](bugs/readers-and-losses.md)
+- [Two faults of readers that stay open](bugs/readers-by-seqno.md)
+- [A read was given up for the leader that had refused it](bugs/reads-given-up.md)
+- [Reads of history that told, failed or cost too much](bugs/reads-of-history.md)
+- [A closed replica gave reasons that were not true](bugs/reasons-of-a-closed-status.md)
+- [An auditor's `reconciled` passed over a new loss](bugs/reconciled-by-epoch.md)
+- [Smaller faults of a recovery](bugs/recovery-leftovers.md)
+- [A refresh went ahead where it could not compare](bugs/refresh-without-a-comparison.md)
+- [A failed freeze looked done](bugs/rejected-accounts.md)
+- [Rejected rows were said to have settled](bugs/rejected-rows-said-to-be-settled.md)
+- [A removal beside a hung disk stopped all payments](bugs/removal-beside-a-hung-disk.md)
+- [What a killed recovery's rerun dropped, or did not say](bugs/reruns-that-dropped-history.md)
+- [A file that 0.3.0 sent padded paid again, trimmed](bugs/respelled-files.md)
+- [Restarts that closed the service](bugs/restarts-that-closed-the-service.md)
+- [A stolen key held back its own approved revocation](bugs/revocation-held-back.md)
+- [A revoked mirror was fed at a total restart](bugs/revoked-mirror-at-a-restart.md)
+- [A client that reached no replica believed a revoked mirror](bugs/revoked-mirrors.md)
+- [A revoked key finished its requests](bugs/role-where-ordered.md)
+- [A rollback of every disk gave a revoked operator the service back](bugs/rollback-past-the-operators.md)
+- [Two rolled-back disks forked the ledger with no total restart](bugs/rollbacks-without-a-restart.md)
+- [A refresh did not notice rot in what it had copied](bugs/rot-in-a-backup.md)
+- [Rot beside an old file let it pay again](bugs/rot-in-an-old-file.md)
+- [Rot that a restore skips was not made up from a mirror](bugs/rot-that-a-restore-skips.md)
+- [The runbook's disasters, word for word](bugs/runbook-word-for-word.md)
+- [A search went on across a rollback of every disk](bugs/search-across-a-rollback.md)
+- [A search that read the payer's five days](bugs/search-for-a-file.md)
+- [A silent bucket holds up a recovery from a backup](bugs/silent-bucket-and-a-backup.md)
+- [Payments never resumed when the site that returned was behind the leader's log](bugs/site-behind-the-leaders-log.md)
+- [A recovery with a loss guessed a machine's site](bugs/sites-after-a-loss.md)
+- [A client took a slow or distant node for a dead one](bugs/slow-is-not-dark.md)
+- [Time limits on slow and long links](bugs/slow-links.md)
+- [A Python bank that had slept through recoveries ran out of patience](bugs/slow-to-wake.md)
+- [Three small departures from the manual](bugs/small-refusals.md)
+- [The mirror that a recovery started from could not follow it](bugs/source-mirror-left-behind.md)
+- [A recovery went by a file, a plan or an impression that was out of date](bugs/stale-words-in-a-recovery.md)
+- [After a recovery, the balances were in the archive alone](bugs/state-in-the-archive-alone.md)
+- [A statement opened with an earlier balance](bugs/statement-that-began-ahead.md)
+- [A closed replica gives its status to a key that was revoked while it was down](bugs/status-for-a-revoked-key.md)
+- [History that no replica fetched](bugs/stranded-history.md)
+- [A voter took a replica that had returned for a stranger](bugs/taken-back-behind-a-voters-back.md)
+- [A replica that a roster had dropped never came back](bugs/taken-back.md)
+- [Tests that raced with the service](bugs/tests-that-raced-with-the-service.md)
+- [A lost segment failed searches for a time far from it](bugs/times-beside-a-lost-segment.md)
+- [Two payments taken for one](bugs/two-payments-taken-for-one.md)
+- [A status said that nothing was unarchived, just after a payment](bugs/unarchived-said-too-early.md)
+- [An archive that could not be read passed for one with no notice](bugs/unread-notices.md)
+- [A machine that a recovery did not seat could not be added](bugs/unseated-and-never-added.md)
+- [New replicas forgot the machine with the backup](bugs/unseated-backup-forgotten.md)
+- [A loss that no link admits raised its alarm where nobody looked](bugs/unseen-loss.md)
+- [A statement was named before it was synced](bugs/unsynced-statement.md)
+- [Strangers and revoked mirrors were believed](bugs/unverified-nodes.md)
+- [A long gap hid more than was said](bugs/what-a-long-gap-hides.md)
+- [Every place that destroys a file, or takes "unread" for "none"](bugs/what-is-destroyed.md)
+- [What the way back left behind](bugs/what-the-way-back-leaves.md)

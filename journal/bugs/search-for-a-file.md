@@ -1,0 +1,43 @@
+# A search that read the payer's five days
+
+Found by models, testing `kedge pay --file` and the reads of history.
+
+| it showed as | cause |
+| --- | --- |
+| a file took 39 s after 2,000,000 payments by its payer, and would take hours for a bank that pays 1,000 a second | the service could list by exact reference or by account, and only the second finds a row that was sent padded |
+| a file sent with padded references paid again after five days | an old file was looked for by one exact reference |
+| a hole in history, or one lost old segment, left every file `outcome_unknown` | any segment that could not be read failed the search |
+| no file was paid while one of two replicas had a slow clock | the ledger's time was found by asking for pages `until` times that the replicas could not settle |
+| how long a bank's search by reference took showed whether others had used it | the index had one key for a reference, whoever's it was |
+
+## The fix
+
+The index has a key for each payment's values, with the reference trimmed, and every text is now hashed with its bank.
+`POST /v1/payments/search` takes a request's rows at once, and gives the ledger's time. It passes over what no copy gives, and says so.
+
+A hole of the last five days refuses the file, since a gateway may have paid a row there; the message names `--again`. An older one matters only if
+it holds one of the bank's files. Their requests are numbered without a gap, so the command bisects for the two around the hole, and pays if
+they are neighbours.
+
+An old file was looked for back to the start of 2027, to spare the years before any shared channel. A model, attacking this change, set the
+replicas' clocks to 2026, and every rerun of `--again` paid again. The search now goes back until it has passed the channel's first request
+(`test_a_run_is_known_whatever_year_the_ledger_is_in`).
+
+The same model took the archive from the leader alone, and every file was refused. The client now asks each replica before it believes that
+something is unread (`test_a_file_is_paid_while_only_a_follower_can_read_the_archive`).
+
+| tried on paper | why not |
+| --- | --- |
+| list by trimmed reference | a call for each row; and a row with no reference, or the one on all of the payer's payments, still reads the payer |
+| a page parameter with hashes of rows | 350 to a call, each reading the index again, and the hash would be part of the API |
+| index only what files sent | a row that a gateway paid would be paid again |
+| pay despite an old hole | the same file would pay twice if it lay there |
+| hand the query to mirrors | a replica of 0.3.0 hangs up on it, and a bank pays on this answer |
+
+**Cost.** A payment has four to six keys where it had three, so the index and its worker's time grow by about half. After the upgrade each replica makes it again;
+0.3.0's files serve for accounts and references meanwhile. A file's rows cross the link twice. A replica of 0.3.0 has no search,
+so there the command reads all of the bank's five days. The figures are in `docs/performance/banks.md`.
+
+**What is left.** A bank with a file in a segment that is lost for good must give `--again` for each new file.
+
+**Tests.** `field/paying/test_file_search.py`, and `test_last_weeks_file_with_padded_references`.
