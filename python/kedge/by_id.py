@@ -20,6 +20,10 @@ from kedge.transport import Response, segment
 MOST_IDS = 8192
 UUID = re.compile(r"[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}")
 ANOTHER = "the answer is to another request; send this one again"
+WITH_THEIR_IDS = (
+    "To send it again, call pay with this error's `payments`, which have their ids. "
+    "Those that you gave would get new ids, and could be paid twice"
+)
 
 
 def new_id() -> str:
@@ -48,6 +52,9 @@ class ById(ABC):
             return self._write("payments", sent, atomic, all(it.id is None for it in given))
         except KedgeError as error:
             error.payments = named
+            in_doubt = isinstance(error, OutcomeUnknown) or getattr(error, "in_doubt", False)
+            if in_doubt and named != given:
+                error.args = (f"{error}. {WITH_THEIR_IDS}",)
             raise
 
     def decide(self, decisions: Sequence[Decision], *, atomic: bool = False) -> list[Outcome]:

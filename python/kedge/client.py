@@ -325,7 +325,7 @@ class Client(ById):
                     raise _given_up(_refusal(response), in_doubt)
                 if response.is_definite:
                     # These say nothing about the earlier attempt, which may have caused them.
-                    is_new = response.status in (401, 403, 405, 408)
+                    is_new = response.status in (401, 403, 405)
                     is_new |= response.code == "change_refused"
                     if in_doubt and data is not None and is_new:
                         raise OutcomeUnknown(str(_refusal(response)))

@@ -64,7 +64,7 @@ class Response:
     @property
     def is_definite(self) -> bool:
         """Whether another node would say the same."""
-        return self.status < 500 and self.code != "read_only"
+        return self.status < 500 and self.status != 408 and self.code != "read_only"
 
     @property
     def leaves_doubt(self) -> bool:

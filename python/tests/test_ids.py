@@ -45,6 +45,7 @@ def test_a_payment_with_no_id_is_sent_again_with_the_one_that_it_got(cluster, mo
         with monkeypatch.context() as patched, pytest.raises(OutcomeUnknown) as raised:
             patched.setattr(bank, "call", lose_the_answer)
             bank.pay([RENT, RENT])
+        assert "call pay with this error's `payments`" in str(raised.value)
         first, second = bank.pay(raised.value.payments)
         assert first.repeated and second.repeated and first.seqno < second.seqno
         name = uuid.UUID(first.id)

@@ -99,6 +99,10 @@ def test_the_same_request_is_sent_until_it_is_answered(connect, node):
     assert [request["sequence"] for request in node.seen[4:]] == [1, 2]
 
 
+def test_a_request_whose_body_came_too_slowly_is_sent_again(connect):
+    assert connect(error(408, "body_too_slow"), SETTLED).pay(ONE) == [Outcome(7, "settled")]
+
+
 def test_a_refused_request_leaves_its_number_free(connect, node):
     refusals = error(503, "recovering"), error(400, "malformed")
     channel = connect(SETTLED, *refusals, SETTLED, patience=0)

@@ -4,6 +4,7 @@ use kedge_books::Payment;
 use kedge_wire::PaymentResult;
 
 use crate::numbered::Numbered;
+use crate::retry::is_about_attempt;
 use crate::{Client, Error};
 
 /// One of a bank's channels, with at most one request in flight.
@@ -73,15 +74,31 @@ impl Channel {
     }
 
     /// Sends the request that is in doubt again, if there is one, and returns its results.
+    ///
+    /// After [`Error::Refused`] no attempt at it is in the ledger, unless something else has used
+    /// the channel.
     pub async fn resolve(&mut self) -> Result<Option<Vec<PaymentResult>>, Error> {
-        match self.in_doubt.clone() {
-            Some(body) => self.send(body).await.map(Some).map_err(Error::in_doubt),
-            None => Ok(None),
+        let Some(body) = self.in_doubt.clone() else {
+            return Ok(None);
+        };
+        match self.send(body).await {
+            Err(Error::Refused { status, problem }) if is_about_attempt(status) => {
+                let last = problem.message;
+                Err(Error::OutcomeUnknown { last })
+            }
+            Err(refusal @ Error::Refused { .. }) => {
+                self.in_doubt = None;
+                Err(refusal)
+            }
+            results => results.map(Some).map_err(Error::in_doubt),
         }
     }
 
-    /// Gives up the request that is in doubt, and goes on after the last that the service applied.
-    /// If that one is still on its way, either it or the next is refused.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.in_doubt.is_some()
+    }
+
+    /// Goes on after the last request that the service applied.
     pub(crate) async fn reopen(&mut self) -> Result<(), Error> {
         *self = self.client.channel(&self.name).await?;
         Ok(())

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use kedge_trust::{Code, Fingerprint, Halt, Seqno};
 use kedge_wire::Problem;
 
+use crate::Pending;
 use crate::trust::Ticket;
 
 #[derive(Debug, thiserror::Error)]
@@ -23,8 +24,20 @@ pub enum Error {
     #[error("{0}")]
     Halted(Box<Halted>),
     /// [`Channel::pay`](crate::Channel::pay) was called while an earlier request is in doubt.
-    #[error("request {sequence} on this channel has no known outcome yet; resolve it first")]
+    #[error(
+        "request {sequence} on this channel has no known outcome yet, so this call sent nothing. \
+         `Channel::resolve` sends that request again. If these are its payments, do not pay them too"
+    )]
     Unresolved { sequence: u64 },
+    /// A payment that was given to a [`Batcher`](crate::Batcher) may have been made.
+    #[error("{0}")]
+    Pending(Pending),
+    /// The same, and the batcher is gone.
+    #[error(
+        "the batcher's runtime has ended, and this payment may have been made. Send it again only \
+         if it has an id. Otherwise look for it in the ledger"
+    )]
+    Abandoned,
     #[error("the service's reply is not the expected JSON: {0}")]
     BadReply(#[from] serde_json::Error),
     #[error("the statement's movements do not lead to its closing balance; ask for it again")]
@@ -61,7 +74,10 @@ impl Error {
         match self {
             Self::Refused { problem, .. } => Code::named(&problem.code),
             Self::Unavailable { .. } => Code::Unavailable,
-            Self::OutcomeUnknown { .. } | Self::Unresolved { .. } => Code::OutcomeUnknown,
+            Self::OutcomeUnknown { .. }
+            | Self::Unresolved { .. }
+            | Self::Pending(_)
+            | Self::Abandoned => Code::OutcomeUnknown,
             Self::Halted(halted) => halted.halt.code(),
             Self::BadReply(_) | Self::Unbalanced => Code::BadReply,
             Self::File { .. } | Self::Settings(_) => Code::BadSettings,

@@ -50,7 +50,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-pub use batcher::{Batcher, Paid};
+pub use batcher::{Batcher, Paid, Pending};
 pub use by_id::new_id;
 pub use catch_up::Current;
 pub use channel::Channel;

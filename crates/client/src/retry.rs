@@ -2,7 +2,7 @@
 //!
 //! | an attempt ends with | it was applied | next |
 //! | --- | --- | --- |
-//! | no connection, 503, or a mirror's 405 | never | another node, after a pause |
+//! | no connection, 408, 503, or a mirror's 405 | never | another node, after a pause |
 //! | 503 `overloaded` | never | the same node, after a longer pause |
 //! | any other 5xx, a broken connection, or silence | perhaps | the same bytes to another node |
 //! | 409 `precondition_needed` | never | the same bytes, with the precondition given |
@@ -126,7 +126,10 @@ impl Client {
                 Failure::Lost(_)
                 | Failure::NotSent(_)
                 | Failure::Halted(_)
-                | Failure::Answered { status: 500.., .. } => {
+                | Failure::Answered {
+                    status: 408 | 500..,
+                    ..
+                } => {
                     in_doubt |= writes && failure.leaves_doubt();
                 }
                 Failure::Answered { .. }
@@ -141,7 +144,7 @@ impl Client {
                 // This no says nothing about the earlier attempt, which may even have caused it.
                 Failure::Answered { status, problem }
                     if in_doubt
-                        && (matches!(status, 401 | 403 | 405 | 408)
+                        && (is_about_attempt(status)
                             || failure.code() == Some(Code::ChangeRefused)) =>
                 {
                     return Err(Error::OutcomeUnknown {
@@ -333,18 +336,29 @@ impl Client {
     }
 }
 
+/// Whether such a refusal says nothing about an earlier attempt at the same request.
+pub(crate) fn is_about_attempt(status: u16) -> bool {
+    matches!(status, 401 | 403 | 405)
+}
+
 /// Whether another node would say the same.
 fn is_definite(failure: &Failure) -> bool {
     match failure {
         Failure::Answered { status, problem } => {
-            *status < 500 && problem.code != Code::ReadOnly.name()
+            *status < 500 && *status != 408 && problem.code != Code::ReadOnly.name()
         }
         _ => false,
     }
 }
 
 fn given_up(failure: Failure, in_doubt: bool) -> Error {
-    let last = failure.to_string();
+    let last = match &failure {
+        // Its own words say to send the request again, and how to do that depends on the caller.
+        unknown if unknown.code() == Some(Code::OutcomeUnknown) => {
+            "a replica could not tell what became of a request (outcome_unknown)".into()
+        }
+        other => other.to_string(),
+    };
     match failure {
         Failure::Halted(halted) if !halted.awaits_certificate() => {
             Error::Halted(Box::new(Halted {

@@ -1,6 +1,7 @@
 //! The client against the node's real listener and API, with a scripted service behind them.
 
 mod admission;
+mod advice;
 mod checkpoints;
 mod decisions;
 mod identity;
