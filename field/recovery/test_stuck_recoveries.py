@@ -48,7 +48,7 @@ def test_a_recovery_does_not_wait_for_a_replica_whose_log_is_blocked(site):
     service = site.service(names=replicas(5))
     name = leader_first(service)[-1]
     service.stop(name)
-    log = service.node(name) / "log"
+    log = service.log_file(name)
     log.unlink()
     os.mkfifo(log)
     pipe = os.open(log, os.O_RDWR | os.O_NONBLOCK)

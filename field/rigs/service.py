@@ -13,6 +13,7 @@ import socket
 import ssl
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from signal import SIGSTOP
@@ -35,6 +36,7 @@ SAMPLE = {
 }
 # Seconds for whatever must happen. Only a failing test waits them out.
 LONG = 90
+LAST_LINES = 15
 port_holders = []
 
 
@@ -197,14 +199,43 @@ class Service:
     def data(self, name):
         return self.node(name) / "data"
 
+    def log_file(self, name):
+        """Outside the node's folder, which tests destroy and put back."""
+        return self.office.with_suffix(".logs") / f"{name}.log"
+
     def log(self, name):
         """What the node has printed since it was last started."""
-        return (self.node(name) / "log").read_text(errors="replace")
+        return self.log_file(name).read_text(errors="replace")
+
+    def _new_log(self, name):
+        """Those of the node's earlier runs are kept, and numbered from the first."""
+        file = self.log_file(name)
+        file.parent.mkdir(exist_ok=True)
+        if file.is_file():
+            earlier = len(list(file.parent.glob(f"{file.name}.*")))
+            file.rename(f"{file}.{earlier + 1}")
+        return file.open("w")
+
+    def describe(self):
+        """The status and the last lines of each node that was started."""
+
+        def account(name):
+            code, file = self.processes[name].poll(), self.log_file(name)
+            state = f"exited with {code}"
+            if code is None:
+                state = "no answer"
+                with suppress(OSError, ValueError):  # The test may have spoiled the office.
+                    state = self.status(name) or state
+            lines = self.log(name).splitlines()[-LAST_LINES:] if file.is_file() else []
+            return "\n".join([f"--- {name}: {state}", f"--- {file}", *lines])
+
+        with ThreadPoolExecutor(16) as pool:
+            return "\n".join(pool.map(account, self.processes))
 
     def start(self, *names, flags=()):
         """Returns once each node listens or has exited."""
         for name in names or self.names:
-            with (self.node(name) / "log").open("w") as log:
+            with self._new_log(name) as log:
                 command = [program(), "node", "--config", self.node(name) / "node.toml"]
                 self.processes[name] = subprocess.Popen(
                     [*command, *flags],
@@ -398,9 +429,15 @@ class Site(ExitStack):
     def __init__(self, folder, network=None):
         super().__init__()
         self.dir, self.network = folder.resolve(), network
+        self.services = []
+
+    def describe(self):
+        return "\n".join([f"kept {self.dir}", *map(Service.describe, self.services)])
 
     def machines(self, office, names):
-        return self.enter_context(closing(Service(office, names, self.network)))
+        service = Service(office, names, self.network)
+        self.services.append(service)
+        return self.enter_context(closing(service))
 
     def add_spares(self, service, names):
         spares = self.machines(service.office, names)
@@ -423,7 +460,5 @@ class Site(ExitStack):
         terms = {"bank": "bank", "currency": "EUR", "credit_limit": 10**9}
         accounts = {"accounts": [{"id": "A", **terms}, {"id": "B", **terms}]}
         opened = service.ask("/v1/accounts", accounts, "operator", LONG)[0] == 200
-        if not (opened and service.opens(LONG)):
-            logs = [service.log(name)[-300:] for name in service.names]
-            raise RuntimeError(f"a new service did not open: {logs}")
+        require(opened and service.opens(LONG), "a new service did not open")
         return service

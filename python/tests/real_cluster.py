@@ -38,6 +38,15 @@ class Cluster:
     def do(self, *command):
         subprocess.run([self.program, "cluster", *command, "--dir", self.home], check=True)
 
+    def describe(self):
+        """Its status, and the last lines of each node."""
+        command = [self.program, "status", "--timeout", "5", "--dir", self.home]
+        status = subprocess.run(command, capture_output=True, text=True, timeout=LONG)
+        lines = [f"kept {self.home}", status.stdout + status.stderr]
+        for log in sorted(self.home.glob("logs/*.log")):
+            lines += [f"--- {log}", *log.read_text(errors="replace").splitlines()[-15:]]
+        return "\n".join(lines)
+
     def recover_with_loss(self):
         self.do("recover", *self.flags_for_loss())
 

@@ -5,11 +5,10 @@ use std::path::{Path, PathBuf};
 
 use kedge_trust::Sidecar;
 use serde_json::Value;
-use tempfile::TempDir;
 
-use crate::harness::{Backup, Kedge, alter, files_under, kedge, scratch, state_in};
+use crate::harness::{Backup, Kedge, Scratch, alter, files_under, kedge, scratch, state_in};
 
-struct History(TempDir);
+struct History(Scratch);
 
 impl History {
     fn new() -> Self {

@@ -13,7 +13,9 @@ use std::process::Child;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Backup, Caller, Cluster, Kedge, Witness, eventually, kedge, scratch};
+use crate::harness::{
+    Backup, Caller, Cluster, Kedge, Witness, eventually, kedge, print_status, scratch,
+};
 
 /// A service whose nodes are this test's own children.
 struct Site {
@@ -72,7 +74,9 @@ impl Site {
 
     fn start(&mut self, number: usize) {
         let node = kedge("node").with("--config", self.machine(number).join("node.toml"));
-        self.nodes.insert(number, node.spawn());
+        let log = self.lender.dir().join(format!("logs/r{number}.log"));
+        let log = fs::File::options().append(true).create(true).open(log);
+        self.nodes.insert(number, node.spawn_with_log(log.unwrap()));
     }
 
     fn stop(&mut self, number: usize, signal: Signal) -> Option<i32> {
@@ -116,6 +120,9 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            print_status(&self.office());
+        }
         for node in self.nodes.values_mut() {
             let _ = node.kill();
             let _ = node.wait();

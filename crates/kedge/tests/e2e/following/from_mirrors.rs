@@ -11,7 +11,7 @@ use crate::harness::{Node, eventually};
 
 #[test]
 fn what_only_a_restarted_mirror_holds_is_recovered_and_a_bank_follows_through_a_mirror() {
-    let archive = tempfile::tempdir().unwrap();
+    let archive = crate::harness::scratch();
     let (cluster, witness) = up(&format!(
         "--replicas 3 --mirrors 2 --operators 3 --operators-needed 2 --banks-follow approved \
          --archive {}",

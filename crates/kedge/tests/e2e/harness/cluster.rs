@@ -14,12 +14,12 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::deadline::Deadline;
-use super::{Caller, Kedge, eventually, files_under, kedge, scratch};
+use super::{Caller, Kedge, Scratch, eventually, files_under, kedge, scratch};
 
 /// Stops its nodes and removes its files when dropped. A test holds one at a time: few run at
 /// once, and a test that waited for a second could wait for ever.
 pub struct Cluster {
-    dir: tempfile::TempDir,
+    dir: Scratch,
     deadline: Deadline,
     _turn: Turn,
 }
@@ -191,11 +191,16 @@ impl Drop for Cluster {
     }
 }
 
-/// Prints the status of the cluster in `folder`, and the end of each node's log.
-fn describe(folder: &Path) {
+/// Prints what `kedge status` tells the operator whose folder this is.
+pub fn print_status(folder: &Path) {
     let status = kedge("status --timeout 5").with("--dir", folder).output();
     let [report, refusal] = [&status.stdout, &status.stderr].map(|it| String::from_utf8_lossy(it));
     eprintln!("--- status\n{report}{refusal}");
+}
+
+/// Prints the status of the cluster in `folder`, and the end of each node's log.
+fn describe(folder: &Path) {
+    print_status(folder);
     for log in files_under(&folder.join("logs")) {
         let text = std::fs::read_to_string(&log).unwrap_or_default();
         let lines: Vec<_> = text.lines().collect();

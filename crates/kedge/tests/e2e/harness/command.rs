@@ -55,9 +55,13 @@ impl Kedge {
     }
 
     /// Starts the command under `--json` without waiting for it.
-    pub fn spawn(mut self) -> Child {
+    pub fn spawn(self) -> Child {
+        self.spawn_with_log(Stdio::null())
+    }
+
+    pub fn spawn_with_log(mut self, log: impl Into<Stdio>) -> Child {
         self.0.arg("--json").stdout(Stdio::piped());
-        self.0.stderr(Stdio::null()).spawn().unwrap()
+        self.0.stderr(log).spawn().unwrap()
     }
 
     /// Runs under `--json`, and gives the result or the refusal.

@@ -7,16 +7,18 @@ mod command;
 mod deadline;
 mod disks;
 mod operators;
+mod scratch;
 mod witness;
 
 use std::time::{Duration, Instant};
 
 pub use bucket::Bucket;
 pub use caller::{Caller, Reply};
-pub use cluster::{Cluster, Node};
+pub use cluster::{Cluster, Node, print_status};
 pub use command::{Kedge, Refusal, kedge};
 pub use disks::{Backup, alter, files_under, state_in};
 pub use operators::approval;
+pub use scratch::{Scratch, scratch};
 pub use witness::Witness;
 
 /// How long a test waits for what must happen. It only ends a hung test; it measures nothing.
@@ -33,9 +35,4 @@ pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
         assert!(start.elapsed() < WAIT_TIMEOUT, "gave up waiting: {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
-}
-
-/// A folder that is removed with its test. Its name has a space and an accent, as users' do.
-pub fn scratch() -> tempfile::TempDir {
-    tempfile::TempDir::with_prefix("kedge é ").unwrap()
 }

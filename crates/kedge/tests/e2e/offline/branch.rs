@@ -14,6 +14,7 @@ use kedge_store::{
 use kedge_trust::{Anchor, Checkpoint, Completeness, Seqno, ServiceKey, Term, Time};
 
 use super::history::History;
+use crate::harness::{Scratch, scratch};
 
 pub struct Branch {
     pub anchor: Anchor,
@@ -24,12 +25,12 @@ pub struct Branch {
     pub cuts: Vec<Cut>,
     restored: Option<Restored>,
     /// The history's own files, and whatever earlier epochs of this branch left.
-    data: tempfile::TempDir,
+    data: Scratch,
 }
 
 impl Branch {
     pub fn of(history: &History) -> Self {
-        let data = crate::harness::scratch();
+        let data = scratch();
         for (path, bytes) in history.contents() {
             let copy = data
                 .path()

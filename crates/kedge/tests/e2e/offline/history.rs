@@ -9,16 +9,15 @@ use kedge_books::Signer;
 use kedge_store::{LocalDisk, Sealed, SegmentFile, SegmentName, Tail};
 use kedge_trust::{Anchor, Epoch, Link, ServiceKey, Sidecar};
 use serde_json::Value;
-use tempfile::TempDir;
 
 use super::forger::SegmentParts;
-use crate::harness::{Kedge, Refusal, kedge, scratch};
+use crate::harness::{Kedge, Refusal, Scratch, kedge, scratch};
 
 /// A few dozen segments over seven epochs.
 pub const SMALL: &str = "--size 3MB --accounts 500 --snapshot-every 400 --recoveries 6 --crashed 3";
 
 pub struct History {
-    pub dir: TempDir,
+    pub dir: Scratch,
     /// What `synth` printed.
     pub made: Value,
 }

@@ -3,13 +3,11 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use tempfile::TempDir;
-
 use super::{SNAPSHOT_EVERY, pay_past_a_snapshot, save_receipt};
-use crate::harness::{Cluster, Witness, alter, eventually, files_under, kedge, scratch};
+use crate::harness::{Cluster, Scratch, Witness, alter, eventually, files_under, kedge, scratch};
 
 /// A cluster whose first three segments are in its archive.
-pub(super) fn archiving_cluster(flags: &str) -> (Cluster, Witness, TempDir) {
+pub(super) fn archiving_cluster(flags: &str) -> (Cluster, Witness, Scratch) {
     let (cluster, archive) = (Cluster::empty(), scratch());
     let flags = format!("up --replicas 3 --banks 1 --snapshot-every {SNAPSHOT_EVERY} {flags}");
     cluster

@@ -7,7 +7,9 @@ use serde_json::Value;
 
 use super::archive::{archiving_cluster, oldest, sealed};
 use super::pay_past_a_snapshot;
-use crate::harness::{Backup, Cluster, Node, Witness, alter, eventually, files_under, kedge};
+use crate::harness::{
+    Backup, Cluster, Node, Scratch, Witness, alter, eventually, files_under, kedge,
+};
 
 #[track_caller]
 fn until_all(cluster: &Cluster, what: &str, holds: impl Fn(&Value) -> bool) {
@@ -124,7 +126,7 @@ fn an_emptied_replica_under_a_budget_is_complete_only_with_copies_that_it_has_re
 fn is_left_alone(
     keepers: usize,
     swap: impl Fn(&Path, &Backup),
-) -> (Cluster, Witness, tempfile::TempDir, Backup) {
+) -> (Cluster, Witness, Scratch, Backup) {
     let flags = format!("--disk-budget 1KB --keepers {keepers}");
     let (cluster, witness, archive) = archiving_cluster(&flags);
     until_archived(&cluster);

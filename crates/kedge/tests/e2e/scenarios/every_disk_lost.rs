@@ -3,12 +3,11 @@
 use std::fs;
 
 use serde_json::Value;
-use tempfile::TempDir;
 
 use super::SNAPSHOT_EVERY;
-use crate::harness::{Backup, Cluster, Kedge, Node, Witness, eventually, scratch};
+use crate::harness::{Backup, Cluster, Kedge, Node, Scratch, Witness, eventually, scratch};
 
-fn archiving(replicas: usize) -> (Cluster, Witness, TempDir) {
+fn archiving(replicas: usize) -> (Cluster, Witness, Scratch) {
     let (cluster, archive) = (Cluster::empty(), scratch());
     let flags = format!("up --replicas {replicas} --banks 1 --snapshot-every {SNAPSHOT_EVERY}");
     (cluster.command(&flags).with("--archive", archive.path())).ok();

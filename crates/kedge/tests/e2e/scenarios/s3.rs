@@ -5,12 +5,12 @@ use std::fs;
 use serde_json::Value;
 
 use super::{SNAPSHOT_EVERY, pay_past_a_snapshot};
-use crate::harness::{Bucket, Cluster, Kedge, Node, Witness, eventually, files_under};
+use crate::harness::{Bucket, Cluster, Kedge, Node, Scratch, Witness, eventually, files_under};
 
 struct Site {
     cluster: Cluster,
     bucket: Bucket,
-    keys: tempfile::TempDir,
+    keys: Scratch,
 }
 
 impl Site {
