@@ -14,13 +14,15 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::deadline::Deadline;
+use super::ports::HeldPorts;
 use super::{Caller, Kedge, Scratch, eventually, files_under, kedge, scratch};
 
-/// Stops its nodes and removes its files when dropped. A test holds one at a time: few run at
-/// once, and a test that waited for a second could wait for ever.
+/// Stops its nodes when dropped. A test holds one at a time: few run at once,
+/// and a test that waited for a second could wait for ever.
 pub struct Cluster {
     dir: Scratch,
     deadline: Deadline,
+    _ports: HeldPorts,
     _turn: Turn,
 }
 
@@ -51,6 +53,7 @@ impl Cluster {
             kill_all_in(&folder);
         });
         Self {
+            _ports: HeldPorts::of(dir.path().to_owned()),
             dir,
             deadline,
             _turn: turn,

@@ -7,6 +7,7 @@ mod command;
 mod deadline;
 mod disks;
 mod operators;
+mod ports;
 mod scratch;
 mod witness;
 

@@ -1,11 +1,11 @@
 //! A SeaweedFS server on free loopback ports. `weed` must be on the path.
 
 use std::fs::{self, File};
-use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 pub const ACCESS_KEY: &str = "test";
 pub const SECRET_KEY: &str = "testsecret";
@@ -15,17 +15,26 @@ const PARTS: [&str; 4] = ["s3", "master", "volume", "filer"];
 pub struct Server {
     /// Each part's HTTP port, then its gRPC port.
     ports: [u16; 8],
+    _holders: [TcpSocket; 8],
     process: Child,
     url: String,
     folder: TempDir,
+}
+
+/// No other socket is given this port, but the server can listen there.
+fn hold_a_port() -> TcpSocket {
+    let holder = TcpSocket::new_v4().unwrap();
+    holder.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    holder.set_reuseaddr(true).unwrap();
+    holder
 }
 
 impl Server {
     pub fn start() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let flags = PARTS.map(|part| [format!("-{part}.port"), format!("-{part}.port.grpc")]);
-        let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+        let holders = [(); 8].map(|()| hold_a_port());
+        let ports = (holders.each_ref()).map(|holder| holder.local_addr().unwrap().port());
         let started = Command::new("weed")
             .args([
                 "server",
@@ -58,6 +67,7 @@ impl Server {
             .spawn();
         Self {
             ports,
+            _holders: holders,
             process: started.expect("weed is on the path"),
             url: format!("http://127.0.0.1:{}", ports[0]),
             folder,
