@@ -18,7 +18,7 @@ def test_every_address_changes(site):
     service.start()
     recovery = service.recover()
     expect(
-        service.balance() == service.paid and service.try_to_pay()
+        service.balance() == service.paid and service.try_to_pay(seconds=5)
         if recovery.ok
         else recovery.names("[[peers]]") or any(recovery.names(f":{p}") for p in old.values()),
         "an open service, or a refusal that names an old address or the [[peers]] that hold it",

@@ -5,6 +5,8 @@ import subprocess
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
+from itertools import count
 
 import pytest
 
@@ -185,8 +187,6 @@ def test_a_removal_under_load_is_made_beside_a_disk_that_is_only_slow(site):
         changes = {"changes": [{"remove_replica": {"name": old}}]}
         service.ask("/v1/directory", changes, "operator", LONG, {"Kedge-Force": "true"})
         has_left, status = paying.result(), service.status(leader)
-    if not has_left and status.get("role") != "leader":
-        pytest.skip("the machine is too busy for the lead to stay put")
     expect(has_left, "the removal", status.get("voters"))
 
 
@@ -199,11 +199,11 @@ def test_the_status_sees_a_disk_hang_in_the_middle_of_a_removal(site):
     changes = {"changes": [{"remove_replica": {"name": old}}]}
     status, _ = service.ask("/v1/directory", changes, "operator", LONG, {"Kedge-Force": "true"})
     require(status == 200, "refused")
-    within(LONG, lambda: old not in service.status(leader).get("voters", [old]))
+    is_begun = within(LONG, lambda: old not in service.status(leader).get("voters", [old]))
+    require(is_begun, "the voters do not change")
     hang_disks(service, hung)
-    if service.try_to_pay(seconds=15) or service.status(leader).get("role") != "leader":
-        pytest.skip("the machine is too busy for the disk to hang at that moment")
-    expect(not (told := service.status(leader)).get("can_commit"), "no claim to commit", told)
+    require(not service.try_to_pay(seconds=15), "a payment did without the disk that hangs")
+    expect(not (told := service.status(leader))["can_commit"], "no claim to commit", told)
 
 
 @pytest.mark.parametrize("old", ["the follower", "the leader"])
@@ -215,19 +215,27 @@ def test_a_removal_is_checked_during_an_upgrade(site, old):
         service.stop(name)
         service.start(name)
         require(service.opens(LONG), f"{name} did not come back")
-    if old == "the follower" and service.leader() == asked:
-        with release("0.4.0"):
-            service.stop(asked)
-            service.start(asked)
-        require(service.opens(LONG), f"{asked} did not come back")
+
+    def make_it_follow():
+        if service.leader() == asked:
+            with release("0.4.0") if old == "the follower" else nullcontext():
+                service.stop(asked)
+                service.start(asked)
+            require(within(LONG, lambda: service.is_current(asked)), f"{asked} did not come back")
+
+    make_it_follow()
     # Neither leads, so that no election follows.
     dead, removed = [name for name in leader_first(service)[1:] if name != asked][:2]
     lose(service, dead)
     changes = {"changes": [{"remove_replica": {"name": removed}}]}
-    status, reply = service.call(asked, "/v1/directory", changes, "operator")
-    if service.leader() == asked:
-        pytest.skip("the replica that was to pass the removal on has come to lead")
-    expect(status != 200, "a refusal", reply)
+
+    def is_refused_through_a_follower():
+        make_it_follow()
+        status, reply = service.call(asked, "/v1/directory", changes, "operator")
+        expect(status != 200, "a refusal", reply)
+        return service.leader() != asked
+
+    require(within(LONG, is_refused_through_a_follower), f"{asked} keeps coming to lead")
     assert service.ask("/v1/directory", changes, "operator", LONG)[0] == 400
 
 
@@ -403,10 +411,9 @@ def test_calling_a_replacement_off_does_not_let_the_old_replica_go_unchecked(sit
     service.pay(1)
 
 
-def test_a_removal_is_judged_after_one_that_overtakes_it(site):
-    service = site.service(names=[f"replica{n}" for n in range(1, 7)])
-    leader = service.leader()
-    dark, first, second = [name for name in service.names if name != leader][:3]
+def overtakes_a_removal(service):
+    """Whether a forced removal came in time. If so, the checked one before it must be refused."""
+    leader, dark, first, second, *_ = leader_first(service)
     service.signal(signal.SIGSTOP, dark)
     service.pay(1)
 
@@ -417,10 +424,18 @@ def test_a_removal_is_judged_after_one_that_overtakes_it(site):
     with ThreadPoolExecutor() as pool:
         began, checked = time.monotonic(), pool.submit(remove, first)
         time.sleep(0.2)
+        is_made = remove(second, {"Kedge-Force": "true"}) == 200
         # The dark replica keeps the first one's roll waiting for a second.
-        if remove(second, {"Kedge-Force": "true"}) != 200 or time.monotonic() - began >= 1:
-            pytest.skip("the machine is too busy for one removal to overtake the other")
-        expect(checked.result() != 200, "a refusal", "two removals")
+        is_in_time = is_made and time.monotonic() - began < 1
+    expect(not is_in_time or checked.result() != 200, "a refusal", "two removals")
+    service.kill()
+    # Only its reply may have been late. The first alone leaves enough replicas, and would be made.
+    return is_in_time or (is_made and checked.result() == 400)
+
+
+def test_a_removal_is_judged_after_one_that_overtakes_it(site):
+    services = (site.service(f"office{number}", names=replicas(6)) for number in count())
+    require(within(LONG, lambda: overtakes_a_removal(next(services))), "none was overtaken")
 
 
 def test_one_request_replaces_the_only_replica_of_a_site_that_is_needed(site):
@@ -516,15 +531,12 @@ def test_a_paused_replica_that_is_removed_added_again_and_woken_keeps_its_keys(s
     service = site.service(names=replicas(5))
     prepared = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
     for _ in range(3):
-        leader, *_, name = leader_first(service)
+        leader, *_, name = service.names = leader_first(service)  # So it is asked last.
         service.signal(signal.SIGSTOP, name)
         service.operate("replica", "remove", name, "--force", "--timeout", LONG)
         time.sleep(1)  # The word to erase its keys is on its way.
         again = {"changes": [{"add_replica": next(it for it in prepared if it["name"] == name)}]}
-        error = service.call(leader, "/v1/directory", again, "operator")[1].get("error", {})
-        named = {"Kedge-Precondition": error.get("precondition", "new")}
-        if service.call(leader, "/v1/directory", again, "operator", named)[0] != 200:
-            pytest.skip("the machine is too busy for the lead to stay put")
+        require((listed := ask_to_change(service, again))[0] == 200, listed)
         service.signal(signal.SIGCONT, name)
 
         def is_decided(name=name, leader=leader):

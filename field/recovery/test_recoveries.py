@@ -57,7 +57,7 @@ def test_restore_drill_beside_production(site):
     drill.restore(backup)
     recovery = drill.recover_as_advised("--onto", ",".join(drill.names))
     expect(
-        production.try_to_pay(),
+        production.try_to_pay(seconds=5),
         "production to keep taking payments, as the drill's settings held none of its addresses",
         f"production {production.status('replica1').get('state')} after the drill's {recovery}",
     )
@@ -74,7 +74,7 @@ def test_archive_mounted_late(site):
     archive.rename(share)
     archive.mkdir()
     service.start()
-    if not service.opens():
+    if not service.opens(15):
         log = service.log("replica1")
         return expect(str(archive) in log, "a service, or a refusal naming the archive", log[-400:])
     service.pay(4000)
@@ -104,7 +104,7 @@ def test_recovery_from_a_read_only_folder(site):
     recovery = service.recover(obey_modes=True)
     service.office.chmod(0o755)
     expect(
-        service.try_to_pay(),
+        service.try_to_pay(seconds=5),
         "a refusal that leaves the service open",
         f"a service that is {service.status('replica1').get('state')} after {recovery}",
     )

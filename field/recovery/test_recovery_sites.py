@@ -22,4 +22,4 @@ def test_a_replica_that_is_cut_off_from_its_peers_makes_no_recovery_close_the_se
     isolated_site.network.cut(service.ports_of("replica3"), service.ports_of(*THREE[:2]))
     service.pay(10)
     recovery = service.recover()
-    expect(service.try_to_pay(), "payments under either identity", recovery)
+    expect(service.try_to_pay(seconds=5), "payments under either identity", recovery)

@@ -6,6 +6,7 @@ Commands and the test's own calls belong to no node, and reach all that is not b
 
 import ctypes
 import os
+import re
 import subprocess
 from contextlib import contextmanager
 from pathlib import Path
@@ -59,6 +60,11 @@ class Network:
         origins = [""] if callers is None else [f"ct mark {caller} " for caller in callers]
         self.rules += [f"{origin}tcp dport {port} drop" for origin in origins for port in ports]
         run("nft", "-f", "-", text=CUTS % "\n".join(self.rules))
+
+    def unreached(self):
+        """The ports that the test's own calls do not reach."""
+        rules = (re.fullmatch(r"(?:ct mark 0 )?tcp dport (\d+) drop", it) for it in self.rules)
+        return {int(rule[1]) for rule in rules if rule}
 
     @contextmanager
     def out_of_clients_reach(self, ports):

@@ -36,6 +36,10 @@ SAMPLE = {
 }
 # Seconds for whatever must happen. Only a failing test waits them out.
 LONG = 90
+# Seconds for one answer, and for one that the test itself may be keeping from coming.
+ANSWER, UNLIKELY_ANSWER = 30, 5
+# Seconds after which a command or a stop has hung. It only ends the test; it measures nothing.
+HUNG = 600
 LAST_LINES = 15
 port_holders = []
 
@@ -122,6 +126,7 @@ def kedge(*words, obey_modes=False):
         check=False,
         encoding="utf-8",
         errors="replace",
+        timeout=HUNG,
         preexec_fn=give_up_override if obey_modes and os.geteuid() == 0 else None,
     )
     require(done.returncode in (0, 1), f"kedge {words[0]} exited {done.returncode}: {done.stderr}")
@@ -270,13 +275,13 @@ class Service:
         for name in names or self.names:
             self.processes[name].kill()
         for name in names or self.names:
-            self.processes[name].wait()
+            self.processes[name].wait(HUNG)
 
     def stop(self, *names):
         for name in names or self.names:
             self.processes[name].terminate()
         for name in names or self.names:
-            self.processes[name].wait()
+            self.processes[name].wait(HUNG)
 
     def close(self):
         for process in self.processes.values():
@@ -317,29 +322,40 @@ class Service:
         holders = (name for name in self.names if self.role(name) != "mirror")
         return all(self.status(name).get("unarchived") == 0 for name in holders)
 
-    def connect(self, name, caller="banks/bank", timeout=5):
+    def _patience_with(self, name):
+        """A node that is paused, or out of the test's reach, is not waited for."""
+        is_silenced = self.network and self.ports[name] in self.network.unreached()
+        with suppress(KeyError, OSError):
+            state = Path(f"/proc/{self.processes[name].pid}/status").read_text()
+            is_silenced = is_silenced or "\nState:\tT" in state
+        return UNLIKELY_ANSWER if is_silenced else ANSWER
+
+    def connect(self, name, caller="banks/bank", timeout=None):
+        timeout = timeout or self._patience_with(name)
         context = ssl.create_default_context(cafile=self.identity)
         context.load_cert_chain(self.office / f"{caller}.pem", self.office / f"{caller}.key")
         return http.client.HTTPSConnection(
             "127.0.0.1", self.ports[name], timeout=timeout, context=context
         )
 
-    def call(self, name, path, body=None, caller="banks/bank", headers=()):
+    def call(self, name, path, body=None, caller="banks/bank", headers=(), timeout=None):
         """Gives the HTTP status and the reply, or 0 and {} if there is none."""
-        node = self.connect(name, caller)
+        node = self.connect(name, caller, timeout)
         with closing(node), suppress(OSError, http.client.HTTPException):
             node.request("POST" if body else "GET", path, body and json.dumps(body), dict(headers))
             reply = node.getresponse()
             return reply.status, json.loads(reply.read())
         return 0, {}
 
-    def ask(self, path, body=None, caller="banks/bank", seconds=15, headers=()):
+    def ask(self, path, body=None, caller="banks/bank", seconds=LONG, headers=()):
         """Tries the running replicas until one gives a final answer or the time is up."""
         deadline = time.monotonic() + seconds
+        # One replica must not use up a limit that is under test.
+        timeout = UNLIKELY_ANSWER if seconds < LONG else None
         while True:
             replicas = [name for name in self.names if not name.startswith(("mirror", "keeper"))]
             for name in filter(self.is_running, replicas):
-                status, reply = self.call(name, path, body, caller, headers)
+                status, reply = self.call(name, path, body, caller, headers, timeout)
                 if 0 < status < 500 or time.monotonic() > deadline:
                     return status, reply
             if time.monotonic() > deadline:
@@ -359,10 +375,10 @@ class Service:
         stored = status.get("commit", 0) - status.get("unsynced", 0)
         return status.get("state") == "open" and stored >= self.seqno
 
-    def opens(self, seconds=15):
+    def opens(self, seconds=LONG):
         return within(seconds, lambda: all(map(self.is_current, self.names)))
 
-    def try_to_pay(self, count=1, reference="", seconds=5):
+    def try_to_pay(self, count=1, reference="", seconds=LONG):
         payment = {"from": "A", "to": "B", "amount": 1, "currency": "EUR", "reference": reference}
         self.requests += 1
         request = {"channel": f"c{self.requests}", "sequence": 1, "payments": [payment] * count}
@@ -378,7 +394,7 @@ class Service:
     def balance(self):
         return self.ask("/v1/accounts/B")[1].get("balance")
 
-    def payments_from(self, seqno, seconds=5):
+    def payments_from(self, seqno, seconds=LONG):
         """How many payments the bank can page through, and the last HTTP status."""
         count = 0
         while seqno:

@@ -52,7 +52,7 @@ def test_an_upgraded_replica_gives_an_older_leader_no_majority(site, version):
     service.start(upgraded)
     expect(not within(5, lambda: service.is_current(upgraded)), "it to stay closed", "it opened")
     service.stop(down)
-    expect(not service.try_to_pay(), "no payment", "one")
+    expect(not service.try_to_pay(seconds=5), "no payment", "one")
 
     service.stop()
     service.start()
