@@ -11,7 +11,7 @@ import pytest
 from rigs.bucket import bucket as bucket
 from rigs.desk import Desk
 from rigs.network import private_network
-from rigs.service import Site, program
+from rigs.service import Site, program, release_ports
 
 
 @pytest.fixture
@@ -19,6 +19,7 @@ def site(tmp_path):
     assert program().exists(), f"{program()} is missing; run `cargo build --release` or set KEDGE"
     with Site(tmp_path) as site:
         yield site
+    release_ports()
 
 
 @pytest.fixture

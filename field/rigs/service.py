@@ -142,6 +142,11 @@ def free_port():
     return holder.getsockname()[1]
 
 
+def release_ports():
+    while port_holders:
+        port_holders.pop().close()
+
+
 def open_segment(data):
     return max((data / "ledger").glob("*-open-*.segment"))
 
