@@ -298,7 +298,7 @@ impl Mirror {
 }
 
 /// Executes `block`. If there is a `stock` to put them in, adds the states at its cuts.
-fn replay(
+pub(super) fn replay(
     executor: &RwLock<Executor>,
     block: &Block,
     stock: Option<&Stock>,

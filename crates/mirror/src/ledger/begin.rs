@@ -3,6 +3,8 @@
 //!
 //! The log is gathered from the feed, in memory, until it may take the place of the disk's. What
 //! precedes it is the upkeep's to fetch, and the old log stays in `set-aside/` until that is done.
+//!
+//! It begins at a cut that has evidence. Replicas with busy disks record that late, and for few cuts.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -16,15 +18,17 @@ use kedge_store::{
 };
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Chain, Checkpoint, Epoch, Evidence, Seqno};
+use parking_lot::RwLock;
 use tokio::time::{Instant, timeout};
 
 use super::hold::Held;
 use super::{Job, Keeping, SignedTip, UNAWAITED};
 use crate::backoff::Backoff;
+use crate::books::replay;
 use crate::relay::{Gone, Logged, RUN_BYTES, Span};
 
-/// A cut whose evidence has not come within so many segments has none.
-const EVIDENCE_WITHIN: usize = 16;
+/// This much is gathered at most while no cut has evidence: two of the longest segments.
+const EVIDENCE_WITHIN_BYTES: usize = 1 << 30;
 /// How often a mirror whose disk is ahead of the feed looks whether the service is open.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A replica has a manifest only once it has sealed that segment.
@@ -46,6 +50,28 @@ impl Start {
             manifest: OnceLock::new(),
         }
     }
+
+    pub fn seqno(&self) -> Seqno {
+        self.head.start.seqno()
+    }
+
+    /// Executes `log` up to the cut of its evidence, and has it begin there. Blocks.
+    fn move_on(self: Arc<Self>, log: &mut Gathered) -> Result<Arc<Self>, String> {
+        let Some(Evidence { seqno, .. }) = log.evidence.filter(|it| it.seqno > self.seqno()) else {
+            return Ok(self);
+        };
+        let executor = RwLock::new(Executor::new(self.state.clone()));
+        let segments = &mut log.tail.segments;
+        for segment in segments.extract_if(.., |it| it.head.start.seqno() < seqno) {
+            let blocks = segment.entries.iter().filter_map(Entry::block);
+            for block in blocks.filter(|block| block.count > 0) {
+                replay(&executor, block, None, &mut Vec::new())
+                    .map_err(|_| format!("the block at seqno {} does not execute", block.first))?;
+            }
+        }
+        let state = executor.into_inner().into_state();
+        Ok(Arc::new(Self::new(log.tail.head().clone(), state)))
+    }
 }
 
 /// The next part of the feed.
@@ -61,7 +87,7 @@ pub(super) struct Fed {
 struct Gathered {
     tail: Tail,
     signed: SignedTip,
-    /// Of the cut at which it starts, unless that is the ledger's start.
+    /// Of the cut at which it is to start, unless that is the ledger's start.
     evidence: Option<Evidence>,
     has_forked: bool,
 }
@@ -70,15 +96,18 @@ impl Keeping {
     /// `None` if that start will not do, or no ledger is wanted any more.
     pub(super) async fn begin(self: &Arc<Self>, start: Arc<Start>) -> Result<Option<Held>, String> {
         let preparing = async {
-            let Some(log) = self.gather(&start.head).await? else {
+            let Some(mut log) = self.gather(&start.head).await? else {
                 return Ok(None);
             };
+            let moving = move |_: &Self| start.move_on(&mut log).map(|start| (start, log));
+            let (start, log) = self.blocking(moving).await?;
             let manifest = self.manifest(&start, log.evidence).await;
             // A snapshot is built on any sound piece that the disk has.
             self.mirror.swarm.cache.sync().await?;
-            Ok::<_, String>(Some((log, manifest)))
+            Ok::<_, String>(Some((start, log, manifest)))
         };
-        let Some((log, manifest)) = self.while_wanted(preparing).await.unwrap_or(Ok(None))? else {
+        let prepared = self.while_wanted(preparing).await.unwrap_or(Ok(None))?;
+        let Some((start, log, manifest)) = prepared else {
             return Ok(None);
         };
         let loaded = self.blocking(move |this| this.install(&start, log, manifest));
@@ -120,12 +149,17 @@ impl Keeping {
     async fn gather(self: &Arc<Self>, head: &Head) -> Result<Option<Gathered>, String> {
         let stored = self.blocking(Self::stored_end).await.map_err(words)?;
         let (mut tail, mut last) = (Tail::new(head.clone(), Vec::new()), None::<Fed>);
-        let mut agreed = None;
+        let (mut agreed, mut evidence, mut bytes) = (None, None, 0);
+        let needs_evidence = head.start.size() > 0;
         loop {
             match timeout(LOOK_EVERY, self.fed_after(tail.last_seqno())).await {
                 Ok(Ok(mut fed)) => {
-                    tail.extend(std::mem::take(&mut fed.entries))
-                        .map_err(words)?;
+                    let entries = std::mem::take(&mut fed.entries);
+                    tail.extend(entries.iter().cloned()).map_err(words)?;
+                    bytes += entries.iter().map(Entry::encoded_len).sum::<usize>();
+                    if needs_evidence && evidence.is_none() {
+                        evidence = evidence_in(&entries, &tail);
+                    }
                     last = Some(fed);
                 }
                 Ok(Err(Gone)) => return Ok(None),
@@ -140,9 +174,9 @@ impl Keeping {
             else {
                 continue;
             };
-            let (end, evidence) = (*end, evidence_in(&tail));
-            if evidence.is_none() && head.start.size() > 0 {
-                match tail.segments.len() > EVIDENCE_WITHIN {
+            let end = *end;
+            if needs_evidence && evidence.is_none() {
+                match bytes > EVIDENCE_WITHIN_BYTES {
                     true => return Ok(None),
                     false => continue,
                 }
@@ -161,6 +195,7 @@ impl Keeping {
                     let holds = self.blocking(move |this| this.stored_log_holds(end));
                     if holds.await.map_err(words)? {
                         agreed = Some(end);
+                        *self.owed_after.lock() = end.seqno;
                         continue;
                     }
                     true
@@ -265,12 +300,11 @@ pub(super) fn words(error: impl ToString) -> String {
     error.to_string()
 }
 
-/// What `log` records of the cut at which it starts.
-fn evidence_in(log: &Tail) -> Option<Evidence> {
-    (log.entries()
-        .filter_map(Entry::block)
-        .flat_map(Block::records))
-    .filter(|record| leaf::kind(record) == Some(Kind::Evidence))
-    .filter_map(|record| Evidence::decode(leaf::body(record)).ok())
-    .find(|evidence| evidence.seqno == log.head().start.seqno())
+/// The first that `entries` record of a cut at which a segment of `log` starts.
+fn evidence_in(entries: &[Entry], log: &Tail) -> Option<Evidence> {
+    (entries.iter().filter_map(Entry::block))
+        .flat_map(Block::records)
+        .filter(|record| leaf::kind(record) == Some(Kind::Evidence))
+        .filter_map(|record| Evidence::decode(leaf::body(record)).ok())
+        .find(|evidence| (log.segments.iter()).any(|it| it.head.start.seqno() == evidence.seqno))
 }

@@ -167,6 +167,9 @@ pub(super) struct Keeping {
     /// The newest seqno that has been deleted for want of room.
     crowded_out: Mutex<Seqno>,
     held: ArcSwapOption<Held>,
+    /// Only an open ledger vouches for what the books have executed after this. One that has failed
+    /// may have lost any of it.
+    owed_after: Mutex<Seqno>,
 }
 
 impl Keeping {
@@ -182,6 +185,7 @@ impl Keeping {
             archived: Mutex::default(),
             crowded_out: Mutex::default(),
             held: ArcSwapOption::empty(),
+            owed_after: Mutex::default(),
         });
         *mirror.keeping.lock() = Arc::downgrade(&keeping);
         let this = keeping.clone();
@@ -221,6 +225,7 @@ impl Keeping {
         if let Some(start) = start.map(Arc::new) {
             if self.start.borrow().is_none() {
                 *self.first_start.lock() = Some(start.clone());
+                *self.owed_after.lock() = start.seqno();
                 self.kept.send_replace(Seqno(0));
             }
             self.start.send_replace(Some(start));
@@ -249,9 +254,24 @@ impl Keeping {
         })
     }
 
-    /// How many transactions up to `seqno` the open ledger, if there is one, has yet to sync.
+    /// How many transactions up to `seqno` the disk has yet to take, if a ledger is to be kept.
     pub fn unsynced_through(&self, seqno: Seqno) -> u64 {
-        (self.held.load().as_ref()).map_or(0, |it| seqno.0.saturating_sub(it.log.end().seqno.0))
+        let beyond = |synced: Seqno| seqno.0.saturating_sub(synced.0);
+        let is_wanted = self.start.borrow().is_some();
+        match &*self.held.load() {
+            Some(held) => beyond(held.log.end().seqno) + self.skipped_by(held),
+            None if is_wanted => beyond(*self.owed_after.lock()),
+            None => 0,
+        }
+    }
+
+    /// How many executed transactions precede `held`'s log, until the upkeep has fetched them all.
+    fn skipped_by(&self, held: &Held) -> u64 {
+        let began = held.log.ledger.head.start.seqno();
+        match held.upkeep.status().coverage {
+            Coverage::Complete => 0,
+            _ => began.0.saturating_sub(self.owed_after.lock().0),
+        }
     }
 
     fn store(&self) -> &Store {

@@ -44,6 +44,7 @@ struct LedgerState {
     last_cut: Seqno,
     at_last_cut: Option<Checkpoint>,
     is_stale: bool,
+    attests: bool,
     newest: Option<Snapshot>,
     /// The log since the newest snapshot.
     tail: OpenSegment,
@@ -98,6 +99,7 @@ impl Ledger {
             last_cut: Seqno(0),
             at_last_cut: None,
             is_stale: false,
+            attests: true,
             newest: None,
             digests: Vec::new(),
             seeders: Vec::new(),
@@ -155,6 +157,13 @@ impl Ledger {
         let payments: Vec<_> = (0..count).map(payment).collect();
         let batch = Batch::new(BANK, "channel", books.sequence, &payments).unwrap();
         books.commit(&[Request::Payments(batch)]);
+    }
+
+    /// Closes a segment whose cut never gets evidence.
+    pub fn close_unattested(&self) {
+        self.books.lock().attests = false;
+        self.pay(SNAPSHOT_EVERY);
+        self.books.lock().attests = true;
     }
 
     /// Logs what an election and an idle leader do: entries that hold no transaction.
@@ -270,7 +279,9 @@ impl LedgerState {
         if let Some((cut, head)) = cut.zip(self.tail.next_head()) {
             self.begin_segment(head);
             self.sealed.push(cut.clone());
-            self.publish(cut.evidence);
+            if self.attests {
+                self.publish(cut.evidence);
+            }
         }
     }
 

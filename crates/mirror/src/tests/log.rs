@@ -122,6 +122,33 @@ async fn a_mirror_that_restarts_with_a_torn_log_holds_each_entry_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_log_begins_again_at_the_first_cut_that_gets_evidence() {
+    let fleet = Fleet::new(3, 1);
+    let running = fleet.start_all();
+    fleet.all_current(&running, seconds(20)).await;
+    go_on(&fleet, &running, 1).await;
+    fleet.ledger.close_unattested();
+    fleet.ledger.pay(3);
+    sleep(seconds(3)).await;
+    let disk = &*running[0].disk;
+    for name in disk.list_unsealed().unwrap() {
+        disk.remove(&name).unwrap();
+    }
+    sleep(seconds(3)).await;
+
+    fleet.ledger.close_unattested();
+    go_on(&fleet, &running, 1).await;
+    sleep(seconds(3)).await;
+    let log = Tail::read(disk, &fleet.ledger.anchor().fingerprint()).unwrap();
+    assert_eq!(log.map(|it| it.last_seqno()), Some(fleet.ledger.seqno()));
+
+    go_on(&fleet, &running, 1).await;
+    sleep(seconds(3)).await;
+    let (name, bytes) = fleet.ledger.sealed().pop().unwrap();
+    assert!(disk.read(&name, 0..u64::MAX).unwrap() == bytes);
+}
+
+#[tokio::test(start_paused = true)]
 async fn with_every_replica_lost_a_restarted_mirror_gives_its_log_to_the_operator_and_those_named()
 {
     let fleet = Fleet::new(3, 1);

@@ -214,16 +214,23 @@ impl FileSource for LocalDisk {
             names.sort_unstable();
             Ok(names)
         };
-        let mut names = match &self.tail_note {
-            Some(note) => note.names(list)?,
-            None => self.last_listing.names(&self.root, list)?,
+        let names = || match &self.tail_note {
+            Some(note) => note.names(list),
+            None => self.last_listing.names(&self.root, list),
         };
         // A file that cannot be looked at stays, so that reading it says why.
-        names.retain(|name| match fs::metadata(self.path(name)) {
+        let is_there = |name: &String| match fs::metadata(self.path(name)) {
             Ok(metadata) => metadata.is_file(),
             Err(error) => error.kind() != io::ErrorKind::NotFound,
-        });
-        Ok(names)
+        };
+        let (mut listed, gone): (Vec<_>, Vec<_>) = names()?.into_iter().partition(is_there);
+        // The one open segment is listed. The next is begun, and that one sealed, before it is looked
+        // at. Without a second listing the node would seem to have no log.
+        if !gone.is_empty() {
+            listed = names()?;
+            listed.retain(|name| !gone.contains(name) || is_there(name));
+        }
+        Ok(listed)
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {

@@ -151,6 +151,25 @@ fn the_note_of_the_tail_follows_its_writer_and_any_other_change_voids_it() {
 }
 
 #[test]
+fn a_log_that_is_being_sealed_is_never_listed_as_absent() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = LocalDisk::owned(folder.path());
+    let open = |first: u64| format!("ledger/{first:020}-open-00000000000000aa.segment");
+    disk.create(&open(0)).unwrap();
+    std::thread::scope(|scope| {
+        let sealer = scope.spawn(|| {
+            for first in 1..20_000 {
+                disk.create(&open(first)).unwrap();
+                disk.remove(&open(first - 1)).unwrap();
+            }
+        });
+        while !sealer.is_finished() {
+            assert_ne!(disk.list_unsealed().unwrap(), [""; 0]);
+        }
+    });
+}
+
+#[test]
 fn clearing_away_partial_files_spares_one_that_is_being_written() {
     let disk = MemoryDisk::new(0);
     let cleared_at_each_step = kedge_store::InterruptibleDisk {
