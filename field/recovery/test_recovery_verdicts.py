@@ -72,8 +72,9 @@ def test_a_bank_that_called_a_cut_off_node_and_paid_on_is_not_called_found(isola
     require(is_cut_off, "it still answers")
     for _ in range(3):
         desk.run("accounts", timeout=1)
-    with Desk(service, isolated_site.dir / "gateway", lost).client() as gateway:
-        gateway.channel("gateway").pay([Payment("A", "B", 1, "EUR")] * 100)
+    # Not through a client, which may also call the survivor, and so tell it of these payments.
+    service.names = lost
+    service.pay(100)
     service.kill(*lost)
     for _ in range(2):
         said = within(LONG, lambda: verdicts(service.recover("--dry-run")))
