@@ -125,7 +125,7 @@ pub fn check_due(transfer: &Transfer) -> Result<(), Fault> {
     match transfer.date > Some((Utc::now() + EARLIEST_ZONE).date_naive()) {
         true => Err(Fault::new(
             "DT01",
-            "IntrBkSttlmDt is in the future; send the message on that day",
+            "IntrBkSttlmDt is in the future, and the ledger settles at once",
         )),
         false => Ok(()),
     }

@@ -1,14 +1,15 @@
 //! Carries out a message's transactions.
 //!
 //! Invariant: a transaction that the ledger holds is answered as the ledger has it. A bank that is
-//! told RJCT refunds its customer, so doubt is never given as a rejection.
+//! told RJCT refunds its customer, so doubt is never given as a rejection, and what was rejected
+//! never settles.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_books::Reason;
-use kedge_client::Decision;
 use kedge_client::wire::PaymentResult;
+use kedge_client::{Decision, PaymentId, Transaction};
 use kedge_iso20022::status::{Status, Told};
 use kedge_iso20022::{Body, Fault, Item, Names, Query, Transfer, Verdict};
 use tokio::time::timeout;
@@ -83,12 +84,24 @@ impl Gateway {
         };
         // A payment settles, and its answer is lost. It comes again under a new MsgId, or to a
         // gateway whose file of agents has changed. A rejection would say that it was never paid.
-        let earlier = self.lookups.ask(id_of(names, &transfer.uetr)).await?;
-        let same = earlier.filter(|earlier| {
-            let first = earlier.payment().and_then(attached);
-            first.is_some_and(|(_, first)| transfer.repeats(&first))
-        });
-        Ok(same.as_ref().and_then(PaymentResult::of).ok_or(fault)?)
+        let earlier = self.use_up(id_of(names, &transfer.uetr)).await?;
+        let first = earlier.payment().and_then(attached);
+        let is_same = first.is_some_and(|(_, first)| transfer.repeats(&first));
+        let result = PaymentResult::of(&earlier).filter(|_| is_same);
+        Ok(result.ok_or(fault)?)
+    }
+
+    /// The payment with that id, or else its cancellation.
+    ///
+    /// A transfer to a new agent is rejected, and paid under another UETR once the file of agents is
+    /// mended. The first message is delivered again, and would now settle too.
+    async fn use_up(&self, id: PaymentId) -> Result<Transaction, Unanswered> {
+        if let Some(found) = self.lookups.ask(id).await? {
+            return Ok(found);
+        }
+        self.cancellations.ask(id).await?;
+        let open = || Unanswered::new("its UETR is not cancelled; send the same message again");
+        self.lookups.ask(id).await?.ok_or_else(open)
     }
 
     async fn find(&self, names: &Names, query: &Query) -> Done {

@@ -3,11 +3,14 @@
 //! Invariant: a message is passed on only if it says what the ledger did. The ledger never reads an
 //! attachment, so a payer could send one cent with a pacs.008 for a million.
 
+use std::collections::HashSet;
+
 use kedge_books::{Outcome, RecordedPayment};
 use kedge_client::wire::{AccountsParameters, Kinds, PageParameters, PaymentResult};
 use kedge_client::{Error, Transaction};
 use kedge_iso20022::cash::{Account, Entry};
 use kedge_iso20022::{Body, Item, Names, Single, Transfer, Uetr, Writer, status};
+use kedge_trust::Code;
 
 use crate::{Gateway, new_header, reasons};
 
@@ -16,6 +19,14 @@ impl Gateway {
     pub(crate) async fn inbox(&self, which: &PageParameters) -> Result<String, Error> {
         let bank = self.bank.get_or_try_init(|| self.own_name()).await?;
         let page = self.client.page(which).await?;
+        let payments = page.transactions.iter().filter_map(Transaction::payment);
+        let payees = (payments.filter(|it| may_only_decide(bank, it))).map(|it| it.to.as_str());
+        let mut foreign = HashSet::new();
+        for account in HashSet::<&str>::from_iter(payees) {
+            if !self.owns(account).await? {
+                foreign.insert(account);
+            }
+        }
         let mut out = Writer::file();
         let more = page.next.is_some().to_string();
         out.open("Inbox", [("cursor", &*page.cursor), ("more", &*more)]);
@@ -24,6 +35,11 @@ impl Gateway {
             let Some(payment) = transaction.payment() else {
                 continue;
             };
+            // A bank holds money between two accounts of its own, and names this one as the decider.
+            // Told that it has settled, this one would credit a customer with money that it never got.
+            if may_only_decide(bank, payment) && foreign.contains(payment.to.as_str()) {
+                continue;
+            }
             let is_incoming = payment.bank != *bank || self.agents.owner(&payment.to) == Some(bank);
             let is_shown = match payment.held_at {
                 Some(_) => which.kinds == Some(Kinds::Holds),
@@ -47,6 +63,14 @@ impl Gateway {
         let account = self.client.accounts(&first).await?.accounts.pop();
         let none = || Error::Settings("this bank has no account yet".into());
         Ok(account.ok_or_else(none)?.bank)
+    }
+
+    /// By the ledger, since the file of agents may lack an account. A bank can read only its own.
+    async fn owns(&self, account: &str) -> Result<bool, Error> {
+        match self.client.account(account).await {
+            Err(error) if error.code() == Code::NotFound => Ok(false),
+            found => found.map(|_| true),
+        }
     }
 
     fn item(&self, out: &mut Writer, transaction: &Transaction, payment: &RecordedPayment) {
@@ -108,6 +132,12 @@ impl Gateway {
             && said.returns == paid.returns;
         is_true.then_some(transfer.single)
     }
+}
+
+/// Whether `bank` could read it without being its payer or its payee.
+fn may_only_decide(bank: &str, payment: &RecordedPayment) -> bool {
+    let decider = payment.hold.as_ref().and_then(|it| it.decider.as_deref());
+    payment.bank != bank && decider == Some(bank)
 }
 
 /// The one transfer in a payment's attachment.

@@ -13,6 +13,7 @@ mod reasons;
 
 use std::time::{Duration, SystemTime};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use kedge_client::wire::PaymentResult;
 use kedge_client::{Client, Decision, Payment, PaymentId, Transaction};
 use kedge_iso20022::status::Header;
@@ -24,6 +25,9 @@ pub use listen::{Tls, serve};
 
 use crate::gather::Gatherer;
 
+/// Of one batch. The service takes each in a request of its own.
+const CANCELLATIONS_IN_FLIGHT: usize = 64;
+
 pub struct Gateway {
     client: Client,
     agents: Agents,
@@ -34,6 +38,7 @@ pub struct Gateway {
     payments: Gatherer<Payment, PaymentResult>,
     decisions: Gatherer<Decision, PaymentResult>,
     lookups: Gatherer<PaymentId, Option<Transaction>>,
+    cancellations: Gatherer<PaymentId, PaymentResult>,
 }
 
 impl Gateway {
@@ -51,6 +56,10 @@ impl Gateway {
                 &client,
                 |client, all| async move { client.payments(&all).await },
             ),
+            cancellations: Gatherer::new(&client, |client, all| async move {
+                let each = stream::iter(all).map(|id| client.cancel(id));
+                each.buffered(CANCELLATIONS_IN_FLIGHT).try_collect().await
+            }),
             bank: OnceCell::new(),
             client,
             agents,

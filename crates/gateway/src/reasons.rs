@@ -16,9 +16,10 @@ pub(crate) fn told(names: Names, result: PaymentResult) -> Told {
         (PaymentStatus::Expired, _) => {
             rejected("AB05", "expired: the payee's bank did not answer in time")
         }
-        (PaymentStatus::Cancelled, _) => {
-            rejected("DS02", "cancelled: the payer's bank cancelled this UETR")
-        }
+        (PaymentStatus::Cancelled, _) => rejected(
+            "DS02",
+            "cancelled: a gateway has rejected this UETR, or the payer's bank has cancelled it",
+        ),
         // It is the decision that was refused, and not the payment.
         (_, Some(why @ (Reason::UnknownHold | Reason::NotDecider | Reason::Unreconciled))) => {
             Status::Untold(fault(why))

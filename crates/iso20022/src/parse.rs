@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use encoding_rs::UTF_8;
 use quick_xml::events::Event;
-use roxmltree::{Document, Node};
+use roxmltree::{Document, NS_XML_URI, Node};
 
 use crate::{Fault, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_TRANSACTIONS, NAMESPACE};
 
@@ -95,6 +95,41 @@ pub(crate) fn document<'a>(tree: &'a Document<'a>) -> Result<(Node<'a, 'a>, &'a 
         }
     }
     found.ok_or_else(|| Fault::malformed("Document is missing, or is in no namespace of ISO 20022"))
+}
+
+/// Refuses a name that not every reader of XML takes, once it is copied.
+///
+/// One cent comes with such a name in its message. The payee could parse neither that page of its
+/// inbox nor the cursor that leads past it.
+pub(crate) fn check_names(document: Node) -> Result<(), Fault> {
+    for element in document.descendants().filter(Node::is_element) {
+        let tag = element.tag_name();
+        let is_sound = is_plain(tag.namespace().filter(|it| !it.is_empty()), tag.name())
+            && element
+                .attributes()
+                .all(|it| match (it.namespace(), it.name()) {
+                    (Some(NS_XML_URI), "lang" | "space") => true,
+                    (namespace, name) => is_plain(namespace, name),
+                });
+        if !is_sound {
+            return Err(Fault::malformed(format!(
+                "{:.35} or an attribute of it has a name that is reserved or not ASCII, or a \
+                 namespace that is no URI",
+                tag.name()
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn is_plain(namespace: Option<&str>, name: &str) -> bool {
+    let has_only = |text: &str, marks: &str| {
+        !text.is_empty()
+            && (text.chars()).all(|it| it.is_ascii_alphanumeric() || marks.contains(it))
+    };
+    name.starts_with(|it: char| it.is_ascii_alphabetic() || it == '_')
+        && has_only(name, "-._")
+        && namespace.is_none_or(|it| it != NS_XML_URI && has_only(it, "-._~:/?#@!$&'()*+,;=%"))
 }
 
 fn kind_of<'a>(node: Node<'a, 'a>) -> Option<&'a str> {

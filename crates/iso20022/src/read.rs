@@ -54,6 +54,7 @@ fn read_body(bytes: &[u8], names: &mut Names) -> Result<Body, Fault> {
     let root = Element(document).need(root)?;
     let header = root.need("GrpHdr")?;
     names.message = Some(header.need("MsgId")?.id()?);
+    parse::check_names(document)?;
     let items = root.all(item).collect::<Result<Vec<_>, _>>()?;
     match items.len() {
         0 => Err(root.lacks(item)),
