@@ -190,6 +190,23 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
     })
 }
 
+/// The file to replace when a person names `path` for a command's output. It need not exist.
+///
+/// If a link itself were replaced, the file behind it would keep last week's rows for others to pay.
+pub fn destination(path: &Path) -> anyhow::Result<PathBuf> {
+    let unwritable = || format!("cannot write {}", path.display());
+    match fs::metadata(path) {
+        Ok(found) => anyhow::ensure!(found.is_file(), "{}: it is no plain file", unwritable()),
+        Err(why) if why.kind() == io::ErrorKind::NotFound => {}
+        // Links that lead in a circle end here.
+        Err(why) => return Err(why).with_context(unwritable),
+    }
+    match (fs::read_link(path), path.parent()) {
+        (Ok(next), Some(folder)) => destination(&folder.join(next)),
+        _ => Ok(path.into()),
+    }
+}
+
 /// Makes a folder for a ledger, which only its owner may enter. One that exists stays as it is.
 pub fn create_private(path: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;

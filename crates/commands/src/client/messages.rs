@@ -36,7 +36,7 @@ impl Row for Agent {
         ("currency", Cell::Text),
         ("hold", Cell::Text),
     ];
-    const NEVER_CUT: &[&str] = &["agent", "bank", "account"];
+    const NEVER_CUT: &[&str] = &["agent", "bank", "account", "hold"];
     const FEWEST_CELLS: usize = 4;
 }
 
@@ -76,10 +76,11 @@ pub fn orders(path: &Path, agents: &Agents) -> anyhow::Result<Vec<Numbered<Order
 /// Saves it as camt.053 if it adds up, and counts its movements.
 pub async fn save_statement(
     mut statement: Statement,
-    (since, until): (Option<Time>, Option<Time>),
+    (since, until): (Option<Time>, Time),
     path: &Path,
 ) -> anyhow::Result<usize> {
     let unwritable = || format!("cannot write {}", path.display());
+    let path = &folder::destination(path)?;
     let draft = NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")));
     let mut draft = draft.with_context(unwritable)?;
     let (closing, header) = (statement.closing.clone(), new_header());
@@ -93,7 +94,7 @@ pub async fn save_statement(
     };
     let last = Balance {
         minor_units: closing.balance,
-        time: &until.map_or(header.time.clone(), |it| it.to_string()),
+        time: &until.to_string(),
     };
     let (mut out, mut count) = (Writer::file(), 0);
     (account.begin_statement(&mut out, &header, first, last)).with_context(unwritable)?;

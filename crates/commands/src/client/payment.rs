@@ -79,7 +79,7 @@ impl Payment {
     /// say that nothing was paid, and the clerk would pay anew.
     async fn last_try(&self, client: &Client) -> anyhow::Result<Option<Last>> {
         loop {
-            let last = tries::last(client, &[self.id]).await?.pop().flatten();
+            let last = tries::last_remembered(client, self.id).await?;
             let Some(open) = self.id.open_after(last.as_ref()).filter(|_| self.cancel) else {
                 return Ok(last);
             };

@@ -1,6 +1,7 @@
 //! `kedge statement`.
 
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::Context;
 use kedge_client::Movement;
@@ -13,6 +14,7 @@ use super::connection::Connection;
 use super::messages;
 use super::rows::{csv_writer, make_inert};
 use super::table::{layout, word};
+use crate::admin::folder;
 use crate::output::Output;
 
 const HEADER: [&str; 7] = [
@@ -38,7 +40,7 @@ pub struct Statement {
     /// Write the statement to this file, and print only its totals
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
-    /// The same, as ISO 20022's camt.053
+    /// The same, as ISO 20022's camt.053. With no --until, it ends now by this machine's clock
     #[arg(long, value_name = "FILE", conflicts_with = "csv")]
     camt053: Option<PathBuf>,
     #[command(flatten)]
@@ -46,7 +48,11 @@ pub struct Statement {
 }
 
 impl Statement {
-    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+    pub async fn run(mut self, out: Output) -> anyhow::Result<()> {
+        // A camt.053 names its end, and the next begins there. So the balance is read at that time.
+        if self.camt053.is_some() {
+            self.until.get_or_insert_with(|| SystemTime::now().into());
+        }
         let client = self.connection.client()?;
         let mut statement = client
             .statement(&self.account, self.since, self.until)
@@ -72,8 +78,8 @@ impl Statement {
                 format!("{title}: {totals}, saved as {}.", path.display()),
             )
         };
-        if let Some(path) = &self.camt053 {
-            let count = messages::save_statement(statement, (self.since, self.until), path).await?;
+        if let Some((path, until)) = self.camt053.as_ref().zip(self.until) {
+            let count = messages::save_statement(statement, (self.since, until), path).await?;
             return saved(report, path, count);
         }
         let Some(path) = &self.csv else {
@@ -89,8 +95,9 @@ impl Statement {
             return out.print(&report, format!("{title}\n\n{}", layout(HEADER, rows)));
         };
         let unwritable = || format!("cannot write {}", path.display());
+        let target = folder::destination(path)?;
         // Only a whole statement that adds up ever has the name.
-        let draft = NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")));
+        let draft = NamedTempFile::new_in(target.parent().unwrap_or(Path::new(".")));
         let (mut file, mut count) = (draft.and_then(csv_writer).with_context(unwritable)?, 0);
         file.write_record(HEADER)?;
         file.write_record(first)?;
@@ -104,7 +111,7 @@ impl Statement {
         file.write_record(last)?;
         let draft = file.into_inner().map_err(|error| error.into_error());
         draft
-            .and_then(|draft| files::publish(draft, path))
+            .and_then(|draft| files::publish(draft, &target))
             .with_context(unwritable)?;
         saved(report, path, count)
     }

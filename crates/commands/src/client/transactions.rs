@@ -208,7 +208,7 @@ impl Receipt {
                 aside.display()
             ));
         }
-        folder::replace(&file, &bytes)?;
+        folder::replace(&folder::destination(&file)?, &bytes)?;
         let text = format!(
             "Saved the {kind} of transaction {seqno} as {}.",
             file.display()

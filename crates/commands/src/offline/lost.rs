@@ -297,5 +297,5 @@ fn save(file: &Path, rows: impl Iterator<Item = [String; COLUMNS.len()]>) -> any
         row.iter_mut().for_each(make_inert);
         csv.write_record(row)?;
     }
-    folder::replace(file, &csv.into_inner()?)
+    folder::replace(&folder::destination(file)?, &csv.into_inner()?)
 }

@@ -3,18 +3,19 @@
 //! Releases up to 0.4.0 sent rows with no id, and a batch's name gives them other ids. A clerk runs
 //! such a file again, none of its ids is used, and it would be paid twice.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
+use icu_normalizer::{ComposingNormalizer, DecomposingNormalizer};
 use kedge_books::limits::MAX_CHANNELS;
 use kedge_client::wire::{
     MAX_PAGE, NamedChannel, PaymentResult, PaymentStatus, PaymentsRequest, SearchRequest, Unread,
 };
-use kedge_client::{Client, Transaction};
+use kedge_client::{Client, Payment, Transaction};
 use kedge_history::FILE_CHANNELS;
 use kedge_trust::Hash;
 
 use super::send::{Stop, requests};
-use super::{IdSource, Row, ids};
+use super::{IdSource, Row, ids, tries};
 
 /// Where 0.1.0 sent files, and how later releases began the channels of single payments.
 const OLDEST_CHANNEL: &str = "command-line";
@@ -36,6 +37,30 @@ struct Equals {
 /// March's wages go with no name, and April's equal ones under a name. April's run is cut short, and
 /// resumed without the name. March's results would say that all is paid.
 pub async fn find(client: &Client, rows: &mut [Row]) -> Result<(), Stop> {
+    let (all, unread) = search(client, rows).await?;
+    // An old row's rejection is found, and its retry is not. Saved as due, it would be paid again.
+    for row in &mut *rows {
+        row.is_unsearched &= unread.is_some();
+    }
+    let unclear = all.values().filter(|it| it.is_unclear(rows));
+    let unclear = Vec::from_iter(unclear.flat_map(|it| it.rows.iter().copied()));
+    for &at in &unclear {
+        rows[at].is_unsearched = true;
+    }
+    let in_batches: usize = all.into_values().map(|it| it.assign(rows)).sum();
+    match unread {
+        _ if in_batches > 0 => Err(Stop::SentInABatch),
+        _ if !unclear.is_empty() => Err(Stop::Unclear),
+        Some(unread) => Err(Stop::Unread(unread)),
+        None => Ok(()),
+    }
+}
+
+/// What the ledger has for each of the rows' values, and any part of it that may hide more.
+async fn search(
+    client: &Client,
+    rows: &[Row],
+) -> Result<(HashMap<Hash, Equals>, Option<Unread>), Stop> {
     let mut all = HashMap::<Hash, Equals>::new();
     for (at, row) in rows.iter().enumerate() {
         if row.source == IdSource::Derived {
@@ -44,20 +69,21 @@ pub async fn find(client: &Client, rows: &mut [Row]) -> Result<(), Stop> {
         }
     }
     if all.is_empty() {
-        return Ok(());
+        return Ok((all, None));
     }
     // Payments with no id leave a channel, and so does a bank's first batch.
     let channels = client.channels().await?;
     if channels.is_empty() {
-        return Ok(());
+        return Ok((HashMap::new(), None));
     }
     let has_such_files = may_have_files(&channels);
     all.retain(|_, it| has_such_files || it.rows.iter().any(|&at| rows[at].result.is_none()));
-    let is_any_unsent = (all.values().flat_map(|it| &it.rows)).any(|&at| rows[at].result.is_none());
-    let (sought, mut unread) = (Vec::from_iter(all.values().map(|it| it.rows[0])), None);
-    for part in requests(rows, &sought) {
+    let is_any_due = (all.values().flat_map(|it| &it.rows))
+        .any(|&at| rows[at].result.is_none_or(tries::has_failed));
+    let (sought, mut unread) = (Vec::from_iter(all.keys().copied()), None);
+    for part in requests(&sought, |it| all[it].spellings(rows)) {
         let mut which = SearchRequest {
-            payments: part.iter().map(|&at| rows[at].payment.clone()).collect(),
+            payments: part.iter().flat_map(|it| all[it].spellings(rows)).collect(),
             limit: Some(MAX_PAGE),
             ..SearchRequest::default()
         };
@@ -67,8 +93,7 @@ pub async fn find(client: &Client, rows: &mut [Row]) -> Result<(), Stop> {
                 note(&mut all, transaction);
             }
             // An earlier release sent files on any channel that it was told to.
-            let may_hide_rows =
-                |it: &Unread| is_any_unsent && (has_such_files || it.may_predate_ids);
+            let may_hide_rows = |it: &Unread| is_any_due && (has_such_files || it.may_predate_ids);
             unread = unread.or(found.unread.filter(may_hide_rows));
             if found.is_last {
                 break;
@@ -76,17 +101,25 @@ pub async fn find(client: &Client, rows: &mut [Row]) -> Result<(), Stop> {
             which.cursor = Some(found.cursor);
         }
     }
-    let is_unclear = all.values().any(|it| it.is_unclear(rows));
-    let in_batches: usize = all.into_values().map(|it| it.assign(rows)).sum();
-    match unread {
-        _ if in_batches > 0 => Err(Stop::SentInABatch),
-        _ if is_unclear => Err(Stop::Unclear),
-        Some(unread) => Err(Stop::Unread(unread)),
-        None => Ok(()),
-    }
+    Ok((all, unread))
 }
 
 impl Equals {
+    /// The payment in each way that it may have been sent. The service compares bytes, and saving a
+    /// file may turn an `ü` into a `u` and its dots, or back.
+    fn spellings(&self, rows: &[Row]) -> Vec<Payment> {
+        let first = &rows[self.rows[0]].payment;
+        let composed = ComposingNormalizer::new_nfc().normalize(&first.reference);
+        let decomposed = DecomposingNormalizer::new_nfd().normalize(&first.reference);
+        let written = self.rows.iter().map(|&at| &*rows[at].payment.reference);
+        let all = written.chain([&*composed, &*decomposed]);
+        let distinct = BTreeSet::from_iter(all.map(kedge_history::compared));
+        Vec::from_iter(distinct.into_iter().map(|it| Payment {
+            reference: it.into_owned(),
+            ..first.clone()
+        }))
+    }
+
     /// March's wages were paid, and April's equal ones were cut short. Or of two equal rows one
     /// settled, and the other was saved. Taking the settled ones for these would leave rows unpaid.
     fn is_unclear(&self, rows: &[Row]) -> bool {

@@ -106,6 +106,10 @@ struct Row {
     result: Option<PaymentResult>,
     /// The last try that this run sent, unless it was refused, and who sent it first.
     sending: Option<(Try, Sent)>,
+    /// Whether the result is an earlier try's, which is held or has settled with other values.
+    is_overtaken: bool,
+    /// Whether it may have been paid under another id or none, for all that a search has shown.
+    is_unsearched: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -128,12 +132,21 @@ impl Row {
             source,
             result: None,
             sending: None,
+            is_overtaken: false,
+            is_unsearched: false,
         }
     }
 
+    /// Whether the try to send comes before the one that was asked for.
+    fn needs_stand_in(&self) -> bool {
+        self.result.is_none() && self.tried < self.asked
+    }
+
     fn as_sent(&self) -> Payment {
+        let passed = self.needs_stand_in().then(tries::long_ago);
         Payment {
             id: Some(self.tried.id()),
+            not_after: passed.or(self.payment.not_after),
             ..self.payment.clone()
         }
     }
@@ -181,6 +194,8 @@ impl Pay {
             rows,
             is_atomic: self.atomic,
             retries_group: false,
+            fewest_rows: 0,
+            may_resume: self.resume,
             out,
         };
         if job.rows[0].source == IdSource::New {
@@ -192,7 +207,7 @@ impl Pay {
             (None, Some(_)) => Rejects::InMessage,
             (None, None) => Rejects::Unsaved,
         };
-        report::print(&job.rows, paid, rejects, out)
+        report::print(&job, paid, rejects)
     }
 
     fn typed(&self) -> Row {

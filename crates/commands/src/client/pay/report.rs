@@ -11,12 +11,13 @@ use kedge_trust::Code;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::send::Stop;
+use super::send::{Job, Stop};
 use super::sent::Sent;
 use super::{IdSource, Row, tries};
+use crate::admin::folder;
 use crate::client::rows::{Order, payments_file};
 use crate::client::table::{self, word};
-use crate::output::{Output, Refusal};
+use crate::output::Refusal;
 
 /// The results list them all.
 const LINES_NAMED: usize = 10;
@@ -67,30 +68,32 @@ pub fn check_path(path: &Path, paid: Option<&Path>) -> anyhow::Result<()> {
         "--rejected would replace {}; name a new file",
         path.display()
     );
-    files::check_writable(path).with_context(|| format!("cannot write {}", path.display()))
+    files::check_writable(&folder::destination(path)?)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// How to finish this job, or learn what became of it.
-pub fn way_on(rows: &[Row]) -> String {
-    let flag = match rows[0].line {
-        Some(_) => "--resume".into(),
-        None => format!("--id {}", word(rows[0].asked)),
+///
+/// April's wages equal March's, and their run fails before it has looked. A resumed one would take
+/// March's payments for its own, and leave April's unpaid.
+pub fn way_on(job: &Job) -> String {
+    let how = match job.rows[0].line {
+        Some(_) if job.may_resume => "with --resume".into(),
+        Some(_) => "again".into(),
+        None => format!("with --id {}", word(job.rows[0].asked)),
     };
-    format!("run the same command with {flag} to finish; that cannot pay twice")
+    format!("run the same command {how} to finish; that cannot pay twice")
 }
 
-pub fn print(
-    rows: &[Row],
-    paid: Result<(), Stop>,
-    rejects: Rejects,
-    out: Output,
-) -> anyhow::Result<()> {
+pub fn print(job: &Job, paid: Result<(), Stop>, rejects: Rejects) -> anyhow::Result<()> {
+    let (rows, out) = (&job.rows, job.out);
     let mut fields = json!({});
-    let stop = paid.err().map(|stop| explain(stop, rows, &mut fields));
+    let stop = paid.err().map(|stop| explain(stop, job, &mut fields));
     let code = stop.as_ref().map_or(Code::PaymentRejected, |it| it.code);
     let problems = [
         stop.map(|it| it.message),
-        save_rejected(rows, rejects),
+        save_rejected(job, rejects),
+        not_to_retry(job),
         not_taken(rows),
     ];
     let message = Vec::from_iter(problems.into_iter().flatten()).join(". ");
@@ -128,14 +131,18 @@ pub fn print(
     if printed.as_ref().is_err_and(anyhow::Error::is::<io::Error>) {
         out.say(format_args!(
             "Money may have moved, but the results cannot be printed. So {}.",
-            way_on(rows)
+            way_on(job)
         ));
     }
     printed
 }
 
-fn explain(stop: Stop, rows: &[Row], fields: &mut Value) -> Refusal {
-    let sent = rows.iter().filter(|row| row.may_be_anothers());
+fn explain(stop: Stop, job: &Job, fields: &mut Value) -> Refusal {
+    let rows = &job.rows;
+    let sent = rows.iter().filter(|row| match stop {
+        Stop::Overtaken => row.is_overtaken,
+        _ => row.may_be_anothers(),
+    });
     let times = sent.clone().filter_map(|row| row.result?.time);
     let when = match times.clone().min().zip(times.max()) {
         None => String::new(),
@@ -150,7 +157,7 @@ fn explain(stop: Stop, rows: &[Row], fields: &mut Value) -> Refusal {
     let more = if count > LINES_NAMED { " and more" } else { "" };
     let some = format!("{count} of these {} payments ({lines}{more})", rows.len());
     let message = match stop {
-        Stop::Failed(error) => return failure(error, rows, fields),
+        Stop::Failed(error) => return failure(error, job, fields),
         Stop::Unread(Unread { first, last, .. }) => {
             let message = format!(
                 "the service cannot read the seqnos from {first} to {last}, where a batch or an \
@@ -168,6 +175,21 @@ fn explain(stop: Stop, rows: &[Row], fields: &mut Value) -> Refusal {
                  again. Give --atomic to send them together, or new ids to send them one by one";
             return Refusal::new(Code::BadRequest, message);
         }
+        Stop::PartOfGroup => {
+            let message = format!(
+                "some of these {} payments were rejected in a group of {}, so nothing was paid. Send \
+                 the whole group, or give new ids to pay only these",
+                rows.len(),
+                job.fewest_rows
+            );
+            return Refusal::new(Code::BadRequest, message);
+        }
+        Stop::Overtaken => format!(
+            "{some} were not sent, because an earlier try of each is held, or has settled with other \
+             values. That try is listed in the row's place. If it is held, run this again once it has \
+             ended. If it has settled, see what it paid with `kedge payment ID`, and put any \
+             difference right with a new payment or a return"
+        ),
         Stop::Divided => "only the listed payments were sent before, so these cannot all go \
              together, and nothing was paid now. Take those out only if they settled; otherwise give \
              every row a new id"
@@ -200,7 +222,8 @@ fn explain(stop: Stop, rows: &[Row], fields: &mut Value) -> Refusal {
 /// Says what a failure means for these payments, which the client cannot know. Its own words are
 /// for one call: "nothing was applied" after 8,192 rows have settled, or "send it again" to a clerk
 /// who then pays under a new id.
-fn failure(error: Error, rows: &[Row], fields: &mut Value) -> Refusal {
+fn failure(error: Error, job: &Job, fields: &mut Value) -> Refusal {
+    let rows = &job.rows;
     let is_new = rows[0].source == IdSource::New;
     let error = if is_new { error } else { error.in_doubt() };
     let code = error.code();
@@ -224,7 +247,7 @@ fn failure(error: Error, rows: &[Row], fields: &mut Value) -> Refusal {
     let advice = match in_doubt {
         true => format!(
             "Any outcome that is not listed is unknown, so {}",
-            way_on(rows)
+            way_on(job)
         ),
         false => "Nothing was paid".into(),
     };
@@ -233,17 +256,20 @@ fn failure(error: Error, rows: &[Row], fields: &mut Value) -> Refusal {
 
 /// Saves even an empty list, so that the rows of an earlier file are not paid by mistake. Says
 /// what was rejected, if anything was.
-fn save_rejected(rows: &[Row], rejects: Rejects) -> Option<String> {
-    let rejected = rows
-        .iter()
-        .filter(|row| row.result.is_some_and(tries::has_failed));
+fn save_rejected(job: &Job, rejects: Rejects) -> Option<String> {
+    let (rows, is_part) = (&job.rows, is_rejected_in_part(job));
+    let rejected = (rows.iter()).filter(|row| has_failed(row) && !row.is_unsearched && !is_part);
     let rejected = Vec::from_iter(rejected.map(|row| Order {
         id: Some(row.tried.next()),
         payment: row.payment.clone(),
     }));
     let save = |path| {
         let bytes = payments_file(path, &rejected)?;
-        anyhow::Ok(files::replace(path, &bytes, Readers::Owner)?)
+        anyhow::Ok(files::replace(
+            &folder::destination(path)?,
+            &bytes,
+            Readers::Owner,
+        )?)
     };
     // The payments are made, so their results are shown whatever becomes of the file.
     let saved = match rejects {
@@ -260,6 +286,36 @@ fn save_rejected(rows: &[Row], rejects: Rejects) -> Option<String> {
         false => "rejected",
     };
     (count > 0).then(|| format!("{count} of {of} payments were {how}, and moved no money; {saved}"))
+}
+
+/// Says why some rows that failed are not saved.
+fn not_to_retry(job: &Job) -> Option<String> {
+    let failed = job.rows.iter().filter(|row| has_failed(row));
+    let (count, why) = match is_rejected_in_part(job) {
+        true => (
+            failed.count(),
+            "are only a part of their group. To try all of it again, give every row a new id",
+        ),
+        false => (
+            failed.filter(|row| row.is_unsearched).count(),
+            "may have been paid since",
+        ),
+    };
+    let of = job.rows.len();
+    (count > 0).then(|| {
+        format!("{count} of {of} payments were rejected, but are not saved, because they {why}")
+    })
+}
+
+fn has_failed(row: &Row) -> bool {
+    row.result.is_some_and(tries::has_failed)
+}
+
+/// A group is rejected, and one row is mended where it stands. Now only the others have a rejection,
+/// and a file of those would be half of the group.
+fn is_rejected_in_part(job: &Job) -> bool {
+    let is_any_rejected = job.rows.iter().any(|row| row.is(PaymentStatus::Rejected));
+    job.is_atomic && is_any_rejected && !job.rows.iter().all(has_failed)
 }
 
 fn not_taken(rows: &[Row]) -> Option<String> {

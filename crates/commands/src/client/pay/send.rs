@@ -1,12 +1,14 @@
 //! Looks for the rows in the ledger, sends those that are due, and follows rejected ones' retries.
 
-use kedge_client::wire::{MAX_BODY_BYTES, MAX_ITEMS, PaymentStatus, PaymentsRequest, Unread};
-use kedge_client::{Client, Error};
+use kedge_client::wire::{
+    MAX_BODY_BYTES, MAX_ITEMS, PaymentResult, PaymentStatus, PaymentsRequest, Unread,
+};
+use kedge_client::{Client, Error, Payment};
 use serde_json::json;
 
 use super::sent::{self, Sent};
 use super::tries::{self, Last, Try};
-use super::{IdSource, Row, equals, report};
+use super::{IdSource, Row, equals, ids, report};
 use crate::output::Output;
 
 /// Room in a request for all but its payments.
@@ -18,6 +20,10 @@ pub struct Job {
     pub is_atomic: bool,
     /// Whether some row that is due last failed as a member of a group.
     pub retries_group: bool,
+    /// The size of the largest such group that was rejected.
+    pub fewest_rows: usize,
+    /// Whether any row that is found in the ledger from now on is known to be this file's.
+    pub may_resume: bool,
     pub out: Output,
 }
 
@@ -35,6 +41,10 @@ pub enum Stop {
     Divided,
     /// Some rows failed together, and would now be tried again one by one.
     Ungrouped,
+    /// Some rows were rejected together with others, and would now be tried again without those.
+    PartOfGroup,
+    /// Some rows were not sent, because an earlier try stands in their way.
+    Overtaken,
     /// The rows must go together, but do not fit in one request.
     TooLarge,
     Unread(Unread),
@@ -49,6 +59,9 @@ impl From<Error> for Stop {
 
 impl Job {
     pub async fn pay(&mut self, is_batch: bool, resumes: bool) -> Result<(), Stop> {
+        for row in &mut self.rows {
+            row.is_unsearched = !is_batch && row.source == IdSource::Derived;
+        }
         // A service that is away, or knows no ids, fails this before any payment is in doubt.
         self.client.payment(self.rows[0].asked.id()).await?;
         (self.look_up(|row| row.source == IdSource::Derived || row.asked.previous().is_some()))
@@ -63,38 +76,48 @@ impl Job {
         if is_unexpected(&self.rows) {
             return Err(Stop::SentBefore);
         }
+        self.may_resume = true;
         let mut is_first_batch =
             is_batch && !equals::may_have_files(&self.client.channels().await?);
         while self.rows.iter().any(|row| row.result.is_none()) {
             self.send(std::mem::take(&mut is_first_batch)).await?;
-            self.look_up(Row::may_have_been_retried).await?;
+            self.note_stand_ins().await?;
+            (self.look_up(|row| row.needs_stand_in() || row.may_have_been_retried())).await?;
         }
         match is_unexpected(&self.rows) {
+            _ if self.rows.iter().any(|row| row.is_overtaken) => Err(Stop::Overtaken),
             true => Err(Stop::SentMeanwhile),
             false => Ok(()),
         }
     }
 
     async fn send(&mut self, is_first_batch: bool) -> Result<(), Stop> {
-        let due = Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].result.is_none()));
+        let mut due =
+            Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].result.is_none()));
         if self.is_atomic && due.len() < self.rows.len() {
             return Err(Stop::Divided);
         }
         if self.retries_group && !self.is_atomic {
             return Err(Stop::Ungrouped);
         }
-        let requests = requests(&self.rows, &due);
-        if self.is_atomic && requests.len() > 1 {
+        if self.rows.len() < self.fewest_rows {
+            return Err(Stop::PartOfGroup);
+        }
+        let as_sent = |&at: &usize| [self.rows[at].as_sent()];
+        if self.is_atomic && requests(&due, as_sent).len() > 1 {
             return Err(Stop::TooLarge);
         }
+        let are_stand_ins = self.rows.iter().any(Row::needs_stand_in);
+        due.retain(|&at| self.rows[at].needs_stand_in() == are_stand_ins);
+        let requests = requests(&due, as_sent);
         for (number, part) in (1..).zip(&requests) {
             self.out.say(format_args!(
                 "Sending request {number} of {}. If this is cut short, {}.",
                 requests.len(),
-                report::way_on(&self.rows)
+                report::way_on(self)
             ));
             let payments = Vec::from_iter(part.iter().map(|&at| self.rows[at].as_sent()));
-            let mut request = PaymentsRequest::by_id(&payments, self.is_atomic);
+            let mut request = PaymentsRequest::by_id(&payments, self.is_atomic && !are_stand_ins);
             if is_first_batch && number == 1 {
                 equals::mark_first_batch(&mut request);
             }
@@ -110,9 +133,26 @@ impl Job {
                 );
             }
             for ((&at, result), sent) in part.iter().zip(results).zip(senders) {
+                if are_stand_ins && result.place().is_some() {
+                    continue;
+                }
                 let row = &mut self.rows[at];
                 row.result = Some(result);
                 row.sending = result.place().map(|_| (row.tried, sent));
+            }
+        }
+        Ok(())
+    }
+
+    /// An id that a stand-in has used is no other payment's. Its row has been rejected, and retried.
+    async fn note_stand_ins(&mut self) -> Result<(), Error> {
+        let refused = (self.rows.iter_mut()).filter(|row| row.is(PaymentStatus::Refused));
+        let refused = Vec::from_iter(refused);
+        let ids = Vec::from_iter(refused.iter().map(|row| row.tried.id()));
+        for (row, found) in refused.into_iter().zip(self.client.payments(&ids).await?) {
+            let stand_in = found.filter(tries::is_stand_in);
+            if let Some(result) = stand_in.as_ref().and_then(PaymentResult::of) {
+                row.note_earlier(result);
             }
         }
         Ok(())
@@ -129,8 +169,15 @@ impl Job {
                 .zip(tries::last(&self.client, &tried).await?)
             {
                 row.note_last(last.as_ref());
-                let group = last.and_then(|it| it.transaction.payment()?.group);
-                self.retries_group |= row.result.is_none() && group.is_some_and(|it| it.size > 1);
+                let Some(last) = last.filter(|_| row.result.is_none()) else {
+                    continue;
+                };
+                let group = last.transaction.payment().and_then(|it| it.group);
+                let size = group.map_or(1, |it| it.size.into());
+                self.retries_group |= size > 1;
+                if last.result.status == PaymentStatus::Rejected {
+                    self.fewest_rows = self.fewest_rows.max(size);
+                }
             }
         }
         Ok(())
@@ -161,22 +208,38 @@ impl Row {
             (self.tried, self.result) = (due, None);
         } else if let Some(last) = last.filter(|it| !is_unsent || it.of < self.asked) {
             self.tried = last.of;
+            self.is_overtaken = is_due(&last.of.next()) && self.is_overtaken_by(last);
             self.note_earlier(last.result);
+        } else if is_unsent {
+            self.tried = self.asked;
+        }
+    }
+
+    /// A row of 1,500 is rejected, corrected to 150 and paid. A loss takes both, and this time the
+    /// 1,500 settle. Or it takes a hold's release, and its decider will refuse that hold again.
+    fn is_overtaken_by(&self, earlier: &Last) -> bool {
+        let paid = (earlier.transaction.payment()).map(|it| ids::values(&it.payment()));
+        match earlier.result.status {
+            PaymentStatus::Settled => paid != Some(ids::values(&self.payment)),
+            status => status == PaymentStatus::Held,
         }
     }
 }
 
-/// Divides the rows at these places into the fewest requests, in order.
-pub fn requests<'a>(rows: &[Row], mut places: &'a [usize]) -> Vec<&'a [usize]> {
+/// Divides the items into the fewest requests, in order. The payments of one item stay together.
+pub fn requests<T, P: AsRef<[Payment]>>(mut items: &[T], payments: impl Fn(&T) -> P) -> Vec<&[T]> {
     let mut requests = Vec::new();
-    while !places.is_empty() {
-        let mut bytes = ENVELOPE_BYTES;
-        let fitting = places.iter().take(MAX_ITEMS).take_while(|&&at| {
-            bytes += json!(rows[at].as_sent()).to_string().len() + 1;
-            bytes <= MAX_BODY_BYTES
+    while !items.is_empty() {
+        let (mut count, mut bytes) = (0, ENVELOPE_BYTES);
+        let fitting = items.iter().take_while(|item| {
+            for payment in payments(item).as_ref() {
+                count += 1;
+                bytes += json!(payment).to_string().len() + 1;
+            }
+            count <= MAX_ITEMS && bytes <= MAX_BODY_BYTES
         });
         let request;
-        (request, places) = places.split_at(fitting.count().max(1));
+        (request, items) = items.split_at(fitting.count().max(1));
         requests.push(request);
     }
     requests

@@ -5,13 +5,18 @@
 //!
 //! A loss takes a row's rejection. Its file is sent again, and this time the row settles. The file
 //! of rejected rows is sent again too, and would pay it a second time.
+//!
+//! Other banks know a payment by its very id, so a try is never sent under another's. Each earlier
+//! one that the ledger lacks is first used up by a stand-in, which is sure to be rejected.
 
 use std::fmt;
+use std::iter::successors;
 use std::str::FromStr;
 
 use kedge_books::Invalid;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
 use kedge_client::{Client, Error, PaymentId, Transaction};
+use kedge_trust::Time;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::ids::hashed;
@@ -19,6 +24,8 @@ use super::ids::hashed;
 const RETRY: &str = "~retry";
 /// Stands, in the ledger, for an id that has no room for a retry's number.
 const SHORTENED: &str = "long-id-";
+/// How many forgotten tries [`last_remembered`] looks past.
+const MOST_FORGOTTEN: usize = 1000;
 
 /// As people write it, which may be longer than an id, it always shows the first try's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +73,27 @@ impl Try {
 pub fn has_failed(result: PaymentResult) -> bool {
     use PaymentStatus::{Expired, Rejected, Released};
     matches!(result.status, Rejected | Released | Expired)
+}
+
+/// The `not_after` of a stand-in.
+pub fn long_ago() -> Time {
+    Time::from_millis(1)
+}
+
+pub fn is_stand_in(transaction: &Transaction) -> bool {
+    (transaction.payment()).is_some_and(|it| it.not_after == Some(long_ago()))
+}
+
+/// [`last`] for one payment, even if the service has forgotten the ids of its first tries.
+pub async fn last_remembered(client: &Client, of: Try) -> Result<Option<Last>, Error> {
+    if let Some(found) = last(client, &[of]).await?.pop().flatten() {
+        return Ok(Some(found));
+    }
+    let series = successors(Some(of), |it| Some(it.next())).take(MOST_FORGOTTEN + 1);
+    let ids = Vec::from_iter(series.clone().map(Try::id));
+    let used = series.zip(client.payments(&ids).await?);
+    let latest = used.filter_map(|(it, found)| found.and(Some(it))).max();
+    Ok(last(client, latest.as_slice()).await?.pop().flatten())
 }
 
 /// For each of these tries, the last at the same payment, which may be earlier or later.
@@ -145,7 +173,6 @@ impl<'de> Deserialize<'de> for Try {
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
-    use std::iter::successors;
 
     use super::*;
 

@@ -1,0 +1,81 @@
+"""A retry whose earlier tries the ledger lacks, or has otherwise, as after a loss."""
+
+import pytest
+
+from rigs.bank_programs import go_back_to, image_of
+from rigs.desk import Desk, code
+from rigs.holds import add_payee, decide, funds, pay, payment, statuses
+from rigs.service import require
+
+
+@pytest.fixture
+def service(site):
+    return add_payee(site.service(names=["replica1"]), limit=10_000)
+
+
+@pytest.fixture
+def rows(site):
+    def write(*ids, amount=100):
+        lines = "".join(f"{id},bank,other,{amount},EUR\n" for id in ids)
+        (path := site.dir / "day.csv").write_text("id,from,to,amount,currency\n" + lines)
+        return "--file", path
+
+    return write
+
+
+def told(done):
+    return code(done), [(it["id"], it["status"]) for it in done.json["results"]]
+
+
+@pytest.mark.parametrize("is_kept", [False, True], ids=["first hold lost", "first hold kept"])
+def test_a_retried_hold_that_was_lost_settles_again(site, service, desk, rows, is_kept):
+    first = *rows("X"), "--hold", "1h", "--rejected", (saved := site.dir / "again.json")
+    require(not is_kept or desk.pay(*first).ok, "the hold")
+    backup = image_of(service, site.dir / "backup")
+    require(desk.pay(*first).ok, "the hold")
+    require(statuses(decide(service, ["X"], False)) == ["released"], "the refusal")
+    require(not desk.pay(*first).ok and desk.pay("--file", saved).ok, "the retry")
+    require(statuses(decide(service, ["X~retry1"])) == ["settled"], "its confirmation")
+    go_back_to(service, backup)
+
+    desk = Desk(site, service, "new")
+    if is_kept:
+        assert told(desk.pay("--file", saved)) == ("already_sent", [("X", "held")])
+        decide(service, ["X"], False)
+    assert told(desk.pay("--file", saved)) == (None, [("X~retry1", "held")])
+    assert statuses(decide(service, ["X~retry1"], was_settled=True)) == ["settled"]
+    assert told(desk.pay(*first)) == (None, [("X~retry1", "settled")])
+    assert funds(service) == (-100, 0)
+
+
+@pytest.mark.parametrize("flags", [(), ("--atomic",)], ids=["apart", "as a group"])
+def test_a_retry_keeps_the_id_that_its_return_names(service, desk, rows, flags):
+    last = "X~retry2", "Y~retry1"
+    for ids in last, ("X", "Y"), ("X~retry1", "Y"), last:
+        assert told(desk.pay(*rows(*ids), *flags)) == (None, [(id, "settled") for id in last])
+    back = payment("R", 100, to="bank", returns={"bank": "bank", "id": last[0]}) | {"from": "other"}
+    assert statuses(pay(service, [back], "other")) == ["settled"]
+    assert funds(service) == (-100, 0)
+
+
+def test_desks_that_send_different_tries_at_once_pay_once(site, service):
+    row = "pay", "--from", "bank", "--to", "other", "--amount", 1, "--currency", "EUR", "--id"
+    ids = "X~retry3", "X~retry3", "X~retry1", "X"
+    runs = [Desk(site, service, f"desk{at}").start(*row, id) for at, id in enumerate(ids)]
+    codes = [code(run.outcome()) for run in runs]
+    # An earlier try may be used up before the last has been sent.
+    assert codes[:2] == [None, None] and set(codes) <= {None, "payment_rejected"}
+    assert funds(service) == (-1, 0)
+
+
+def test_a_retry_is_found_although_its_first_ids_are_unused_as_if_forgotten(service, desk):
+    pay(service, [payment("X~retry2")])
+    assert desk.start("payment", "X").outcome().json.get("id") == "X~retry2"
+    assert code(desk.start("payment", "X", "--cancel").outcome()) == "already_sent"
+
+
+def test_a_corrected_row_is_not_called_settled_for_another_amount(service, desk, rows):
+    require(desk.pay(*rows("X", amount=1500)).ok, "the mistaken row")
+    done = desk.pay(*rows("X~retry1", "Y", amount=150))
+    assert told(done) == ("already_sent", [("X", "settled"), ("Y", "settled")])
+    assert done.names("(line 2) were not sent") and funds(service) == (-1650, 0)

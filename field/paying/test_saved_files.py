@@ -1,0 +1,92 @@
+"""What a failed run saves and advises can be followed without harm."""
+
+import unicodedata
+
+import pytest
+
+from rigs.desk import HEADER, Desk, a_week_later, advice, code, expect_paid
+from rigs.payment_files import have_rejected
+from rigs.reads import lose_segment_of, pay_until_saved, payment, post
+from rigs.service import release, require
+from rigs.storm import saved_references
+
+
+@pytest.fixture
+def service(site):
+    return site.service(names=["replica1"])
+
+
+def test_the_advice_after_an_outage_leaves_no_wages_unpaid(service, desk, file):
+    require(desk.pay(*file("ab")).ok, "March")
+    service.stop()
+    april = desk.pay(*file("abc"), "--timeout", 1)
+    service.start()
+    assert code(desk.pay(*file("abc"), *advice(april.text))) == "already_sent"
+    expect_paid(service, 2)
+
+
+@pytest.mark.parametrize("ids", ["ab", ["", ""]], ids=["ids", "no ids"])
+def test_a_part_of_a_rejected_group_is_neither_saved_nor_paid(site, service, desk, ids):
+    legs, saved, half = (site.dir / f"{it}.csv" for it in ("legs", "saved", "half"))
+    legs.write_text(f"id,{HEADER}\n{ids[0]},A,X,1,EUR,a\n{ids[1]},A,B,1,EUR,b\n")
+    words = "--file", legs, "--atomic", "--rejected", saved
+    require(code(desk.pay(*words)) == "payment_rejected", "the rejection")
+    header, first, second = saved.read_text().splitlines(True)
+    legs.write_text(legs.read_text().replace(",X,", ",B,"))
+    assert not desk.pay(*words).ok and saved_references(saved) == []
+    half.write_text(header + second)
+    assert code(desk.pay("--file", half, "--atomic")) == "bad_request"
+    expect_paid(service, 0)
+    saved.write_text(header + first.replace(",X,", ",B,") + second)
+    assert desk.pay("--file", saved, "--atomic").ok
+    expect_paid(service, 2)
+
+
+def test_an_old_rejected_row_whose_retry_is_unread_is_not_saved(site, file):
+    words = *file(["rent"]), "--rejected", (saved := site.dir / "again.csv")
+    with release("0.4.0"):
+        service = site.service(names=["replica1"])
+        desk, cards = Desk(site, service), [payment("A", "B")] * 1000
+        have_rejected(service, desk, *words)
+        for _ in range(2):
+            post(service, cards)
+        require(desk.pay("--file", saved).ok, "the retry")
+        ends = [post(service, cards) for _ in range(5)]
+    with a_week_later(service):
+        pay_until_saved(service, ends[2])
+        service.stop()
+        lose_segment_of(service.data("replica1"), ends[0])
+        service.start()
+        assert code(desk.pay(*words, "--resume")) == "history_unread"
+        assert saved_references(saved) == []
+
+
+def test_a_batch_is_known_however_its_letters_are_composed(service, desk, file):
+    def apart(text):
+        return unicodedata.normalize("NFD", text)
+
+    mixed = "Jörg " + apart("Jäger")
+    paid = ["Müller", apart("Möller"), "Jörg Jäger", mixed]
+    require(desk.pay(*file(paid), "--batch", "March").ok, "the batch")
+    for rows in [apart("Müller")], ["Möller"], paid:
+        done = desk.pay(*file(rows))
+        assert (code(done), done.json["sent_before"]) == ("already_sent", len(rows))
+    expect_paid(service, len(paid))
+
+
+def test_a_file_behind_a_link_is_the_one_that_is_replaced(site, desk, file):
+    (site.dir / "shared").mkdir()
+    for flag, words in (
+        ("--rejected", ("pay", *file(["today", "today typo"]), "--resume")),
+        ("--csv", ("statement", "B")),
+        ("--camt053", ("statement", "B")),
+    ):
+        behind, link = site.dir / "shared" / flag[2:], site.dir / flag[2:]
+        link.symlink_to(f"shared/{behind.name}")
+        # At first the link leads to no file.
+        for _ in range(2):
+            desk.start(*words, flag, link).outcome()
+            assert link.is_symlink() and "today" in behind.read_text()
+            behind.write_text("last week")
+    (circle := site.dir / "circle").symlink_to("circle")
+    assert desk.pay(*file("a"), "--rejected", circle).names("cannot write")
