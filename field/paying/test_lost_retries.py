@@ -5,7 +5,7 @@ import pytest
 from rigs.bank_programs import go_back_to, image_of
 from rigs.desk import Desk, code
 from rigs.holds import add_payee, decide, funds, pay, payment, statuses
-from rigs.service import require
+from rigs.service import expect, known_issue, require
 
 
 @pytest.fixture
@@ -79,3 +79,11 @@ def test_a_corrected_row_is_not_called_settled_for_another_amount(service, desk,
     done = desk.pay(*rows("X~retry1", "Y", amount=150))
     assert told(done) == ("already_sent", [("X", "settled"), ("Y", "settled")])
     assert done.names("(line 2) were not sent") and funds(service) == (-1650, 0)
+
+
+@known_issue("a row that settles under its first id cannot be returned under its retry's")
+def test_a_return_finds_a_retried_row_whose_first_file_was_paid_first(service, desk, rows):
+    require(desk.pay(*rows("X")).ok and desk.pay(*rows("X~retry1")).ok, "both files")
+    back = payment("R", to="bank", returns={"bank": "bank", "id": "X~retry1"}) | {"from": "other"}
+    said = statuses(pay(service, [back], "other"))
+    expect(said == ["settled"], "the return to settle", said)

@@ -7,7 +7,7 @@ import pytest
 from rigs.desk import HEADER, Desk, a_week_later, advice, code, expect_paid
 from rigs.payment_files import have_rejected
 from rigs.reads import lose_segment_of, pay_until_saved, payment, post
-from rigs.service import release, require
+from rigs.service import known_issue, release, require
 from rigs.storm import saved_references
 
 
@@ -90,3 +90,10 @@ def test_a_file_behind_a_link_is_the_one_that_is_replaced(site, desk, file):
             behind.write_text("last week")
     (circle := site.dir / "circle").symlink_to("circle")
     assert desk.pay(*file("a"), "--rejected", circle).names("cannot write")
+
+
+@known_issue("a reference that mixed composed and decomposed letters is found only as it was sent")
+def test_a_batch_with_mixed_letters_is_known_once_they_are_composed(service, desk, file):
+    require(desk.pay(*file(["J\u00f6rg Ja\u0308ger"]), "--batch", "March").ok, "the batch")
+    desk.pay(*file(["J\u00f6rg J\u00e4ger"]))
+    expect_paid(service, 1)
