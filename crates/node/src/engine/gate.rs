@@ -202,6 +202,11 @@ impl Engine {
         taken.map_err(|error| Refusal::catching_up(error.to_string()))
     }
 
+    /// How much longer a roll call waits for a step that stores a vote.
+    pub fn time_for_a_vote(&self) -> std::time::Duration {
+        self.core.log.time_for_a_vote()
+    }
+
     /// Moves to `term` without voting for any replica in it.
     pub async fn step_into(&self, term: Term) -> Result<bool, Refusal> {
         let last = self.core.log.window.read().last();

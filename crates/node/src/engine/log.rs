@@ -30,6 +30,8 @@ use crate::host::Host;
 const MESSAGE_BYTES: usize = 4 << 20;
 /// A candidate waits no longer for a vote, so a slower one says nothing of how long elections take.
 const SLOWEST_VOTE: Duration = Duration::from_secs(2);
+/// So that a disk which once hung for an hour holds up no roll call for three.
+const LONGEST_WAIT_FOR_A_VOTE: Duration = Duration::from_secs(20);
 
 /// When a vote was cast, and how long it took to store, once it has been.
 type Cast = (Instant, Option<Duration>);
@@ -105,6 +107,18 @@ impl RaftLog {
         self.last_vote.lock().is_some_and(|(began, took)| {
             took.is_none_or(|took| began.elapsed() < took.min(SLOWEST_VOTE) * (3 + 2 * rank))
         })
+    }
+
+    /// Ample time to store a vote, going by this replica's last.
+    ///
+    /// A vote takes three seconds to store. Each permit lapses before the candidate has stored its
+    /// own, and the service never reopens.
+    pub fn time_for_a_vote(&self) -> Duration {
+        self.last_vote
+            .lock()
+            .map_or(Duration::ZERO, |(began, took)| {
+                (took.unwrap_or_else(|| began.elapsed()) * 3).min(LONGEST_WAIT_FOR_A_VOTE)
+            })
     }
 
     /// Notes how far `node` has synced this log, if this replica is still the one to lead `term`.

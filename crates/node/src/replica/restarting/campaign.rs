@@ -31,12 +31,17 @@ const FORGOTTEN: Duration = Duration::from_secs(2);
 pub struct Deferred(BTreeMap<ReplicaId, (Instant, Instant)>);
 
 impl Deferred {
-    pub fn is_in_vain(&mut self, candidate: ReplicaId, is_under_way: bool) -> bool {
+    pub fn is_in_vain(
+        &mut self,
+        engine: &Engine,
+        candidate: ReplicaId,
+        is_under_way: bool,
+    ) -> bool {
         let now = Instant::now();
         (self.0).retain(|_, (_, last)| !is_under_way && last.elapsed() < FORGOTTEN);
         let (since, last) = self.0.entry(candidate).or_insert((now, now));
         *last = now;
-        since.elapsed() > PATIENCE
+        since.elapsed() > PATIENCE + engine.time_for_a_vote()
     }
 }
 
@@ -47,11 +52,9 @@ pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls, marks: &M
         return;
     }
     let own = engine.log_summary();
+    let limit = SYNC_TIMEOUT + engine.time_for_a_vote();
     let ask = async |id: &ReplicaId, call: TypedCall<()>| {
-        (
-            *id,
-            host.connection(&rolls[id].0).ask(&call, SYNC_TIMEOUT).await,
-        )
+        (*id, host.connection(&rolls[id].0).ask(&call, limit).await)
     };
     let enough = |others: &BTreeMap<ReplicaId, ()>| {
         let promised = others.keys().copied().chain([host.id]).collect();

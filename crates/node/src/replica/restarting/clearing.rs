@@ -197,7 +197,11 @@ impl Clearing<'_> {
             if clearance != seen {
                 (seen, since) = (clearance, Instant::now());
             }
-            let is_abandoned = since.elapsed() > SILENCE
+            let patience = match clearance {
+                Clearance::Permitted(_) => SILENCE + self.engine.time_for_a_vote(),
+                _ => SILENCE,
+            };
+            let is_abandoned = since.elapsed() > patience
                 && (!self.engine.is_led(SILENCE)
                     || self
                         .is_misled(
@@ -296,7 +300,7 @@ impl Clearing<'_> {
         let (mut verdict, mut able) = (roll_call::decide(&answers), answers.clone());
         while let Verdict::Call { candidacy, .. } = verdict
             && candidacy.replica != host.id
-            && deferred.is_in_vain(candidacy.replica, is_under_way)
+            && deferred.is_in_vain(self.engine, candidacy.replica, is_under_way)
         {
             able.remove(&candidacy.replica);
             match roll_call::decide(&able) {
