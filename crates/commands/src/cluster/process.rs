@@ -26,8 +26,8 @@ use crate::admin::removal;
 use crate::output::Refusal;
 
 const POLL: Duration = Duration::from_millis(2);
-/// How long a node may take to stop cleanly before it is killed.
-const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a node may take to stop cleanly before it is killed. Its last upload may take half.
+const STOP_TIMEOUT: Duration = Duration::from_secs(40);
 const LOG_END_BYTES: u64 = 4096;
 
 /// How to start a node.

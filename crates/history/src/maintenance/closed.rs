@@ -50,8 +50,10 @@ impl ClosedUpload {
                 .block()
                 .is_some_and(|it| it.count > 0 && it.last() <= committed)
         };
+        // An empty block may close a segment, and no later run is of use without it.
+        let end = log.entries().filter(|it| is_committed(it)).map(|it| it.id.index).max();
         let runs = log.segments.iter().map_while(|segment| {
-            let last = segment.entries.iter().rposition(is_committed)?;
+            let last = (segment.entries.iter()).rposition(|it| Some(it.id.index) <= end)?;
             let (head, entries) = (segment.head.clone(), segment.entries[..=last].to_vec());
             Some(Unsealed { head, entries })
         });
@@ -89,6 +91,16 @@ impl ClosedUpload {
             opening_archived: is_done && lacking.is_empty(),
             alarm: own.archive_alarm,
             is_done,
+        }
+    }
+
+    /// Uploads the newest segments and the entries after them, or says why not. Blocks.
+    pub fn bring_up_the_end(mut self) -> Result<(), String> {
+        let status = self.step();
+        match status.alarm {
+            Some(alarm) => Err(alarm),
+            None if status.is_done || self.runs.is_empty() => Ok(()),
+            None => Err("the archive has no marker yet".into()),
         }
     }
 

@@ -90,6 +90,8 @@ pub struct Replica {
     pulse: Arc<waking::Pulse>,
     /// How the archive stands, while the replica is closed.
     last_maintenance: Mutex<kedge_history::ClosedStatus>,
+    /// The identity and the last seqno of the engine that ended last, if the archive had all of that.
+    archived_end: Mutex<Option<(Fingerprint, kedge_trust::Seqno)>>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
     job: Mutex<SupervisorJob>,
@@ -125,6 +127,7 @@ impl Replica {
                 unarchived: host.setup.archive.is_none().then_some(0),
                 ..Default::default()
             }),
+            archived_end: Mutex::default(),
             replay: Arc::default(),
             archive_cache: Mutex::default(),
             admission: Default::default(),
@@ -171,10 +174,11 @@ impl Replica {
         }
     }
 
-    /// Stops serving, and notes exactly how far the ledger reaches.
+    /// Stops serving, notes exactly how far the ledger reaches, and brings the archive that far.
     pub async fn shutdown(&self) {
         self.stop_supervisor().await;
         self.stop_drill().await;
+        self.upload_before_exit().await;
     }
 
     async fn stop_supervisor(&self) {

@@ -258,6 +258,7 @@ impl Replica {
             planned_stop::leave(&engine).await;
         }
         running.maintenance.stop().await;
+        self.note_archived_end(&engine, running.maintenance.status());
         if ending.is_some() || engine.has_diverged() {
             self.ledger.unload();
         }

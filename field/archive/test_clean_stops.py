@@ -1,0 +1,33 @@
+"""A replica that is told to stop leaves no acknowledged payment out of the archive."""
+
+import pytest
+
+from rigs.archives import archived_service, pay_into_archive
+from rigs.service import KEEPERS, LONG, THREE, expect, require, within
+
+
+# With 1,000 the last request fills a segment, which may or may not be sealed by the stop.
+@pytest.mark.parametrize("count", [50, 1000])
+@pytest.mark.parametrize(
+    "names", [THREE[:1], THREE, THREE + KEEPERS[:3]], ids=["one", "three", "keepers"]
+)
+def test_payments_just_before_a_stop_of_all_replicas_reach_the_archive(site, names, count):
+    service, archive = archived_service(site, names=names)
+    require(within(LONG, lambda: service.status("replica1").get("opening_archived")), "no archive")
+    service.pay(count)
+    service.stop()
+    drill = service.offline("rehearse", archive)
+    expect(drill.ok and drill.json["seqno"] >= service.seqno, f"seqno {service.seqno}", drill)
+
+
+def test_a_stop_beside_a_bare_mount_point_writes_nothing_there_and_says_so(site):
+    service, archive = archived_service(site)
+    pay_into_archive(service, 1)
+    archive.rename(site.dir / "away")
+    archive.mkdir(exist_ok=True)
+    service.pay(50)
+    service.stop()
+    logs = "".join(map(service.log, THREE))
+    expect("may lack this node's last payments" in logs, "a warning", logs[-2000:])
+    files = [path for path in archive.rglob("*") if path.is_file()]
+    expect(not files, "no uploads", files)
