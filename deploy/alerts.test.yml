@@ -119,6 +119,23 @@ tests:
           - labels: '{alertname="KedgeNodeNotOpen"}'
             value: 1
 
+  - name: the archive is late now and then
+    interval: 1m
+    input_series:
+      - series: kedge_can_commit{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_archive_failing{job="kedge", role="replica", instance="r1"}
+        values: 0 1 0 0 1 0+0x55
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - labels: '{alertname="KedgeArchiveLags"}'
+            value: 1
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+
   - name: the leader has lost its majority, and still says that it leads
     interval: 1m
     input_series:

@@ -139,13 +139,14 @@ groups:
           action: Read `alarms` in `kedge status --json`, which says which, and what to do.
 
       - alert: KedgeArchiveLags
-        # A minute of payments at 30,000 a second. Normally they wait 8 s at most.
-        expr: min(kedge_unarchived{job="kedge", role="replica"}) > 1800000
-        for: 30m
+        # A slow archive is late only now and then. The count is for history that is still unverified.
+        expr: >-
+          max(max_over_time(kedge_archive_failing{job="kedge", role="replica"}[10m])) == 1
+          or min(min_over_time(kedge_unarchived{job="kedge", role="replica"}[30m])) > 1800000
         labels:
           severity: ticket
         annotations:
-          summary: "{{ $value }} transactions are not known to be in the archive."
+          summary: Payments have lately waited over 15 s for the archive, or much history is not known to be there.
           action: Unless a new archive is being filled or verified, look for a slow link to it.
 
       - alert: KedgeReplicaFoundAFault

@@ -18,7 +18,11 @@ from kedge_checker.judge.alarms import ARCHIVE_BLINKS
 from kedge_checker.program import Stalled
 from kedge_checker.record import Alarms, Fault, PowerLoss, Trial, TriedCheck, Writer
 
-FADING = ("the keepers call for a recovery", "the service has recovered by itself")
+FADING = (
+    "the keepers call for a recovery",
+    "the service has recovered by itself",
+    "the archive is late",
+)
 """These alarms end by themselves, at a node's next look after the service is whole."""
 FADING_SECONDS = 10
 

@@ -18,6 +18,7 @@
 //! - Nothing is stored for each segment: every job is a set of seqnos.
 
 mod archive;
+mod arrears;
 mod backlog;
 mod census;
 mod check;
@@ -207,6 +208,21 @@ impl Maintenance {
     /// its peers' segments even past its budget, as they keep them past theirs.
     pub fn note_newcomer(&self, is_newcomer: bool) {
         self.state.lock().is_newcomer = is_newcomer;
+    }
+
+    /// Notes where the log ended at the start. That much may have waited long, so it waits no more.
+    pub fn note_inherited(&self, end: Seqno) {
+        self.state.lock().inherited = end;
+    }
+
+    /// Counts the time for which transactions up to `committed` wait for the archive. It must be
+    /// called every second or so, and by no worker alone, since those may hang.
+    pub fn note_committed(&self, committed: Seqno, now: Duration) {
+        let mut state = self.state.lock();
+        if self.archive.is_some() && !state.settings.only_reads_archive {
+            let owed = state.owed_to_archive(committed);
+            state.archive().arrears.note(owed, now);
+        }
     }
 
     /// Notes what this machine's clock says.

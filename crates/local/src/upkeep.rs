@@ -53,8 +53,10 @@ impl Upkeep {
         let SealProgress { open, vetted, .. } = ledger.seal_progress.borrow().clone();
         let chain = Chain::clone(&ledger.chain);
         let history = History::new(ledger.disk.clone(), archive.clone(), chain, open, vetted);
+        let maintenance = Maintenance::new(&history, settings);
+        maintenance.note_inherited(ledger.window.read().last_seqno());
         Self {
-            maintenance: Maintenance::new(&history, settings),
+            maintenance,
             ledger,
             owner,
             archive,
@@ -198,6 +200,7 @@ impl Upkeep {
     /// Brings the status up to date, and gives the seqno for which it stands.
     fn publish(&self) -> Seqno {
         let seqno = self.ledger.seal_progress.borrow().seqno;
+        self.maintenance.note_committed(seqno, self.age());
         let now = self.maintenance.status(seqno, self.age());
         if (now.arrival).is_some_and(|arrival| may_say_open(arrival, now.coverage)) {
             self.maintenance.note_open();

@@ -104,13 +104,14 @@ impl Census {
         archive.confirm()?;
         // The disk's own worker reports a disk that cannot be listed.
         let on_disk = sealed_names(&**history.disk()).unwrap_or_default();
-        let (listed, _) = self.count(&names, &on_disk, (history, &history.reader()), now);
+        let (listed, unproved) = self.count(&names, &on_disk, (history, &history.reader()), now);
         let turn = archive.state().scrub_turn(now).unwrap_or((0, 1));
         let written = self.written_since(versions, turn);
         let mut state = archive.state();
         let archive = state.archive();
         archive.written |= &written;
         archive.work.doubted |= &(counted - &listed);
+        archive.presumed = (listed | &unproved) & &archive.presumed;
         // One cold copy that can be read again leads to the others.
         if let Some(cold) = archive.cold.runs().next() {
             archive.work.doubted.insert(*cold.start()..=*cold.start());

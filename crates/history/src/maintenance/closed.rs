@@ -51,7 +51,11 @@ impl ClosedUpload {
                 .is_some_and(|it| it.count > 0 && it.last() <= committed)
         };
         // An empty block may close a segment, and no later run is of use without it.
-        let end = log.entries().filter(|it| is_committed(it)).map(|it| it.id.index).max();
+        let end = log
+            .entries()
+            .filter(|it| is_committed(it))
+            .map(|it| it.id.index)
+            .max();
         let runs = log.segments.iter().map_while(|segment| {
             let last = (segment.entries.iter()).rposition(|it| Some(it.id.index) <= end)?;
             let (head, entries) = (segment.head.clone(), segment.entries[..=last].to_vec());

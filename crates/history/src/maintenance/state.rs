@@ -9,6 +9,7 @@ use std::time::Duration;
 use kedge_store::{FileSource, ReplicaId, SegmentName};
 use kedge_trust::{Evidence, Seqno, Time};
 
+use super::arrears::Arrears;
 use super::inventory::{
     ArchiveHoldings, ArchiveInventory, Arrival, Holdings, Inventory, Known, Reach,
 };
@@ -35,6 +36,8 @@ pub(super) struct State {
     /// had time to tell of the earlier.
     pub recent_tops: [Seqno; 2],
     noted_at: Duration,
+    /// Where the log ended at the start.
+    pub inherited: Seqno,
     pub snapshot: Option<Evidence>,
     /// What this node is not meant to hold.
     pub forgone: Seqnos,
@@ -98,6 +101,10 @@ pub(super) struct ArchiveState {
     /// Whether another history has been written there.
     pub has_rival: bool,
     pub reach: Option<Reach>,
+    /// What was sealed before the start, and no listing has shown to be absent. On new machines it
+    /// takes hours to verify, and is not late for that.
+    pub presumed: Seqnos,
+    pub arrears: Arrears,
 }
 
 /// How a worker's jobs on old segments stand.
@@ -171,6 +178,7 @@ impl State {
             leader: None,
             recent_tops: [head.start.seqno(); 2],
             noted_at: Duration::ZERO,
+            inherited: Seqno(0),
             snapshot: None,
             forgone: Seqnos::default(),
             is_newcomer: false,
@@ -191,6 +199,7 @@ impl State {
                     ..Default::default()
                 },
                 recognition,
+                presumed: Seqnos::up_to(head.start.seqno()),
                 ..Default::default()
             }),
         }

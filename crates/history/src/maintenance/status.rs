@@ -5,6 +5,7 @@ use std::time::Duration;
 use kedge_trust::Seqno;
 
 use super::FORMER_ARCHIVE;
+use super::arrears::PROMISED;
 use super::inventory::{Arrival, Reach};
 use super::state::{ArchiveState, Recognition, State};
 use crate::seqnos::Seqnos;
@@ -41,7 +42,7 @@ pub struct MaintenanceStatus {
     pub scrub: Option<(u64, u64)>,
     /// Damaged copies replaced since the start.
     pub repaired: u64,
-    /// Why the archive takes no uploads, and what the operator can do.
+    /// Why the archive takes no uploads, or that they are late, and what the operator can do.
     pub archive_alarm: Option<String>,
     /// Damage that could not be repaired.
     pub damage_alarm: Option<String>,
@@ -140,6 +141,19 @@ impl State {
         archived
     }
 
+    /// What has yet to be uploaded. That leaves out the history of which no copy is at hand, which has
+    /// an alarm of its own.
+    pub fn owed_to_archive(&self, committed: Seqno) -> Seqnos {
+        (self.archive.as_ref()).map_or_else(Seqnos::default, |archive| {
+            let unfound = self.missing() & &self.disk.work.failed;
+            Seqnos::up_to(committed)
+                - &self.in_archive()
+                - &archive.presumed
+                - &archive.lost
+                - &unfound
+        })
+    }
+
     fn copies(&self) -> u64 {
         let (sealed, mut archived) = (Seqnos::up_to(self.recent_tops[0]), self.in_archive());
         self.archive
@@ -192,7 +206,7 @@ impl State {
                      or configure the right one; to use this one as it is, run `kedge archive init`"
                 ));
             }
-            Recognition::Failing(why) => why,
+            Recognition::Failing(why) => Some(why),
             _ if archive.has_rival => {
                 return Some(format!(
                     "another history of this ledger has been written to the archive {place}: by \
@@ -207,7 +221,15 @@ impl State {
                 &archive.snapshot_failure,
             ]
             .into_iter()
-            .find_map(Clone::clone)?,
+            .find_map(Clone::clone),
+        };
+        let Some(failure) = failure else {
+            let (count, waited) = archive.arrears.overdue()?;
+            return Some(format!(
+                "the archive is late: {count} transactions have waited over {} s to reach {place}, the                  oldest for {} s. Give up no disk. Unless a new archive is being filled, look for                  uploads that are slow or hang",
+                PROMISED.as_secs(),
+                waited.as_secs()
+            ));
         };
         Some(format!(
             "the archive {place} is failing, so new payments are on the replicas only: {failure}"

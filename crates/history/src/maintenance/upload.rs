@@ -10,6 +10,7 @@ use std::time::Duration;
 use kedge_reader::{ProvenSegment, Reader};
 use kedge_store::{Index, UNSEALED};
 
+use super::arrears::PROMISED;
 use super::backlog::with_evidence;
 use super::inventory::{Known, Reach, Upload};
 use super::recognise::{GuardedArchive, cause};
@@ -32,6 +33,9 @@ pub(super) struct Uploader {
     archive: GuardedArchive,
     next_look: Duration,
     retry_at: Duration,
+    /// When the last step began, if it uploaded only entries; and how long the last such step took.
+    uploaded_at: Option<Duration>,
+    took: Duration,
     /// The end of the log when the archive was first seen to be short of it, and when that was.
     waiting: Option<(Reach, Duration)>,
     /// How far the archive reaches, how much it holds, and since when, while it lacks a segment.
@@ -44,6 +48,9 @@ impl Worker for Uploader {
     fn step(&mut self, history: &History, now: Duration) -> Pace {
         if !self.archive.state().has_started {
             return Pace::Idle;
+        }
+        if let Some(began) = self.uploaded_at.take() {
+            self.took = now.saturating_sub(began);
         }
         let (mut looked, writes) = (Ok(()), self.archive.may_write());
         if now >= self.next_look {
@@ -70,6 +77,7 @@ impl Worker for Uploader {
             return Pace::Idle;
         };
         let failure = self.upload(history, with_entries, now).err();
+        self.uploaded_at = self.stalled.is_none().then_some(now);
         if failure.is_some() {
             self.retry_at = now + RETRY_INTERVAL;
         }
@@ -88,6 +96,8 @@ impl Uploader {
             archive,
             next_look: Duration::ZERO,
             retry_at: Duration::ZERO,
+            uploaded_at: None,
+            took: Duration::ZERO,
             waiting: None,
             stalled: None,
             runs: Runs::default(),
@@ -116,7 +126,14 @@ impl Uploader {
             return None;
         }
         let turn = TURN * state.turn().0 as u32;
-        let has_waited = now >= waiting_since + UNSEALED_WAIT + turn;
+        let reached = reach.map_or(end.sealed, |reach| reach.seqno);
+        // Otherwise replicas that restart every few seconds would never upload.
+        let wait = match reached < state.inherited.min(end.seqno) {
+            true => Duration::ZERO,
+            false => UNSEALED_WAIT.min(PROMISED.saturating_sub(2 * self.took)),
+        };
+        let waited = (now - waiting_since).max(state.archive().arrears.longest_after(reached));
+        let has_waited = waited >= wait + turn;
         let is_due = self
             .stalled
             .map_or(has_waited, |(_, since)| now >= since + turn);
