@@ -251,6 +251,17 @@ impl Maintenance {
         (state.archive.as_ref()).map_or_else(Seqnos::default, |archive| archive.checked.clone())
     }
 
+    /// The segments for which the archive stands in on this replica: none unless it has a disk budget,
+    /// and last found the archive at work.
+    pub fn leaned_on(&self) -> Seqnos {
+        let state = self.state.lock();
+        let is_at_work = |it: &ArchiveState| it.recognition == Recognition::Recognised;
+        match state.archive.as_ref().is_some_and(is_at_work) {
+            true => state.inventory.archive.leaned_on.clone() - &state.missing(),
+            false => Seqnos::default(),
+        }
+    }
+
     /// Whether it would have a use for its peers' [`Self::checked`].
     pub fn shares_checks(&self) -> bool {
         let state = self.state.lock();

@@ -94,6 +94,7 @@ requests! {
         Checked(AskChecked) -> kedge_history::Seqnos,
         Found(steps::FetchFound) -> Option<(kedge_store::Head, Vec<kedge_store::Entry>)>,
         NoNotice(ConfirmNoNotice) -> (),
+        LeanedOn(AskLeanedOn) -> kedge_history::Seqnos,
     }
 }
 
@@ -112,6 +113,10 @@ pub struct AskHoldings;
 /// Asks what the replica has itself verified in the archive since it started. From format 3 on.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskChecked;
+
+/// Asks for which history the archive stands in for the replica's disk. From version 3 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskLeanedOn;
 
 /// Asks for the identity's private key, in PEM. For its replicas only.
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,8 +10,9 @@ use kedge_trust::Seqno;
 use crate::keepers::unattended::FEWEST_SEATS;
 use crate::quorum::Quorum;
 
-/// Whether a majority of those `staying` have, on their disks or in the archive, all history up to
-/// `sealed` that the leaver has. Those that did not answer are not in `holdings`.
+/// Whether a majority of those `staying` have `within_reach` all history up to `sealed` that the
+/// leaver has: on their disks or, under a budget, in an archive that they have found at work. Those
+/// that did not answer are left out.
 ///
 /// A service's only replica is replaced. The new one votes as soon as it has a snapshot, the old
 /// one erases its keys, and no node can read an earlier payment.
@@ -19,11 +20,11 @@ pub fn is_handed_over(
     leaver: &Holdings,
     sealed: Seqno,
     staying: &Quorum,
-    holdings: &BTreeMap<ReplicaId, Holdings>,
+    within_reach: &BTreeMap<ReplicaId, Seqnos>,
 ) -> bool {
     let owed = leaver.may_hold(sealed);
-    let lacks = |held: &Holdings| -> Seqnos { owed.clone() - &held.within_reach() };
-    staying.may_commit(|id| holdings.get(id).is_some_and(|held| lacks(held).is_empty()))
+    let has_all = |held: &Seqnos| (owed.clone() - held).is_empty();
+    staying.may_commit(|id| within_reach.get(id).is_some_and(has_all))
 }
 
 /// Whether `changes` would leave the service with no replica, and so with nobody to undo them.

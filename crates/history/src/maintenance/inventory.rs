@@ -148,10 +148,9 @@ impl Holdings {
         }
     }
 
-    /// What it has verified, on its disk or in the archive.
-    pub fn within_reach(&self) -> Seqnos {
-        let archived = |archive: &ArchiveHoldings| archive.archived.clone() - &archive.lost;
-        self.archive.as_ref().map(archived).unwrap_or_default() | &self.on_disk
+    /// What it has verified on its disk.
+    pub fn on_disk(&self) -> &Seqnos {
+        &self.on_disk
     }
 }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_books::Member;
-use kedge_history::Holdings;
-use kedge_protocol::{AskHoldings, Request as _};
+use kedge_history::{Holdings, Seqnos};
+use kedge_peer::Version;
+use kedge_protocol::{AskHoldings, AskLeanedOn, Request as _};
 use kedge_rules::quorum::Quorum;
 use kedge_rules::removal;
 use kedge_rules::safeguards::Safeguard;
@@ -41,14 +42,18 @@ impl Handover {
         self.end.take_if(|(_, since)| since.elapsed() > END_LASTS);
         let sealed = engine.sealed_end().unzip().1.unwrap_or_default();
         let (sealed, _) = *self.end.get_or_insert((sealed, Instant::now()));
-        let held = holdings(engine, leavers.iter().chain(staying).copied()).await;
+        let (leaving, reaches) = tokio::join!(
+            biased;
+            join_all(Vec::from_iter(leavers.iter().map(|it| holdings(engine, it)))),
+            join_all(Vec::from_iter(staying.iter().map(|it| within_reach(engine, it)))),
+        );
+        let reaches = BTreeMap::from_iter(reaches.into_iter().flatten());
         let quorum = Quorum::new([BTreeSet::from_iter(staying.iter().copied().map(id_of))]);
-        let unknown = Holdings::unknown();
-        let is_done = |leaver: &&Member| {
-            let leaver = held.get(&id_of(leaver)).unwrap_or(&unknown);
-            removal::is_handed_over(leaver, sealed, &quorum, &held)
+        let if_done = |(leaver, held): (&&'a Member, Option<Holdings>)| {
+            let held = held.unwrap_or_else(Holdings::unknown);
+            removal::is_handed_over(&held, sealed, &quorum, &reaches).then_some(*leaver)
         };
-        leavers.iter().copied().filter(is_done).collect()
+        leavers.iter().zip(leaving).filter_map(if_done).collect()
     }
 }
 
@@ -56,18 +61,27 @@ fn id_of(member: &Member) -> ReplicaId {
     ReplicaId::of(&member.key)
 }
 
-async fn holdings<'a>(
-    engine: &Engine,
-    members: impl Iterator<Item = &'a Member>,
-) -> BTreeMap<ReplicaId, Holdings> {
+async fn holdings(engine: &Engine, member: &Member) -> Option<Holdings> {
     let (host, call) = (&engine.core.host, AskHoldings.under(engine.core.identity));
-    let ask = async |member: &Member| {
-        let held = match member.key == host.setup.key {
-            true => engine.own_holdings.get().and_then(|own| own()),
-            false => host.connection(member).ask(&call, CALL_TIMEOUT).await.ok(),
-        };
-        Some((id_of(member), held?))
+    match member.key == host.setup.key {
+        true => engine.upkeep.get()?.holdings(),
+        false => host.connection(member).ask(&call, CALL_TIMEOUT).await.ok(),
+    }
+}
+
+/// What `member` has on its disk, or has in the archive in place of that.
+async fn within_reach(engine: &Engine, member: &Member) -> Option<(ReplicaId, Seqnos)> {
+    let (host, call) = (&engine.core.host, AskLeanedOn.under(engine.core.identity));
+    // In this order, so that a segment which is dropped meanwhile is in one answer or the other.
+    let held = holdings(engine, member).await?;
+    let leaned_on = if member.key == host.setup.key {
+        engine.upkeep.get()?.leaned_on()
+    } else {
+        let connection = host.connection(member);
+        match connection.version().await.ok()? {
+            Version::V2 => Seqnos::default(),
+            _ => connection.ask(&call, CALL_TIMEOUT).await.ok()?,
+        }
     };
-    let answers = join_all(Vec::from_iter(members.map(ask))).await;
-    answers.into_iter().flatten().collect()
+    Some((id_of(member), leaned_on | held.on_disk()))
 }

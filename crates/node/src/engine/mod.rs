@@ -52,7 +52,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use kedge_api::feed::Subscriber;
 use kedge_books::{Directory, Member, Request, Signer, View};
-use kedge_history::Holdings;
+use kedge_history::Maintenance;
 use kedge_local::{Applied, OpenLedger, SealProgress, Write, machine};
 use kedge_protocol::Refusal;
 use kedge_rules::clearance::{Candidacy, Clearance};
@@ -189,8 +189,8 @@ pub struct Engine {
     pub deposits: Mutex<BTreeMap<ReplicaId, Deposit>>,
     /// Whether this replica has shown a leader its own.
     pub has_shown_token: AtomicBool,
-    /// What this replica would answer if it were asked for its holdings.
-    pub own_holdings: OnceLock<Box<dyn Fn() -> Option<Holdings> + Send + Sync>>,
+    /// Knows what this replica holds.
+    pub upkeep: OnceLock<Maintenance>,
     raft: Raft,
     guard: guard::Guard,
     may_stand: AtomicBool,

@@ -133,7 +133,7 @@ impl Engine {
                 removing: Default::default(),
                 unrecorded: Default::default(),
                 handed_over: Default::default(),
-                own_holdings: Default::default(),
+                upkeep: Default::default(),
                 tasks: Default::default(),
                 writing: Default::default(),
             }

@@ -233,8 +233,7 @@ impl Replica {
             counted_for: self.host.durable_state.get().counts_for.clone(),
             pulse: self.pulse.clone(),
         });
-        let upkeep = running.maintenance.upkeep().clone();
-        (engine.own_holdings).get_or_init(|| Box::new(move || upkeep.holdings()));
+        (engine.upkeep).get_or_init(|| running.maintenance.upkeep().clone());
         self.enter(Phase::of(running.clone()));
         self.lasting.lock().restoring = None;
         let ending = tokio::select! {

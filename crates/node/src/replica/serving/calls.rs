@@ -8,11 +8,11 @@ use kedge_history::Maintenance;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::FetchFound;
 use kedge_protocol::{
-    Append, AskChecked, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Certify, CommitTime,
-    Compare, Confirm, Dismiss, FetchEntries, FetchKey, FileCall, Inclusion, LeaveToken, LogStart,
-    MayBeVouchedFor, OwnEvidence, Permit, Ping, PreVote, Promise, Redeem, ReplicaCall, Reply,
-    ReportLoss, Request, Roll, ServiceCall, SignFirstList, SignOpened, SignPolicy, SignRoster,
-    Submit, TakeOver, VoteAsked, Vouch,
+    Append, AskChecked, AskHoldings, AskLeanedOn, AskOperators, AskReplay, Call, CallRoll, Certify,
+    CommitTime, Compare, Confirm, Dismiss, FetchEntries, FetchKey, FileCall, Inclusion, LeaveToken,
+    LogStart, MayBeVouchedFor, OwnEvidence, Permit, Ping, PreVote, Promise, Redeem, ReplicaCall,
+    Reply, ReportLoss, Request, Roll, ServiceCall, SignFirstList, SignOpened, SignPolicy,
+    SignRoster, Submit, TakeOver, VoteAsked, Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
@@ -88,6 +88,10 @@ impl Replica {
                     &identity,
                     |own| Some(own.checked()),
                 )))
+            }),
+            Call::Replica(identity, ReplicaCall::LeanedOn(_)) => self.peer(caller).map(|peer| {
+                let own = self.ask_maintenance(peer, &identity, |own| Some(own.leaned_on()));
+                done(AskLeanedOn::reply(own))
             }),
             Call::Replica(identity, ReplicaCall::Entries(wanted)) => {
                 self.file_reader(caller).map(|_| {
