@@ -12,7 +12,10 @@ mod throttled;
 use std::{
     collections::BTreeSet,
     io,
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use parking_lot::Mutex;
@@ -162,12 +165,14 @@ pub(crate) fn exists(disk: &dyn Disk, name: &str) -> Result<bool> {
 }
 
 /// A hidden name beside `name`, since another folder may lie on another file system. No two
-/// writers get the same one.
+/// writers get the same one, though machines or containers that share an archive have the same
+/// process ids.
 pub(crate) fn partial_name(name: &str) -> String {
     static WRITES: AtomicU64 = AtomicU64::new(0);
+    static PROCESS: LazyLock<u64> = LazyLock::new(rand::random);
     let (folder, file) = source::split(name);
-    let (process, write) = (std::process::id(), WRITES.fetch_add(1, Ordering::Relaxed));
-    source::join(folder, &format!(".{file}.{process}-{write}{PARTIAL}"))
+    let (process, write) = (*PROCESS, WRITES.fetch_add(1, Ordering::Relaxed));
+    source::join(folder, &format!(".{file}.{process:016x}-{write}{PARTIAL}"))
 }
 
 /// Removes what crashes left of unfinished [`write_atomic`] calls.
