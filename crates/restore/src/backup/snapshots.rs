@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use kedge_reader::place;
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
-use kedge_store::{FileSource, InFile, PIECES, SNAPSHOTS};
+use kedge_store::{FileSource, InFile, Miss, PIECES, SNAPSHOTS};
 use kedge_trust::{Code, Hash, Seqno, Sidecar};
 
 use super::Copier;
@@ -102,8 +102,8 @@ impl Copier<'_> {
     /// One that the operator has pinned in the backup, by giving it a name, stays. So does one that
     /// the replica has not thinned, since its own copy may have rotted. So does the newest of each
     /// stretch before the history is `unbroken`: nothing else gives that state, which may be a lost
-    /// branch's.
-    pub(super) fn thin_snapshots(&self, ready: &[Ready], unbroken: Seqno) -> Result<(), Error> {
+    /// branch's. While one that stays is damaged, nobody knows its pieces, so none is removed.
+    pub(super) fn thin_snapshots(&mut self, ready: &[Ready], unbroken: Seqno) -> Result<(), Error> {
         let kept = HashSet::<_>::from_iter(ready.iter().map(|ready| &ready.name));
         if ready.is_empty() {
             return Ok(());
@@ -131,8 +131,8 @@ impl Copier<'_> {
                 unwanted.extend([snapshot::sidecar_name(&other.name), other.name.clone()]);
             }
         }
-        let names =
-            |folder| listing(self.to, folder).map(|all| all.into_iter().map(|(name, _)| name));
+        let (to, mut is_all_known) = (self.to, true);
+        let names = |folder| listing(to, folder).map(|all| all.into_iter().map(|(name, _)| name));
         // A snapshot may have been given any name, such as `….snapshot.keep`.
         for name in names(SNAPSHOTS)? {
             if kept.contains(&name) || unwanted.contains(&name) || name.ends_with(".endorsements") {
@@ -140,8 +140,17 @@ impl Copier<'_> {
             }
             match Ready::read(&name, self.to, &[self.to]) {
                 Ok(stays) => needed.extend(stays.pieces.iter().map(|piece| piece.hash)),
-                Err(error) if error.is_not_found() => {}
-                Err(kedge_store::Error::Damaged { .. }) => {}
+                // Other programs leave hidden files.
+                Err(error) if error.miss() != Miss::Unread && name.contains("/.") => {}
+                Err(error) if error.miss() != Miss::Unread => {
+                    is_all_known = false;
+                    let message = format!(
+                        "no piece of any snapshot is removed while {} cannot be read as one: \
+                         {error}. Put a good copy back, or remove it",
+                        place(to, &name)
+                    );
+                    (self.warnings).push(Warning::new(Code::CopyDamaged, message));
+                }
                 Err(error) => return Err(Error::storage(self.to, error)),
             }
         }
@@ -151,7 +160,7 @@ impl Copier<'_> {
         )?;
         let is_unneeded = |name: &String| {
             let hash = name[PIECES.len() + 1..].parse();
-            hash.is_ok_and(|hash| !needed.contains(&hash))
+            is_all_known && hash.is_ok_and(|hash| !needed.contains(&hash))
         };
         self.remove(PIECES, names(PIECES)?.filter(is_unneeded))
     }

@@ -49,6 +49,8 @@ pub struct Packer {
     next: Option<NextBase>,
     /// Pieces that nothing named at the last publication. Staging may, so it empties this.
     unneeded: Option<Trickle<String>>,
+    /// Pieces that a damaged snapshot may name, while one is pinned.
+    spared: Option<BTreeSet<String>>,
     /// The files that are known to be good, with the one checked longest ago first.
     sound: VecDeque<PieceFile>,
     /// The files of staged snapshots that may yet be published.
@@ -167,7 +169,7 @@ impl Packer {
         let staged = staged.iter().flat_map(|files| files.iter());
         let next = self.next.iter().flat_map(|next| &next.files);
         let in_use = staged.chain(next).chain(&self.sound).copied();
-        let mut unneeded = retention::thin(disk, seqno, in_use)?;
+        let mut unneeded = retention::thin(disk, seqno, in_use, &mut self.spared)?;
         unneeded.truncate(REMOVALS_PER_SEGMENT.max(unneeded.len() / 8));
         self.unneeded = Some(Trickle::new(unneeded, seqno, within(seqno.0 - after.0)));
         Ok(())

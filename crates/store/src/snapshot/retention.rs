@@ -29,21 +29,28 @@ pub enum Retention {
 
 /// Thins the snapshots before `newest`, which has just been published from a verified state.
 /// Gives the names of the pieces that neither the rest nor `in_use` name, which may now be removed.
+///
+/// While a pinned snapshot is damaged, nobody knows its pieces. So all that were there when that was
+/// first seen are `spared`. Later ones come and go, or the disk would fill.
 pub(super) fn thin(
     disk: &dyn Disk,
     newest: Seqno,
     in_use: impl Iterator<Item = PieceFile>,
+    spared: &mut Option<BTreeSet<String>>,
 ) -> Result<Vec<String>> {
     let epoch = SnapshotFile::read(disk, &super::name(newest))?
         .receipt
         .epoch();
     let mut selection = Selection::new(newest, epoch);
-    let mut kept = Vec::new();
+    let (mut kept, mut damaged_pin) = (Vec::new(), None);
     let listed = list(disk)?;
     let older = listed.partition_point(|snapshot| snapshot.seqno <= newest);
     for (place, snapshot) in listed.iter().enumerate() {
         let file = unless_damaged(SnapshotFile::read(disk, &snapshot.name))?;
         let epoch = file.as_ref().map(|file| file.receipt.epoch());
+        if is_pinned(snapshot) && !has_outline(disk, file.as_ref())? {
+            damaged_pin = Some(&snapshot.name);
+        }
         let is_recent = place + RECENT >= older;
         if selection.keeps(snapshot, epoch) || is_recent {
             kept.extend(file.map(|file| file.packing));
@@ -55,7 +62,27 @@ pub(super) fn thin(
     disk::sync_folder(disk, SNAPSHOTS)?;
     let mut needed = files_of(disk, &kept)?;
     needed.extend(in_use);
-    unneeded(disk, &needed)
+    let mut removable = unneeded(disk, &needed)?;
+    match damaged_pin {
+        None => *spared = None,
+        Some(name) if spared.is_none() => {
+            tracing::warn!("{name} or its outline is damaged; put a good copy back, or remove it");
+            *spared = Some(unneeded(disk, &HashSet::new())?.into_iter().collect());
+        }
+        Some(_) => {}
+    }
+    removable.retain(|name| !spared.iter().any(|spared| spared.contains(name)));
+    Ok(removable)
+}
+
+/// Whether an operator put it there.
+fn is_pinned(snapshot: &Listed) -> bool {
+    snapshot.name != super::name(snapshot.seqno)
+}
+
+fn has_outline(disk: &dyn Disk, file: Option<&SnapshotFile>) -> Result<bool> {
+    let outline = file.map(|file| unless_damaged(file.packing.read_outline(&[disk])));
+    Ok(outline.transpose()?.flatten().is_some())
 }
 
 /// Picks the snapshots to keep for good, when shown all of them from the oldest on.
@@ -78,8 +105,7 @@ impl Selection {
 
     /// `epoch` is `None` if the file is damaged.
     fn keeps(&mut self, snapshot: &Listed, epoch: Option<Epoch>) -> bool {
-        if snapshot.name != super::name(snapshot.seqno) {
-            // An operator put it there.
+        if is_pinned(snapshot) {
             return true;
         }
         let Some(epoch) = epoch else {
@@ -123,7 +149,7 @@ fn unneeded(disk: &dyn Disk, needed: &HashSet<PieceFile>) -> Result<Vec<String>>
     Ok(files.map(|(name, _)| name).filter(is_unneeded).collect())
 }
 
-/// A damaged file protects no pieces. Any other failure to read it stops the collection, since
+/// A damaged file names no pieces. Any other failure to read it stops the collection, since
 /// what it names is then unknown.
 fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {

@@ -125,6 +125,29 @@ fn thinning_keeps_the_recent_ones_and_each_epochs_first() {
 }
 
 #[test]
+fn a_pinned_snapshot_that_was_damaged_for_a_while_has_kept_its_pieces() {
+    for is_in_outline in [false, true] {
+        let disk = MemoryDisk::new(0);
+        let mut node = node(Format::NEWEST, &disk, 10);
+        let cut = (0..30).map(|_| node.snapshot().unwrap()).last().unwrap();
+        let (file, pin) = (read(&disk, cut.seqno), "snapshots/audit.snapshot");
+        let pieces = files_of(&disk, cut.seqno);
+        write_atomic(&disk, pin, &file.encode()).unwrap();
+        let rotten = match is_in_outline {
+            true => file.packing.outline.name(),
+            false => pin.to_owned(),
+        };
+        (0..20).for_each(|_| _ = node.snapshot().unwrap());
+        disk.flip_bit(&rotten, 200).unwrap();
+        let before = disk.list(PIECES).unwrap().len();
+        (0..400).for_each(|_| _ = node.snapshot().unwrap());
+        disk.flip_bit(&rotten, 200).unwrap();
+        pieces.iter().for_each(|it| _ = it.read(&disk).unwrap());
+        assert!(disk.list(PIECES).unwrap().len() < before + 200);
+    }
+}
+
+#[test]
 fn removing_one_snapshot_harms_no_other() {
     let disk = MemoryDisk::new(0);
     let mut node = node(Format::NEWEST, &disk, MANY);
