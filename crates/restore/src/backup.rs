@@ -3,9 +3,11 @@
 //! The log is read at one moment, after the snapshots were listed and before the sealed segments
 //! are listed for the last time. So the copy holds everything below its log, and no snapshot beyond
 //! it. Files appear whole, and in this order: sealed segments, ids, pieces, snapshots, open segments,
-//! the `reach` note. A log beyond a gap hides the old one, so its snapshot must be there first. Only
-//! then is anything removed, and never a sealed segment. [`guard`] says what else is never destroyed.
+//! the notes `reach` and `contents`. A log beyond a gap hides the old one, so its snapshot must be
+//! there first. Only then is anything removed, and never a sealed segment. [`guard`] says what else is
+//! never destroyed.
 
+mod contents;
 mod copies;
 mod guard;
 mod ids;
@@ -105,6 +107,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
     };
     mark.write_with_start(to, unbroken)
         .map_err(|error| Error::storage(to, error))?;
+    copy.note_contents(&snapshots)?;
     copy.thin_snapshots(&snapshots, unbroken)?;
     copy.remove_outdated(&tail)?;
     copy.remove_merged(&runs)?;

@@ -28,6 +28,7 @@ const NOTES: &[&str] = &[
     "archive-was",
     "compared",
     "contacts",
+    "contents",
     "kedge-archive-conflict",
     "keeper",
     "keepers",

@@ -5,9 +5,10 @@
 //! Nor do names show it: `cp` onto a disk that fills makes every file, and leaves some empty.
 
 use kedge_reader::{place, read_all};
-use kedge_store::{FileSource, HighWaterMark, Sealed, SegmentName, Tail, read_note};
+use kedge_store::{FileSource, HighWaterMark, Miss, Sealed, SegmentName, Tail, read_note};
 use kedge_trust::Seqno;
 
+use super::contents::check_contents;
 use super::unbroken::{OLDER, Stretches};
 use super::{Backup, newest_log};
 use crate::identities::names_on;
@@ -20,12 +21,15 @@ impl Backup {
     /// Refuses if `sources` lack segments that `data` was made with. A node's own directory may lack
     /// any, as under a disk budget.
     pub fn check_copy(data: &dyn FileSource, sources: &Sources) -> Result<(), Error> {
-        let is_a_nodes = is_a_nodes(data);
+        if is_a_nodes(data) {
+            return Ok(());
+        }
+        check_contents(data)?;
         // Whatever cannot be read here, a restore has judged.
         let (mark, start) = match HighWaterMark::read_with_start(data) {
-            Ok(Some((mark, start))) if !is_a_nodes => (Some(mark), start),
-            Ok(None) if !is_a_nodes => (None, Seqno(1)),
-            _ => return Ok(()),
+            Ok(Some((mark, start))) => (Some(mark), start),
+            Ok(None) => (None, Seqno(1)),
+            Err(_) => return Ok(()),
         };
         let Ok(Some(tail)) = newest_log(data, mark) else {
             return Ok(());
@@ -57,8 +61,9 @@ impl Backup {
     /// A node begins the next file at once, so only a note can show that a copy ends with a full one.
     pub fn lacks_next_segment(data: &dyn FileSource, log: &Tail) -> bool {
         let last = &log.segments[log.segments.len() - 1];
+        let is_absent = |error| Miss::of(&error) == Miss::Absent;
         last.next_head().is_some()
-            && data.read(&last.head.open_name().to_string(), 0..1).is_ok()
+            && !(data.read(&last.head.open_name().to_string(), 0..1)).is_err_and(is_absent)
             && Self::has_unknown_end(data, log)
     }
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use kedge_reader::place;
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
-use kedge_store::{FileSource, InFile, Miss, PIECES, SNAPSHOTS};
+use kedge_store::{FileSource, InFile, Miss, PIECES, SNAPSHOTS, if_sound};
 use kedge_trust::{Code, Hash, Seqno, Sidecar};
 
 use super::Copier;
@@ -37,6 +37,20 @@ impl Ready {
     pub fn cut(&self) -> Seqno {
         self.file.packing.end.seqno()
     }
+}
+
+/// Whether `source` has a snapshot from `cut` on, under any name, with every piece at its length.
+pub(super) fn has_snapshot_from(source: &dyn FileSource, cut: Seqno) -> Result<bool, Error> {
+    let held: HashMap<_, _> = listing(source, PIECES)?.into_iter().collect();
+    let is_held = |piece: &PieceFile| held.get(&piece.name()) == Some(&piece.size());
+    for (name, _) in listing(source, SNAPSHOTS)?.iter().rev() {
+        let read = if_sound(Ready::read(name, source, &[source]));
+        let read = read.map_err(|error| Error::storage(source, error))?;
+        if read.is_some_and(|it| it.cut() >= cut && it.pieces.iter().all(is_held)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 impl Copier<'_> {
