@@ -41,6 +41,20 @@ def test_an_idle_replica_whose_files_are_deleted_stops_and_then_refills(site):
     assert sealed_ends(service.data("replica3")) == sealed_ends(service.data("replica1"))
 
 
+def test_a_replica_whose_log_is_overwritten_at_its_own_length_stops_and_then_mends_it(site):
+    service = site.service()
+    service.pay(750, "x" * 200)
+    require(service.opens(LONG), "the replicas are not current")
+    log = open_segment(service.data("replica3"))
+    with log.open("r+b") as file:
+        file.seek(log.stat().st_size // 2)
+        file.write(b"overwritten")
+    expect(within(LONG, lambda: not service.is_running("replica3")), "a stop", "none")
+    service.start("replica3")
+    assert service.opens(LONG)
+    assert b"overwritten" not in log.read_bytes()
+
+
 def test_a_missing_bind_mount_is_not_a_new_disk(isolated_site):
     service, network = isolated_site.service(), isolated_site.network
     data, real = service.data("replica1"), isolated_site.dir / "real"

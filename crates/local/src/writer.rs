@@ -126,8 +126,12 @@ struct Files {
 
 impl Files {
     fn write(&mut self, writes: Vec<Write>) -> Result<(), Refusal> {
-        if writes.iter().all(|write| matches!(write, Write::Check)) {
-            return Ok(self.log.check_in_place()?);
+        let is_check = |write: &Write| matches!(write, Write::Check);
+        if writes.iter().any(is_check) {
+            self.log.check_in_place()?;
+        }
+        if writes.iter().all(is_check) {
+            return Ok(());
         }
         let mut appended = None;
         for write in writes {

@@ -27,6 +27,8 @@ use crate::{
 
 /// Frames are written once this many bytes wait, which keeps the buffer in the processor's cache.
 const WRITE_AT: usize = 512 << 10;
+/// Each check reads back this much of the last file, or one entry if that is more.
+const READ_BACK: u64 = 64 << 10;
 
 /// The writer of a node's log.
 pub struct Log {
@@ -38,6 +40,8 @@ pub struct Log {
     end: Position,
     buffer: Vec<u8>,
     noted: Option<Synced>,
+    /// How many of the last file's entries have been read back in this round.
+    read_back: usize,
     poisoned: bool,
 }
 
@@ -128,6 +132,7 @@ impl Log {
             current,
             file,
             buffer: Vec::new(),
+            read_back: 0,
             poisoned: false,
         };
         log.note_zeros().map(|()| log)
@@ -159,9 +164,17 @@ impl Log {
         self.guarded(Self::sync_file)
     }
 
-    /// Fails if the last file has been deleted, replaced or cut by somebody else.
+    /// Fails if the last file has been deleted, replaced or cut by somebody else, or if the next few
+    /// of its entries, in turn, are damaged.
+    ///
+    /// Every log is overwritten at its own length. The replicas go on acknowledging from memory, and
+    /// after a restart no disk has a payment that can be read.
     pub fn check_in_place(&mut self) -> Result<()> {
-        self.guarded(|log| log.file.check_in_place().in_file(&log.current.name))
+        self.guarded(|log| {
+            log.file.check_in_place().in_file(&log.current.name)?;
+            log.read_back = log.current.read_back(&*log.disk, log.read_back)?;
+            Ok(())
+        })
     }
 
     /// Durably removes the entries after `last`, or all of the epoch's for `None`.
@@ -287,6 +300,25 @@ impl Layout {
             layout.record(entry, &before[..before.len() - rest.len()]);
         }
         Ok(layout)
+    }
+
+    /// Checks some entries after the first `done`, or else the head and the first ones. Gives how many
+    /// are then done.
+    fn read_back(&self, disk: &dyn Disk, done: usize) -> Result<usize> {
+        let done = if done < self.marks.len() { done } else { 0 };
+        let (before, left) = self.marks.split_at(done);
+        let start = before.last().map_or(0, |mark| mark.length);
+        let count = left.partition_point(|mark| mark.length <= start + READ_BACK);
+        let due = &left[..count.max(1).min(left.len())];
+        let end = due.last().map_or(self.head_length, |mark| mark.length);
+        // A node that is short of descriptors must not stop for that. The next check tries again.
+        let Ok(mut bytes) = disk.read(&self.name, start..end) else {
+            return Ok(done);
+        };
+        let is_sound = (done > 0 || Head::take(&mut bytes).is_ok_and(|it| it == self.head))
+            && (due.iter()).all(|mark| Entry::take(&mut bytes).is_ok_and(|it| it.id == mark.id));
+        let problem = "it has been overwritten, or has rotted, while this node was writing it";
+        (is_sound.then_some(done + due.len())).ok_or_else(|| Error::damaged(&self.name, problem))
     }
 
     /// Notes the next entry, which is stored as `frame`.

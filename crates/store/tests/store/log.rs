@@ -125,6 +125,23 @@ fn a_restart_after_a_failed_sync_counts_nothing_that_is_only_in_memory() {
 }
 
 #[test]
+fn a_running_log_finds_a_bit_that_has_flipped_anywhere_in_its_last_file() {
+    let entries = ledger(Format::NEWEST).entries();
+    let (name, bytes) = files(&written(Format::NEWEST, 0, &entries)).pop().unwrap();
+    for byte in (0..bytes.len() as u64).step_by(7) {
+        let disk = written(Format::NEWEST, 0, &entries);
+        let mut log = reopen(&disk);
+        (0..3).for_each(|_| log.check_in_place().unwrap());
+        disk.flip_bit(&name, 8 * byte).unwrap();
+        assert!(
+            matches!(log.check_in_place(), Err(Error::Damaged { .. })),
+            "{byte}"
+        );
+        assert!(matches!(log.sync(), Err(Error::Poisoned)));
+    }
+}
+
+#[test]
 fn a_log_is_cut_where_its_entries_lie_however_they_were_encoded() {
     for format in Format::ALL {
         let entries = ledger(format).entries();
