@@ -42,10 +42,11 @@ def test_the_whole_backup_serves_every_command(site):
 
 @pytest.mark.parametrize("harm", ["first missing", "second missing", "second torn"])
 def test_part_of_the_backup_does_not_pass_for_all(site, harm):
-    """An interrupted `kedge backup` leaves the second missing: it writes that and `reach` last."""
+    """An interrupted `kedge backup` leaves the second missing: that and its notes come last."""
     service, backup, after = backup_of_two(site)
     first, second = sorted(backup.glob("ledger/*-open-*"))
     (backup / "reach").unlink()
+    (backup / "contents").unlink()
     if harm == "second torn":
         os.truncate(second, second.stat().st_size // 2)
     else:
@@ -66,6 +67,7 @@ def test_a_recovery_without_the_second_admits_a_loss(site):
     service, backup, _ = backup_of_two(site)
     open_segment(backup).unlink()
     (backup / "reach").unlink()
+    (backup / "contents").unlink()
     service.restore(backup)
     recovery = service.recover_as_advised()
     expect(recovery.ok and "loss_accepted" in recovery.json["completeness"], "a loss", recovery)

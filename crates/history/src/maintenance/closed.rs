@@ -61,9 +61,15 @@ impl ClosedUpload {
             let (head, entries) = (segment.head.clone(), segment.entries[..=last].to_vec());
             Some(Unsealed { head, entries })
         });
+        let mut runs = Vec::from_iter(runs);
+        // Only a run, even an empty one, shows that no sealed segment is missing at the end.
+        if runs.is_empty() && log.head().previous.is_some() {
+            let (head, entries) = (log.head().clone(), Vec::new());
+            runs.push(Unsealed { head, entries });
+        }
         Some(Self {
             archive: GuardedArchive::new(&maintenance, archive),
-            runs: runs.collect(),
+            runs,
             end: log.last_seqno(),
             uploaded: Seqnos::default(),
             history,
@@ -150,12 +156,9 @@ impl ClosedUpload {
                 runs::keep_rival(&self.archive, &name, &bytes)?;
                 self.archive.put(&name, bytes)?;
             }
-            let last = run
-                .entries
-                .last()
-                .and_then(Entry::block)
-                .expect("it ends with a block");
-            self.uploaded.insert(run.head.first()..=last.last());
+            if let Some(last) = run.entries.last().and_then(Entry::block) {
+                self.uploaded.insert(run.head.first()..=last.last());
+            }
             self.runs.remove(0);
         }
         Ok(lacking.is_empty())
