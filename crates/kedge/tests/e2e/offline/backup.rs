@@ -84,7 +84,9 @@ fn a_refresh_copies_only_what_is_new_and_a_cut_copy_is_known_as_one() {
     assert_eq!(back_up(&data, &backup).ok()["seqno"], history.made["seqno"]);
     // That hint speaks of the very folder that it lies in.
     remove(data.join("tail"));
-    assert!(Backup::of(&backup) == Backup::of(&data));
+    let mut copied = Backup::of(&backup);
+    assert!(copied.0.remove(Path::new("contents")).is_some());
+    assert!(copied == Backup::of(&data));
     assert_eq!(back_up(&data, &backup).ok()["files_copied"], 0);
 
     let (sealed, tail) = (backup.join(history.segments()[3].name()), history.tail());
