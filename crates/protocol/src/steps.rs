@@ -148,8 +148,8 @@ pub struct Found {
     /// Whether that is the disk of the machine that says so, and whether it is its loaded log.
     pub is_on_disk: bool,
     pub is_in_memory: bool,
+    /// As in a [`DiskReport`]. In files, nothing signs these two or the log's quorum.
     pub members: Vec<Member>,
-    /// As in a [`DiskReport`].
     pub replicas: Vec<Member>,
     pub forks: Vec<Fork>,
     pub warnings: Vec<Warning>,
@@ -221,6 +221,8 @@ pub struct Rehearsed {
     pub outlook: Option<Result<Outlook, Gap>>,
     /// What no source has of a backup or a history that was found in files, although it restores.
     pub hole: Option<Warning>,
+    /// Those that the directory lists at the log's end. A machine of 0.4.0 names none.
+    pub replicas: Vec<Member>,
 }
 
 /// Transactions that no source has, and without which a history cannot be restored.

@@ -385,8 +385,10 @@ async fn ask(connection: &Connection, call: &Call, limit: Duration) -> kedge_pro
     }
     let reply = connection.ask_encoded(call, limit).await?;
     Ok(match step {
-        // A report of 0.4.0 ends before the count of its links. A whole one is not read that far.
-        Some(RecoveryStep::Look(_) | RecoveryStep::Fence(_)) => [&reply[..], &[0]].concat().into(),
+        // These replies of 0.4.0 end before the count of their last list. A whole one is not read that far.
+        Some(RecoveryStep::Look(_) | RecoveryStep::Fence(_) | RecoveryStep::Rehearse(_)) => {
+            [&reply[..], &[0]].concat().into()
+        }
         _ => reply,
     })
 }

@@ -228,6 +228,7 @@ impl Machine {
             chosen.warnings.extend(self.archive_warnings());
         }
         self.learn_directory(&chosen, is_fenced)?;
+        self.name_replicas(&mut chosen)?;
         self.check_no_keeper_is_unfiled()?;
         if let Some(hole) = self.take_hole(&mut chosen) {
             // The command then hands in the opening, and tries again.

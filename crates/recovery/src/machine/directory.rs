@@ -8,6 +8,7 @@ use kedge_protocol::steps::{DiskDetails, Outlook, Rehearse, Settings, signed_pol
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::Warning;
 use kedge_rules::admission::{self, OperatorsAt};
+use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::{BanksFollow, Code, Fingerprint, Lineage, Policy, Seqno};
 
@@ -22,6 +23,8 @@ pub struct Recovered {
     end: Seqno,
     settings: Settings,
     outlook: Option<Outlook>,
+    /// Empty if they were not named.
+    replicas: Vec<Member>,
 }
 
 /// As a minter would have them, if it heard these machines.
@@ -46,6 +49,7 @@ impl Machine {
                 end,
                 settings,
                 outlook,
+                replicas: choice.replicas.clone(),
             });
             return Ok(());
         }
@@ -59,6 +63,7 @@ impl Machine {
             end,
             settings: report.settings.clone().unwrap_or_default(),
             outlook: report.details().and_then(|it| it.outlook.clone()),
+            replicas: report.replicas.clone(),
         });
         let has_absent = !(choice.replicas.iter()).all(|it| reports.contains_key(&id_of(it)));
         // Where the replicas merely go on, the recovery's own restore is soon enough.
@@ -113,6 +118,14 @@ impl Machine {
             {
                 return Err(why.clone().into());
             }
+            // Without its directory, only unsigned bytes would say who the replicas are.
+            if choice.is_in_files && self.recovered.is_none() {
+                let why = rehearsals.shortfall("restore the history");
+                return Err(match rehearsals.refused(Obstacle::Silent) {
+                    Some(_) => Stop::Again(why),
+                    None => why.into(),
+                });
+            }
             // Any other failure may be this one disk's, which the others can make up for.
             let denial = rehearsals.refused(Obstacle::Receipt);
             return denial.map_or(Ok(()), |why| Err(why.clone().into()));
@@ -124,6 +137,7 @@ impl Machine {
                     end,
                     settings,
                     outlook,
+                    replicas: rehearsed.replicas,
                 });
                 Ok(())
             }
@@ -136,6 +150,41 @@ impl Machine {
                 Err(Stop::Again(why))
             }
         }
+    }
+
+    /// Gives a history that was searched for the replicas of its directory. Only a disk that counts
+    /// keeps its own membership, which the directory may run ahead of.
+    ///
+    /// Nothing signs a membership. Whoever can write to the archive puts his own key in a dead
+    /// replica's place. The plan keeps that seat, and he fetches the new service key.
+    pub(super) fn name_replicas(&self, choice: &mut Choice) -> Result<(), Refusal> {
+        let Some(recovered) = self.recovered.as_ref().filter(|_| !choice.log.counts) else {
+            return Ok(());
+        };
+        if !recovered.replicas.is_empty() {
+            choice.replicas.clone_from(&recovered.replicas);
+            choice.replicas.sort();
+        }
+        let Some(Outlook { roles, .. }) = &recovered.outlook else {
+            return Ok(());
+        };
+        let listed = roles.iter().filter_map(|(key, role)| match role {
+            Principal::Replica(name) => Some((key, name)),
+            _ => None,
+        });
+        let claimed = choice.replicas.iter().map(|it| (&it.key, &it.name));
+        if recovered.replicas.is_empty() && !listed.eq(BTreeSet::from_iter(claimed)) {
+            let message = format!(
+                "the log that was found names other replicas than its ledger does, and {} runs \
+                 0.4.0, which cannot put that right. Start it with this program, and run the command \
+                 again",
+                self.plan.name(&choice.holder)
+            );
+            return Err(Refusal::new(Code::BadRequest, message));
+        }
+        choice.members.clone_from(&choice.replicas);
+        choice.log.quorum = Quorum::new([choice.replicas.iter().map(id_of).collect()]);
+        Ok(())
     }
 
     /// Whether the sites are still the operator's file's, and not a plan's or a new service's.

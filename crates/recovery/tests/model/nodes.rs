@@ -105,6 +105,7 @@ impl Nodes<'_> {
                 settings: Settings::default(),
                 outlook: None,
                 hole: None,
+                replicas: Vec::new(),
             })),
             RecoveryStep::Fence(RaiseFence { ballot, .. }) => {
                 self.world

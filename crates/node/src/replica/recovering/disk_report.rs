@@ -14,7 +14,7 @@ use kedge_rules::histories::SignedEnd;
 use kedge_rules::marks::Pledge;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, EntryId, Membership, ReplicaId, Tail};
-use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Link, Term};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Term};
 
 use crate::replica::Replica;
 use crate::replica::operators::changes_in;
@@ -229,21 +229,14 @@ impl Replica {
     }
 }
 
-/// The directory as a recovery would find it, once the changes in `entries` are made. `link` is
-/// the identity's own.
+/// The directory as a recovery would find it, once the changes in `entries` are made.
 ///
 /// The power fails, and no replica has applied anything since its last cut. By that directory the
 /// plan names operators who have been replaced, and sites that cannot open the new identity.
-pub(crate) fn foresee<'a>(
+pub(crate) fn foreseen<'a>(
     before: &Directory,
     entries: impl IntoIterator<Item = &'a Entry>,
-    link: Option<&Link>,
-) -> (Settings, Outlook) {
-    let directory = foreseen(before, entries);
-    (Settings::of(&directory), Outlook::of(&directory, link))
-}
-
-fn foreseen<'a>(before: &Directory, entries: impl IntoIterator<Item = &'a Entry>) -> Directory {
+) -> Directory {
     let mut directory = before.clone();
     for (_, change) in changes_in(entries) {
         let _the_leader_has_judged_it = directory.apply(&change);

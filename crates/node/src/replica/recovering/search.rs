@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use kedge_books::{Directory, Member};
 use kedge_local::Summary;
 use kedge_protocol::steps::{
-    CompareRoots, Cost, FetchFound, Found, Gap, Rehearse, Rehearsed, Search, Searched, Settings,
+    CompareRoots, Cost, FetchFound, Found, Gap, Outlook, Rehearse, Rehearsed, Search, Searched,
+    Settings,
 };
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_reader::Meter;
@@ -27,7 +28,7 @@ use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
 
-use super::disk_report::foresee;
+use super::disk_report::foreseen;
 use crate::replica::{Replica, serving::files};
 
 /// How many histories are kept: that of a search, of a merge, and of the search before the mint.
@@ -494,10 +495,12 @@ impl Replica {
         if must_replay && rehearsed.is_ok() {
             check_unbroken(sources, anchor, &log)?;
         }
-        let (settings, outlook) = match rehearsed {
+        let (settings, outlook, replicas) = match rehearsed {
             Ok(directory) => {
-                let (settings, it) = foresee(&directory, log.entries(), log.head().link.as_ref());
-                (settings, Ok(it))
+                let directory = foreseen(&directory, log.entries());
+                let outlook = Outlook::of(&directory, log.head().link.as_ref());
+                let replicas = directory.replicas().cloned().collect();
+                (Settings::of(&directory), Ok(outlook), replicas)
             }
             Err(error) => {
                 let may_be_gap = is_damaged(&error) && step.sources.is_some();
@@ -508,13 +511,14 @@ impl Replica {
                 });
                 let gap = gap.flatten();
                 let (first, last) = gap.ok_or(error)?;
-                (Settings::default(), Err(Gap { first, last }))
+                (Settings::default(), Err(Gap { first, last }), Vec::new())
             }
         };
         Ok(Rehearsed {
             settings,
             outlook: Some(outlook),
             hole,
+            replicas,
         })
     }
 
