@@ -48,7 +48,9 @@ pub use batch::Batch;
 pub use block::{Block, HashedBlock, Records, TILE};
 pub use directory::{Change, Directory, Member, Principal};
 pub use effects::Effects;
-pub use executor::{AccountIds, BORDER, Committed, Divergence, Executor, Signer, Tally, View};
+pub use executor::{
+    AccountIds, BORDER, Closing, Committed, Divergence, Executor, Signer, Tally, View,
+};
 pub use hold::{Decision, Decisions, Hold};
 pub use id_check::{Cancel, Fate, ID_SKEW_MILLIS, IdClaim, IdUse, Lookup, Placed};
 pub use id_key::{IdEntry, IdKey, IdRole};

@@ -50,6 +50,7 @@ impl Supply {
         options: &Options,
     ) -> Result<Restored, Refusal> {
         let restored = self.read(owner, anchor, tail, options)?;
+        restored.check_can_go_on(tail)?;
         restored.keep(&*self.keep_on, &[])?;
         Ok(restored)
     }

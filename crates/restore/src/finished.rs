@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use kedge_books::{Block, Change, Committed, Executor, Signer};
+use kedge_books::{Block, Change, Closing, Committed, Executor, Signer};
 use kedge_store::{Cut, Disk, Draft, Entry, Head, Membership, Sealer, SegmentName};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Endorsement, Evidence};
@@ -46,6 +46,9 @@ pub struct Installed {
 impl Finished {
     /// Executes `rest`, which the anchor signed, and ends the epoch there. The executor stands before
     /// it, and the sealer before `backlog`: committed entries, with what committing them gave.
+    ///
+    /// Where a segment ends is derived. One copy marks a signed block as its segment's last, which takes
+    /// no key. If the block then failed to execute, its payments would be dropped, or nothing would open.
     pub fn after<'a>(
         (mut executor, mut sealer, chain): (Executor, Sealer, Chain),
         mut report: Report,
@@ -57,7 +60,12 @@ impl Finished {
         for (entry, committed) in backlog {
             cuts.extend(sealer.feed(entry, committed.as_ref()));
         }
-        cuts.extend(commit_all(&mut executor, &mut sealer, rest.clone())?);
+        cuts.extend(commit_all(
+            &mut executor,
+            &mut sealer,
+            rest.clone(),
+            Closing::Derived,
+        )?);
         cuts.extend(sealer.end_epoch());
         executor.begin_epoch();
 

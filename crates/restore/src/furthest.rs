@@ -15,6 +15,7 @@ mod known;
 mod lacking;
 mod mirror;
 mod mirror_snapshot;
+mod refuted;
 mod runs;
 mod scan;
 mod unread;
@@ -37,6 +38,7 @@ pub use self::disputed::Disputed;
 use self::known::Known;
 pub use self::lacking::Lacking;
 pub use self::mirror_snapshot::MirrorSnapshot;
+pub use self::refuted::Refuted;
 use self::scan::Scan;
 pub use self::unread::Unread;
 use self::unread::Watched;
@@ -101,6 +103,8 @@ pub struct Search {
     pub known: Vec<Tail>,
     /// Likewise the disk that holds the sealed segments before them.
     pub own_disk: Option<Arc<dyn FileSource>>,
+    /// What earlier searches took in vain.
+    pub refuted: Vec<Refuted>,
 }
 
 /// Something wrong with a source's files.
@@ -138,7 +142,7 @@ pub fn furthest_with(
     };
     let nearest = search.own_disk.iter().filter(|own| !is_listed(own));
     let reader = Reader::new(nearest.chain(&watched.sources.sources).cloned().collect());
-    let known = Known::new(&search.known, search.own_disk.clone());
+    let known = Known::new(search);
     let spared = Vec::from_iter(watched.sources.sources.iter().map(|it| known.spare(it)));
     let look = |lists_all| {
         let mut scans = scan_all(&spared, (anchor, &known), (lists_all, search.gap));

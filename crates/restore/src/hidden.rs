@@ -14,13 +14,13 @@ use kedge_store::bounds::longest_length;
 use kedge_store::snapshot::{PieceFile, SnapshotFile};
 use kedge_store::{
     Archive, Changed, Conflict, FileSource, Head, InFile, LEDGER, LONGEST_RUN, Marker, PIECES,
-    RANGES, SET_ASIDE, SNAPSHOTS, Sealed, SegmentName, UNSEALED, Unsealed, UnsealedName, Version,
-    block_ends, check_note, if_sound, read_note,
+    RANGES, SET_ASIDE, SNAPSHOTS, Sealed, SegmentName, Terms, UNSEALED, Unsealed, UnsealedName,
+    Version, block_ends, check_note, if_sound, read_note,
 };
 use kedge_trust::{Anchor, Checkpoint, Code, Sidecar};
 use serde::Serialize;
 
-use crate::signed::check_blocks;
+use crate::signed::check_blocks_after;
 use crate::{Error, Warning};
 
 /// A search looks at the versions of this many of the newest runs, and reads at most as many files.
@@ -160,8 +160,12 @@ fn verifies(version: &Version, name: &str, anchor: &Anchor) -> kedge_store::Resu
             let sealed = Sealed::open_end(version, name)?;
             let file = read(longest_length(last.0.saturating_sub(first.0)))?;
             let (head, entries) = (sealed.head(), sealed.split(&file)?.entries);
+            let terms = match head.key == anchor.key() {
+                true => Terms::Signed,
+                false => Terms::Spent,
+            };
             is_ours(head)
-                && check_blocks(head, &entries).is_ok()
+                && check_blocks_after(head, &entries, 0, terms).is_ok()
                 && block_ends(head, entries.iter()).pop() == Some(Checkpoint::of(sealed.end()))
         } else if let Some(run) = UnsealedName::parse(name) {
             let Unsealed { head, entries } = Unsealed::read(version, &run)?;

@@ -64,16 +64,16 @@ pub(crate) fn replay(
         });
         match crossing.and_then(|()| evidence.map_or(Ok(()), |it| run.state.check(it))) {
             Err(_) if run.met_false_copy => Err(Stopped::FalseCopy),
-            crossed => Ok(crossed?),
+            crossed => Ok(crossed.map(|()| run.state.get().format())?),
         }
     };
-    cross(
+    let format = cross(
         from,
         checked,
         newest.as_ref().map(|newest| &newest.evidence),
     )?;
     // With no manifest to compute, the last segments are crossed like the others.
-    if ledger.format == Format::V1 {
+    if ledger.format == Format::V1 && format <= Format::V3 {
         cross(checked, ledger.top.seqno(), None)?;
     }
     let replayed = Replayed {

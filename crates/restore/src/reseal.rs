@@ -2,9 +2,9 @@
 //! through a sealer. That is the only way to a manifest for which no evidence has been recorded yet,
 //! or of which no good copy is left.
 
-use kedge_books::{Block, Executor};
+use kedge_books::{Block, Closing, Executor};
 use kedge_reader::{ProvenSegment, SegmentCopy};
-use kedge_store::{Cut, Entry, Head, Index, Manifest, Sealer};
+use kedge_store::{Cut, Entry, Head, Index, Manifest, Payload, Sealer};
 use kedge_trust::{Evidence, Seqno};
 use rayon::prelude::*;
 
@@ -12,6 +12,7 @@ use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, confirms};
 use crate::progress::Progress;
 use crate::replayed::{Replayed, Stopped, prefer_another_copy, transactions};
+use crate::signed::derived_head;
 
 /// Even an empty block's hashes take kilobytes, and a swollen segment has millions.
 const HASHED_AHEAD: usize = 4096;
@@ -28,7 +29,15 @@ pub(crate) fn reseal(
         let (executor, manifest) = (&mut replayed.executor, &replayed.manifest);
         let follows = |copy: &SegmentCopy, entries: &[Entry]| {
             let head = head_for(ledger, sealer.as_ref(), &segment, copy)?;
-            let is_due = head.format == executor.state().format() || executor.tip() == Seqno(0);
+            // Another format than the state's is the ledger's own only if it was handed down.
+            let is_inherited = || {
+                let before = ledger.reader.last_segment(segment.start());
+                before.is_ok_and(|before| before.head().format == head.format)
+            };
+            let is_due = head == derived_head(&head, executor.state(), entries)
+                && ([executor.state().format(), ledger.format].contains(&head.format)
+                    || executor.tip() == Seqno(0)
+                    || is_inherited());
             let sound = is_due && are_in_order(&head, entries);
             let problem = "its head and its entries do not follow each other";
             sound
@@ -106,7 +115,7 @@ fn seal(
             None,
         )),
     };
-    let cut = commit_all(executor, sealer, entries)?.pop();
+    let cut = commit_all(executor, sealer, entries, Closing::Checked)?.pop();
     executor.begin_epoch();
     let cut = cut.or_else(|| sealer.end_epoch());
     Ok(cut.expect("a proved segment holds a transaction").evidence)
@@ -118,6 +127,7 @@ pub(crate) fn commit_all<'a>(
     executor: &mut Executor,
     sealer: &mut Sealer,
     entries: impl IntoIterator<Item = &'a Entry>,
+    closing: Closing,
 ) -> Result<Vec<Cut>, Error> {
     let (entries, mut cuts) = (Vec::from_iter(entries), Vec::new());
     let hashed = entries.chunks(HASHED_AHEAD).flat_map(|entries| {
@@ -126,10 +136,17 @@ pub(crate) fn commit_all<'a>(
     });
     for (entry, hashed) in entries.iter().zip(hashed) {
         let replayed = hashed
-            .map(|hashed| executor.replay_ahead(hashed))
+            .map(|hashed| executor.replay_closing(hashed, closing))
             .transpose();
         let replayed = replayed.map_err(|error| Error::diverged(error.seqno, error.detail))?;
-        cuts.extend(sealer.feed(entry, replayed.map(|()| executor.commit()).as_ref()));
+        let committed = replayed.map(|()| executor.commit());
+        let executed = committed.as_ref().map(|it| &it.block);
+        let mended = executed.filter(|_| executed != entry.block());
+        let mended = mended.map(|block| Entry {
+            id: entry.id,
+            payload: Payload::Block(block.clone().into()),
+        });
+        cuts.extend(sealer.feed(mended.as_ref().unwrap_or(entry), committed.as_ref()));
     }
     Ok(cuts)
 }

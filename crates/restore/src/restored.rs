@@ -15,6 +15,7 @@ use crate::pieces::FetchedFiles;
 use crate::progress::Phase;
 use crate::replayed::Replayed;
 use crate::report::{Path, Rejected, SnapshotUsed, Warning};
+use crate::signed::derived_head;
 use crate::slices::Jump;
 use crate::timeline::Timeline;
 use crate::{Error, Finished, Loss, Options, Report, Sources, receipts, tail};
@@ -145,7 +146,11 @@ impl StateOrigin {
             .map(|snapshot| snapshot.file.packing.clone());
         let mut sealer = Sealer::new(
             replayed.executor.state().clone(),
-            tail.head().clone(),
+            derived_head(
+                tail.head(),
+                replayed.executor.state(),
+                &tail.segments[0].entries,
+            ),
             replayed.manifest,
             packing,
         );
@@ -168,6 +173,17 @@ impl Restored {
     /// The snapshot that the restore started from, unless it was a full replay.
     pub fn snapshot(&self) -> Option<&SnapshotFile> {
         self.origin.snapshot.as_ref().map(|snapshot| &snapshot.file)
+    }
+
+    /// Refuses a `tail` that cannot be appended to and sealed where it lies, as a recovery's need not be.
+    pub fn check_can_go_on(&self, tail: &Tail) -> Result<(), Error> {
+        let (head, problem) = (
+            tail.head(),
+            "its head names another format than the ledger's",
+        );
+        (self.sealer.open_part().head() == head)
+            .then_some(())
+            .ok_or_else(|| Error::damaged(head.open_name(), head.first(), problem))
     }
 
     /// Executes all of `tail` as committed and ends the epoch there, checking the evidence in it

@@ -1,14 +1,15 @@
 //! Checks a log against the key that its own head names, reading nothing else.
 
-use kedge_books::Block;
-use kedge_store::{Entry, Head, Index, Tail};
+use kedge_books::State;
+use kedge_store::{Entry, Head, Index, Tail, Terms};
 use kedge_trust::merkle::CompactRange;
-use kedge_trust::{Anchor, BlockHeader, Seqno};
+use kedge_trust::{Anchor, BlockHeader, Format, Seqno};
 use rayon::prelude::*;
 
 use crate::Error;
 
 /// The first block of a log that its identity did not sign as it stands.
+#[derive(Clone, Debug)]
 pub(crate) struct FalseBlock {
     pub index: Index,
     pub seqno: Seqno,
@@ -30,7 +31,7 @@ pub fn verify_blocks(anchor: &Anchor, tail: &Tail) -> Result<(), Error> {
 
 /// The same for one segment's entries, whichever identity `head` names.
 pub(crate) fn check_blocks(head: &Head, entries: &[Entry]) -> Result<(), FalseBlock> {
-    check_blocks_after(head, entries, 0)
+    check_blocks_after(head, entries, 0, Terms::Signed)
 }
 
 /// The same, where the first `verified` entries have passed already.
@@ -38,6 +39,7 @@ pub(crate) fn check_blocks_after(
     head: &Head,
     entries: &[Entry],
     verified: usize,
+    terms: Terms,
 ) -> Result<(), FalseBlock> {
     if verified == entries.len() {
         return Ok(());
@@ -46,8 +48,8 @@ pub(crate) fn check_blocks_after(
         let block = entry.block()?;
         let range = CompactRange::of_leaves(block.first.index(), &block.leaf_hashes());
         Some((
-            entry.id.index,
-            block,
+            entry,
+            block.first,
             range,
             match place < verified {
                 true => BlockHeader::peek(&block.signature).map_err(|error| error.to_string()),
@@ -56,19 +58,15 @@ pub(crate) fn check_blocks_after(
         ))
     });
     let mut tree = head.start.clone();
-    let mut follow = |block: &Block, range, header: Result<BlockHeader, String>| {
+    let mut follow = |entry: &Entry, range, header: Result<BlockHeader, String>| {
         let header = header?;
-        let is_signed = tree.append(&range).is_ok()
-            && (tree.seqno(), tree.root()) == (header.size, header.root)
-            && block.closes.as_ref().is_none_or(|end| *end == tree);
-        is_signed
-            .then_some(())
-            .ok_or_else(|| "a block's transactions are not the ones that were signed".to_owned())
+        (tree.append(&range)).map_err(|_| "a block does not follow the one before")?;
+        Ok(entry.check_signed(&header, &tree, terms)?)
     };
-    for (index, block, range, header) in hashed.collect::<Vec<_>>() {
-        follow(block, range, header).map_err(|problem| FalseBlock {
-            index,
-            seqno: block.first,
+    for (entry, seqno, range, header) in hashed.collect::<Vec<_>>() {
+        follow(entry, range, header).map_err(|problem| FalseBlock {
+            index: entry.id.index,
+            seqno,
             problem,
         })?;
     }
@@ -81,6 +79,45 @@ pub(crate) fn signed_header(head: &Head, signature: &[u8]) -> Result<BlockHeader
     ((header.ledger, header.epoch) == (head.ledger, head.epoch))
         .then_some(header)
         .ok_or_else(|| "a block is signed for another ledger or epoch".to_owned())
+}
+
+/// Holds a head against the anchor and its endorsement, which says where the epoch's log begins.
+pub(crate) fn check_head(head: &Head, anchor: &Anchor) -> Result<(), &'static str> {
+    if head.key != anchor.key() {
+        return Err("it is another identity's");
+    }
+    if !holds_own_link(head) {
+        return Err("its head lacks its identity's own endorsement");
+    }
+    let inherited = head.link.as_ref().map_or(Seqno(0), |it| it.claims().last);
+    (head.previous.is_none() == (head.start.seqno() == inherited))
+        .then_some(())
+        .ok_or("its head is wrong about where its epoch begins")
+}
+
+/// `head` in the format of the verified `state` at its start, or of the genesis among its `entries`.
+///
+/// Nothing signs a head's format, and each head inherits it. One byte in the archive would have every
+/// later segment sealed without its payment ids.
+pub(crate) fn derived_head(head: &Head, state: &State, entries: &[Entry]) -> Head {
+    let genesis = || entries.iter().find_map(Entry::block)?.begins_format();
+    let due = match state.seqno() {
+        Seqno(0) => genesis().unwrap_or(head.format),
+        _ => state.format(),
+    };
+    Head {
+        format: format_for(head.format, due),
+        ..head.clone()
+    }
+}
+
+/// A recovery by 0.4.0 or earlier took the format that it `found`, and evidence now covers such heads.
+/// So the formats of those releases may stand for each other.
+pub(crate) fn format_for(found: Format, due: Format) -> Format {
+    match found.max(due) <= Format::V3 {
+        true => found,
+        false => due,
+    }
 }
 
 /// Whether `head` holds the endorsement that its epoch needs, signed by its own identity.

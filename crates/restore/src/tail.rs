@@ -2,7 +2,7 @@
 
 use kedge_books::Block;
 use kedge_reader::{Reader, Tree};
-use kedge_store::{Entry, Head, Tail};
+use kedge_store::{Entry, Head, Tail, Terms};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{CompactRange, Frontier, RangeProof};
 use kedge_trust::{Anchor, BlockHeader, Hash, ProvenEvidence, Seqno, TrustedRoot, TrustedSpan};
@@ -33,15 +33,18 @@ pub(crate) fn verify(reader: &Reader, anchor: &Anchor, tail: &Tail) -> Result<Pr
     let mut frontier = head.start.clone();
     let (mut start, mut evidence) = (None, Vec::new());
     for segment in &tail.segments {
-        let blocks: Vec<&Block> = segment.entries.iter().filter_map(Entry::block).collect();
+        let blocks = segment.entries.iter();
+        let blocks = Vec::from_iter(blocks.filter_map(|entry| Some((entry, entry.block()?))));
         let hashed: Vec<_> = blocks
             .par_iter()
-            .map(|block| Hashed::new(block, anchor, head))
+            .map(|(_, block)| Hashed::new(block, anchor, head))
             .collect();
-        for (block, hashed) in blocks.into_iter().zip(hashed) {
+        for ((entry, block), hashed) in blocks.into_iter().zip(hashed) {
             let damaged = |error| Error::damaged(segment.head.open_name(), block.first, error);
             let hashed = hashed.map_err(damaged)?;
             let span = hashed.follow(&mut frontier).map_err(damaged)?;
+            (entry.check_signed(&hashed.header, &frontier, Terms::Signed))
+                .map_err(|why| Error::damaged(segment.head.open_name(), block.first, why))?;
             start.get_or_insert(span.start());
             evidence.extend(hashed.evidence(block, &span));
         }
@@ -92,6 +95,7 @@ fn signed_root(signature: &[u8], anchor: &Anchor, head: &Head) -> kedge_trust::R
 
 /// The part of a block's check that needs no other block.
 struct Hashed {
+    header: BlockHeader,
     root: TrustedRoot,
     leaf_hashes: Vec<Hash>,
     range: CompactRange,
@@ -103,6 +107,7 @@ impl Hashed {
         let leaf_hashes: Vec<Hash> = block.leaf_hashes();
         let range = CompactRange::of_leaves(block.first.index(), &leaf_hashes);
         Ok(Hashed {
+            header: BlockHeader::peek(&block.signature)?,
             root,
             leaf_hashes,
             range,

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::{Buf, BufMut, Bytes};
 use kedge_books::{Block, Member};
-use kedge_trust::{Fingerprint, Hash, Term};
+use kedge_trust::{BlockHeader, Fingerprint, Hash, Term, merkle::Frontier};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
@@ -94,6 +94,12 @@ impl Membership {
             members,
         }
     }
+
+    /// Whether a group could run with it: no set of voters is empty, and each voter is a member.
+    pub fn is_sound(&self) -> bool {
+        let is_member = |id| self.members.contains_key(id);
+        (self.voters.iter()).all(|set| !set.is_empty() && set.iter().all(is_member))
+    }
 }
 
 /// A [`Membership`] as it is stored. Decoded, it takes many times the memory.
@@ -133,6 +139,16 @@ pub struct Entry {
 // memory, an entry must therefore take no more than the shortest does there.
 const _: () = assert!(size_of::<Entry>() <= frame::HEADER + size_of::<EntryId>());
 
+/// What the terms in entries' ids must be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Terms {
+    /// Those in which their blocks were signed.
+    Signed,
+    /// Anything, in the sealed segments of an epoch that has ended. Nothing goes by those any more, and
+    /// a recovery by 0.4.0 or earlier sealed whatever it found.
+    Spent,
+}
+
 /// What an entry says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Payload {
@@ -161,6 +177,26 @@ impl Entry {
     /// Whether this is the last entry of its segment.
     pub fn closes(&self) -> bool {
         self.block().is_some_and(|block| block.closes.is_some())
+    }
+
+    /// Holds the entry against the verified `header` of its block, whose leaves have led to `tree`.
+    /// Every reader of a stored log judges a block by this.
+    pub fn check_signed(
+        &self,
+        header: &BlockHeader,
+        tree: &Frontier,
+        terms: Terms,
+    ) -> Result<(), &'static str> {
+        let closes = self.block().and_then(|block| block.closes.as_ref());
+        if (header.size, header.root) != (tree.seqno(), tree.root())
+            || closes.is_some_and(|end| end != tree)
+        {
+            return Err("a block's transactions are not the ones that were signed");
+        }
+        match terms == Terms::Signed && header.term != self.id.term {
+            true => Err("a block was signed in another term than its entry says"),
+            false => Ok(()),
+        }
     }
 
     /// Appends the entry as one checksummed frame.

@@ -49,7 +49,7 @@ pub use disk::{
 };
 pub use draft::Draft;
 pub use entry::{
-    EncodedMembership, Entry, EntryId, Index, Membership, Payload, ReplicaId, outline,
+    EncodedMembership, Entry, EntryId, Index, Membership, Payload, ReplicaId, Terms, outline,
 };
 pub use error::{Error, InFile, Miss, Result, if_present, if_sound};
 pub use frame::FrameError;

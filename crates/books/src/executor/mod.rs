@@ -57,6 +57,15 @@ impl Signer {
     }
 }
 
+/// What a replay makes of [`Block::closes`], which nothing signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closing {
+    /// It must be what executing the block gives.
+    Checked,
+    /// It is replaced by that.
+    Derived,
+}
+
 /// A block with all that executing it produced.
 #[derive(Clone, Debug)]
 pub struct Committed {
@@ -254,17 +263,28 @@ impl Executor {
     /// Executes another node's block, as uncommitted. Checks every outcome, the root in its header
     /// and where it closes a segment, but not who signed it. An error changes nothing.
     pub fn replay(&mut self, block: &Block) -> Result<(), Divergence> {
-        self.replay_with(block, block.is_large(), || block.hashed())
+        self.replay_with((block, Closing::Checked), block.is_large(), || {
+            block.hashed()
+        })
     }
 
     /// [`Executor::replay`] for a block that was hashed ahead, on another thread.
     pub fn replay_ahead(&mut self, hashed: HashedBlock<'_>) -> Result<(), Divergence> {
-        self.replay_with(hashed.block, false, || hashed)
+        self.replay_closing(hashed, Closing::Checked)
+    }
+
+    /// The same, with a choice of what becomes of a block that is wrong about its segment's end.
+    pub fn replay_closing(
+        &mut self,
+        hashed: HashedBlock<'_>,
+        closing: Closing,
+    ) -> Result<(), Divergence> {
+        self.replay_with((hashed.block, closing), false, || hashed)
     }
 
     fn replay_with<'a>(
         &mut self,
-        block: &'a Block,
+        (block, closing): (&'a Block, Closing),
         at_once: bool,
         hash: impl FnOnce() -> HashedBlock<'a> + Send,
     ) -> Result<(), Divergence> {
@@ -287,21 +307,25 @@ impl Executor {
             if header.size != block.last() || header.root != effects.frontier.root() {
                 return Err(diverges("the block's header signs another tree"));
             }
-            if block.closes.as_ref() != self.closes(block, header.term, &effects) {
+            let closes = self.closes(block, header.term, &effects).cloned();
+            if closing == Closing::Checked && block.closes != closes {
                 return Err(diverges("the block is wrong about where its segment ends"));
             }
-            Ok(())
+            Ok(closes)
         });
-        match checked {
-            Ok(()) => self.push(Committed {
-                block: block.clone(),
+        match &checked {
+            Ok(closes) => self.push(Committed {
+                block: Block {
+                    closes: closes.clone(),
+                    ..block.clone()
+                },
                 leaf_hashes,
                 tiles,
                 effects,
             }),
             Err(_) => self.books.undo(effects),
         }
-        checked
+        checked.map(drop)
     }
 
     /// Executes a whole sealed segment, as committed, and stands at the cut that ends it. The

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::{Delta, readers};
 use kedge_reader::{SegmentCopy, WholeFile};
-use kedge_store::{Entry, FileSource, Index, Manifest, Parts, Sealed, Stripe, Stripes, TILE};
+use kedge_store::{
+    Entry, FileSource, Index, Manifest, Parts, Sealed, Stripe, Stripes, TILE, Terms,
+};
 use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{BlockHeader, Chain, Evidence, Hash, Seqno};
 
@@ -72,7 +74,7 @@ fn read_checked(history: &History, wanted: &Wanted, copy: &SegmentCopy) -> Resul
     } = wanted.segment.read_unhashed(copy)?;
     let chain = history.chain();
     check_head(&sealed, chain)
-        .and_then(|()| check_blocks(&sealed, &parts))
+        .and_then(|()| check_blocks(&sealed, &parts, chain))
         .and_then(|()| check_stripes(&sealed, &parts))
         .and_then(|()| check_derived(&sealed, &parts, wanted.evidence.as_ref()))
         .map_err(|(seqno, problem)| copy.damaged(seqno, problem))?;
@@ -103,7 +105,11 @@ fn check_head(sealed: &Sealed, chain: &Chain) -> Result<(), Fault> {
 
 /// The signatures are checked under the head's key, which [`check_head`] has held against the chain
 /// if that reaches back so far. The transactions are proved by the tree at the segment's end.
-fn check_blocks(sealed: &Sealed, parts: &Parts) -> Result<(), Fault> {
+fn check_blocks(sealed: &Sealed, parts: &Parts, chain: &Chain) -> Result<(), Fault> {
+    let terms = match sealed.head().epoch < chain.epoch() {
+        true => Terms::Spent,
+        false => Terms::Signed,
+    };
     let mut tiling = Tiling::new(sealed.head().start.clone());
     for (index, entry) in (Index::after(sealed.head().previous).0..).zip(&parts.entries) {
         let next = Seqno(tiling.open.end()).next();
@@ -121,14 +127,8 @@ fn check_blocks(sealed: &Sealed, parts: &Parts) -> Result<(), Fault> {
             .for_each(|hash| tiling.push(hash));
         let header = BlockHeader::verify(&block.signature, &sealed.head().key)
             .map_err(|error| (next, error.to_string()))?;
-        let tree = tiling.tree();
-        let signed =
-            (header.size, header.root, header.term) == (tree.seqno(), tree.root(), entry.id.term);
-        require(
-            signed && block.closes.as_ref().is_none_or(|end| *end == tree),
-            next,
-            "a block is not the one signed",
-        )?;
+        (entry.check_signed(&header, &tiling.tree(), terms))
+            .map_err(|problem| (next, problem.to_owned()))?;
     }
     require(
         tiling.tree() == *sealed.end(),

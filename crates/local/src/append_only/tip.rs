@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_books::{Block, Directory};
 use kedge_protocol::Refusal;
 use kedge_rules::keepers::End;
-use kedge_store::{Entry, Index};
+use kedge_store::{Entry, Index, Terms};
 use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{BlockHeader, Code, Epoch, LedgerId, PublicKey, Seqno};
 
@@ -69,9 +69,8 @@ impl Tip {
             let Some(block) = entry.block() else { continue };
             let header = BlockHeader::verify(&block.signature, &signer.0)?;
             grow(&mut self.tree, block).ok_or_else(foreign)?;
-            if (header.ledger, header.epoch, header.term) != (signer.1, signer.2, last.term)
-                || (header.size, header.root) != (self.tree.seqno(), self.tree.root())
-                || block.closes.as_ref().is_some_and(|end| *end != self.tree)
+            if (header.ledger, header.epoch) != (signer.1, signer.2)
+                || (entry.check_signed(&header, &self.tree, Terms::Signed)).is_err()
             {
                 return Err(foreign());
             }

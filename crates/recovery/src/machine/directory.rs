@@ -118,6 +118,10 @@ impl Machine {
             {
                 return Err(why.clone().into());
             }
+            // The holder's next search passes over that copy.
+            if let Some(why) = rehearsals.refused(Obstacle::NoTrueLog) {
+                return Err(Stop::Again(why.clone()));
+            }
             // Without its directory, only unsigned bytes would say who the replicas are.
             if choice.is_in_files && self.recovered.is_none() {
                 let why = rehearsals.shortfall("restore the history");

@@ -107,8 +107,9 @@ impl Machine {
             choice, reports, ..
         } = fenced;
         // Keepers have executed all that they report, so no block of theirs may be dropped as false.
-        let others =
-            (reports.iter()).filter(|(id, _)| **id != choice.holder && choice.kept.is_none());
+        // Nor may one that was found in files: these disks do not show who else had it.
+        let may_drop = choice.kept.is_none() && !choice.is_in_files;
+        let others = (reports.iter()).filter(|(id, _)| **id != choice.holder && may_drop);
         let mut sources = Vec::from_iter(reports.keys());
         sources.sort_by_key(|id| (**id != choice.holder, !choice.holders.contains(id)));
         let sources = sources.iter().filter_map(|id| self.plan.machine(id));
@@ -253,6 +254,17 @@ impl Machine {
             let message = "the sources' histories keep changing, so some replicas still serve. Stop \
                            them, or list them in the operator's file";
             return Err(Stop::Again(Refusal::new(Code::TooFewLedgers, message)));
+        }
+        let restored = self.rounds.restores.answers.get(&minter);
+        if let Completeness::LossAccepted { after, .. } = fenced.choice.completeness
+            && let Some(last) = restored.map(|it| it.report.seqno).filter(|it| *it < after)
+        {
+            let message = format!(
+                "the log of {} does not execute beyond seqno {last}, and the loss was to begin after \
+                 {after}. Move its data directory aside, start it, and recover again",
+                self.plan.name(&fenced.choice.holder)
+            );
+            return Err(Refusal::new(Code::LedgerDamaged, message).into());
         }
         let mut lineages =
             Vec::from_iter(fenced.reports.values().filter_map(|it| it.lineage.clone()));

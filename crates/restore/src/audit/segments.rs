@@ -6,16 +6,17 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use kedge_books::{Executor, State};
+use kedge_books::{Closing, Executor, State};
 use kedge_reader::{ProvenSegment, SegmentCopy, WholeFile, Window, prefetch};
 use kedge_store::{Cut, Entry, Head, Manifest, Sealer, SegmentName};
-use kedge_trust::{BlockHeader, Epoch};
+use kedge_trust::{BlockHeader, Epoch, Hash};
 
 use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, confirms};
 use crate::progress::Progress;
 use crate::replayed::{Crossed, transactions};
 use crate::reseal::{are_in_order, commit_all};
+use crate::signed::format_for;
 
 /// A verified state at a cut, with that cut's manifest.
 pub(super) struct Start {
@@ -44,6 +45,8 @@ pub(super) struct Audited {
     /// That of the cut at which they end.
     pub manifest: Option<Manifest>,
     first: Option<(Head, SegmentCopy)>,
+    /// Whether evidence covers that head.
+    is_first_covered: bool,
     /// The head that must follow, if any may.
     next: Option<Head>,
 }
@@ -53,6 +56,12 @@ impl Audited {
         let Some((head, copy)) = later.first else {
             return Ok(());
         };
+        if self.first.is_none() {
+            self.is_first_covered = later.is_first_covered;
+        }
+        if later.is_first_covered {
+            self.next = self.next.take().map(|due| as_found(due, &head));
+        }
         self.check_leads_to(&head, &copy)?;
         self.first.get_or_insert((head, copy));
         (self.next, self.manifest) = (later.next, later.manifest);
@@ -108,12 +117,14 @@ pub(super) fn check_range(
     prefetch(batch, window, length, read, |files| {
         batch.iter().zip(files).try_for_each(|(next, copies)| {
             let (Recorded { segment, evidence }, copies) = (next, copies?);
-            let cut = rebuild.seal(&copies.copy, &copies.file)?;
+            let covered = evidence.and_then(|it| it.manifest);
+            let cut = rebuild.seal(&copies.copy, &copies.file, covered)?;
             confirms(evidence.as_ref(), &cut.evidence)?;
             if cut.bytes() != copies.file.bytes {
                 let problem = "one of its derived sections is not what its transactions give";
                 return Err(Error::damaged(&copies.copy, segment.first(), problem));
             }
+            audited.is_first_covered |= audited.first.is_none() && covered.is_some();
             audited
                 .first
                 .get_or_insert_with(|| (copies.file.sealed.head().clone(), copies.copy));
@@ -206,6 +217,18 @@ fn check_signatures(
     Ok(())
 }
 
+/// The head that is `due`, with the unsigned hints of the one that was `found`. A recovery seals those as
+/// its source had them. Once evidence covers them they are the ledger's own, and no better copy exists.
+fn as_found(due: Head, found: &Head) -> Head {
+    Head {
+        format: format_for(found.format, due.format),
+        previous: found.previous,
+        membership: found.membership.clone(),
+        earlier: found.earlier.clone(),
+        ..due
+    }
+}
+
 /// Does again what the replicas did.
 struct Rebuild<'a> {
     ledger: &'a AnchoredLedger,
@@ -218,7 +241,13 @@ struct Rebuild<'a> {
 }
 
 impl Rebuild<'_> {
-    fn seal(&mut self, copy: &SegmentCopy, file: &WholeFile) -> Result<Cut, Error> {
+    /// `covered` is the hash of the segment's manifest, if the ledger records that.
+    fn seal(
+        &mut self,
+        copy: &SegmentCopy,
+        file: &WholeFile,
+        covered: Option<Hash>,
+    ) -> Result<Cut, Error> {
         let (found, entries) = (file.sealed.head(), &file.parts.entries);
         let damaged = |problem: &str| Error::damaged(copy, found.first(), problem);
         let head = self.epoch_head(found)?;
@@ -235,18 +264,26 @@ impl Rebuild<'_> {
                 none.insert(Sealer::new(state, head, self.manifest.take(), None))
             }
         };
+        let due = sealer.open_part().head().clone();
+        let is_as_found = covered.is_some() && due != *found;
+        if is_as_found {
+            sealer.begin_epoch(as_found(due, found));
+        }
         if !are_in_order(sealer.open_part().head(), entries) {
             return Err(damaged("one of its entries is out of place"));
         }
-        let cut = match commit_all(self.executor, sealer, entries) {
+        let cut = match commit_all(self.executor, sealer, entries, Closing::Checked) {
             Err(Error::Diverged { seqno, problem }) => Err(Error::damaged(copy, seqno, problem)),
             cuts => cuts.map(|mut cuts| cuts.pop()),
         }?;
         self.closed = cut.is_some();
         self.executor.begin_epoch();
-        Ok(cut
-            .or_else(|| sealer.end_epoch())
-            .expect("a proved segment holds a transaction"))
+        let cut = cut.or_else(|| sealer.end_epoch());
+        let cut = cut.expect("a proved segment holds a transaction");
+        match is_as_found && cut.evidence.manifest != covered {
+            true => Err(damaged("its head does not follow from the segment before")),
+            false => Ok(cut),
+        }
     }
 
     /// The head that the chain requires of the segment that starts here, if an epoch starts here.

@@ -12,11 +12,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_reader::{Reader, Tree};
 use kedge_store::{
-    Entry, FileSource, Head, Index, OpenSegment, Sealed, SegmentName, Tail, Unsealed,
+    Entry, FileSource, Head, Index, OpenSegment, Sealed, SegmentName, Tail, Terms, Unsealed,
 };
 use kedge_trust::Seqno;
 use parking_lot::Mutex;
 
+use super::{Refuted, Search};
 use crate::signed::{FalseBlock, check_blocks_after};
 
 /// How much of a file's end is read to find its last block: usually the first, at most the second.
@@ -26,31 +27,40 @@ pub(super) struct Known {
     segments: Mutex<Vec<OpenSegment>>,
     /// Of this node's own sealed segments.
     own: Reader,
+    refuted: Vec<Refuted>,
 }
 
 impl Known {
-    pub fn new(logs: &[Tail], own: Option<Arc<dyn FileSource>>) -> Arc<Self> {
+    pub fn new(search: &Search) -> Arc<Self> {
         let known = Arc::new(Known {
             segments: Mutex::default(),
-            own: Reader::new(Vec::from_iter(own)),
+            own: Reader::new(Vec::from_iter(search.own_disk.clone())),
+            refuted: search.refuted.clone(),
         });
-        known.add(logs);
+        known.add(&search.known);
         known
     }
 
+    /// Once a copy has been refuted, none stands in for another: they differ in what nobody signed.
     pub fn add(&self, verified: &[Tail]) {
+        if !self.refuted.is_empty() {
+            return;
+        }
         let segments = verified.iter().flat_map(|log| log.segments.iter().cloned());
         self.segments.lock().extend(segments);
     }
 
-    /// Checks that the identity of `segment` signed those of its blocks that are not known.
-    pub fn check(&self, OpenSegment { head, entries }: &OpenSegment) -> Result<(), FalseBlock> {
+    /// Checks that the identity of `segment` signed those of its blocks that are not known, and that
+    /// it has not been refuted.
+    pub fn check(&self, segment: &OpenSegment) -> Result<(), FalseBlock> {
+        self.refuted.iter().try_for_each(|it| it.check(segment))?;
+        let OpenSegment { head, entries } = segment;
         let all = self.segments.lock().clone();
         let shared = all.iter().filter(|known| known.head == *head).map(|known| {
             let pairs = known.entries.iter().zip(entries);
             pairs.take_while(|(known, entry)| known == entry).count()
         });
-        check_blocks_after(head, entries, shared.max().unwrap_or(0))
+        check_blocks_after(head, entries, shared.max().unwrap_or(0), Terms::Signed)
     }
 
     /// The longest copy at hand of the segment that begins at `first`. It is yet to be checked.

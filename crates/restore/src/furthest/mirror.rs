@@ -10,6 +10,7 @@ use kedge_reader::{Reader, Tree, place};
 use kedge_store::{Ancestry, FileSource, Head, Tail};
 use kedge_trust::{Anchor, Checkpoint, Seqno};
 
+use super::Search;
 use super::known::Known;
 use super::mirror_snapshot;
 use super::scan::{Offer, Origin, keep_signed};
@@ -107,7 +108,7 @@ impl Mirrored {
     ) -> Option<Tail> {
         let mut names = open_names(mirror).ok()?;
         names.retain(|it| it.is_open_under(&anchor.fingerprint()) && it.first() <= last);
-        let (known, mut log) = (Known::new(&[], None), None::<Tail>);
+        let (known, mut log) = (Known::new(&Search::default()), None::<Tail>);
         for name in names
             .iter()
             .rev()

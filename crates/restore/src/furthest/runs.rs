@@ -14,9 +14,9 @@ use kedge_store::{
 use kedge_trust::{Anchor, Seqno};
 
 use super::known::{Known, as_far_as, from_last_block};
-use super::{Cure, Fault};
+use super::{Cure, Fault, Search};
 use crate::Error;
-use crate::signed::check_blocks;
+use crate::signed::check_head;
 
 /// The names asked for at once: one page of an object store's.
 const PAGE: usize = 1000;
@@ -108,7 +108,7 @@ pub(super) fn assemble(
             Unsealed::read(source, name).map_err(|error| Error::reading(source, name.first, error))
         });
         read.extend(unread.into_iter().zip(runs));
-        let (bad, error) = match join(source, anchor, &chosen, &mut read) {
+        let (bad, error) = match join(source, (anchor, known), &chosen, &mut read) {
             Ok(segment) => break segment.zip(chosen.last().cloned()),
             Err(failure) => failure,
         };
@@ -137,6 +137,7 @@ pub(super) fn leading_to(
     last: &UnsealedName,
 ) -> Option<OpenSegment> {
     let (mut read, mut chains) = (HashMap::new(), vec![vec![last.clone()]]);
+    let known = Known::new(&Search::default());
     for _ in 0..MOST_STEPS {
         let chain = chains.pop()?;
         for name in &chain {
@@ -144,7 +145,7 @@ pub(super) fn leading_to(
             (read.entry(name.clone()))
                 .or_insert_with(|| Unsealed::read(source, name).map_err(failed));
         }
-        match join(source, anchor, &chain, &mut read) {
+        match join(source, (anchor, &known), &chain, &mut read) {
             Ok(None) => {}
             Ok(whole) => return whole,
             Err(_) => continue,
@@ -269,7 +270,7 @@ fn cover(names: &[UnsealedName], mut next: u64) -> Vec<UnsealedName> {
 /// The runs that it joins are moved out of `read`, so that no entry is held twice.
 fn join<'a>(
     source: &dyn FileSource,
-    anchor: &Anchor,
+    (anchor, known): (&Anchor, &Known),
     chosen: &'a [UnsealedName],
     read: &mut HashMap<UnsealedName, Result<Unsealed, Error>>,
 ) -> Result<Option<OpenSegment>, (&'a UnsealedName, Box<Error>)> {
@@ -284,9 +285,7 @@ fn join<'a>(
     let mut segment: Option<OpenSegment> = None;
     for name in chosen {
         let Unsealed { head, .. } = read[name].as_ref().expect("it is no error");
-        if head.key != anchor.key() {
-            return Err(blame(name, name.first, &"it is another identity's"));
-        }
+        check_head(head, anchor).map_err(|problem| blame(name, name.first, &problem))?;
         if segment.is_none() && name.indexes.start != Index::after(head.previous).0 {
             return Ok(None);
         }
@@ -300,7 +299,7 @@ fn join<'a>(
             .map_err(|error| blame(name, name.first, &error))?;
     }
     if let Some(segment) = &segment
-        && let Err(block) = check_blocks(&segment.head, &segment.entries)
+        && let Err(block) = known.check(segment)
     {
         let holder = chosen
             .iter()

@@ -19,7 +19,7 @@ use crate::branches::Trunk;
 use crate::history::History;
 use crate::identities::{Identity, names_on, open_names};
 use crate::own_log::{Others, check_mark, check_not_superseded, check_whole};
-use crate::signed::{check_blocks, signed_header};
+use crate::signed::{check_head, signed_header};
 use crate::{Error, Warning};
 
 /// Where an archive's newest runs lead nowhere, those of this many segments are tried.
@@ -427,7 +427,7 @@ impl Offer {
         let segment = &mut tail.segments[0];
         (segment.extend(sealed.entries(source).map_err(failed)?))
             .map_err(|error| Error::damaged(&self.file, sealed.first(), error))?;
-        check_blocks(&segment.head, &segment.entries)
+        (known.check(segment))
             .map_err(|block| Error::damaged(&self.file, block.seqno, block.problem))?;
         if headers(&tail).next_back() != Some(last) {
             let problem = "it does not end where its summary says";
@@ -448,9 +448,9 @@ pub(super) fn keep_signed(
             place(source, segment.head.open_name()),
             segment.head.first(),
         );
-        if segment.head.key != anchor.key() {
+        if let Err(problem) = check_head(&segment.head, anchor) {
             tail.segments.truncate(position);
-            return Err(Error::damaged(file, first, "it is another identity's"));
+            return Err(Error::damaged(file, first, problem));
         }
         if let Err(block) = known.check(segment) {
             segment.entries.retain(|entry| entry.id.index < block.index);
@@ -497,6 +497,7 @@ fn sealed_offer(source: &dyn FileSource, anchor: &Anchor, name: SegmentName) -> 
             };
         }
     };
+    check_head(sealed.head(), anchor).map_err(|why| Error::damaged(&file, name.first(), why))?;
     let header = signed_header(sealed.head(), &sealed.summary().signature)
         .map_err(|problem| Error::damaged(&file, sealed.last(), problem))?;
     if (header.size, header.root) != (sealed.last(), sealed.root()) {

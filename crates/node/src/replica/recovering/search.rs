@@ -17,7 +17,7 @@ use kedge_protocol::steps::{
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_reader::Meter;
 use kedge_restore::{
-    Disputed, Expected, Furthest, Lacking, MirrorSnapshot, ReadAhead, Sources, Unread,
+    Disputed, Expected, Furthest, Lacking, MirrorSnapshot, ReadAhead, Refuted, Sources, Unread,
     check_unbroken, furthest_with, holds, last_gap, last_gap_after, missing_history, restore,
     verify_blocks,
 };
@@ -33,6 +33,8 @@ use crate::replica::{Replica, serving::files};
 
 /// How many histories are kept: that of a search, of a merge, and of the search before the mint.
 const KEPT: usize = 3;
+/// How many copies that did not execute are remembered.
+const MOST_REFUTED: usize = 8;
 /// A part of a history ends with the entry that takes it past this.
 const PART_BYTES: usize = 8 << 20;
 /// The best mirror is read alone for this long, so that the others need send only their ends.
@@ -51,6 +53,10 @@ pub(crate) struct Searches {
     expected: Mutex<Option<Expected>>,
     /// The directory that the last rehearsal restored, and where. The run need not do that again.
     pub rehearsed: Mutex<Option<(Head, Arc<Directory>)>>,
+    /// The last history of those found that a rehearsal has executed, by its [`beginning`].
+    executed: Mutex<Option<Hash>>,
+    /// Those that did not execute.
+    refuted: Mutex<Vec<Refuted>>,
     /// The holder that the last dry run named.
     pub fetched_from: Mutex<Option<ReplicaId>>,
     /// The segment that an operator is handing in, as far as it has come. It is locked while it is written.
@@ -90,6 +96,8 @@ impl Searches {
     pub fn forget(&self) {
         self.expected.lock().take();
         self.rehearsed.lock().take();
+        self.executed.lock().take();
+        self.refuted.lock().clear();
         self.fetched_from.lock().take();
         self.handed_in.lock().take();
         self.forget_fetched();
@@ -122,6 +130,13 @@ impl Searches {
     pub fn get(&self, end: Checkpoint) -> Option<Arc<Tail>> {
         let found = self.found.lock();
         (found.iter().find(|(own, _)| *own == end)).map(|(_, log)| log.clone())
+    }
+
+    fn refute(&self, refuted: Refuted) {
+        self.found.lock().retain(|(_, log)| !refuted.is_in(log));
+        let mut all = self.refuted.lock();
+        all.insert(0, refuted);
+        all.truncate(MOST_REFUTED);
     }
 
     /// A history that is found again stays as it was first found, since others may be fetching it.
@@ -195,6 +210,7 @@ impl Replica {
             only_descendants: step.terms.as_ref().is_some_and(|it| it.has_disks),
             known: self.verified_logs(&anchor),
             own_disk: Some(disk.clone()),
+            refuted: self.searches.refuted.lock().clone(),
         };
         let set_aside: Arc<dyn FileSource> = Arc::new(LostLogs(self.host.setup.disk.clone()));
         let search = |disks: Vec<_>, wanted: &kedge_restore::Search| {
@@ -457,18 +473,27 @@ impl Replica {
             ..step.choices.clone().into_options()
         };
         let rehearse = |log: &Tail| {
+            // Only executing it shows whether a copy is true in what nobody signed.
+            let found = step.found.map(|_| beginning(log, usize::MAX));
+            let must_execute = !options.receipts.is_empty()
+                || (found.is_some() && found != *self.searches.executed.lock());
             let known = self.searches.rehearsed.lock().clone();
-            let known = known.filter(|(head, _)| head == log.head() && options.receipts.is_empty());
+            let known = known.filter(|(head, _)| head == log.head() && !must_execute);
             if let Some((_, directory)) = known {
                 return Ok(directory);
             }
             let restored = restore(sources, anchor, log, &options)?;
             let directory = restored.executor.committed().directory();
             *self.searches.rehearsed.lock() = Some((log.head().clone(), directory.clone()));
-            match options.receipts.is_empty() {
-                true => Ok(directory),
-                false => restored.finish(log).map(|_| directory),
+            if must_execute {
+                restored.finish(log).inspect_err(|why| {
+                    if let Some(refuted) = found.and_then(|_| Refuted::of(log, why)) {
+                        self.searches.refute(refuted);
+                    }
+                })?;
+                *self.searches.executed.lock() = found;
             }
+            Ok(directory)
         };
         let is_damaged = |error: &kedge_restore::Error| error.code() == Code::LedgerDamaged;
         let (mut rehearsed, hole) = std::thread::scope(|scope| {
@@ -481,6 +506,12 @@ impl Replica {
                 looking.join().expect("a listing does not panic"),
             )
         });
+        if let (Err(why), Some(end)) = (&rehearsed, step.found)
+            && self.searches.get(end).is_none()
+        {
+            let message = format!("the copy of the log that was found does not execute: {why}");
+            return Err(Refusal::new(Code::LogUnavailable, message));
+        }
         // Another disk may hold the missing segment's entries, still unsealed.
         let others =
             (peers.iter()).filter_map(|it| Tail::read(&**it, &anchor.fingerprint()).ok()?);
