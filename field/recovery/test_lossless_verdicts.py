@@ -164,12 +164,13 @@ def test_payments_that_only_the_archive_holds_are_kept_although_every_disk_count
     expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)
 
 
-def test_an_archive_that_is_gone_costs_a_recovery_with_its_disks_only_a_warning(site):
+def test_an_archive_that_is_gone_costs_a_recovery_with_attested_disks_only_a_warning(site):
     service = archived(site)
     service.kill()
     shutil.rmtree(site.dir / "store")
     service.start()
-    recovery = service.recover()
+    expect(code(refused := service.recover()) == "archive_unread", "archive_unread", refused)
+    recovery = service.recover("--disks-intact")
     expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
     expect("archive_unread" in warnings(recovery), "a warning", warnings(recovery))
     service.pay(1)

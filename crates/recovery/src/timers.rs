@@ -37,8 +37,6 @@ pub enum Timer {
     Unheard,
     /// With enough reports, for live machines.
     SlowLooks,
-    /// With enough disks, for the archive to say whether it knows of more.
-    ArchiveRead,
     /// Before a rerun fences a successor that its first run has published, for that one to open.
     Opening,
     /// With enough fences, for the machines that were looked at.
@@ -75,7 +73,7 @@ impl Timer {
             }
             Self::Signatures => millis(2_000),
             Self::Lineage => GONE_AFTER,
-            Self::Archive | Self::ArchiveRead | Self::SlowSeats(_) => millis(5_000),
+            Self::Archive | Self::SlowSeats(_) => millis(5_000),
             Self::Opening | Self::Growth => millis(1_000),
             Self::HandOver => QUIET_AFTER,
             Self::SlowOpenings => (run / 8).clamp(millis(250), millis(1_000)),

@@ -7,12 +7,13 @@
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Found, Searched};
 use kedge_restore::Warning;
+use kedge_rules::disks::LogSummary;
 use kedge_store::Disowned;
 use kedge_trust::{Checkpoint, Code};
 
+use super::choose::log_summaries;
 use super::search::Sources;
 use super::{Machine, Step, require};
-use crate::Timer;
 use crate::round::Obstacle;
 
 fn is_doubtful(searched: &Searched) -> bool {
@@ -56,8 +57,8 @@ impl Machine {
         }
     }
 
-    /// An archive that hangs must not keep the service closed, so the wait has a limit.
-    pub(super) fn await_archives(&mut self) -> Step<()> {
+    /// Waits until each archive has answered or failed. Its reads end at a silence, so no timer is needed.
+    pub(super) fn await_archives(&mut self, best: &LogSummary) -> Step<()> {
         self.ask_archives();
         let (readers, searches) = (&self.sources.archive_readers, &self.rounds.searches);
         // Its archive has answered once. To go on would be to refuse for what the disks may explain.
@@ -66,12 +67,40 @@ impl Machine {
         require(
             !(self.sources.archived.iter()).any(|(id, it)| is_asked_again(id) && is_doubtful(it)),
         )?;
-        let is_reading = |id| searches.pending.contains(id) && self.is_live(id);
-        let is_due = readers.is_empty() || readers.iter().any(is_reading);
-        self.linger(
-            Timer::ArchiveRead,
-            is_due && self.unheard_archive().is_some(),
-        )
+        let unread = self.unread_archives(false);
+        if !self.heeds_archives() || unread.is_empty() {
+            return Ok(());
+        }
+        require(!readers.is_empty() && readers.is_disjoint(&searches.pending))?;
+        if !self.may_be_images(best, false) {
+            return Ok(());
+        }
+        let message = format!(
+            "enough disks count, but their machines have restarted. If those were put back from \
+             images, the archive holds more than they do.\n{}\nMend that and run this command again. \
+             If no machine or disk was put back, --disks-intact needs no archive. Otherwise, if the \
+             archive is gone for good, add --without-archive",
+            unread.join("\n")
+        );
+        Err(Refusal::new(Code::ArchiveUnread, message).into())
+    }
+
+    /// Whether neither a majority that kept running nor the operator rules out a rollback of `best`.
+    ///
+    /// Every machine is put back from an image, and every disk counts. Only the archive has the 300
+    /// payments since. A recovery that has not heard it would record that nothing is lost.
+    fn may_be_images(&self, best: &LogSummary, is_fenced: bool) -> bool {
+        let logs = log_summaries(&self.reports(is_fenced).answers);
+        let has_kept_running = |id: &_| logs.get(id).is_some_and(|log| log.counts && log.cleared);
+        !(self.plan.attestation.disks_intact || best.quorum.may_elect(has_kept_running))
+    }
+
+    /// Whether the plan leaves out an archive without which `best` is not known to be whole.
+    pub(super) fn forgoes_archive(&self, best: &LogSummary, is_fenced: bool) -> bool {
+        let mut reports = self.reports(is_fenced).answers.values();
+        self.plan.without_archive
+            && reports.any(|report| report.archive.is_some())
+            && self.may_be_images(best, is_fenced)
     }
 
     fn unheard_archive(&self) -> Option<Warning> {
@@ -137,7 +166,7 @@ impl Machine {
         match objects {
             true => {
                 "The archive contradicts the disks. If a clone or a stranger wrote that, add \
-                 --without-archive.\n"
+                 --without-archive, and --disks-intact too if the replicas have restarted.\n"
             }
             false => "",
         }

@@ -2,7 +2,7 @@
 //!
 //! This is the one judgement: a dry run prints it, and a run makes it before and behind its fence.
 //! The decisions are those of [`kedge_rules::choice`]. A recovery that has its disks waits for the
-//! archive only briefly, and before its fence.
+//! archive only before its fence.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -275,11 +275,11 @@ impl Machine {
 
     /// Whether nothing shows that `best`, which enough disks vouch for, lacks an acknowledged payment.
     fn is_whole(&mut self, best: &Choice, fate: &Fate, is_fenced: bool) -> Step<bool> {
-        if matches!(fate, Fate::Lost(_)) {
+        if matches!(fate, Fate::Lost(_)) || self.forgoes_archive(&best.log, is_fenced) {
             return Ok(false);
         }
         if !is_fenced {
-            self.await_archives()?;
+            self.await_archives(&best.log)?;
         }
         if !self.is_borne_out(best, is_fenced)? {
             return Ok(false);

@@ -442,6 +442,21 @@ impl Machine {
                          history with {accept}"
                     )
                 }
+                Some(best)
+                    if choice::lossless(&logs, false).is_some()
+                        && !is_outrun(best)
+                        && self.forgoes_archive(best, is_fenced) =>
+                {
+                    lines = vec![
+                        "the machines have restarted, and without the archive nothing shows that \
+                         they were not put back from images."
+                            .into(),
+                    ];
+                    format!(
+                        "If no machine or disk was put back, attest to that with --disks-intact. \
+                         Otherwise record a possible loss with {accept}"
+                    )
+                }
                 Some(best) if choice::lossless(&logs, false).is_some() || is_contradicted(best) => {
                     lines = vec![
                         "another source, or the floor, shows payments that the disks lack: \

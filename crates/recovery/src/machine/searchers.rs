@@ -40,8 +40,7 @@ impl Machine {
 
     /// A further machine for each archive that none has read or is reading. It is the one that read
     /// it for an earlier command, which knows what to ask and has its connections, or else the one
-    /// with the longest log, which has least to read. With `--without-archive`, all the others follow
-    /// the first that fails.
+    /// with the longest log, which has least to read. All the others follow the first that fails.
     pub(super) fn archive_readers(&self, has_waited: bool) -> Ids {
         let (looks, searches) = (&self.rounds.looks, &self.rounds.searches);
         let has_tried = |id: &ReplicaId| self.sources.archive_readers.contains(id);
@@ -69,7 +68,7 @@ impl Machine {
             let untried = machines
                 .into_iter()
                 .filter(|(id, _)| !is_read && !has_tried(id));
-            if has_failed && self.plan.without_archive {
+            if has_failed {
                 return untried.map(|(id, _)| *id).collect();
             }
             let best = untried.max_by_key(|(_, it)| {
