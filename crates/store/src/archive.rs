@@ -48,7 +48,8 @@ impl Archive {
     /// Opens a directory's path, or `s3://bucket/prefix` with [`S3Settings::from_environment`].
     /// It makes no request, so an archive that is down stops nothing from starting.
     pub fn open(location: &str) -> io::Result<Self> {
-        Self::open_with(location, LocalDisk::new(location))
+        let archive = Self::open_with(location, LocalDisk::new(location))?;
+        Ok(archive.bucket_for_verdict().unwrap_or(archive))
     }
 
     /// Like [`Self::open`], for a node, which writes the [`Marker`] before anything else.
@@ -79,6 +80,27 @@ impl Archive {
     pub fn on_s3(location: &str, settings: &S3Settings) -> io::Result<Self> {
         let bucket = s3::Bucket::new(location, settings)?;
         Ok(Self(Backend::S3(Arc::new(bucket)), None))
+    }
+
+    /// The same archive, for one who will conclude something from what it lacks, as a command does.
+    /// Each busy gateway is waited for, and [`Self::unheard`] then covers these requests alone.
+    pub fn for_verdict(self: &Arc<Self>) -> Arc<Self> {
+        (self.bucket_for_verdict()).map_or_else(|| self.clone(), Arc::new)
+    }
+
+    fn bucket_for_verdict(&self) -> Option<Self> {
+        match &self.0 {
+            Backend::Directory(_) => None,
+            Backend::S3(bucket) => Some(Self(Backend::S3(bucket.for_verdict().into()), None)),
+        }
+    }
+
+    /// Why the answers so far may lack files: one of several gateways had no part in them.
+    pub fn unheard(&self) -> Option<String> {
+        match &self.0 {
+            Backend::Directory(_) => None,
+            Backend::S3(bucket) => bucket.unheard(),
+        }
     }
 
     /// Notes in a data directory where this archive is, if it is a directory.

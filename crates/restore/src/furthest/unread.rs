@@ -81,7 +81,9 @@ impl Watched {
                 let marker = before.and_then(|_| marker_of(source));
                 let has_files =
                     |folder| (source.list_after(folder, "", 1)).is_ok_and(|it| !it.is_empty());
-                let (problem, is_only_unmarked) = match (meter.failure(), marker) {
+                let failure =
+                    (meter.failure().map(String::from)).or_else(|| source.as_bucket()?.unheard());
+                let (problem, is_only_unmarked) = match (failure, marker) {
                     (Some(failure), _) => (format!("could not be read ({failure})"), false),
                     (None, None) if is_overwritten(&**source) => {
                         (format!("has a damaged marker `{}`", Marker::FILE), false)

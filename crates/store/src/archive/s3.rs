@@ -1,8 +1,13 @@
 //! An S3 bucket behind blocking calls: requests spread over its gateways, and are tried again.
+//!
+//! A gateway may lag, so one alone can say only that a file is there. A listing is that of all of
+//! them, and a file is absent once each has said so. Any that cannot be heard is noted.
 
 use std::{
+    collections::BTreeMap,
     io::{self, ErrorKind},
     ops::Range,
+    pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     sync::{Arc, LazyLock, mpsc},
     time::{Duration, Instant},
@@ -10,7 +15,7 @@ use std::{
 
 use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use object_store::{GetRange, path::Path};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
@@ -46,9 +51,18 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 pub(super) struct Bucket {
     location: String,
     prefix: String,
-    gateways: Vec<Gateway>,
+    gateways: Arc<[Gateway]>,
     /// For how long a server that says it is busy is tried again.
     patience: Duration,
+    /// The same for a gateway, once another has answered.
+    patience_for_each: Duration,
+    /// By their places, the gateways that an answer had to do without: when last, and why.
+    unheard: Mutex<BTreeMap<usize, (Instant, String)>>,
+    troubles: Arc<Troubles>,
+}
+
+#[derive(Default)]
+struct Troubles {
     /// When a request last met nothing but silence. Those that follow it fail at once for a while,
     /// so that callers move on to other copies without each waiting as long.
     silent_at: Mutex<Option<Instant>>,
@@ -82,10 +96,33 @@ impl Bucket {
             prefix: prefix.trim_matches('/').to_owned(),
             gateways: gateways.collect::<io::Result<_>>()?,
             patience: settings.stall,
-            silent_at: Mutex::new(None),
-            is_silent: AtomicBool::new(false),
-            overloaded_at: Mutex::new(None),
+            patience_for_each: Duration::ZERO,
+            unheard: Mutex::default(),
+            troubles: Arc::default(),
         })
+    }
+
+    pub(super) fn for_verdict(&self) -> Self {
+        Self {
+            location: self.location.clone(),
+            prefix: self.prefix.clone(),
+            gateways: self.gateways.clone(),
+            patience: self.patience,
+            patience_for_each: self.patience,
+            unheard: Mutex::default(),
+            troubles: self.troubles.clone(),
+        }
+    }
+
+    pub(super) fn unheard(&self) -> Option<String> {
+        let unheard = self.unheard.lock();
+        let (place, (_, why)) = unheard.first_key_value()?;
+        Some(format!(
+            "gateway {} of {} may have more than the others, and failed: {why}. If it is gone for \
+             good, take it out of AWS_ENDPOINT",
+            place + 1,
+            self.gateways.len()
+        ))
     }
 
     pub(super) fn label(&self) -> &str {
@@ -123,16 +160,18 @@ impl Bucket {
         let (prefix, after) = (prefix_of(&path), source::join(&self.prefix, after));
         let objects = wait(async move {
             let list = |gateway| Gateway::lister(gateway).files(&prefix, &after, limit);
-            let list = &list;
-            let files = bucket.retry(&path, LISTING_SILENCES, list).await?;
-            if !files.is_empty() || bucket.gateways.len() == 1 {
-                return Ok(files);
+            let (place, files) = bucket.first_answer(&path, LISTING_SILENCES, &list).await?;
+            let mut listings = vec![(place, files)];
+            listings.extend(bucket.other_answers(place, &list).collect::<Vec<_>>().await);
+            if listings.iter().all(|(_, files)| files.is_err()) {
+                return listings.swap_remove(0).1;
             }
-            let any = |gateway| async move {
-                let files = Some(list(gateway).await?).filter(|files| !files.is_empty());
-                files.ok_or(io::Error::from(ErrorKind::NotFound))
+            let heard = |(place, files): (_, io::Result<_>)| {
+                files
+                    .inspect_err(|why| bucket.note_unheard(place, why))
+                    .ok()
             };
-            Ok(bucket.second_opinion(None, &any).await.unwrap_or(files))
+            Ok(listings.into_iter().filter_map(heard).flatten().collect())
         });
         let named = |file: &Object| {
             (
@@ -141,7 +180,7 @@ impl Bucket {
             )
         };
         let mut files = Vec::from_iter(objects?.iter().map(named));
-        files.sort_unstable();
+        files.sort_by(|one, other| one.0.cmp(&other.0));
         files.dedup_by(|one, other| one.0 == other.0);
         Ok(files)
     }
@@ -227,7 +266,7 @@ impl Bucket {
         Ok(bytes.into())
     }
 
-    /// Starts at the gateway that the path picks, so that load spreads and its caches are used.
+    /// The first reply that any gateway gives. One that refuses may only have lost its way to the bucket.
     async fn retry<'a, T, F>(
         &'a self,
         path: &Path,
@@ -237,37 +276,61 @@ impl Bucket {
     where
         F: Future<Output = io::Result<T>>,
     {
-        if self
-            .silent_at
-            .lock()
-            .is_some_and(|at| at.elapsed() < SHUNNED_FOR)
-        {
+        let (refuser, refusal) = match self.first_answer(path, most_silences, &request).await? {
+            (place, Err(refusal)) => (place, refusal),
+            (_, reply) => return reply,
+        };
+        let mut others = pin!(self.other_answers(refuser, &request));
+        while let Some((place, reply)) = others.next().await {
+            match reply {
+                Ok(reply) => return Ok(reply),
+                Err(why)
+                    if refusal.kind() == ErrorKind::NotFound && why.kind() != refusal.kind() =>
+                {
+                    self.note_unheard(place, &why);
+                }
+                Err(_) => {}
+            }
+        }
+        Err(refusal)
+    }
+
+    /// The place of the first gateway to reply or to refuse for good, and what it said. It starts at
+    /// the one that the path picks, so that load spreads and its caches are used.
+    async fn first_answer<'a, T, F>(
+        &'a self,
+        path: &Path,
+        most_silences: usize,
+        request: &impl Fn(&'a Gateway) -> F,
+    ) -> io::Result<(usize, io::Result<T>)>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        let troubles = &*self.troubles;
+        if (troubles.silent_at.lock()).is_some_and(|at| at.elapsed() < SHUNNED_FOR) {
             let message = format!("the archive {} was silent a moment ago", self.location);
             return Err(io::Error::new(ErrorKind::TimedOut, message));
         }
-        let mut order: Vec<_> = self.gateways.iter().collect();
+        let mut order = Vec::from_iter(self.gateways.iter().enumerate());
         let hash = blake3::hash(path.as_ref().as_bytes());
         let [high, low, ..] = *hash.as_bytes();
         order.rotate_left(usize::from(u16::from_be_bytes([high, low])) % self.gateways.len());
-        order.sort_by_cached_key(|gateway| gateway.is_shunned());
+        order.sort_by_cached_key(|(_, gateway)| gateway.is_shunned());
         let (began, mut attempt, mut silences) = (Instant::now(), 0, 0);
-        let pauses = ExponentialBuilder::new().with_min_delay(FIRST_BACKOFF);
-        let pauses = pauses.with_max_delay(LONGEST_BACKOFF).without_max_times();
-        let mut pauses = pauses.build();
+        let mut pauses = pauses();
         loop {
-            let gateway = order[attempt % order.len()];
+            let (place, gateway) = order[attempt % order.len()];
             let reply = request(gateway).await;
             let is_silence = matches!(&reply, Err(error) if error.kind() == ErrorKind::TimedOut);
-            self.is_silent.fetch_and(is_silence, Relaxed);
+            troubles.is_silent.fetch_and(is_silence, Relaxed);
             let error = match reply {
-                Err(error) if is_final(&error) => {
-                    let second = self.second_opinion(Some(gateway), &request).await;
-                    return second.ok_or(error);
-                }
-                Err(error) => error,
-                reply => return reply,
+                Err(error) if !is_final(&error) => error,
+                reply => return Ok((place, reply)),
             };
             gateway.note_failure();
+            if is_silence && order.len() > 1 {
+                self.note_unheard(place, &error);
+            }
             attempt += 1;
             silences += usize::from(is_silence);
             let pause = pauses.next().unwrap_or(LONGEST_BACKOFF);
@@ -277,18 +340,18 @@ impl Bucket {
                 tokio::time::sleep_until(paused_until).await;
             }
             let is_still_silent =
-                is_silence && silences >= order.len() && self.is_silent.load(Relaxed);
+                is_silence && silences >= order.len() && troubles.is_silent.load(Relaxed);
             let is_given_up = silences == most_silences || is_still_silent;
             if is_given_up {
-                self.is_silent.store(true, Relaxed);
-                *self.silent_at.lock() = Some(Instant::now());
+                troubles.is_silent.store(true, Relaxed);
+                *troubles.silent_at.lock() = Some(Instant::now());
             }
             let is_busy = error.kind() == BUSY;
             if is_busy && began.elapsed() >= self.patience {
-                *self.overloaded_at.lock() = Some(Instant::now());
+                *troubles.overloaded_at.lock() = Some(Instant::now());
             }
             let is_patient = is_busy
-                && (self.overloaded_at.lock()).is_none_or(|at| at.elapsed() >= self.patience);
+                && (troubles.overloaded_at.lock()).is_none_or(|at| at.elapsed() >= self.patience);
             if is_given_up || (attempt >= ATTEMPTS && !is_patient) {
                 let message = format!(
                     "the archive {} failed {attempt} times: {error}",
@@ -301,35 +364,54 @@ impl Bucket {
         }
     }
 
-    /// The first reply of the gateways other than `refuser`, which may only have lost its way to
-    /// the bucket. Those that failed lately are left out, or each missing file would wait for them.
-    async fn second_opinion<'a, T, F>(
+    /// The same of every gateway but `heard`. Those that were done without a moment ago are left out,
+    /// or each listing and each missing file would wait for them.
+    fn other_answers<'a, T, F>(
         &'a self,
-        refuser: Option<&Gateway>,
+        heard: usize,
         request: &impl Fn(&'a Gateway) -> F,
-    ) -> Option<T>
+    ) -> impl Stream<Item = (usize, io::Result<T>)>
     where
         F: Future<Output = io::Result<T>>,
     {
-        let mut replies = FuturesUnordered::new();
-        for gateway in &self.gateways {
-            if refuser.is_none_or(|own| !std::ptr::eq(gateway, own)) && !gateway.is_shunned() {
-                replies.push(async move { (gateway, request(gateway).await) });
+        let answer = move |place: usize| async move {
+            let (gateway, began, mut pauses) = (&self.gateways[place], Instant::now(), pauses());
+            for attempt in 1.. {
+                let error = match request(gateway).await {
+                    Err(error) if !is_final(&error) => error,
+                    reply => return Some((place, reply)),
+                };
+                gateway.note_failure();
+                let is_patient = error.kind() == BUSY && began.elapsed() < self.patience_for_each;
+                if error.kind() == ErrorKind::TimedOut || (attempt >= ATTEMPTS && !is_patient) {
+                    self.note_unheard(place, &error);
+                    break;
+                }
+                tokio::time::sleep(pauses.next().unwrap_or(LONGEST_BACKOFF)).await;
             }
-        }
-        while let Some((gateway, reply)) = replies.next().await {
-            match reply {
-                Ok(reply) => return Some(reply),
-                Err(error) if is_final(&error) => {}
-                Err(_) => gateway.note_failure(),
-            }
-        }
-        None
+            None
+        };
+        let unheard = self.unheard.lock();
+        let is_due = |place: &usize| {
+            *place != heard
+                && (unheard.get(place)).is_none_or(|(at, _)| at.elapsed() >= SHUNNED_FOR)
+        };
+        let answers = (0..self.gateways.len()).filter(is_due).map(answer);
+        FuturesUnordered::from_iter(answers).filter_map(std::future::ready)
+    }
+
+    fn note_unheard(&self, place: usize, why: &io::Error) {
+        (self.unheard.lock()).insert(place, (Instant::now(), why.to_string()));
     }
 
     fn path(&self, name: &str) -> io::Result<Path> {
         Path::parse(source::join(&self.prefix, name)).map_err(io::Error::other)
     }
+}
+
+fn pauses() -> impl Iterator<Item = Duration> {
+    let pauses = ExponentialBuilder::new().with_min_delay(FIRST_BACKOFF);
+    (pauses.with_max_delay(LONGEST_BACKOFF).without_max_times()).build()
 }
 
 /// What the keys of a folder's files begin with.

@@ -15,6 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use rustix::io::Errno;
 
 use self::named_file::NamedFile;
 use self::tail_note::{LastListing, TailNote};
@@ -125,13 +126,7 @@ impl LocalDisk {
         let mut files = Vec::new();
         for entry in self.entries(folder)? {
             let entry = entry?;
-            // Follows symbolic links, which backups use. A file may vanish while it is listed.
-            let metadata = match fs::metadata(entry.path()) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                Err(_) if entry.path().is_symlink() => continue,
-                other => other?,
-            };
-            if let (true, Some(file)) = (metadata.is_file(), entry.file_name().to_str()) {
+            if let (Some(metadata), Some(file)) = (if_file(&entry)?, entry.file_name().to_str()) {
                 files.push((source::join(folder, file), measure(&metadata)));
             }
         }
@@ -153,6 +148,20 @@ impl LocalDisk {
             create_folder(&folder)?;
         }
         Ok(self.path(name))
+    }
+}
+
+/// The metadata of the file that `entry` is or links to, as backups do. `None` only if there is surely
+/// no such file: one may vanish while it is listed.
+fn if_file(entry: &fs::DirEntry) -> io::Result<Option<fs::Metadata>> {
+    let leads_nowhere = [Errno::NOENT, Errno::NOTDIR, Errno::LOOP].map(Some);
+    match fs::metadata(entry.path()) {
+        Ok(metadata) => Ok(Some(metadata).filter(fs::Metadata::is_file)),
+        Err(error) if leads_nowhere.contains(&Errno::from_io_error(&error)) => Ok(None),
+        Err(error) => {
+            let problem = format!("{}: {error}", entry.file_name().display());
+            Err(io::Error::new(error.kind(), problem))
+        }
     }
 }
 
@@ -189,8 +198,9 @@ impl FileSource for LocalDisk {
                 continue;
             };
             let fits = page.len() < limit || page.peek().is_some_and(|last| name < *last);
-            let is_file = |kind: fs::FileType| kind.is_file() || entry.path().is_file();
-            if fits && *name > *after && entry.file_type().is_ok_and(is_file) {
+            // Where the listing itself does not show a file, the name is looked at.
+            let is_plain = || entry.file_type().is_ok_and(|kind| kind.is_file());
+            if fits && *name > *after && (is_plain() || if_file(&entry)?.is_some()) {
                 page.push(name);
                 if page.len() > limit {
                     page.pop();
@@ -202,12 +212,8 @@ impl FileSource for LocalDisk {
 
     fn list_unsealed(&self) -> io::Result<Vec<String>> {
         let list = || {
-            let entries = match fs::read_dir(self.path(LEDGER)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-                other => other?,
-            };
             let mut names = Vec::new();
-            for entry in entries {
+            for entry in self.entries(LEDGER)? {
                 let name = (entry?.file_name().to_str()).map(|file| source::join(LEDGER, file));
                 names.extend(name.filter(|name| source::is_unsealed(name)));
             }

@@ -186,13 +186,16 @@ impl Replica {
     pub(crate) fn search(&self, step: Search, merged: Merged) -> Result<Searched, Refusal> {
         let (anchor, disk) = (Anchor::from_pem(step.anchor.as_bytes())?, self.offered());
         let (began, meter) = (Instant::now(), Meter::default());
-        let archive = self.host.archive_source().filter(|_| step.reads_archive);
-        let archive = archive.map(|archive| meter.on(&archive));
+        let archive = (self.host.setup.archive.as_ref()).filter(|_| step.reads_archive);
+        let archive = archive.map(|archive| meter.on(&(archive.for_verdict() as _)));
         let ahead = archive.clone().and_then(|archive| {
             let expected = (self.searches.expected.lock().get_or_insert_default()).clone();
             (archive.is_object_store()).then(|| ReadAhead::begin(archive, &expected))
         });
         let archive = ahead.clone().map(|ahead| ahead as _).or(archive);
+        // It notes a failure of any read below, as of the note of a conflict.
+        let watch = Meter::default();
+        let archive = archive.map(|archive| watch.on(&archive));
         let identity = anchor.fingerprint();
         let (mut disks, mut mirrors) = merged.unwrap_or_default();
         let others = disks.iter_mut().filter(|one| one.label() != disk.label());
@@ -272,6 +275,10 @@ impl Replica {
                 .and_then(|it| Unread::of(it, anchor.minted_for().map(|(ledger, _)| ledger)))
                 .map(|it| it.error().to_string()),
         };
+        let unread = unread.or_else(|| {
+            let (archive, why) = archive.as_ref().zip(watch.failure())?;
+            Some(format!("{} could not be read ({why})", archive.label()))
+        });
         let on_disk = end_on(&disk);
         let archived =
             (archive.as_ref()).map(|it| unread.map_or(Ok(end_on(it).unwrap_or_default()), Err));

@@ -131,21 +131,8 @@ impl Replica {
     pub(crate) async fn look_for_recovery(&self, patience: Option<Duration>) -> Word {
         let (anchor, nodes) = (self.anchor.load_full(), self.outsiders(0));
         let (pins, search) = (self.pins(&anchor).await, self.search_for_successor(&anchor));
-        let heed = async |found: Option<Successor>| {
-            if let Some(found) = found {
-                let fenced = self.fence_for(&anchor, Some(found.lineage)).await;
-                self.unless_failed(fenced).await;
-            }
-        };
-        let unlisted = async {
-            if let Some(running) = self.running() {
-                let epoch = running.engine.core.ledger.head.epoch;
-                let unlisted = whereabouts::of_later_epoch(&self.host, epoch).await;
-                heed(search.look(&unlisted, (&nodes, AFTER_SLEEP), &pins).await).await;
-            }
-        };
         let in_archive = async {
-            let look = async { tokio::join!(self.heed_notice(&anchor), unlisted).0 };
+            let look = self.heed_archive(&anchor);
             match self.has_keepers().then_some(WITH_KEEPERS).or(patience) {
                 Some(limit) => (timeout(limit, look).await).unwrap_or(Err("no answer".into())),
                 None => match look.await {
@@ -160,7 +147,10 @@ impl Replica {
                 },
             }
         };
-        let listed = async { heed(search.canvass(&nodes, &pins).await).await };
+        let listed = async {
+            let found = search.canvass(&nodes, &pins).await;
+            self.heed_successor(&anchor, found).await;
+        };
         let (read, (), ()) = tokio::join!(in_archive, listed, self.heed_witnesses(&anchor));
         match self
             .host
@@ -170,6 +160,33 @@ impl Replica {
         {
             true => Word::Ended,
             false => read.map_or_else(Word::ArchiveUnread, |_| Word::NoRecovery),
+        }
+    }
+
+    /// Like [`Self::heed_notice`], and also asks the nodes of any later epoch that the archive shows.
+    pub(super) async fn heed_archive(&self, anchor: &Anchor) -> Result<bool, String> {
+        let unlisted = async {
+            if let Some(running) = self.running() {
+                let epoch = running.engine.core.ledger.head.epoch;
+                let unlisted = whereabouts::of_later_epoch(&self.host, epoch).await?;
+                let (pins, search) = (self.pins(anchor).await, self.search_for_successor(anchor));
+                let found = search
+                    .look(&unlisted, (&self.outsiders(0), AFTER_SLEEP), &pins)
+                    .await;
+                self.heed_successor(anchor, found).await;
+            }
+            Ok(())
+        };
+        match tokio::join!(self.heed_notice(anchor), unlisted) {
+            (Ok(true), Err(why)) => Err(why),
+            (read, _) => read,
+        }
+    }
+
+    async fn heed_successor(&self, anchor: &Anchor, found: Option<Successor>) {
+        if let Some(found) = found {
+            let fenced = self.fence_for(anchor, Some(found.lineage)).await;
+            self.unless_failed(fenced).await;
         }
     }
 

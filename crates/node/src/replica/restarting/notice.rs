@@ -149,7 +149,7 @@ fn put(host: &Host, archive: &Archive, ledger: LedgerId) -> kedge_store::Result<
     }
     for (ended, own) in &by_identity {
         let name = name_in_archive(ended);
-        let there = read_note::<Vec<Served>>(archive, &name).ok().flatten();
+        let there = if_sound(read_note::<Vec<Served>>(archive, &name))?.flatten();
         let mut there = there.unwrap_or_default();
         // One that junk has pushed beyond these is as good as gone.
         there.truncate(MOST_READ);
@@ -183,7 +183,7 @@ impl Replica {
         let turn = Arc::clone(&self.host.notice_reader).lock_owned().await;
         let (read, noted) = offload(move || {
             let _turn = turn;
-            let read = read(&host, &archive, (ledger, identity));
+            let read = read(&host, &archive.for_verdict(), (ledger, identity));
             (read, noted_version(&host, identity))
         })
         .await;
@@ -211,7 +211,7 @@ impl Replica {
     pub(crate) async fn confirm_no_notice(self: Arc<Self>, identity: Fingerprint) -> Reply {
         let anchor = self.anchor.load_full();
         let has_none = anchor.fingerprint() == identity
-            && self.heed_notice(&anchor).await == Ok(true)
+            && self.heed_archive(&anchor).await == Ok(true)
             && !self.host.durable_state.get().is_fenced(&identity);
         let doubt = || Refusal::recovering("this replica cannot rule out a recovery");
         ConfirmNoNotice::reply(has_none.then_some(()).ok_or_else(doubt))
@@ -251,7 +251,9 @@ fn read(
     let why = match if_sound(read_note(archive, &name_in_archive(&identity))) {
         Ok(Some(Some(all))) => return Ok(Some(all)),
         Ok(_) => match Marker::read(archive) {
-            Ok(Some(marker)) if marker.ledger == ledger => return Ok(Some(Vec::new())),
+            Ok(Some(marker)) if marker.ledger == ledger => {
+                return archive.unheard().map_or(Ok(Some(Vec::new())), Err);
+            }
             Ok(_) => "it lacks this ledger's marker, as a bare mount point would".into(),
             Err(error) => error.to_string(),
         },

@@ -5,7 +5,10 @@
 //! come back. No node that they know has heard of it, so they reopen.
 
 use kedge_books::Member;
-use kedge_store::{FileSource, Head, Membership, Payload, UNSEALED, Unsealed, UnsealedName};
+use kedge_store::{
+    Archive, FileSource, Head, InFile, Membership, Payload, UNSEALED, Unsealed, UnsealedName,
+    if_sound,
+};
 use kedge_tasks::offload;
 use kedge_trust::Epoch;
 
@@ -14,36 +17,45 @@ use crate::host::Host;
 const NAMES_LISTED: usize = 1000;
 const MOST_NODES: usize = 8;
 
-/// The nodes of the archive's newest epoch, if that is later than `own`.
-pub async fn of_later_epoch(host: &Host, own: Epoch) -> Vec<Member> {
-    let Some(archive) = host.archive_source() else {
-        return Vec::new();
+/// The nodes of the archive's newest epoch, if that is later than `own`. An error says why it could
+/// not tell.
+pub async fn of_later_epoch(host: &Host, own: Epoch) -> Result<Vec<Member>, String> {
+    let Some(archive) = host.setup.archive.as_ref().map(Archive::for_verdict) else {
+        return Ok(Vec::new());
     };
-    let found = offload(move || newest_membership(&*archive, own)).await;
-    let members = found.unwrap_or_default().members.into_values();
-    members.take(MOST_NODES).collect()
+    offload(move || match if_sound(newest_membership(&*archive, own)) {
+        Ok(Some(Some(found))) => Ok(found.members.into_values().take(MOST_NODES).collect()),
+        Ok(_) => archive.unheard().map_or(Ok(Vec::new()), Err),
+        Err(error) => Err(error.to_string()),
+    })
+    .await
 }
 
 /// Blocks.
-fn newest_membership(archive: &dyn FileSource, own: Epoch) -> Option<Membership> {
-    let names = archive.list_after(UNSEALED, "", NAMES_LISTED).ok()?;
+fn newest_membership(
+    archive: &dyn FileSource,
+    own: Epoch,
+) -> kedge_store::Result<Option<Membership>> {
+    let names = archive
+        .list_after(UNSEALED, "", NAMES_LISTED)
+        .in_file(UNSEALED)?;
     let runs = names.iter().filter_map(|name| UnsealedName::parse(name));
     let runs = Vec::from_iter(runs.filter(|run| run.epoch > own));
-    let head = Head::read(archive, &runs.first()?.to_string()).ok()?;
+    let Some(newest) = runs.first() else {
+        return Ok(None);
+    };
+    let head = Head::read(archive, &newest.to_string())?;
+    if let Some((_, membership)) = head.membership {
+        return Ok(Some(membership));
+    }
     // An epoch's first segment has it in its first entry instead.
-    head.membership.unzip().1.or_else(|| {
-        let opening = runs
-            .iter()
-            .rfind(|run| run.epoch == head.epoch && run.indexes.start == 0)?;
-        match Unsealed::read(archive, opening)
-            .ok()?
-            .entries
-            .into_iter()
-            .next()?
-            .payload
-        {
-            Payload::Members(members) => Some(members.decode()),
-            _ => None,
-        }
+    let is_opening = |run: &&UnsealedName| run.epoch == head.epoch && run.indexes.start == 0;
+    let Some(opening) = runs.iter().rfind(is_opening) else {
+        return Ok(None);
+    };
+    let first = Unsealed::read(archive, opening)?.entries.into_iter().next();
+    Ok(match first.map(|entry| entry.payload) {
+        Some(Payload::Members(members)) => Some(members.decode()),
+        _ => None,
     })
 }
