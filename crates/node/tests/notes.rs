@@ -33,7 +33,7 @@ fn the_golden_marks_open_whole() {
 
 #[test]
 fn the_golden_pledge_opens_whole() {
-    let pledge = KeyFolder(GOLDEN.into()).pledge().unwrap();
+    let pledge = KeyFolder(GOLDEN.into()).pledge().unwrap().unwrap();
     assert_eq!(encode_note(&pledge), golden("pledge"));
     let numbers = [2, 2, 8].map(u64::to_be_bytes);
     let expected = json!({"identity": IDENTITY, "numbers": numbers});

@@ -94,7 +94,7 @@ impl Host {
             durable_state: DurableStateFile::read(setup.disk.clone(), setup.key)?,
             operators: Operators::read(setup.vault.clone(), setup.operator)?,
             chosen: Chosen::read(setup.vault.clone())?,
-            pledged: Pledged::read(setup.vault.clone(), |it| marks.voters(it).is_some()),
+            pledged: Pledged::read(setup.vault.clone(), |it| marks.voters(it).is_some())?,
             marks,
             notice_reader: Arc::default(),
             no_notice: Mutex::default(),

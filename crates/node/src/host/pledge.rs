@@ -30,19 +30,22 @@ pub struct Pledged {
 
 impl Pledged {
     /// A pledge counts only if its identity `is_marked`, so to remove the marks is to remove it too.
-    pub fn read(vault: Arc<dyn Vault>, is_marked: impl Fn(&Fingerprint) -> bool) -> Self {
-        let note = vault.pledge().filter(|note| is_marked(&note.identity));
+    pub fn read(
+        vault: Arc<dyn Vault>,
+        is_marked: impl Fn(&Fingerprint) -> bool,
+    ) -> Result<Self, Refusal> {
+        let note = vault.pledge()?.filter(|note| is_marked(&note.identity));
         let known = note.map(|PledgeNote { identity, numbers }| {
             let [voted, term, index] = numbers.map(u64::from_be_bytes);
             let (term, index) = (Term(term), Index(index));
             let (term, last) = (Term(voted), EntryId { term, index });
             (identity, Pledge { term, last })
         });
-        Self {
+        Ok(Self {
             vault,
             known: Mutex::new(known),
             writing: Mutex::new(()),
-        }
+        })
     }
 
     pub fn under(&self, identity: &Fingerprint) -> Pledge {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_store::{LocalDisk, encode_note, read_note, write_note};
+use kedge_store::{LocalDisk, encode_note, if_sound, read_note, write_note};
 use kedge_trust::{Code, Fingerprint, ServiceKey};
 use kedge_wire::files::{self, DRAFT, Readers};
 use parking_lot::Mutex;
@@ -55,8 +55,8 @@ pub trait Vault: Send + Sync {
     /// Stores the note durably.
     fn put_marks(&self, note: &MarksNote) -> Result<(), Refusal>;
 
-    /// It is written over itself, so damage reads as none.
-    fn pledge(&self) -> Option<PledgeNote>;
+    /// It is written over itself, so damage reads as none. A failed read is an error.
+    fn pledge(&self) -> Result<Option<PledgeNote>, Refusal>;
 
     /// Stores the note durably, with one sync.
     fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal>;
@@ -211,8 +211,8 @@ impl Vault for KeyFolder {
         Ok(write_note(&LocalDisk::new(&self.0), MARKS, note)?)
     }
 
-    fn pledge(&self) -> Option<PledgeNote> {
-        read_note(&LocalDisk::new(&self.0), PLEDGE).ok()?
+    fn pledge(&self) -> Result<Option<PledgeNote>, Refusal> {
+        Ok(if_sound(read_note(&LocalDisk::new(&self.0), PLEDGE))?.flatten())
     }
 
     fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal> {

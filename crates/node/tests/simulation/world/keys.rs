@@ -101,8 +101,8 @@ impl Vault for MemoryVault {
         Ok(())
     }
 
-    fn pledge(&self) -> Option<PledgeNote> {
-        *self.pledge.lock()
+    fn pledge(&self) -> Result<Option<PledgeNote>, Refusal> {
+        Ok(*self.pledge.lock())
     }
 
     fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal> {
