@@ -10,7 +10,7 @@ from rigs.bucket import Bucket
 
 
 class Gateway(Bucket):
-    """Each request first meets the server's `fault`, which may wait, or give a status and a code."""
+    """Each request meets the server's `fault`, which may wait, or give a status and a code."""
 
     def reply(self, *words, **headers):
         if refusal := self.server.fault(unquote(self.path)):

@@ -1,4 +1,4 @@
-"""Lost replicas stay closed while any part of the archive that could tell of a recovery is unread."""
+"""Lost replicas stay closed while anything that could tell of a recovery is unread."""
 
 import shutil
 import threading
