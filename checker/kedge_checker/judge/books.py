@@ -48,6 +48,20 @@ class Books:
         self._open_holds: dict[Name, Json] = {}
         self._settled: dict[Name, Json] = {}
         self._returned: set[Name] = set()
+        self._banks_by_key: dict[str, str] = {}
+        self._banks_changed: dict[int, str | None] = {}
+
+    def note_change(self, found: Json) -> None:
+        """A bank may read the changes to the directory that concern it."""
+        bank = None
+        match found["change"]:
+            case {"add_bank": added}:
+                bank = self._banks_by_key[added["key"]] = added["name"]
+            case {"revoke_key": revoked}:
+                bank = self._banks_by_key.get(revoked["key"])
+            case {"acknowledge_loss": it} | {"stop": it} | {"lift_stop": it} | {"credit_cap": it}:
+                bank = it.get("bank")
+        self._banks_changed[found["seqno"]] = bank
 
     def open(self, account: Json) -> None:
         self._accounts.setdefault(account["id"], Account(account))
@@ -124,6 +138,10 @@ class Books:
             return False
         decider = transaction.get("hold", {}).get("decider")
         return caller in (decider, self.opening(transaction["to"]).get("bank"))
+
+    def may_prove(self, caller: str, transaction: Json) -> bool:
+        is_own_change = self._banks_changed.get(transaction["seqno"]) == caller
+        return is_own_change or self.may_read(caller, transaction)
 
     def is_on_page(self, caller: str, transaction: Json) -> bool:
         """Unless it asks for holds, a bank is shown only those that moved its money."""

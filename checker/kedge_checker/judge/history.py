@@ -124,6 +124,8 @@ class History:
         for place, found in enumerate(batch, start=first):
             if found["kind"] == "endorsement":
                 self.inherited[found["epoch"]] = found["last"]
+            if "change" in found:
+                self.books.note_change(found)
             if found["seqno"] != place:
                 self.unruly.append((place, found, "another place"))
             if "held_at" in found:

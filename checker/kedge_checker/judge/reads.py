@@ -111,7 +111,7 @@ def _page(history: History, read: Read, floor: int) -> bool:
 
 def _receipt(history: History, read: Read, floor: int) -> bool:
     found = history.ledger.at(int(read.target))
-    if found is None or not history.books.may_read(read.caller, found):
+    if found is None or not history.books.may_prove(read.caller, found):
         return read.status == 404
     optional = read.caller != OPERATOR and found["kind"] != "payment"
     return read.status == 200 or (read.status == 404 and (optional or found["seqno"] > floor))

@@ -108,7 +108,8 @@ impl Ledger {
             HistoryQuery::Receipt(seqno) => {
                 let reader = reader?;
                 let receipt = history.receipt(seqno, &self.signer).map_err(unreadable)?;
-                let receipt = receipt.filter(|receipt| may_prove(reader, receipt.leaf()));
+                let receipt = receipt.filter(|receipt| may_read(reader, receipt.leaf()));
+                (receipt.iter()).try_for_each(|it| check_provable(reader, it.leaf()))?;
                 (seqno, receipt.map(|receipt| receipt.to_bytes().into()))
             }
             HistoryQuery::Sidecar(seqno) => (seqno, self.sidecar(reader?, seqno)?),
@@ -119,9 +120,10 @@ impl Ledger {
 
     fn sidecar(&self, reader: Option<&str>, seqno: Seqno) -> Result<Option<Bytes>, Refusal> {
         let leaf = self.history.leaf(seqno).map_err(unreadable)?;
-        if !leaf.is_some_and(|leaf| may_prove(reader, &leaf)) {
+        let Some(leaf) = leaf.filter(|leaf| may_read(reader, leaf)) else {
             return Ok(None);
-        }
+        };
+        check_provable(reader, &leaf)?;
         let sidecar = self.history.sidecar(seqno).map_err(unreadable)?;
         Ok(sidecar.map(|sidecar| sidecar.to_bytes().into()))
     }
@@ -381,6 +383,15 @@ pub(super) fn may_prove(reader: Option<&str>, leaf: &[u8]) -> bool {
 
 fn may_read(reader: Option<&str>, leaf: &[u8]) -> bool {
     may_prove(reader, leaf) || reader.is_some_and(|bank| changes_bank(leaf, bank))
+}
+
+/// For a leaf that may be read. Without a salt its proof would let a bank guess at its neighbours.
+fn check_provable(reader: Option<&str>, leaf: &[u8]) -> Result<(), Refusal> {
+    let message = "only the operator or an auditor gets the receipt of a change in format 1";
+    match may_prove(reader, leaf) || Transaction::is_salted(leaf) {
+        true => Ok(()),
+        false => Err(Refusal::new(Code::Forbidden, message)),
+    }
 }
 
 pub(super) fn unreadable(cause: impl std::fmt::Display) -> Refusal {

@@ -77,8 +77,16 @@ fn a_bank_sees_only_its_own_accounts_and_payments() {
                 .map(|found| found["seqno"].as_u64().unwrap())
                 .collect();
             assert_eq!(listed, visible);
+            // Its own admission, and the opening of its accounts.
+            let all = ok(get("/v1/transactions?kinds=all"))["transactions"].take();
+            let mut changes = all.as_array().unwrap().clone();
+            changes.retain(|it| it["kind"] != "payment");
+            let name = ok(get(&format!("/v1/accounts/{own}")))["bank"].to_string();
+            assert!(changes.iter().all(|it| it.to_string().contains(&name)));
             for seqno in 0..=theft + 1 {
-                let status = if visible.contains(&seqno) { 200 } else { 404 };
+                let is_own =
+                    visible.contains(&seqno) || changes.iter().any(|it| it["seqno"] == seqno);
+                let status = if is_own { 200 } else { 404 };
                 assert_eq!(
                     get(&format!("/v1/transactions/{seqno}/receipt")).status,
                     status
