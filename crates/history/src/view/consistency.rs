@@ -4,7 +4,7 @@
 //! chooses where a proof starts, so one from format 1 would give it any leaf's hash to guess at.
 
 use kedge_books::{BORDER, Transaction};
-use kedge_trust::{Checkpoint, Hash, Seqno, merkle};
+use kedge_trust::{Checkpoint, Hash, Seqno, leaf, merkle};
 
 use super::History;
 use crate::Error;
@@ -56,7 +56,7 @@ impl History {
         let Some(last) = self.inclusion(from)? else {
             return Ok(Consistency::Unsalted);
         };
-        if !self.is_salted_at(from)? {
+        if !self.is_salted_at(from, &last.leaf)? {
             return Ok(Consistency::Unsalted);
         }
         let leaf_hash = merkle::leaf_hash(&last.leaf);
@@ -86,7 +86,7 @@ impl History {
 
     fn root_by_last(&self, size: Seqno) -> Result<Option<Hash>, Error> {
         Ok(match self.inclusion(size)? {
-            Some(last) if self.is_salted_at(size)? => {
+            Some(last) if self.is_salted_at(size, &last.leaf)? => {
                 let hash = merkle::leaf_hash(&last.leaf);
                 Some(merkle::earlier_root(hash, size.0, last.size.0, &last.path))
             }
@@ -94,7 +94,12 @@ impl History {
         })
     }
 
-    fn is_salted_at(&self, size: Seqno) -> Result<bool, Error> {
+    /// An upgrade's records end at a border, so any other salted leaf lies at or beyond one. The
+    /// leaf at that border is then not read, since it may be in a segment that is lost.
+    fn is_salted_at(&self, size: Seqno, last: &[u8]) -> Result<bool, Error> {
+        if Transaction::is_salted(last) && leaf::kind(last) != Some(leaf::Kind::Upgrade) {
+            return Ok(true);
+        }
         let border = self.leaf(Seqno((size.0 - size.0 % BORDER).max(1)))?;
         Ok(border.is_some_and(|leaf| Transaction::is_salted(&leaf)))
     }
