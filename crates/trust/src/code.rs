@@ -88,6 +88,7 @@ pub enum Code {
     SnapshotDamaged,
     ReceiptInvalid,
     NotEndorsed,
+    SignerAbandoned,
     ChainForged,
     ChainReordered,
     ChainGapped,

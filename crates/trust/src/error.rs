@@ -81,6 +81,12 @@ pub enum Error {
     /// The chain is sound but does not cover what was claimed.
     #[error("not endorsed: {0}")]
     NotEndorsed(String),
+    /// The chain proves the transaction, but not the receipt's signer.
+    #[error(
+        "the ledger holds this transaction, but identity {0}, which signed the receipt, is not among \
+         its identities, as when the operators have superseded it. Fetch the receipt again"
+    )]
+    SignerAbandoned(Fingerprint),
 }
 
 fn foreign(found: Seqno, expected: Seqno) -> String {
@@ -114,6 +120,7 @@ impl Error {
             Self::ChainMissing { .. } | Self::ChainShort { .. } | Self::NotEndorsed(_) => {
                 Code::NotEndorsed
             }
+            Self::SignerAbandoned(_) => Code::SignerAbandoned,
             Self::ChainForged(_) => Code::ChainForged,
             Self::ChainReordered(_) => Code::ChainReordered,
             Self::ChainGapped(_) => Code::ChainGapped,

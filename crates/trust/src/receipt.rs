@@ -132,8 +132,13 @@ impl Receipt {
         let root = chain
             .epoch_of(self.seqno())
             .and_then(|epoch| chain.root_of(epoch));
+        let is_replaced = (self.epoch.0.checked_sub(1))
+            .is_some_and(|parent| chain.endorsement_of(Epoch(parent)).is_some());
         match root {
             Some(root) if signer_reigned => root.prove(&self.leaf, path),
+            Some(root) if may_outlast && is_replaced && root.prove(&self.leaf, path).is_ok() => {
+                Err(Error::SignerAbandoned(self.signer.fingerprint()))
+            }
             _ => Err(Error::NotEndorsed(format!(
                 "the chain of identity {} does not endorse identity {} in epoch {} up to seqno {}",
                 chain.anchor().fingerprint(),

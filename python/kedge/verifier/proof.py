@@ -48,16 +48,25 @@ def _prove_through(anchor: Anchor, receipt: Receipt, sidecar: Sidecar) -> int:
     path = walk(anchor, sidecar.links, receipt.seqno)
     signer = (receipt.epoch + 1, receipt.signer, receipt.ledger)
     # A receipt that was fetched just before a loss signs a lost tree, even for a kept leaf.
-    least = receipt.size if KINDS[receipt.leaf[8]] == "evidence" else 0
-    if not any(
+    is_evidence = KINDS[receipt.leaf[8]] == "evidence"
+    least = receipt.size if is_evidence else 0
+    has_reigned = any(
         (link.epoch, link.previous, link.ledger) == signer and link.last >= least for link in path
-    ):
+    )
+    is_replaced = any(link.epoch == receipt.epoch for link in path)
+    if not has_reigned and (is_evidence or not is_replaced):
         raise Rejected("not_endorsed", "the chain does not endorse the receipt's signer")
     # A retired key may be stolen, so the leaf must also lie under a root that the anchor fixes.
     oldest = path[-1]
     covered = oldest.first <= receipt.seqno <= oldest.last
     if not covered or _root(receipt, oldest.last, sidecar.path) != oldest.root:
         raise Rejected("not_endorsed", "the transaction is not under its epoch's endorsed root")
+    if not has_reigned:
+        why = (
+            "the ledger holds this transaction, but the receipt's signer is not among its "
+            "identities, as when the operators have superseded it. Fetch the receipt again"
+        )
+        raise Rejected("signer_abandoned", why)
     return len(path)
 
 

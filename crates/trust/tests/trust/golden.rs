@@ -382,7 +382,7 @@ impl Set {
             Some("false-payment.chain"),
             "not_endorsed",
         );
-        self.receipt("abandoned-signer", abandoned, chain, "not_endorsed");
+        self.receipt("abandoned-signer", abandoned, chain, "signer_abandoned");
         // As one that was fetched just before a loss. The chain proves its leaf.
         self.receipt("past-its-reign", past_reign, chain, "ok");
     }

@@ -102,7 +102,7 @@ fn an_abandoned_identity_is_not_accepted_as_a_signer_even_of_the_truth() {
     let verdict = history
         .receipt_by(&key(8, 0), 1, 3, 8)
         .verify(&history.anchor(), Some(&sidecar));
-    assert_eq!(verdict.unwrap_err().code().name(), "not_endorsed");
+    assert_eq!(verdict.unwrap_err().code().name(), "signer_abandoned");
 }
 
 #[test]
