@@ -103,13 +103,13 @@ def _strike_under_load(plan: Plan, stage: Stage) -> None:
             if plan.sites:
                 for bank in site.banks():
                     introduce(site, bank)
-                sleeper.fall_asleep(stage)
+                asleep = sleeper.fall_asleep(stage)
             for node in stage.cluster.nodes:
                 stage.back_up(node)
             for blow in _schedule(plan, stage):
                 _strike(stage, blow)
             if plan.sites:
-                sleeper.wake(stage)
+                sleeper.wake(stage, asleep)
         finally:
             clients.terminate()
 

@@ -1,4 +1,4 @@
-"""An archive that stops answering holds up nothing that a bank needs before it can pay."""
+"""An archive that stops answering holds up nothing that an active bank needs before it can pay."""
 
 import os
 import re
@@ -83,6 +83,7 @@ def test_a_silent_archive_stops_only_the_files_that_it_may_hold(site, is_answeri
     old, new = (("--file", payment_file(site.dir / it, invoices(3, it))) for it in ("old", "new"))
     require(desk.pay(*old).ok, "the old file")
     drop_old_segments(service)
+    desk.keep_current()
 
     is_answering.clear()
     # They take both of the bank's turns to read history, for 50 s.
@@ -133,6 +134,7 @@ def test_a_replica_that_restarts_beside_a_silent_archive(site, is_answering, pay
         return is_last and memo.exists() and memo.read_bytes().startswith(start)
 
     within(LONG, is_saved)
+    desk.keep_current()
     service.kill()
     if not is_kept:
         shutil.rmtree(data / "index")

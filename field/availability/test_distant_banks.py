@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 import pytest
 
 from kedge import Unavailable
-from rigs.bank_programs import APPROVALS, Desk, recover_approved
+from rigs.bank_programs import APPROVALS, Desk, checkpoint_of, recover_approved
 from rigs.link import Link
 from rigs.service import LONG, THREE, free_port, require, within
 
@@ -23,6 +23,7 @@ def test_a_bank_that_reaches_the_living_replicas_follows_no_fork(isolated_site, 
         require(desk.pay(by) == "settled", "no payment")
     idle = Desk(service, site.dir / "idle")
     require(idle.run("accounts").ok, "no answer")
+    kept = checkpoint_of(service)
     if has_slept:
         recover_approved(service)
     service.pay(1)
@@ -45,7 +46,7 @@ def test_a_bank_that_reaches_the_living_replicas_follows_no_fork(isolated_site, 
         assert desk.pay(by) == "settled"
         assert desk.identity.read_text() == living
     service.kill(*THREE)
-    done = idle.run("accounts")
+    done = idle.run("follow", "--once", "--checkpoint", kept)
     require(done.ok, f"the successor was not one to follow: {done}")
 
 

@@ -1,11 +1,11 @@
 """A bank whose last payment lies in a hole of history halts, and pays once a person accepts."""
 
 import shutil
-from contextlib import suppress
+from collections import defaultdict
 
 import pytest
 
-from kedge import Client, Halted, Payment, Unavailable
+from kedge import Client, Halted, OutcomeUnknown, Payment, new_id
 from rigs.mirrors import await_mirror, lose_replicas, mirrored, without_the_mirror
 from rigs.operators import APPROVALS, copy_office, planned
 from rigs.service import LONG, THREE, kedge, require, within
@@ -16,6 +16,10 @@ from rigs.service import LONG, THREE, kedge, require, within
 def test_a_bank_pays_after_an_approved_recovery_from_a_mirrors_snapshot(site, client, last_paid):
     service = mirrored(site, **APPROVALS)
     desk = copy_office(service, "desk")
+    ids = defaultdict(new_id)
+    urls = [f"https://127.0.0.1:{port}" for port in service.ports_of(*THREE)]
+    keys = {"certificate": desk / "banks/bank.pem", "key": desk / "banks/bank.key"}
+    gateway = site.enter_context(Client(urls, identity=desk / "service.pem", patience=3, **keys))
 
     def pay(patience=LONG):
         """Gives the refusal's code, if there is one."""
@@ -24,23 +28,25 @@ def test_a_bank_pays_after_an_approved_recovery_from_a_mirrors_snapshot(site, cl
             done = kedge(*words, "--dir", desk, "--as", "bank", "--timeout", patience)
             service.paid += done.ok
             return done.json.get("error", {}).get("code")
-        urls = [f"https://127.0.0.1:{port}" for port in service.ports_of(*THREE)]
-        keys = {"certificate": desk / "banks/bank.pem", "key": desk / "banks/bank.key"}
-        with Client(urls, identity=desk / "service.pem", patience=patience, **keys) as bank:
-            try:
-                bank.channel("desk").pay([Payment("A", "B", 1, "EUR")])
-            except Halted as halted:
-                return halted.code
+        try:
+            gateway.pay([Payment("A", "B", 1, "EUR", id=ids[service.paid])])
+        except Halted as halted:
+            return halted.code
+        except OutcomeUnknown:
+            return "outcome_unknown"
         service.paid += 1
         return False
+
+    def pays():
+        return not pay() if client == "command" else within(LONG, lambda: not pay())
 
     service.pay(1500)
     backup = service.back_up(site.dir / "backup")
     service.pay(600)
-    require(not pay(), "the bank cannot pay")
+    require(pays(), "the bank cannot pay")
     without_the_mirror(service, 3000)
     service.pay(1200)
-    require(last_paid == "in" or not pay(), "the bank cannot pay")
+    require(last_paid == "in" or pays(), "the bank cannot pay")
     await_mirror(service)
     lose_replicas(service)
     shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
@@ -51,16 +57,11 @@ def test_a_bank_pays_after_an_approved_recovery_from_a_mirrors_snapshot(site, cl
     require(service.balance() == service.paid, "payments are lost")
     service.pay(1)
 
-    if last_paid == "in":
-        assert within(LONG, lambda: halts(pay))
+    # A command has no memory, so it stops at any possible loss.
+    if last_paid == "in" or client == "command":
+        due = "loss_accepted" if client == "command" else "history_unread"
+        assert within(LONG, lambda: pay(patience=3) == due)
         identity = service.ask("/v1/status", seconds=LONG)[1]["fingerprint"]
         assert kedge("follow", "--once", "--accept", identity, "--dir", desk, "--as", "bank").ok
-    assert not pay()
+    assert pays()
     assert service.balance() == service.paid
-
-
-def halts(pay):
-    """A call that runs out of patience on a busy machine may have heard from no node."""
-    with suppress(Unavailable):
-        return pay(patience=3) == "history_unread"
-    return False

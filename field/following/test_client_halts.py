@@ -3,7 +3,6 @@
 import re
 import shutil
 import signal
-from contextlib import contextmanager
 
 import pytest
 
@@ -12,10 +11,14 @@ from rigs.bank_programs import (
     APPROVALS,
     PAY,
     Desk,
+    checkpoint_of,
     go_back_to,
     image_of,
+    pays,
+    read_only,
     recover_approved,
     roll_back,
+    running,
 )
 from rigs.operators import FIVE, add_clean_machines, settle
 from rigs.outages import pay_while_pausing
@@ -25,64 +28,61 @@ SPARES = ("spare1", "spare2", "spare3")
 BOTH = ("command", "python")
 
 
-@contextmanager
-def read_only(folder):
-    modes = {path: path.stat().st_mode for path in (folder, *folder.iterdir())}
-    for path, mode in modes.items():
-        path.chmod(mode & 0o555)
-    yield
-    for path, mode in modes.items():
-        path.chmod(mode)
-
-
 def test_a_program_with_a_state_of_its_own_halts_though_another_has_followed(site):
     service = site.service(**APPROVALS)
     desks = {by: Desk(service, site.dir / by) for by in BOTH}
-    for by, desk in desks.items():
-        require(desk.pay(by) == desk.pay(by, desk.dir / "idle") == "settled", "no payment")
+    gateways = {by: running(site, desk) for by, desk in desks.items()}
+    idle = {by: running(site, desk, state=desk.dir / "idle") for by, desk in desks.items()}
     backup = image_of(service, site.dir / "backup")
     for by, desk in desks.items():
         require(desk.pay(by, desk.dir / "told") == "settled", "no payment")
     go_back_to(service, backup)
 
     for by, desk in desks.items():
-        require(desk.pay(by) == "settled", "the first program did not follow")
+        require(pays(gateways[by]) == "settled", "the first program did not follow")
+        desk.accept(service)
         assert [desk.pay(each, desk.dir / "told") for each in (by, *BOTH)] == ["loss_accepted"] * 3
-        assert desk.pay(by, desk.dir / "idle") == "settled"
+        assert pays(idle[by]) == "settled"
         desk.accept(service, "--state", desk.dir / "told")
         assert desk.pay(by, desk.dir / "told") == "settled"
 
 
 def test_a_program_that_stores_no_checkpoint_halts_though_another_has_followed(site):
     service = site.service(**APPROVALS)
-    desks = {by: Desk(service, site.dir / by) for by in BOTH}
-    for by, desk in desks.items():
-        require(desk.pay(by) == "settled", "no payment")
+    beside_gateway, beside_stack = desks = [Desk(service, site.dir / name) for name in "ab"]
+    gateway, kept = running(site, beside_gateway), checkpoint_of(service)
+    require(beside_stack.pay("command") == "settled", "no payment")
     backup = image_of(service, site.dir / "backup")
 
-    def pay_without_storing(desk):
+    def pay_without_storing(desk, programs=(*BOTH, "bare")):
         with read_only(desk.dir):
-            return [desk.pay(by) for by in (*BOTH, "bare")]
+            return {desk.pay(by) for by in programs}
 
-    for desk in desks.values():
-        require(pay_without_storing(desk) == ["settled"] * 3, "no payment")
+    for desk in desks:
+        require(pay_without_storing(desk) == {"settled"}, "no payment")
     go_back_to(service, backup)
 
-    for by, desk in desks.items():
-        require(desk.pay(by) == "settled", "the first program did not follow")
-        assert pay_without_storing(desk) == ["loss_accepted"] * 3
+    require(pays(gateway) == "settled", "the gateway did not follow")
+    require(beside_stack.run("follow", "--once", "--checkpoint", kept).ok, "nor did the stack")
+    assert pay_without_storing(beside_gateway, BOTH) == {"loss_accepted"}
+    assert pay_without_storing(beside_stack) == {"loss_accepted"}
+    for desk in desks:
         desk.accept(service)
-        assert pay_without_storing(desk) == ["settled"] * 3
+        assert pay_without_storing(desk) == {"settled"}
 
 
 def test_no_client_follows_a_loss_for_a_stack_that_has_follow_on_a_timer(site):
     service = site.service(**APPROVALS)
     desk = Desk(service, site.dir / "desk")
     require(desk.run("follow", "--once").ok and desk.pay("command") == "settled", "no payment")
+    gateway, first = running(site, desk), desk.identity.read_text()
     backup = image_of(service, site.dir / "backup")
     service.pay(1)
     go_back_to(service, backup)
     assert [desk.pay(by) for by in BOTH] == ["loss_accepted"] * 2
+    assert pays(gateway) == "settled"
+    assert desk.run("follow", "--once").json["error"]["code"] == "loss_accepted"
+    assert desk.identity.read_text() == first
 
 
 def test_a_new_clients_choice_of_lossless_outlasts_the_old_ones_closing(site):
@@ -196,6 +196,17 @@ def test_a_halt_at_a_loss_says_that_an_earlier_payment_is_gone(site, is_rolled_b
         assert "loss_accepted" in text
         assert "has not shown" not in text
         assert ("does not hold seqno" in text) == is_rolled_back, text
+
+
+def test_a_halt_does_not_vouch_for_what_lies_before_a_lost_checkpoint(site):
+    service = site.service()
+    desk, backup = Desk(service, site.dir / "desk"), image_of(service, site.dir / "backup")
+    require(desk.pay("command") == "settled", "no payment")
+    go_back_to(service, backup)
+    words = "has not shown that it holds what this caller was told up to seqno"
+    assert desk.run("accounts").names(words)
+    with desk.client() as bank, pytest.raises(Halted, match=words):
+        bank.account("B")
 
 
 def test_a_halt_dates_the_loss_before_a_deposed_leaders_tail(site):

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from rigs.bank_programs import APPROVALS, PAY, Desk, image_of
+from rigs.bank_programs import APPROVALS, Desk, checkpoint_of, image_of
 from rigs.operators import planned
 from rigs.service import LONG, require, within
 
@@ -11,6 +11,7 @@ def test_a_bank_that_lost_nothing_waits_for_a_replica_that_cannot_sign_yet(site)
     service = site.service(proxied=True, **APPROVALS)
     desk = Desk(service, site.dir / "desk")
     require(desk.pay("command") == "settled", "the first payment")
+    follow = "follow", "--once", "--checkpoint", checkpoint_of(service)
     service.restore(image_of(service, site.dir / "backup"))
     require(within(LONG, lambda: planned(service, "--accept-loss")[0].ok), "no plan")
     _, plan = planned(service, "--accept-loss")
@@ -21,7 +22,8 @@ def test_a_bank_that_lost_nothing_waits_for_a_replica_that_cannot_sign_yet(site)
         require(within(LONG, (obstacle := service.node("replica3") / "chosen").exists), "no choice")
         obstacle.unlink()
         obstacle.mkdir()
-        done = desk.run(*PAY, timeout=10)
+        done = desk.run(*follow, timeout=10)
         obstacle.rmdir()
     assert not done.names("loss_accepted"), done
-    assert desk.pay("command") == "settled"
+    assert desk.run(*follow).ok
+    assert service.identity.read_text() in desk.identity.read_text()

@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from rigs.bank_programs import Desk
+from rigs.bank_programs import Desk, pays, running
 from rigs.disasters import (
     approval_of,
     destroy,
@@ -138,14 +138,13 @@ def test_three_keepers_of_which_one_has_restarted_need_an_attestation(site):
 
 def test_without_keepers_is_refused_while_they_suffice_and_records_a_loss(site):
     service = kept_service(site, **APPROVALS)
-    desk = Desk(service, site.dir / "desk")
-    require(desk.pay("command") == "settled", "no payment")
+    gateway = running(site, Desk(service, site.dir / "desk"))
     assert code(service.recover("--dry-run", "--without-keepers")) == "bad_settings"
     destroy(service, *KEEPERS[:3])
     recovery = service.recover(*approval_of(service, "--without-keepers"))
     expect("loss_accepted" in recovery.json.get("completeness", {}), "a possible loss", recovery)
     assert recovery.names("never run again: keeper1, keeper2, keeper3")
-    assert desk.pay("command") == "settled"
+    assert pays(gateway) == "settled"
     assert not directory(service).get("keepers")
     assert "quorum" in service.recover(*approval_of(service)).json["completeness"]
 

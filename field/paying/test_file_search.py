@@ -114,6 +114,7 @@ def test_a_lost_segment_stops_only_the_files_that_it_may_hold(site, lost):
     data = service.data("replica1")
 
     def check():
+        desk.keep_current()
         service.stop()
         lose_segment_of(data, ends[lost])
         service.start()
@@ -203,6 +204,7 @@ def test_rot_beside_an_old_file_stops_that_file_alone(site):
     post(service, [payment("A", "B", "after")] * 100)
     pay_until_saved(service, post(service, [payment("A", "B")] * 8000))
     with a_week_later(service):
+        desk.keep_current()
         service.stop()
         segment = next(it for it in data.glob("ledger/*.segment") if b"a 2500" in it.read_bytes())
         rotten = bytearray(segment.read_bytes())

@@ -99,6 +99,7 @@ def test_a_lost_segment_that_may_hold_it_stops_a_file(site, file):
         ends = [post(service, cards) for _ in range(5)]
     with a_week_later(service):
         pay_until_saved(service, ends[2])
+        desk.keep_current()
         service.stop()
         lose_segment_of(service.data("replica1"), ends[0])
         service.start()

@@ -129,6 +129,7 @@ def test_an_old_file_on_a_named_channel_in_a_lost_segment(site, file):
         ends = [post(service, cards) for _ in range(5)]
     with a_week_later(service):
         pay_until_saved(service, ends[2])
+        desk.keep_current()
         service.stop()
         lose_segment_of(service.data("replica1"), ends[0])
         service.start()

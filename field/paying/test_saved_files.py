@@ -54,6 +54,7 @@ def test_an_old_rejected_row_whose_retry_is_unread_is_not_saved(site, file):
         ends = [post(service, cards) for _ in range(5)]
     with a_week_later(service):
         pay_until_saved(service, ends[2])
+        desk.keep_current()
         service.stop()
         lose_segment_of(service.data("replica1"), ends[0])
         service.start()

@@ -141,6 +141,7 @@ def test_a_restarted_reader_that_lost_nothing_goes_on_by_seqno(site):
     require(desk.pay("command") == "settled", "no payment")
     go_back_to(service, image_of(service, site.dir / "backup"))
     service.pay(5)
+    desk.accept(service)
     with desk.client() as bank:
         *_, last = bank.transactions()
     done = desk.run("transactions", "--from", last["seqno"] + 1)

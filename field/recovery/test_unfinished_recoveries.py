@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from rigs.bank_programs import PAY, Desk
+from rigs.bank_programs import Desk, pays, running
 from rigs.mirrors import await_mirror, lose_replicas, mirrored, without_the_mirror
 from rigs.operators import (
     APPROVALS,
@@ -62,7 +62,7 @@ def test_a_lossy_successor_that_lacks_a_machine_is_named_and_can_be_abandoned(si
 def test_a_new_plan_goes_through_the_first_plans_successor_and_banks_follow(site, lost_first):
     service = site.service(names=SAMPLE, sites_needed=2, **APPROVALS)
     desk = Desk(service, site.dir / "desk")
-    require(desk.run(*PAY).ok, "no payment")
+    gateway = running(site, desk)
     service.pay(100)
     settle(service)
     if lost_first:
@@ -82,8 +82,8 @@ def test_a_new_plan_goes_through_the_first_plans_successor_and_banks_follow(site
     expect(recovery.ok, "the run that the dry run planned", recovery)
     said, done = ((it.json["following"], loss_after(it)) for it in (dry_run, recovery))
     expect(said == done, said, done)
-    paid = desk.run(*PAY)
-    expect(paid.ok, "a bank that follows", paid)
+    paid = pays(gateway)
+    expect(paid == "settled", "a bank that follows", paid)
 
 
 def replanned(service, *flags, after):
@@ -224,20 +224,20 @@ def test_a_rerun_names_the_hole_that_the_killed_run_left(site):
         expect(done.ok and "history_incomplete" in warnings(done), "the hole", done.text)
 
 
-def expect_banks_to_follow(service, desk, *flags, after):
+def expect_banks_to_follow(service, gateway, *flags, after):
     last = service.recover("--dry-run", *flags).json["error"]["last"]
     plan = replanned(service, *flags, "--accept-loss-after", last, after=after)[1]
     recovery = service.recover("--approved", plan, *flags)
     expect(recovery.ok, "a recovery", recovery)
-    paid = desk.run(*PAY)
-    expect(paid.ok, "a bank that follows", paid)
+    paid = pays(gateway)
+    expect(paid == "settled", "a bank that follows", paid)
 
 
 @pytest.mark.parametrize("planned_from", ["the banks'", "the newest"])
 def test_banks_follow_a_new_plan_after_a_lossy_run_was_killed_at_publishing(site, planned_from):
     service = site.service(names=[*THREE, "spare1", "spare2"], **APPROVALS)
     desk = Desk(service, site.dir / "desk")
-    require(desk.run(*PAY).ok, "no payment")
+    gateway = running(site, desk)
     service.pay(1)
     settle(service)
     service.kill(*THREE[1:])
@@ -249,8 +249,8 @@ def test_banks_follow_a_new_plan_after_a_lossy_run_was_killed_at_publishing(site
         dry_run, third = replanned(service, after=second)
         expect(dry_run.json["following"] == "approved", "banks that follow", dry_run.json)
         require((recovery := service.recover("--approved", third)).ok, recovery)
-        paid = desk.run(*PAY)
-        expect(paid.ok, "a bank that follows", paid)
+        paid = pays(gateway)
+        expect(paid == "settled", "a bank that follows", paid)
     else:
         flags = (
             "--identity",
@@ -258,4 +258,4 @@ def test_banks_follow_a_new_plan_after_a_lossy_run_was_killed_at_publishing(site
             "--supersede",
             service.recover("--dry-run").json["identity"],
         )
-        expect_banks_to_follow(service, desk, *flags, after=first)
+        expect_banks_to_follow(service, gateway, *flags, after=first)

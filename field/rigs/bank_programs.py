@@ -6,8 +6,9 @@ import os
 import shutil
 import subprocess
 import sys
+from contextlib import contextmanager
 
-from kedge import Client
+from kedge import Client, Halted, Payment
 from rigs.service import CAP_DAC_OVERRIDE, LONG, PR_CAPBSET_DROP, empty, kedge, require, within
 
 APPROVALS = {"operators": 3, "operators_needed": 2, "banks_follow": "approved"}
@@ -69,6 +70,38 @@ class Desk:
         identity = service.ask("/v1/status", seconds=LONG)[1]["fingerprint"]
         done = self.run("follow", "--once", "--accept", identity, *flags)
         require(done.ok, done)
+
+
+def pays(client):
+    """`settled`, or the code of its halt."""
+    try:
+        return client.pay([Payment("A", "B", 1, "EUR")])[0].status
+    except Halted as halted:
+        return halted.code
+
+
+def running(site, desk, **more):
+    """A gateway that has paid once, and stays open."""
+    client = site.enter_context(desk.client(**more))
+    require(pays(client) == "settled", "no payment")
+    return client
+
+
+def checkpoint_of(service):
+    """As a bank's own stack would be given it now."""
+    now = service.ask("/v1/checkpoint", seconds=LONG)[1]
+    return f"{now['seqno']}:{now['root']}"
+
+
+@contextmanager
+def read_only(folder):
+    files = (path for path in folder.iterdir() if path.suffix in (".pem", ".state", ".seen"))
+    modes = {path: path.stat().st_mode for path in (folder, *files)}
+    for path, mode in modes.items():
+        path.chmod(mode & 0o555)
+    yield
+    for path, mode in modes.items():
+        path.chmod(mode)
 
 
 def recover_approved(service, *flags):

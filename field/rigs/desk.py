@@ -208,6 +208,10 @@ class Desk:
     def pay(self, *words):
         return self.start("pay", *words).outcome()
 
+    def keep_current(self):
+        """Takes a new checkpoint. A desk whose last one cannot be read pays nothing at all."""
+        require((done := self.start("balance", "B").outcome()).ok, done)
+
     def is_left_unread(self, *words):
         """Whether a file fails because its ids' payments are unread."""
 

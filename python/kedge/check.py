@@ -9,7 +9,7 @@ import hashlib
 import secrets
 import time
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import lru_cache, partial
 
 from kedge import liveness, sharing
@@ -201,7 +201,7 @@ class Check:
             self._keep_or_open(identity)
             if trust.folder.state.anchor != held.identity:
                 return False
-        newest = owed = None
+        newest, owed = None, frozenset[Checkpoint]()
         if identity.names_roster or (identity.can_verify and held.checkpoints):
             seen = held.checkpoints
             if successor and successor.halt:
@@ -219,19 +219,22 @@ class Check:
             era = trust.stay(held, owed)
         if era is None or not self.link:
             return False
-        self.link.era = era
+        self.link.era, self.link.unread = era, min(owed)[0] if owed else None
         self.link.is_replica = self._rank(self.link, identity) == "replica"
         if not self.link.is_replica:
             _check_admitted(self.link, identity)
         # Without this, a bank that is told nothing more before a disaster could not follow.
-        is_first = held.ticket.doubt is not None and (self.link.is_replica or not held.checkpoints)
+        is_first = not trust.folder.is_answered and (self.link.is_replica or not held.checkpoints)
+        first = newest if is_first and self.link.offers_checkpoints else None
         with suppress(Withheld):
-            ticket = replace(trust.folder.ticket(era), doubt=held.ticket.doubt)
-            trust.folder.deliver(
-                ticket, newest if is_first and self.link.offers_checkpoints else None
-            )
+            trust.folder.deliver(trust.folder.ticket(era), first, self.link.is_replica)
             return True
         return False
+
+    def unread(self, seqno: int) -> Disqualified:
+        """Why no payment is sent to this node, which cannot prove the checkpoint at `seqno`."""
+        halted = follower.unread(seqno, self._trust.folder.state.identity)
+        return Disqualified(self.url, self._advised(halted), is_credible=False, ends=None)
 
     def _rank(self, node: Link, identity: Identity) -> Rank:
         """A certificate from release 0.1.0 names no roster, so the node's own must say what it is.
@@ -291,6 +294,7 @@ class Check:
     def _disqualified(self, halted: Halted, held: Held) -> Disqualified:
         is_vouched = self._under == held.identity
         is_listed = is_later = False
+        _date(halted, held.identity, self._trust.folder.state.began_after)
         if self.link and self.link.is_open:
             is_listed = self._rank(self.link, held.identity) != "other"
             with suppress(Broken, ValueError):
@@ -300,7 +304,7 @@ class Check:
                 own = follower.anchor_in(lineage.json())
                 halted.claimed = halted.claimed or (own.fingerprint if own else None)
                 is_later = bool(own and held.identity.is_before(identity_in(own.pem)))
-                if own and _may_hide_loss(halted, held):
+                if own and halted.code not in ("history_diverged", "history_unread"):
                     self._say_what_it_lacks(halted, own, held)
         # A replica that lags may lack the newest roster.
         may_lag = is_vouched and halted.code == "succession_invalid"
@@ -310,7 +314,7 @@ class Check:
         return Disqualified(self.url, self._advised(halted), is_credible, ends)
 
     def _say_what_it_lacks(self, halted: Halted, claimed: "Anchor", held: Held) -> None:
-        """A recovery that admits no loss lists none, and accepting it gives up the checkpoint."""
+        """No recovery lists what a rollback took, and accepting it gives up the checkpoint."""
         if not held.checkpoints:
             return
         newest = max(held.checkpoints)[0]
@@ -324,6 +328,12 @@ class Check:
                 doubt = lacks.message
         if doubt not in halted.message:
             halted.message += f"; and {doubt}"
+        # A checkpoint in the lost part proves nothing about the part that is said to be kept.
+        if halted.code == "loss_accepted" and halted.loss and newest > halted.loss["after"]:
+            halted.message += (
+                "; and the node has not shown that it holds what this caller was told up to seqno "
+                f"{halted.loss['after']} either, so compare your balances as of that seqno"
+            )
 
     def _advised(self, halted: Halted) -> Halted:
         claimed, files = halted.claimed, self._trust.folder.files
@@ -349,11 +359,17 @@ class Check:
         return str(self._trust.folder.files.certificate)
 
 
-def _may_hide_loss(halted: Halted, held: Held) -> bool:
-    """A recovery that admits a later loss does not list what a rollback took before that."""
-    if halted.code == "loss_accepted" and halted.loss:
-        return all(seqno <= halted.loss["after"] for seqno, _ in held.checkpoints)
-    return halted.code in ("disks_attested", "succession_invalid")
+def _date(halted: Halted, held: Identity, began_after: int | None) -> None:
+    """Moves a loss back to where `held` began, if the recovery went back behind that.
+
+    A bank follows onto the spares, and pays. The operators then go back to an old disk that has
+    more than the spares had. The loss that they name lies beyond the bank's payment.
+    """
+    loss = halted.loss if halted.code == "loss_accepted" else None
+    if loss and began_after and began_after < loss["after"] and loss["epoch"] <= (held.epoch or 0):
+        said, meant = (f"after seqno {seqno}" for seqno in (loss["after"], began_after))
+        halted.message = halted.message.replace(said, meant, 1)
+        halted.loss = loss | {"after": began_after}
 
 
 def _anchor(identity: Identity) -> "Anchor":

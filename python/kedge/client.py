@@ -42,6 +42,7 @@ from kedge.model import (
     Payment,
     Statement,
 )
+from kedge.places import Places
 from kedge.route import Route
 from kedge.transport import Answered, Broken, Credentials, NotSent, Response, encode, segment
 from kedge.trust import Trust
@@ -50,7 +51,6 @@ from kedge.trust.folder import Folder
 
 PAGE = 10_000
 FEED_WAIT = 10
-MOST_PLACES = 512
 ACCOUNT_FIELDS = [field.name for field in fields(Account)]
 # The writes that say what should hold. The others are numbered, or can undo nothing.
 CONDITIONAL = ("/v1/account-changes", "/v1/directory")
@@ -73,8 +73,8 @@ class Client(ById):
     It follows a recovery that lost nothing of what it was told, keeps the file `identity` current,
     and writes `identity.state` beside it. Otherwise it raises `Halted`. With a `state` path of its
     own, `identity` is only read. `follow="lossless"` stops at every recovery that may have lost
-    anything. `sync_checkpoints` costs a sync for each reply, and lets it follow after a crash of
-    its own machine too.
+    anything. `sync_checkpoints` costs a sync for each reply, and lets it notice a rollback of
+    its last replies after a crash of its own machine too.
 
     `timeout` bounds the wait for one node, and `patience` the retries of one call, in seconds.
     """
@@ -105,8 +105,7 @@ class Client(ById):
         _routes.add(self._route)
         weakref.finalize(self, self._trust.folder.close)
         self._patience = patience
-        # The cursors of the seqnos that this client's own pages have led to.
-        self._places: dict[str, str] = {}
+        self._places = Places()
 
     def __enter__(self) -> Self:
         return self
@@ -211,8 +210,8 @@ class Client(ById):
             place = {"from": start, "cursor": cursor, "limit": PAGE, "wait": wait or None}
             return self.call(_path("/v1/transactions", **place, **only), hold=wait).json()
 
-        # A seqno cannot say which history it means, but the page that led to it can.
-        known = self._places.get(_path(str(start), **only))
+        which = _path("", **only)
+        known = self._places.cursor(which, start)
         try:
             page = read(start, cursor)
         except HistoryLost as lost:
@@ -223,10 +222,7 @@ class Client(ById):
             if not known:
                 raise _passed(passed[0]["after"], passed[0]["epoch"])
             page = read(None, known)
-        for place in page["next"], *(last["seqno"] + 1 for last in page["transactions"][-1:]):
-            if place:
-                self._places[_path(str(place), **only)] = page["cursor"]
-        self._places = dict(list(self._places.items())[-MOST_PLACES:])
+        self._places.note(which, cursor or known, page)
         return Page(page["transactions"], page["cursor"], page["next"] is None)
 
     def _unreconciled(self, losses: list[Json], identity: str | None) -> list[Json]:
@@ -309,7 +305,7 @@ class Client(ById):
         while node := route.connect(began, deadline):
             try:
                 response = route.send(node, path, data, hold, is_repeated, precondition)
-            except (NotSent, Broken) as error:
+            except (NotSent, Broken, Disqualified) as error:
                 in_doubt |= isinstance(error, Broken)
                 route.leave(node.url, error)
             else:

@@ -23,15 +23,17 @@ Ask = Callable[[str], Response]
 """GETs a path from the node."""
 
 FOR_GOOD = ("unknown_key", "forbidden", "not_found")
+MOST_OWED = 16
+"""A node that leaves more than so many checkpoints unproved does not pass at all."""
 
 
 @dataclass(frozen=True)
 class Proved:
     newest: Checkpoint | None
     """What the identity signed just now."""
-    owed: Checkpoint | None
-    """One whose proof needs a segment that is out of reach. Payments never wait for the archive,
-    so only a change of identity waits for such a proof."""
+    owed: frozenset[Checkpoint]
+    """Those whose proofs need a segment that is out of reach. Payments and a change of identity
+    wait for them, and nothing else does."""
 
 
 def trace(ask: Ask, held: Anchor, pins: Json, is_vouched: bool) -> Followed | None:
@@ -81,11 +83,11 @@ def prove(
     """Has the node show that `anchor` is open, and that its history holds all that was `seen`."""
     if successor and not seen:
         check_objections(ask, successor, "this caller has no checkpoint", parent_commits=False)
-    newest = owed = None
+    newest, owed = None, []
     for checkpoint in sorted(seen):
         response = ask(f"/v1/checkpoint?from={checkpoint[0]}")
         if response.code == "history_unread":
-            owed = owed or checkpoint
+            owed.append(checkpoint)
             continue
         if response.code == "unknown_key" and successor:
             unlisted = "it does not list this caller's key, which may have been lost too"
@@ -102,14 +104,18 @@ def prove(
         raise Halted("history_diverged", why, anchor.fingerprint)
     # A recovery from a mirror's snapshot leaves a hole, and the bank's last payment lies in it.
     # No proof will ever come, and the bank would be told to try again for ever.
-    if owed and successor:
-        why = (
-            f"the service has been recovered, and cannot read seqno {owed[0]}, so nothing proves "
-            "that it still holds what this caller was told. If that part of the ledger can be "
-            "brought back, as when the archive is only out of reach, try again then"
-        )
-        raise Halted("history_unread", why, anchor.fingerprint)
-    return Proved(newest if seen else signed_in(ask("/v1/checkpoint"), anchor), owed)
+    if owed and (successor or len(owed) > MOST_OWED):
+        raise unread(owed[0][0], anchor.fingerprint)
+    return Proved(newest if seen else signed_in(ask("/v1/checkpoint"), anchor), frozenset(owed))
+
+
+def unread(seqno: int, identity: str) -> Halted:
+    why = (
+        f"the service cannot read seqno {seqno}, so nothing proves that it still holds what this "
+        "caller was told. If that part of the ledger can be brought back, as when the archive is "
+        "only out of reach, try again then"
+    )
+    return Halted("history_unread", why, identity)
 
 
 def signed_in(response: Response, anchor: Anchor) -> Checkpoint:

@@ -9,7 +9,7 @@ import random
 import time
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from kedge import liveness, lookout, threads
 from kedge.check import Caller, Check, Disqualified
@@ -24,6 +24,8 @@ SILENT = 0.25
 DARK = 2.0
 """After this long it no longer holds up the verdict that no node passes."""
 PIN_GAP = 1.0
+MOVE_MONEY = ("/v1/payments", "/v1/decisions")
+"""These wait for every proof. A read or a stop must work while the archive is away."""
 GRAVEST_FIRST = [
     "loss_accepted",
     "disks_attested",
@@ -136,6 +138,8 @@ class Route:
         precondition: str | None = None,
     ) -> Response:
         """With `claims` the node is also told of the newest checkpoint."""
+        if on.unread is not None and path in MOVE_MONEY:
+            raise self._nodes[on.url].check.unread(on.unread)
         trust, sent_at = self._trust, time.monotonic()
         ticket = trust.folder.ticket(on.era)
 
@@ -179,14 +183,11 @@ class Route:
             self._caller.learn_from(on)
         checkpoint = response.checkpoint
         if not on.is_replica:
-            ticket, checkpoint = (
-                replace(ticket, doubt=None),
-                self._caller.signed_checkpoint(on, response),
-            )
+            checkpoint = self._caller.signed_checkpoint(on, response)
             if response.checkpoint not in (None, trust.folder.own):
                 self._caller.prove_again(on)
         try:
-            trust.folder.deliver(ticket, checkpoint)
+            trust.folder.deliver(ticket, checkpoint, on.is_replica)
         except Withheld:
             raise Broken(f"{on.url} answered under an identity that has ended") from None
         self._nodes[on.url].pause = FIRST_PAUSE

@@ -131,6 +131,8 @@ class Link:
         self.url, self.opened_at, self._beat = url, time.monotonic(), beat
         self.era, self.admitted_at = 0, 0.0
         self.is_replica = self.offers_checkpoints = False
+        # A checkpoint's seqno that the node could not prove, so that it may have been rolled back.
+        self.unread: int | None = None
         self._timeout = timeout
         self._longest = UNTRUSTED_BYTES if context.verify_mode == ssl.CERT_NONE else None
         self._http = http.client.HTTPSConnection(*address(url), timeout=timeout, context=context)

@@ -1,4 +1,4 @@
-"""After an approved loss, exactly the clients that were told of something lost stop."""
+"""After an approved loss, the clients stop that were told of something lost, or cannot tell."""
 
 import json
 import os
@@ -7,7 +7,6 @@ import signal
 import socket
 import subprocess
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 
 import pytest
 
@@ -107,28 +106,34 @@ def losing(cluster):
 
 
 def test_exactly_those_stop_that_were_told_of_a_lost_payment_or_cannot_tell(cluster):
-    for name in ("idle", "closed", "by command", "told by command"):
-        pay(cluster, name)
-    pay(cluster, "strict", follow="lossless")
-    pay_and_crash(cluster, "crashed")
-    pay_and_crash(cluster, "unsynced")
-    pay_and_crash(cluster, "synced", sync_checkpoints=True)
-    held_by(cluster, "new")
-    with losing(cluster):
-        pay_and_crash(cluster, "told")
-        assert "results" in pay_by_command(cluster, "told by command")
-    for name in ("unsynced", "synced", "closed"):
-        record = Path(f"{held_by(cluster, name)}.state.seen")
-        record.write_text(json.dumps(json.loads(record.read_text()) | {"boot": "an earlier one"}))
+    with ExitStack() as stack:
+        running = {
+            name: stack.enter_context(bank(cluster, name))
+            for name in ("idle", "told", "beside", "beside a command", "strict")
+        }
+        idle, *stopping = running.values()
+        sharing = stack.enter_context(bank(cluster, "idle"))
+        for client in (idle, sharing, *stopping):
+            client.pay(ONE)
+        pay(cluster, "closed")
+        pay(cluster, "strict", follow="lossless")
+        pay_and_crash(cluster, "synced", sync_checkpoints=True)
+        first = held_by(cluster, "new").read_text()
+        with losing(cluster):
+            running["told"].pay(ONE)
+            pay_and_crash(cluster, "beside")
+            assert "results" in pay_by_command(cluster, "beside a command")
 
-    for name in ("told", "told by command", "unsynced", "strict", "new"):
-        with pytest.raises(Halted, match="loss_accepted"):
-            pay(cluster, name)
-        assert pay_by_command(cluster, name)["error"]["code"] == "loss_accepted"
-    assert "results" in pay_by_command(cluster, "by command")
-    for name in ("idle", "crashed", "synced", "closed", "by command"):
-        assert pay(cluster, name).settled
-        assert held_by(cluster, name).read_text() == cluster.identity.read_text()
+        for client in stopping:
+            with pytest.raises(Halted, match="loss_accepted"):
+                client.pay(ONE)
+        for client in (idle, sharing):
+            for name in (*running, "closed", "synced", "new"):
+                with pytest.raises(Halted, match="loss_accepted"):
+                    pay(cluster, name)
+                assert pay_by_command(cluster, name)["error"]["code"] == "loss_accepted"
+                assert held_by(cluster, name).read_text() == first
+            assert client.pay(ONE)[0].settled
 
 
 def test_a_running_bank_pays_once_and_reads_on_from_its_own_place_past_a_dark_address(cluster):

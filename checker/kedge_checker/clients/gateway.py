@@ -13,13 +13,14 @@ from kedge import Client, Halted, OutcomeUnknown, Payment, Unavailable
 from kedge_checker import digests
 from kedge_checker.clients import workload
 from kedge_checker.clients.session import Session
-from kedge_checker.clients.site import TIMEOUT, Site
+from kedge_checker.clients.site import TIMEOUT, Site, wait_for
 from kedge_checker.program import PATIENCE, Stalled
 from kedge_checker.record import Attempt, Followed, Request, acknowledgement
 
 # This halt ends when the archive is back. If it lasts, the client has stalled.
 AWAITS_SEGMENT = "history_unread"
 CHANNEL = "gateway"
+HAS_PAID = "has paid"
 PAUSE = 0.02
 ONE_CALL = 2.0
 """Seconds for which the client tries by itself, before its caller hears of a failure."""
@@ -46,9 +47,9 @@ def _hand_out(site: Site, identity: Path) -> Path:
 
 
 def introduce(site: Site, bank: str) -> None:
-    """A client with new files cannot know what its bank was told, until a replica answers it."""
-    with _client(site, bank, _hand_out(site, site.gateway_identity(bank)), PATIENCE) as client:
-        client.channel(CHANNEL)
+    """Starts the bank's gateway, which follows no possible loss until a replica has answered it."""
+    mark = _hand_out(site, site.gateway_identity(bank)).with_name(HAS_PAID)
+    wait_for(f"{bank}'s gateway to pay", mark.exists)
 
 
 class Gateway:
@@ -101,6 +102,7 @@ class Gateway:
                     status, in_doubt = 504 if halt.in_doubt else 503, in_doubt or halt.in_doubt
                 self._session.record.add(Attempt(name, "", start, time.monotonic(), status, kept))
                 if status == 200:
+                    self._identity.with_name(HAS_PAID).touch()
                     sequence, last_paid = sequence + 1, time.monotonic()
                 if status == 200 or not in_doubt:
                     break

@@ -29,7 +29,8 @@ def drill_on_the_spares(stage: Stage) -> None:
         seen = site.newest_checkpoint(bank)
         stage.followers.once(bank, misled.identity, cluster.spares, "--checkpoint", seen)
         for identity in (misled.identity, site.identity, *site.banks_identities()):
-            held = signers.of_certificate(identity)
+            is_operators = identity == site.identity
+            held = signers.of_certificate(identity) if is_operators else signers.of_client(identity)
             stage.note("following", f"{identity} in a drill", held, real)
 
         # Or the trial would also pass with a drill that answers nobody.

@@ -122,7 +122,8 @@ def _lose_payments(stage: Stage, tellers: list[Teller]) -> None:
 class RealLoss:
     """Two sites are enough to pay. Two are cut off from all else, pay for a while, and are lost.
 
-    One bank pays there, one pays and crashes, and one only reads. Exactly those three must stop.
+    One bank pays there, one pays and crashes, and one only reads. Those three must stop, and so
+    must one that crashes having lost nothing, which it cannot know. No other may.
     """
 
     def __init__(self, stage: Stage, tellers: list[Teller]) -> None:
@@ -156,15 +157,16 @@ class RealLoss:
         return report
 
     def exactly_the_told_must_halt(self) -> None:
-        for teller in self._untold:
+        restarted, *running = self._untold
+        for teller in running:
             _must_follow(self._stage, teller, REAL_LOSS)
-        for teller in self._told:
+        for teller in (*self._told, restarted):
             _must_halt(self._stage, teller, REAL_LOSS, self._kept)
 
 
 def _must_follow(stage: Stage, teller: Teller, after: str) -> None:
     found = teller.insist(f"after {after} {teller.bank}").what
-    held = signers.of_certificate(teller.identity)
+    held = signers.of_client(teller.identity)
     due = ANSWERED, signers.of_certificate(stage.cluster.site.identity)
     stage.note("following", f"{teller.bank}, which lost nothing, after {after}", (found, held), due)
 
@@ -176,7 +178,10 @@ def _search(operator: Client, start: int, **only: Unpack[Filter]) -> list[Json]:
 
 
 def _must_halt(stage: Stage, teller: Teller, after: str, since: int) -> None:
-    who, reference = f"{teller.bank}, which was told of a loss,", f"after {after} {teller.bank}"
+    who, reference = (
+        f"{teller.bank}, which may have been told of a loss,",
+        f"after {after} {teller.bank}",
+    )
     stage.note("following", f"{who} pays", teller.insist(reference).what, HALT)
     teller.crash()
     teller.start()

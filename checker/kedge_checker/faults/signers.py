@@ -1,6 +1,7 @@
 """Who signed what, read from the files as docs/formats/ describes them, and not from a report."""
 
 import hashlib
+import json
 import ssl
 from pathlib import Path
 
@@ -12,7 +13,17 @@ BEFORE_A_RECEIPTS_SIGNER = bytes.fromhex("3a00011170845820")
 
 
 def of_certificate(path: Path) -> str:
-    return _key_after(BEFORE_A_CERTIFICATES_KEY, ssl.PEM_cert_to_DER_cert(path.read_text()))
+    return _of_pem(path.read_text())
+
+
+def of_client(certificate: Path) -> str:
+    """By its state, since past a possible loss a client leaves the certificate as it is."""
+    return _of_pem(json.loads(Path(f"{certificate}.state").read_text())["certificate"])
+
+
+def _of_pem(text: str) -> str:
+    pem = text[text.index("-----BEGIN") :]
+    return _key_after(BEFORE_A_CERTIFICATES_KEY, ssl.PEM_cert_to_DER_cert(pem))
 
 
 def fingerprint(certificate: Path) -> str:

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from kedge.model import Json
+from kedge_checker.clients.site import wait_for
 from kedge_checker.faults import impostors, signers
 from kedge_checker.faults.cluster import Node, names
 from kedge_checker.faults.disasters import STEPS
@@ -91,6 +92,7 @@ class SiteDisasters:
 
     def _lose(self, what: str, victims: list[Node], cut_off: bool = False) -> None:
         stage, cluster, name = self._stage, self._cluster, f"lose {what}"
+        self._wait_until_banks_are_answered()
         with stage.fault(name, victims), contextlib.ExitStack() as silence:
             if cut_off:
                 with stage.partition(between(victims, stage.others(victims))):
@@ -105,6 +107,18 @@ class SiteDisasters:
         cluster.site.wait_until_open()
         self._try_returning(stage.rng.choice(victims), recovered.report)
         self._rebuild()
+
+    def _wait_until_banks_are_answered(self) -> None:
+        """`kedge follow` takes no checkpoint from before the last recovery."""
+        site = self._cluster.site
+        with site.operator(site.replicas) as operator:
+            inherited = [each["last"] for each in operator.recoveries()]
+
+        def is_answered(bank: str) -> bool:
+            return bool(int(site.newest_checkpoint(bank).partition(":")[0]) > inherited[-1])
+
+        if inherited:
+            wait_for("an answer to every bank", lambda: all(map(is_answered, site.banks())))
 
     def recover(self, victims: list[Node], *flags: object) -> Recovered:
         office = self._copy_office()
@@ -157,7 +171,8 @@ class SiteDisasters:
         if step := next(self._deaths):
             killed += program.run(*command, "--die-after", step).status == -signal.SIGKILL
             stage.linger(1.0, 1.5)
-            held = set(map(signers.of_certificate, self._cluster.site.banks_identities()))
+            copies = self._cluster.site.banks_identities()
+            held = {*map(signers.of_certificate, copies), *map(signers.of_client, copies)}
         start = time.monotonic()
         report = program.must(*command)
         stage.record.add(Restore("recovery", start, time.monotonic(), report, interruptions=killed))
@@ -181,7 +196,7 @@ class SiteDisasters:
         site, deadline = self._cluster.site, time.monotonic() + PATIENCE
         current = signers.of_certificate(site.identity)
         for bank in site.banks():
-            while signers.of_certificate(site.gateway_identity(bank)) != current:
+            while signers.of_client(site.gateway_identity(bank)) != current:
                 if time.monotonic() > deadline:
                     raise Stalled(f"{bank}'s gateway did not follow after {after}")
                 time.sleep(0.02)

@@ -1,4 +1,7 @@
-"""A bank that makes one call, sleeps through every recovery, and must catch up in one step."""
+"""A bank that makes one call, sleeps through every recovery, and must catch up in one step.
+
+Its client keeps running, since only its own memory takes it past a possible loss.
+"""
 
 import shutil
 
@@ -11,22 +14,22 @@ from kedge_checker.program import PATIENCE
 CHECKPOINT = "checkpoint"
 
 
-def fall_asleep(stage: Stage) -> None:
+def fall_asleep(stage: Stage) -> Teller:
     """It has the Python client, and `kedge follow` beside a stack of its own."""
     site = stage.cluster.site
     teller = _teller(stage)
     teller.insist(None)
-    teller.crash()
     own = teller.identity.parent.with_name("own stack") / "service.pem"
     own.parent.mkdir()
     shutil.copy(site.identity, own)
     own.with_name(CHECKPOINT).write_text(site.newest_checkpoint(teller.bank))
     stage.followers.once(teller.bank, own, stage.cluster.replicas)
+    return teller
 
 
-def wake(stage: Stage) -> None:
+def wake(stage: Stage, teller: Teller) -> None:
     """One call and one command, and each must hold today's certificate."""
-    teller, due = _teller(stage), signers.of_certificate(stage.cluster.site.identity)
+    due = signers.of_certificate(stage.cluster.site.identity)
     found = teller.try_once(None).what, signers.of_certificate(teller.identity)
     teller.crash()
     stage.note("following", "the first call of a bank that slept", found, (ANSWERED, due))

@@ -126,7 +126,7 @@ class Office:
         for bank in service.site.banks():
             introduce(service.site, bank)
         self._stage.followers.start()
-        sleeper.fall_asleep(self._stage)
+        self._asleep = sleeper.fall_asleep(self._stage)
 
     def reread(self, after: str) -> None:
         self._reread(after, last_seqno(self._service.site))
@@ -175,7 +175,7 @@ class Office:
         self.ride_out("new machines join", places)
 
     def wake_sleeper(self) -> None:
-        sleeper.wake(self._stage)
+        sleeper.wake(self._stage, self._asleep)
 
     def collect(self) -> None:
         home, service = self._settings.dir, self._service

@@ -179,6 +179,13 @@ impl Client {
                 self.page_once(&again.ok_or(Error::Refused { status, problem })?)
                     .await?
             }
+            Ok(page) if !page.losses.is_empty() => {
+                let again = self.places.lock().by_cursor(which);
+                match again {
+                    Some(again) => self.page_once(&again).await?,
+                    None => return Ok(page),
+                }
+            }
             page => page?,
         };
         self.places.lock().note(which, &page);

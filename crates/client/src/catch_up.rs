@@ -97,7 +97,7 @@ impl Client {
     }
 
     /// A person's decision on what clients have followed by themselves, up to the identity that is
-    /// held. Programs that may only read the files wait for it.
+    /// held. Programs that have started since wait for it.
     pub async fn accept_followed(&self) -> Result<(), Error> {
         self.write_files(Trust::accept_crossed).await
     }
@@ -143,6 +143,11 @@ impl Client {
                 return Err(Error::Unavailable { last });
             }
         }
+    }
+
+    /// Whether this client's files hold `identity`, or have held it.
+    pub fn has_held(&self, identity: Fingerprint) -> bool {
+        self.route.transport.trust.has_held(identity)
     }
 
     /// The identity that this client has adopted.

@@ -36,10 +36,12 @@ const ADMISSION_LIFETIME: Duration = Duration::from_secs(1);
 pub(crate) struct Pass {
     pub(crate) era: Era,
     pub(crate) rank: Rank,
+    /// A checkpoint that the node could not prove, so that it may have been rolled back.
+    pub(crate) unread: Option<Seqno>,
 }
 
 /// Checks a node, and adopts what it leads to. With `confirm` it must show that it commits, even
-/// under a certificate that names no roster.
+/// under a certificate that names no roster, and leave no checkpoint unproved.
 pub(crate) async fn check(
     node: &Connection,
     transport: &Arc<Transport>,
@@ -111,25 +113,29 @@ async fn check_once(
         node.check_admitted(lead.anchor()).await?;
     }
     // Without this, a bank that is told nothing more before a disaster could not follow.
-    let is_first =
-        held.ticket.is_in_doubt() && (rank == Rank::Replica || held.checkpoints.is_empty());
-    let first = proved
-        .newest
-        .filter(|_| is_first && !trust.is_for_own_stack());
-    let (ticket, is_successor) = (held.ticket, lead.is_successor());
+    let is_first = !held.is_answered && (rank == Rank::Replica || held.checkpoints.is_empty());
+    let first = proved.newest.filter(|_| is_first);
+    let unread = proved.owed.first().map(|owed| owed.seqno);
     let Some(era) = trust.settle(held, lead, proved).await else {
         return Ok(None);
     };
-    let ticket = if is_successor {
-        ticket.moved_to(trust.ticket(era))
-    } else {
-        ticket
-    };
-    Ok(trust
-        .deliver(ticket, first)
-        .await
-        .ok()
-        .map(|()| Pass { era, rank }))
+    if let Some(seqno) = unread.filter(|_| confirm) {
+        return Err(self::unread(node.connection, trust, seqno));
+    }
+    let ticket = trust.ticket(era);
+    if trust.is_for_own_stack() {
+        trust.note_answer(ticket, first, rank);
+    } else if trust.deliver(ticket, first, rank).await.is_err() {
+        return Ok(None);
+    }
+    Ok(Some(Pass { era, rank, unread }))
+}
+
+/// For a node that cannot read the proof of a checkpoint at `seqno`.
+pub(crate) fn unread(node: &Connection, trust: &Trust, seqno: Seqno) -> Failure {
+    let halted = Asked::new(node, trust).halted(Halt::HistoryUnread(seqno));
+    let claimed = Some(trust.anchor().fingerprint());
+    Failure::Halted(Box::new(Halted { claimed, ..halted }))
 }
 
 /// Takes what a node's lineage proves: newer pins, or a successor.
@@ -157,7 +163,7 @@ pub(crate) async fn admit_again(node: &Connection, trust: &Trust) -> Result<(), 
 /// connection stays open. Its larger checkpoint would replace the bank's only proof of the loss.
 pub(crate) async fn prove_again(node: &Connection, trust: &Arc<Trust>) -> Result<(), Failure> {
     let held = trust.held().await;
-    let (lead, seen) = (Lead::staying(&held.anchor), held.seen(false, false));
+    let (lead, seen) = (Lead::staying(&held.anchor), held.seen());
     if let Ok(proved) = lead.prove(&Asked::new(node, trust), &seen).await
         && trust.settle(held, lead, proved).await.is_some()
     {
@@ -223,7 +229,7 @@ impl<'a> Asked<'a> {
     /// For a node under the identity that is held.
     async fn stay(&self, held: &Held, confirm: bool) -> Result<(Lead, Proved), Failure> {
         self.check_not_stopped(held)?;
-        let (staying, seen) = (Lead::staying(&held.anchor), held.seen(false, false));
+        let (staying, seen) = (Lead::staying(&held.anchor), held.seen());
         // Release 0.1.0 has neither rosters nor checkpoints.
         if !confirm && held.checkpoints.is_empty() && held.anchor.roster().is_none() {
             return Ok((staying, Proved::default()));
@@ -298,11 +304,15 @@ impl<'a> Asked<'a> {
             .map(|(anchor, roster)| (anchor, roster));
         let mut parents = Vec::from_iter(pinned.chain(ended));
         parents.dedup();
-        let parent_commits = lead.is_approved() && transport.commits(&parents).await;
-        match lead
-            .prove(self, &held.seen(lead.is_approved(), parent_commits))
-            .await
-        {
+        let seen = match lead.is_approved() {
+            true => Seen::Bank {
+                checkpoints: held.given.clone(),
+                objection: held.objection_to(&lead),
+                parent_commits: transport.commits(&parents).await,
+            },
+            false => held.seen(),
+        };
+        match lead.prove(self, &seen).await {
             Ok(proved) => Ok((lead, self.offered(proved))),
             Err(stop) => Err(self.failure(stop, held).await),
         }
@@ -347,7 +357,7 @@ impl<'a> Asked<'a> {
             format!("https://{}", self.connection.address),
         );
         let kedge_successor::Halted {
-            halt,
+            mut halt,
             claimed,
             why,
             is_drill,
@@ -360,6 +370,7 @@ impl<'a> Asked<'a> {
                 ));
             }
         };
+        held.date(&mut halt);
         let claimed = match claimed {
             None => self::claimed(node, held.anchor.fingerprint())
                 .await
@@ -368,17 +379,15 @@ impl<'a> Asked<'a> {
         };
         // A recovery that admits no loss lists none, and accepting it gives up the checkpoint. Nor
         // does one that admits a later loss list what a rollback took before that.
-        let may_hide_loss = match halt {
-            Halt::DisksAttested { .. } | Halt::SuccessionInvalid(_) => true,
-            Halt::LossAccepted { after, .. } => held.checkpoints.iter().all(|it| it.seqno <= after),
-            _ => false,
-        };
+        let may_hide_loss = !matches!(halt, Halt::HistoryDiverged(_) | Halt::HistoryUnread(_));
         let why = match &claimed {
             Some(claimed) if may_hide_loss => {
                 let lacks = self.lacks(claimed, held).await;
+                let earlier = lacks.as_ref().and_then(|_| unproved_before(&halt, held));
                 let lacks = lacks.filter(|lacks| why.as_ref() != Some(lacks));
                 why.into_iter()
                     .chain(lacks)
+                    .chain(earlier)
                     .reduce(|why, lacks| format!("{why}; and {lacks}"))
             }
             _ => why,
@@ -405,12 +414,12 @@ impl<'a> Asked<'a> {
     /// What the history of the identity that this node claims lacks of all that was seen, or may.
     async fn lacks(&self, claimed: &Anchor, held: &Held) -> Option<String> {
         let newest = held.checkpoints.last()?.seqno;
-        let seen = held.seen(false, false);
+        let seen = held.seen();
         match Lead::staying(claimed).prove(self, &seen).await {
             Err(Stop::Halt(halted)) if matches!(halted.halt, Halt::HistoryDiverged(_)) => {
                 Some(halted.halt.to_string())
             }
-            Ok(Proved { owed: None, .. }) => None,
+            Ok(proved) if proved.owed.is_empty() => None,
             _ => Some(format!(
                 "the node has not shown that it holds seqno {newest} as this caller saw it"
             )),
@@ -479,17 +488,26 @@ impl Refused for Failure {
 }
 
 impl Held {
-    fn seen(&self, is_approved: bool, parent_commits: bool) -> Seen {
+    /// What an identity must hold that has lost nothing.
+    fn seen(&self) -> Seen {
         Seen::Bank {
-            checkpoints: if is_approved {
-                &self.given
-            } else {
-                &self.checkpoints
-            }
-            .clone(),
-            objection: self.objection.clone(),
-            parent_commits,
+            checkpoints: self.checkpoints.clone(),
+            objection: None,
+            parent_commits: false,
         }
+    }
+}
+
+/// A checkpoint in the lost part proves nothing about the part that a recovery says it kept.
+fn unproved_before(halt: &Halt, held: &Held) -> Option<String> {
+    match *halt {
+        Halt::LossAccepted { after, .. } if held.checkpoints.last()?.seqno > after => {
+            Some(format!(
+                "the node has not shown that it holds what this caller was told up to seqno {after} \
+             either, so compare your balances as of that seqno"
+            ))
+        }
+        _ => None,
     }
 }
 

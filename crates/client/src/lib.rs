@@ -6,7 +6,8 @@
 //!
 //! The client starts from the certificate in its anchor file. After a disaster recovery it follows
 //! the service to the next one, and replaces the file. If the recovery may have lost anything that
-//! this client was told, calls fail with [`Error::Halted`] until a person has decided.
+//! this client was told, calls fail with [`Error::Halted`] until a person has decided. A client that
+//! no replica answered before such a recovery cannot tell, and halts too.
 //!
 //! ```no_run
 //! # async fn example(payments: &mut [kedge_client::Payment]) -> Result<(), kedge_client::Error> {
@@ -84,9 +85,9 @@ pub struct Settings {
     pub follow: Option<BanksFollow>,
     /// Sync each reply's checkpoint before it is delivered.
     ///
-    /// The client then follows an approved recovery even if its own machine crashed in the same
-    /// disaster. It is off because it adds a sync to every payment. Turn it on if the bank's machines
-    /// share a site or power with replicas (journal/bugs/newest-checkpoint.md).
+    /// The client then notices a rollback of its last replies even if its own machine crashed in the
+    /// same disaster. It is off because it adds a sync to every payment. Turn it on if the bank's
+    /// machines share a site or power with replicas (journal/bugs/newest-checkpoint.md).
     pub sync_checkpoints: bool,
     /// For [`Client::catch_up`] on behalf of a program that makes its calls by other means.
     pub own_stack: Option<OwnStack>,

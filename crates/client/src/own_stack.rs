@@ -12,16 +12,14 @@ const LONGEST_FILE: usize = 1024;
 pub struct OwnStack {
     /// The newest checkpoint that the program was given. Without it no approved recovery is followed.
     pub newest: Option<Supplied>,
-    /// Whether the program goes on paying with this certificate. No other client in the folder can then
-    /// know the newest checkpoint.
-    pub is_running: bool,
 }
 
 #[derive(Clone, Debug)]
 pub enum Supplied {
-    /// It serves for one recovery.
+    /// A person's word. It serves only for the identity under which it was given.
     Checkpoint(Checkpoint),
-    /// A file that holds `SEQNO:ROOT`. It is read again under the folder's lock.
+    /// A file that holds `SEQNO:ROOT`. It is read again under the folder's lock, and serves only
+    /// a client that a replica answered before the recovery.
     File(PathBuf),
 }
 

@@ -26,6 +26,9 @@ use crate::{Error, Settings, follow, tls};
 /// A node that names a version which it cannot give is asked no more often than this.
 const PIN_GAP: Duration = Duration::from_secs(1);
 
+/// These wait for every proof. A read, a revocation or a stop must work while the archive is away.
+const MOVE_MONEY: [&str; 2] = ["/v1/payments", "/v1/decisions"];
+
 pub(crate) struct Transport {
     pub(crate) trust: Arc<Trust>,
     pub(crate) given: Vec<Authority>,
@@ -89,6 +92,10 @@ impl Transport {
         body: Option<Write>,
         claims: bool,
     ) -> Result<Bytes, Failure> {
+        if let Some(seqno) = on.pass.unread.filter(|_| MOVE_MONEY.contains(&path)) {
+            on.doubt();
+            return Err(follow::unread(&on.link.connection, &self.trust, seqno));
+        }
         let departure = self.coalescer.lock().join(Instant::now().into());
         if let Some(departure) = departure {
             tokio::time::sleep_until(departure).await;
@@ -151,8 +158,8 @@ impl Transport {
         if self.trust.lacks(reply.versions) && on.link.may_pin(reply.versions) {
             follow::learn_from(node, &self.trust).await;
         }
-        let (ticket, checkpoint) = match on.pass.rank {
-            Rank::Replica => (ticket, reply.checkpoint),
+        let checkpoint = match on.pass.rank {
+            Rank::Replica => reply.checkpoint,
             _ => {
                 let signed = self.signed_checkpoint(node, &reply).await?;
                 if reply
@@ -162,10 +169,10 @@ impl Transport {
                     let proved = follow::prove_again(node, &self.trust).await;
                     proved.inspect_err(|_| on.doubt())?;
                 }
-                (ticket.unconfirmed(), signed)
+                signed
             }
         };
-        match self.trust.deliver(ticket, checkpoint).await {
+        match self.trust.deliver(ticket, checkpoint, on.pass.rank).await {
             Ok(()) => Ok(reply.body),
             Err(_withheld) => Err(Failure::Lost(format!(
                 "https://{} answered under an identity that has ended",

@@ -1,6 +1,9 @@
 //! Where a node's lineage leads.
 
-use kedge_trust::{Anchor, Code, Halt, KeeperList, Lineage, Pins, Roster, Route, Unfollowed};
+use kedge_trust::{
+    Anchor, Code, Completeness, Fingerprint, Halt, KeeperList, Lineage, Pins, Roster, Route, Seqno,
+    Unfollowed,
+};
 
 use crate::{Halted, Node, Refused, Stop};
 
@@ -118,6 +121,16 @@ impl Lead {
             Some(Route::Approved(provisional)) => provisional.forsaken(),
             _ => &[],
         }
+    }
+
+    /// The last seqno of `ended` that the recovery from it is known to have kept.
+    pub fn kept_of(&self, ended: Fingerprint) -> Option<Seqno> {
+        let mut links = self.lineage()?.links.iter().map(|link| link.claims());
+        let link = links.find(|link| link.previous.fingerprint() == ended)?;
+        Some(match link.completeness {
+            Completeness::LossAccepted { after, .. } => after.min(link.last),
+            _ => link.last,
+        })
     }
 
     /// What to pin from now on, if the lineage ends at the identity that is held.

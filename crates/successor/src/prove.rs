@@ -8,6 +8,9 @@ use kedge_wire::SignedCheckpoint;
 
 use crate::{Lead, Node, Refused, Stop};
 
+/// A node that leaves more than so many checkpoints unproved does not pass at all.
+const MOST_OWED: usize = 16;
+
 /// Who follows, and what it has been told is committed.
 #[derive(Clone, Debug)]
 pub enum Seen {
@@ -30,9 +33,9 @@ pub struct Proved {
     pub followed: Option<Followed>,
     /// The checkpoint that the identity signed just now.
     pub newest: Option<Checkpoint>,
-    /// One whose proof needs a segment that is out of reach. Payments never wait for the archive,
-    /// so only a change of identity waits for such a proof.
-    pub owed: Option<Checkpoint>,
+    /// Those whose proofs need a segment that is out of reach. Payments and a change of identity wait
+    /// for them, and nothing else does.
+    pub owed: BTreeSet<Checkpoint>,
     /// For a node: the approved history lacks its checkpoint, so it must set entries aside.
     pub lacks: bool,
 }
@@ -73,11 +76,11 @@ impl Lead {
             }
             (answers, ..) => answers?,
         };
-        let (mut owed, mut lacks, mut held) = (None, false, None);
+        let (mut owed, mut lacks, mut held) = (BTreeSet::new(), false, None);
         for (checkpoint, answer) in checkpoints.into_iter().zip(answers) {
             match (answer, provisional, seen) {
                 (Answer::Holds(newest, signed), ..) => held = Some((checkpoint, newest, signed)),
-                (Answer::Unread, ..) => owed = owed.or(Some(checkpoint)),
+                (Answer::Unread, ..) => _ = owed.insert(checkpoint),
                 (Answer::Lacks(_), Some(_), Seen::Node(_)) => lacks = true,
                 (Answer::Lacks(diverged), Some(loss), _) if loss.lost_after().is_some() => {
                     return Err(self.halt(loss.halt().clone(), Some(diverged.to_string())));
@@ -87,12 +90,15 @@ impl Lead {
         }
         // A recovery from a mirror's snapshot leaves a hole, and the bank's last payment lies in it.
         // No proof will ever come, and the bank would be told to try again for ever.
-        if let Some(unread) = owed.filter(|_| self.is_successor()) {
+        if let Some(unread) = owed
+            .first()
+            .filter(|_| self.is_successor() || owed.len() > MOST_OWED)
+        {
             return Err(self.halt(Halt::HistoryUnread(unread.seqno), None));
         }
         let newest = match &held {
             Some((_, newest, _)) => Some(*newest),
-            None if owed.is_some() => None,
+            None if !owed.is_empty() => None,
             None => Some(self.verified(&node.checkpoint(None).await.map_err(Stop::Later)?)?),
         };
         let followed = match (self.route().cloned(), seen, held) {

@@ -281,7 +281,7 @@ impl Replay<'_> {
         match outcome {
             Ok((true, proved)) if proved.lacks => "sets_aside",
             Ok((true, _)) => "follows",
-            Ok((false, proved)) if proved.owed.is_some() => "owes",
+            Ok((false, proved)) if !proved.owed.is_empty() => "owes",
             Ok((false, _)) => "stays",
             Err(Stop::Halt(halted)) => {
                 assert_eq!(halted.is_drill, self.1.name == "a-drill");

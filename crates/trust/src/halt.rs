@@ -23,7 +23,7 @@ pub enum Halt {
     #[error("the service's history does not hold seqno {0} as this caller saw it committed")]
     HistoryDiverged(Seqno),
     #[error(
-        "the service has been recovered, and cannot read seqno {0}, so nothing proves that it still \
+        "the service cannot read seqno {0}, so nothing proves that it still \
          holds what this caller was told. If that part of the ledger can be brought back, as when \
          the archive is only out of reach, try again then"
     )]

@@ -5,6 +5,7 @@
 - Once a call has halted on a listed node's word of a successor, no node passes under the parent.
 """
 
+import logging
 from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Literal
 
@@ -19,10 +20,15 @@ if TYPE_CHECKING:
 
 Rank = Literal["replica", "spare", "other"]
 
+GOES_ON = (
+    "%s. This client lost nothing and goes on, but one that starts on these files halts until a "
+    "person runs `kedge follow --once --accept %s`"
+)
+
 
 @dataclass(frozen=True)
 class Held:
-    """What a node is checked against. `given` are the `checkpoints` that replies came with."""
+    """What a node is checked against. `given` are the `checkpoints` that a loss must have kept."""
 
     identity: Identity
     pins: Json
@@ -49,7 +55,7 @@ class Trust:
 
     def claim(self) -> Checkpoint | None:
         """The newest checkpoint that the bank was given, which nodes note for a dry run."""
-        return newest(self.folder.own, self.folder.record.checkpoint)
+        return newest(self.folder.own, self.folder.recorded)
 
     def lacks(self, versions: tuple[int, int]) -> bool:
         """Whether a node with these of the policy and the keepers has something more to pin."""
@@ -119,13 +125,14 @@ class Trust:
                 folder.era += not followed.halt and identity != self.newest()
                 self._lead = followed, folder.era
 
-    def stay(self, held: Held, owed: Checkpoint | None) -> int | None:
+    def stay(self, held: Held, owed: frozenset[Checkpoint]) -> int | None:
         """Takes a check under the identity that is held. None if the service has moved on."""
         folder = self.folder
         with folder.lock:
             if folder.era != held.ticket.era or self.successor():
                 return None
-            folder.state = replace(folder.state, owed=owed)
+            unproved = (folder.state.unproved - held.checkpoints) | owed
+            folder.state = replace(folder.state, unproved=unproved)
         folder.refresh()
         return held.ticket.era
 
@@ -135,24 +142,25 @@ class Trust:
         Replies stop because they need the locks that are held here. If a check fails they go on.
         """
         folder, identity = self.folder, identity_in(followed.certificate)
-        with folder.updating() as is_locked:
+        with folder.updating() as is_free:
             now = self._held()
             if followed.halt:
-                is_proved = not now.objection and now.given <= held.given
+                is_proved = is_free and not now.objection and now.given <= held.given
             else:
                 is_proved = now.checkpoints <= held.checkpoints and self.newest() == identity
             if not is_proved or not held.ticket.is_for(now.ticket):
                 return None
-            moved = replace(folder.record, identity=identity.fingerprint)
-            is_told = not folder.is_recording or (is_locked and folder.rewrite_record(moved))
-            if followed.halt and not is_told:
-                return None
-            checkpoint = newest(*now.given) if followed.halt else folder.state.checkpoint
             state = folder.state.entering(identity)
-            if followed.halt and not state.crossed:
-                state = replace(state, crossed={"claimed": state.identity, "loss": loss, "why": ""})
-            folder.change_to(replace(state, **followed.pins, checkpoint=checkpoint, owed=None))
-            return folder.era
+            state = replace(state, **followed.pins, began_after=followed.began_after)
+            # The way back from an older certificate leads to the identity that has ended.
+            if followed.halt or identity.fingerprint not in folder.state.earlier:
+                state = replace(state, halted=None)
+            if followed.halt:
+                crossed = (state.crossed or {"loss": loss, "why": ""}) | {"claimed": state.identity}
+                state = replace(state, crossed=crossed, checkpoint=newest(*now.given))
+                logging.getLogger("kedge").warning(GOES_ON, followed.halt.message, state.identity)
+            folder.change_to(state)
+            return None if folder.stop() else folder.era
 
     def _onward(self) -> "Followed | None":
         lead = self._lead
@@ -165,31 +173,18 @@ class Trust:
 
     def _held(self) -> Held:
         folder = self.folder
-        state, record = folder.state, folder.record
-        objection = None
+        state, objection = folder.state, None
         if state.follow == "lossless":
             objection = "this bank has chosen to follow only lossless recoveries"
-        elif record.shared:
+        elif not folder.is_answered:
             objection = (
-                f"release 0.2.0 or `kedge follow` has shared this folder, so {folder.files.record} "
-                "may lack the newest checkpoint. Delete that file once neither does"
+                "no replica answered this client before that recovery, and files cannot show all "
+                "that was told to earlier ones"
             )
-        elif record.doubt is not None:
-            objection = (
-                "this client cannot tell which checkpoint it was given last, as after a crash of "
-                "its machine"
-            )
-        given = frozenset(each for each in (folder.own, record.checkpoint) if each)
-        taken = newest(state.checkpoint, record.checkpoint), state.owed
-        checkpoints = given | {each for each in taken if each}
-        ticket = folder.ticket(folder.era)
-        stop = state.halted
-        if not stop and (crossed := folder.unproved_crossing()):
-            why = (
-                f"another program has followed it, but this one cannot write {folder.files.record}"
-                ", so nothing says what it was told. Accept it as a user who can"
-            )
-            stop = crossed | {"why": why}
+        given = state.unproved | {each for each in (folder.own, folder.recorded) if each}
+        taken = newest(state.checkpoint, folder.recorded)
+        checkpoints = given | {taken} if taken else given
+        ticket, stop = folder.ticket(folder.era), folder.stop()
         halted = _halted(stop) if stop else None
         seen = checkpoints, given
         return Held(state.anchor, state.pins, ticket, *seen, objection, halted, self.successor())

@@ -7,6 +7,7 @@ certificate, so a crash between the two loses nothing.
 import json
 import logging
 import os
+import re
 import tempfile
 import threading
 import time
@@ -15,10 +16,9 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
 
-from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
-from kedge.model import Json
+from kedge.identity import CANNOT_FOLLOW, identity_in
 from kedge.trust import shapes
-from kedge.trust.state import State
+from kedge.trust.state import Certificate, State
 
 if not CANNOT_FOLLOW:
     import fcntl
@@ -27,6 +27,8 @@ LOCK_TIMEOUT = 0.5
 """A process that was paused while it held the lock must not stop the others' payments."""
 SHORTEST_POLL, LONGEST_POLL = 0.0001, 0.002
 QUEUE_TIMEOUT = 5.0
+UNACCEPTED = re.compile(r"Kedge-Unaccepted: (.*)\n")
+"""The line above a certificate that `kedge follow` has followed to past a possible loss."""
 
 _queues: dict[Path, "threading.RLock"] = {}
 if hasattr(os, "register_at_fork"):
@@ -47,8 +49,12 @@ class Files:
                 with suppress(OSError):
                     name.symlink_to(self.state)
 
-    def read_certificate(self) -> Identity:
-        return identity_in(self.certificate.read_text("latin-1"))
+    def read_certificate(self) -> Certificate:
+        text = self.certificate.read_text("latin-1")
+        if mark := UNACCEPTED.search(text):
+            crossed = shapes.read(mark[1].encode(), shapes.STOP)
+            return Certificate(identity_in(text[mark.end() :]), crossed)
+        return Certificate(identity_in(text), None)
 
     def read_state(self) -> State | None:
         try:
@@ -59,20 +65,13 @@ class Files:
             logging.getLogger("kedge").warning("%s is damaged: %r", self.state, error)
             return None
 
-    def read_beside(self) -> Json:
-        """The state of the clients that replace the certificate, if there is one."""
-        for name in self._names_beside():
-            with suppress(OSError, ValueError):
-                return shapes.read(name.read_bytes(), shapes.STATE)
-        return {}
-
     def _names_beside(self) -> list[Path]:
         return [Path(f"{name}.state") for name in (self.certificate, self.certificate.resolve())]
 
     @contextmanager
-    def locked(self) -> Iterator[None]:
+    def locked(self, timeout: float = LOCK_TIMEOUT) -> Iterator[None]:
         """Threads queue for it. If they all polled, the holder would wait for the interpreter."""
-        deadline = time.monotonic() + LOCK_TIMEOUT
+        deadline = time.monotonic() + timeout
         with ExitStack() as held:
             queue = _queues.setdefault(self._folder, threading.RLock())
             if queue.acquire(timeout=QUEUE_TIMEOUT):
@@ -82,15 +81,15 @@ class Files:
             # A child that another thread has forked meanwhile would otherwise keep the lock.
             held.callback(fcntl.flock, folder, fcntl.LOCK_UN)
             while not _try_lock(folder, deadline):
-                waited = time.monotonic() - deadline + LOCK_TIMEOUT
+                waited = time.monotonic() - deadline + timeout
                 time.sleep(min(max(waited / 4, SHORTEST_POLL), LONGEST_POLL))
             yield
 
     def write_state(self, state: State) -> None:
         _replace(self.state, json.dumps(state.to_json()))
 
-    def write_certificate(self, identity: Identity) -> None:
-        _replace(self.certificate.resolve(), identity.pem)
+    def write_certificate(self, pem: str) -> None:
+        _replace(self.certificate.resolve(), pem)
 
 
 def sync(path: Path) -> None:

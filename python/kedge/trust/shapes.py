@@ -22,8 +22,8 @@ _POLICY = {
 }
 _PARENT = {"certificate": str, "roster": _ROSTER, "policy": _POLICY, "superseded": ([str], None)}
 _LOSS = {"identity": str, "epoch": int, "after": (int, None)}
-_STOP = ({"claimed": str, "loss": (_LOSS, None), "why": str}, None)
 
+STOP = {"claimed": str, "loss": (_LOSS, None), "why": str}
 STATE = {
     "identity": str,
     "certificate": (str, None),
@@ -34,22 +34,20 @@ STATE = {
     "parent": (_PARENT, None),
     "keepers": ({**_LISTING, "keepers": _NODES}, None),
     "checkpoint": _CHECKPOINT,
+    "unproved": ([_CHECKPOINT[0]], None),
     "owed": _CHECKPOINT,
     "decisions": int,
     "earlier": ([str], None),
     "decided_epoch": (int, None),
+    "began_after": (int, None),
     "follow": (str, None),
-    "halted": _STOP,
-    "crossed": _STOP,
+    "halted": (STOP, None),
+    "crossed": (STOP, None),
 }
 RECORD = {
     "identity": str,
     "decisions": int,
     "checkpoint": _CHECKPOINT,
-    "doubt": (int, None),
-    "shared": bool,
-    "synced": bool,
-    "boot": str,
 }
 
 

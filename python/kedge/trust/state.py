@@ -3,17 +3,24 @@
 The Rust client shares the format, which docs/formats/client-files.md describes.
 """
 
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
 from operator import itemgetter
-from typing import Self
+from typing import NamedTuple, Self
 
 from kedge.identity import Identity, identity_in
 from kedge.model import Checkpoint, Json
 
 MOST_EARLIER = 256
 NO_PINS: Json = {"roster": None, "policy": None, "parent": None, "keepers": None}
+
+
+class Certificate(NamedTuple):
+    """What the certificate's file holds."""
+
+    identity: Identity
+    crossed: Json | None
+    """The loss on the way to it that no person has accepted."""
 
 
 @dataclass(frozen=True)
@@ -28,10 +35,13 @@ class State:
     parent: Json | None = None
     keepers: Json | None = None
     checkpoint: Checkpoint | None = None
-    owed: Checkpoint | None = None
+    unproved: frozenset[Checkpoint] = frozenset()
+    """Those whose proof could not be read. Each stays until it is proved, or a person decides."""
     decisions: int = 0
     earlier: list[str] = field(default_factory=list)
     decided_epoch: int | None = None
+    began_after: int | None = None
+    """What the identity that was followed to is known to share with its pinned parent."""
     follow: str | None = None
     halted: Json | None = None
     """A call has halted on a listed node's word of a successor, so this identity has ended."""
@@ -42,7 +52,10 @@ class State:
     def from_json(cls, found: Json) -> Self:
         """A certificate that is not the identity's is left out, as release 0.2.0 leaves it."""
         known: Json = dict(found, earlier=found.get("earlier") or [])
-        known.update({name: checkpoint_from(found.get(name)) for name in ("checkpoint", "owed")})
+        # Earlier releases stored one that is unproved as `owed`.
+        unproved = map(checkpoint_from, [*(found.get("unproved") or []), known.pop("owed", None)])
+        known["unproved"] = frozenset(each for each in unproved if each)
+        known["checkpoint"] = checkpoint_from(found.get("checkpoint"))
         state = cls(**known)
         with suppress(OSError, ValueError):
             if state.anchor.fingerprint == state.identity:
@@ -52,7 +65,7 @@ class State:
     def to_json(self) -> Json:
         checkpoints = {
             "checkpoint": checkpoint_to(self.checkpoint),
-            "owed": checkpoint_to(self.owed),
+            "unproved": [checkpoint_to(each) for each in sorted(self.unproved)],
         }
         return asdict(self) | checkpoints
 
@@ -64,13 +77,19 @@ class State:
     def anchor(self) -> Identity:
         return identity_in(self.certificate or "")
 
-    def meeting(self, in_file: Identity, beside: Callable[[], Json]) -> Self:
-        """With the certificate that its file holds taken in. An older one is nobody's decision.
-        Nor is one that a client has followed to, as the state `beside` the file shows."""
+    def meeting(self, certificate: Certificate, is_apart: bool) -> Self:
+        """With the certificate that its file holds taken in. An older one is nobody's decision, nor
+        is one that a program has followed to. A state that `is_apart` finds its own way."""
+        in_file, crossed = certificate
         found = in_file.fingerprint
         was_left = found in (self.replaces, self.supplied)
-        if self.certificate and (was_left or found == self.identity):
-            return self
+        if self.certificate:
+            if was_left or (
+                is_apart and self.anchor.names_roster and self.anchor.is_before(in_file)
+            ):
+                return self
+            if found == self.identity:
+                return self if crossed or is_apart else replace(self, crossed=None)
         met = replace(self.entering(in_file), supplied=found, decided_epoch=in_file.epoch)
         if found == self.identity or was_left or found in self.earlier:
             return met
@@ -78,25 +97,27 @@ class State:
         is_same_ledger = minted and minted[0] == ledger
         if in_file.is_before(self.anchor) if self.certificate else is_same_ledger:
             return met
-        if self.certificate and self.anchor.is_before(in_file):
-            theirs = beside()
-            was_held = found in (theirs.get("identity"), *(theirs.get("earlier") or []))
-            is_undecided = (theirs.get("decided_epoch") or 0) <= (self.anchor.epoch or 0)
-            if was_held and is_undecided and theirs.get("supplied") != found:
-                return self
-        forgotten = replace(met, checkpoint=None, owed=None, halted=None, crossed=None)
+        if crossed:
+            return replace(met, crossed=crossed)
+        forgotten = replace(met, checkpoint=None, unproved=frozenset(), halted=None, crossed=None)
         decided = replace(forgotten, decisions=self.decisions + 1)
         return decided if is_same_ledger else replace(decided, **NO_PINS)
 
     def entering(self, anchor: Identity) -> Self:
         is_new = self.identity not in (anchor.fingerprint, *self.earlier)
         earlier = [self.identity, *self.earlier][:MOST_EARLIER] if is_new else self.earlier
-        halted = self.halted if self.identity == anchor.fingerprint else None
-        entered = replace(self, identity=anchor.fingerprint, certificate=anchor.pem, halted=halted)
-        return replace(entered, replaces=None, earlier=earlier)
+        entered = replace(self, identity=anchor.fingerprint, certificate=anchor.pem)
+        # An older certificate had led away from it, and the checkpoints have stayed.
+        if self.halted and self.halted["claimed"] == anchor.fingerprint in self.earlier:
+            entered = replace(entered, halted=None)
+        began_after = self.began_after if self.identity == anchor.fingerprint else None
+        return replace(entered, replaces=None, earlier=earlier, began_after=began_after)
 
-    def merging(self, theirs: Self) -> Self:
-        """With what another process has stored taken in."""
+    def merging(self, theirs: Self, before: Self | None) -> Self:
+        """With what another process has stored in place of `before` taken in."""
+        if theirs.decisions == self.decisions:
+            unstored = self.unproved - before.unproved if before else self.unproved
+            theirs = replace(theirs, unproved=theirs.unproved | unstored)
         merged = self
         is_behind = theirs.identity in self.earlier and self.identity not in theirs.earlier
         if (theirs.decisions, theirs.identity) == (self.decisions, self.identity):

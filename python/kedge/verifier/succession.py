@@ -49,6 +49,8 @@ class Followed:
     """Set if some step rests on the operators' approval: why a bank stops unless step 4 holds."""
     forsaken: tuple[tuple[str, Json], ...] = ()
     """The certificate and the last roster of each identity that such a step has left."""
+    began_after: int | None = None
+    """The last seqno that the last step is known to have kept."""
 
     @property
     def pins(self) -> Json:
@@ -98,7 +100,7 @@ def _verify(lineage: Json, held: Anchor, pins: Json) -> Followed:
         raise _admitted(links, error.message) from error
     halt = _admitted(links, "") if way.forsaken else None
     pinned = way.rosters[-1], way.policy, way.parent, way.keepers[-1] if way.keepers else None
-    return Followed(way.anchor.pem, *pinned, halt, tuple(way.forsaken))
+    return Followed(way.anchor.pem, *pinned, halt, tuple(way.forsaken), way.began_after)
 
 
 class _Way:
@@ -106,6 +108,7 @@ class _Way:
 
     def __init__(self, lineage: Json, links: list[Link], anchor: Anchor, pins: Json) -> None:
         self.links = links
+        self.began_after: int | None = None
         self.forsaken: list[tuple[str, Json]] = []
         self.parent: Json | None = pins.get("parent")
         self._lineage = lineage
@@ -201,6 +204,9 @@ class _Way:
     def _leave(self, links: int, superseded: list[str] | None) -> None:
         held = {"certificate": self.anchor.pem, "roster": self.rosters[-1], "policy": self.policy}
         self.parent = {**held, "superseded": superseded} if self.policy else None
+        first = self.links[0]
+        is_loss = first.completeness[0] == "loss_accepted"
+        self.began_after = min(first.last, first.completeness[3]) if is_loss else first.last
         self.links = self.links[links:]
 
     def _signed_successor(self) -> Anchor:

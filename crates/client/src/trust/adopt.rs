@@ -6,7 +6,6 @@ use std::sync::Arc;
 use kedge_successor::{Lead, Proved};
 use kedge_trust::{Anchor, Followed};
 
-use super::record::RecordFile;
 use super::{Era, Held, Stop, Trust};
 
 impl Trust {
@@ -38,7 +37,8 @@ impl Trust {
             if belief.era != held.ticket.era || belief.successor.is_some() {
                 return None;
             }
-            belief.state.owed = proved.owed;
+            let unproved = &mut belief.state.unproved;
+            *unproved = &(&*unproved - &held.checkpoints) | &proved.owed;
             if self.own_stack.is_some() {
                 belief.state.checkpoint = belief.state.checkpoint.max(proved.newest);
             }
@@ -52,19 +52,16 @@ impl Trust {
     /// Replies stop because they need the locks that are held here. If a check fails they go on.
     fn adopt(&self, held: &Held, lead: &Lead, followed: &Followed) -> Option<Era> {
         let (lock, mut in_files) = (self.files.lock(), self.in_files.lock());
-        if lead.is_approved() && lock.is_err() && in_files.is_recording {
+        let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::WouldBlock;
+        if lead.is_approved() && lock.as_ref().is_err_and(is_taken) {
             return None;
         }
         self.reread(&mut in_files);
-        let recorded = lock
-            .as_ref()
-            .ok()
-            .and_then(|lock| self.write(&mut in_files, lock).ok());
         let supplied = self.supplied();
         let mut belief = self.belief.lock();
-        let now = self.held_in(&belief, supplied.clone());
+        let now = self.held_in(&belief, supplied);
         let is_proved = match lead.is_approved() {
-            true => now.objection.is_none() && now.given.is_subset(&held.given),
+            true => now.objection_to(lead).is_none() && now.given.is_subset(&held.given),
             false => {
                 now.checkpoints.is_subset(&held.checkpoints) && belief.newest() == lead.anchor()
             }
@@ -72,27 +69,27 @@ impl Trust {
         if !held.ticket.is_under_same(&now.ticket) || !is_proved {
             return None;
         }
-        if let Some((mut file, mut record)) = recorded {
-            record.identity = followed.anchor().fingerprint();
-            if !is_stored(&mut file, &record) && lead.is_approved() {
-                return None;
-            }
-        }
         let mut state = belief.state.clone();
+        // The way back from an older certificate leads to the identity that has ended.
+        if !state.earlier.contains(&followed.anchor().fingerprint()) || lead.is_approved() {
+            state.halted = None;
+        }
         state.enter(followed.anchor());
-        (state.pins, state.owed) = (followed.pins(), None);
+        state.pins = followed.pins();
+        state.began_after = (state.pins.parent.as_ref()).and_then(|it| lead.kept_of(it.identity()));
         if let Some(halt) = lead.admits() {
             let crossed = Stop::new(halt, state.identity, String::new());
-            state.crossed.get_or_insert(crossed);
+            state.crossed.get_or_insert(crossed).claimed = state.identity;
             state.checkpoint = now.given.last().copied();
-            let is_fixed = self
-                .own_stack
-                .as_ref()
-                .is_some_and(|stack| stack.is_fixed());
-            belief.spent = supplied.and_then(Result::ok).filter(|_| is_fixed);
+            tracing::warn!(
+                "{halt}. This program lost nothing and goes on, but one that starts on these files \
+                 halts until a person runs `kedge follow --once --accept {}`",
+                state.identity
+            );
         }
         belief.change_to(state);
-        let era = belief.era;
+        belief.has_crossed |= lead.is_approved();
+        let era = Some(belief.era).filter(|_| belief.stop().is_none());
         drop(belief);
         tracing::info!(
             "following the service to identity {}",
@@ -101,7 +98,7 @@ impl Trust {
         if let Err(error) = lock.and_then(|lock| self.write(&mut in_files, &lock)) {
             self.warn(&mut in_files, &error);
         }
-        Some(era)
+        era
     }
 
     /// A person's decision on the losses that clients have followed by themselves. Blocks.
@@ -110,7 +107,7 @@ impl Trust {
         let mut in_files = self.in_files.lock();
         self.reread(&mut in_files);
         let crossed = self.belief.lock().state.crossed.take();
-        crossed.map_or(Ok(()), |_| self.write(&mut in_files, &lock).map(drop))
+        crossed.map_or(Ok(()), |_| self.write(&mut in_files, &lock))
     }
 
     /// A person's decision: `anchor` is the service, whatever it has lost. Blocks.
@@ -129,10 +126,6 @@ impl Trust {
             belief.spent = supplied.and_then(Result::ok);
             belief.change_to(state);
         }
-        self.write(&mut in_files, &lock).map(drop)
+        self.write(&mut in_files, &lock)
     }
-}
-
-fn is_stored(file: &mut RecordFile, record: &super::Record) -> bool {
-    file.write(record).is_ok() && file.is_removed().is_ok_and(|is_removed| !is_removed)
 }

@@ -12,15 +12,27 @@ use std::time::{Duration, Instant};
 use kedge_trust::Anchor;
 use kedge_wire::files::{self, Readers};
 
+use super::Stop;
 use super::state::State;
 use crate::error::unusable;
 use crate::{Error, tls};
 
 const LONGEST_STATE: usize = 1 << 20;
 /// A process that was paused while it held the lock must not stop the others' payments.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 /// A reply holds the lock for microseconds, and a new state for milliseconds.
 const LOCK_POLLS: [Duration; 2] = [Duration::from_micros(100), Duration::from_millis(2)];
+
+/// Begins the line above a certificate that `kedge follow` has followed to past a possible loss.
+const UNACCEPTED: &str = "Kedge-Unaccepted: ";
+
+/// What the certificate's file holds.
+#[derive(Clone, PartialEq)]
+pub(super) struct Certificate {
+    pub(super) anchor: Anchor,
+    /// The loss on the way to it that no person has accepted. It goes wherever the file is copied.
+    pub(super) crossed: Option<Stop>,
+}
 
 pub(super) struct Files {
     pub(super) certificate: PathBuf,
@@ -52,26 +64,37 @@ impl Files {
         }
     }
 
-    pub(super) fn read_certificate(&self) -> Result<Anchor, Error> {
-        Anchor::from_pem(&tls::read(&self.certificate)?).map_err(unusable(&self.certificate))
+    pub(super) fn read_certificate(&self) -> Result<Certificate, Error> {
+        let (path, bytes) = (&self.certificate, tls::read(&self.certificate)?);
+        let text = String::from_utf8_lossy(&bytes);
+        let marked = text
+            .split_once(UNACCEPTED)
+            .and_then(|(_, it)| it.split_once('\n'));
+        let pem = marked.map_or(&bytes[..], |(_, pem)| pem.as_bytes());
+        let crossed = marked.map(|(stop, _)| serde_json::from_str(stop));
+        Ok(Certificate {
+            anchor: Anchor::from_pem(pem).map_err(unusable(path))?,
+            crossed: crossed.transpose().map_err(unusable(path))?,
+        })
     }
 
     pub(super) fn read_state(&self) -> Option<State> {
-        read_state(&self.state)
-    }
-
-    /// The state of the clients that replace the certificate, if this one's is apart.
-    pub(super) fn read_beside(&self) -> Option<State> {
-        let names = self.is_apart.then(|| names_beside(&self.certificate))?;
-        names.iter().find_map(|name| read_state(name))
+        let json = files::read_at_most(&self.state, LONGEST_STATE).ok()?;
+        let path = self.state.display();
+        let damaged = |error: &_| tracing::warn!("{path} is damaged, and is begun afresh: {error}");
+        State::from_json(&json).inspect_err(damaged).ok()
     }
 
     pub(super) fn lock(&self) -> io::Result<Lock> {
+        self.lock_within(LOCK_TIMEOUT)
+    }
+
+    pub(super) fn lock_within(&self, timeout: Duration) -> io::Result<Lock> {
         let began = Instant::now();
         let folder = File::open(self.state.parent().unwrap_or(&self.state))?;
         loop {
             match folder.try_lock() {
-                Err(TryLockError::WouldBlock) if began.elapsed() < LOCK_TIMEOUT => {
+                Err(TryLockError::WouldBlock) if began.elapsed() < timeout => {
                     std::thread::sleep((began.elapsed() / 4).clamp(LOCK_POLLS[0], LOCK_POLLS[1]));
                 }
                 locked => return Ok(locked.map(|()| Lock(folder))?),
@@ -83,9 +106,13 @@ impl Files {
         files::replace(&self.state, &serde_json::to_vec(state)?, Readers::Anyone)
     }
 
-    pub(super) fn write_certificate(&self, _: &Lock, anchor: &Anchor) -> io::Result<()> {
+    pub(super) fn write_certificate(&self, _: &Lock, new: &Certificate) -> io::Result<()> {
         let target = self.certificate.canonicalize()?;
-        files::replace(&target, anchor.pem().as_bytes(), Readers::Anyone)
+        let text = match &new.crossed {
+            Some(stop) => format!("{UNACCEPTED}{}\n", serde_json::to_string(stop)?),
+            None => String::new(),
+        } + new.anchor.pem();
+        files::replace(&target, text.as_bytes(), Readers::Anyone)
     }
 }
 
@@ -93,11 +120,4 @@ fn names_beside(certificate: &Path) -> Vec<PathBuf> {
     let names = [Some(certificate.into()), certificate.canonicalize().ok()];
     let beside = |name: PathBuf| name.with_added_extension("state");
     names.into_iter().flatten().map(beside).collect()
-}
-
-fn read_state(path: &Path) -> Option<State> {
-    let json = files::read_at_most(path, LONGEST_STATE).ok()?;
-    let path = path.display();
-    let damaged = |error: &_| tracing::warn!("{path} is damaged, and is begun afresh: {error}");
-    serde_json::from_slice(&json).inspect_err(damaged).ok()
 }

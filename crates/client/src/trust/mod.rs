@@ -4,7 +4,8 @@
 //! - The identity changes only by a proved lead, or because the files did.
 //! - Once a signed succession has verified, no node is trusted under its parent again.
 //! - A reply is delivered only once its checkpoint is stored, and only under the identity held.
-//! - A checkpoint is dropped only for a later one, or by a person's decision.
+//! - A checkpoint is dropped only by proof, or by a person's decision.
+//! - A process goes past a possible loss only on its own memory. Files can object, but not vouch.
 //! - Once a call has halted on a listed node's word of a successor, no node passes under the parent.
 //! - Memory is right even if the files cannot be written.
 //!
@@ -13,24 +14,24 @@
 mod adopt;
 mod deliver;
 mod files;
+mod held;
 mod record;
 mod save;
 mod state;
 mod stop;
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kedge_successor::Lead;
-use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, Pins, RosterEntry};
+use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, RosterEntry};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
 pub(crate) use self::deliver::Ticket;
 use self::files::Files;
-use self::record::Record;
+pub(crate) use self::held::Held;
 use self::save::InFiles;
 use self::state::State;
 pub(crate) use self::state::is_before;
@@ -64,38 +65,23 @@ struct Belief {
     successor: Option<Lead>,
     /// The replicas of an approved successor, which are worth calling before it is adopted.
     approved: Vec<RosterEntry>,
-    /// The folder's, as last read. Where there is none, one for this process alone.
-    record: Record,
+    /// The checkpoint in the folder's record, as last read.
+    recorded: Option<Checkpoint>,
+    /// The first that a replica gave this process. Without it, nothing covers what came before.
+    first_answer: Option<Checkpoint>,
     /// The newest checkpoint that this process was given. Another may have seen another history.
     own: Option<Checkpoint>,
     /// The newest one in a reply that waits to be stored.
     waiting: Option<Checkpoint>,
-    /// The checkpoint from the bank's own stack that has been used, or that a person wrote off.
+    /// The checkpoint from the bank's own stack that a person wrote off.
     spent: Option<Checkpoint>,
     has_flusher: bool,
-    /// Whether the files cannot be written, so that they say nothing of what this program was told.
-    is_read_only: bool,
-    /// Whether this process knew its newest checkpoint when the state crossed a possible loss.
-    knew_at_crossing: bool,
+    /// Whether the last reply could not get the folder's lock, so that the next does not wait for it.
+    is_lock_stuck: bool,
+    /// Whether this process may go on past the state's `crossed`, as far as its checkpoints hold.
+    has_crossed: bool,
     /// Changes when [`Trust::listed`] may have.
     listing: u64,
-}
-
-/// What a node is checked against.
-pub(crate) struct Held {
-    pub(crate) anchor: Anchor,
-    pub(crate) pins: Pins,
-    pub(crate) ticket: Ticket,
-    /// Every checkpoint that is known of.
-    pub(crate) checkpoints: BTreeSet<Checkpoint>,
-    /// Those that the bank was given. `kedge follow` also takes some for itself.
-    pub(crate) given: BTreeSet<Checkpoint>,
-    /// Why no approved successor is followed.
-    pub(crate) objection: Option<String>,
-    /// Why no node passes under `anchor`.
-    pub(crate) stop: Option<Stop>,
-    /// A signed one, that has yet to prove that it holds the checkpoints.
-    pub(crate) successor: Option<Lead>,
 }
 
 /// Where an identity's nodes are.
@@ -121,20 +107,20 @@ impl Trust {
         let files = Files::new(&settings.anchor, settings.state.as_deref());
         // The certificate is read first, since it is written last.
         let (in_file, stored) = (files.read_certificate()?, files.read_state());
-        let mut state = stored.clone().unwrap_or_else(|| {
-            let beside = files.read_beside();
-            let beside = beside.filter(|theirs| theirs.identity == in_file.fingerprint());
-            State {
-                crossed: beside.and_then(|theirs| theirs.crossed),
-                ..State::new(&in_file)
-            }
-        });
-        state.meet(&in_file, || files.read_beside());
+        let mut state = stored.clone().unwrap_or_else(|| State::new(&in_file));
+        state.meet(&in_file, files.is_apart);
         state.follow = settings.follow.or(state.follow);
         let belief = Belief {
             era: Era::default(),
             anchor: state.anchor().expect("it has met one"),
-            record: Record::in_doubt(state.identity, state.decisions),
+            recorded: None,
+            first_answer: None,
+            // The stack has that certificate already, and still needs it kept current.
+            has_crossed: settings.own_stack.is_some()
+                && stored
+                    .as_ref()
+                    .is_some_and(|it| it.supplied != Some(it.identity))
+                && in_file.crossed == state.crossed,
             state,
             successor: None,
             approved: Vec::new(),
@@ -142,8 +128,7 @@ impl Trust {
             waiting: None,
             spent: None,
             has_flusher: false,
-            is_read_only: false,
-            knew_at_crossing: false,
+            is_lock_stuck: false,
             listing: 0,
         };
         let trust = Self {
@@ -188,7 +173,7 @@ impl Trust {
     /// The newest checkpoint that the bank was given, which nodes note for a recovery's dry run.
     pub(crate) fn claim(&self) -> Option<Checkpoint> {
         let belief = self.belief.lock();
-        belief.own.max(belief.record.checkpoint)
+        belief.own.max(belief.recorded)
     }
 
     /// Whether a node that names these versions has something to pin that this caller lacks.
@@ -203,6 +188,12 @@ impl Trust {
     pub(crate) fn has_crossed(&self, epoch: Epoch) -> bool {
         let decided = self.belief.lock().state.decided_epoch;
         decided.is_some_and(|decided| decided < epoch)
+    }
+
+    /// Whether `identity` is the one that is held, or one that was.
+    pub(crate) fn has_held(&self, identity: Fingerprint) -> bool {
+        let state = &self.belief.lock().state;
+        state.identity == identity || state.earlier.contains(&identity)
     }
 
     /// The replicas of the newest roster that has verified.
@@ -298,66 +289,6 @@ impl Trust {
         belief.listing += 1;
     }
 
-    /// The checkpoint that the bank's own stack supplies, or why there is none.
-    fn supplied(&self) -> Option<Result<Checkpoint, String>> {
-        self.own_stack.as_ref().map(OwnStack::checkpoint)
-    }
-
-    fn held_in(&self, belief: &Belief, supplied: Option<Result<Checkpoint, String>>) -> Held {
-        let Belief { state, record, .. } = belief;
-        let supplied = supplied.map(|supplied| match supplied {
-            Ok(spent) if belief.spent == Some(spent) => {
-                Err("the checkpoint that was supplied is from before an earlier recovery".into())
-            }
-            supplied => supplied,
-        });
-        let objection = match &supplied {
-            _ if state.follow == Some(BanksFollow::Lossless) => {
-                Some("this bank has chosen to follow only lossless recoveries".into())
-            }
-            Some(supplied) => supplied.clone().err(),
-            None if record.shared => Some(format!(
-                "release 0.2.0 or `kedge follow` has shared this folder, so {} may lack the newest \
-                 checkpoint. Delete that file once neither does",
-                self.record_path.display()
-            )),
-            None => record.doubt.map(|_| {
-                "this client cannot tell which checkpoint it was given last, as after a crash of \
-                 its machine"
-                    .into()
-            }),
-        };
-        let given = [belief.own, record.checkpoint, supplied.and_then(Result::ok)];
-        let given = BTreeSet::from_iter(given.into_iter().flatten());
-        let taken = state
-            .checkpoint
-            .filter(|taken| Some(*taken) > record.checkpoint);
-        let taken = taken.into_iter().chain(state.owed);
-        // A user who may only read the folder is told of a payment, and a recovery loses it. Another
-        // program follows, by a record that lacks it. The first would find the new identity, and pay on.
-        let unproved = (state.crossed.clone())
-            .filter(|_| belief.is_read_only && !belief.knew_at_crossing)
-            .map(|mut stop| {
-                stop.claimed = state.identity;
-                stop.why = format!(
-                    "another program has followed it, but this one cannot write {}, so nothing \
-                     says what it was told. Accept it as a user who can",
-                    self.record_path.display()
-                );
-                stop
-            });
-        Held {
-            stop: state.halted.clone().or(unproved),
-            anchor: belief.anchor.clone(),
-            successor: belief.successor.clone(),
-            pins: state.pins.clone(),
-            ticket: belief.ticket(),
-            checkpoints: taken.chain(given.iter().copied()).collect(),
-            given,
-            objection,
-        }
-    }
-
     pub(crate) async fn blocking<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
@@ -372,6 +303,21 @@ impl Trust {
 }
 
 impl Belief {
+    /// Why no node passes under the identity that is held.
+    ///
+    /// A clerk is told of a payment that cannot be stored, and a recovery loses it. A gateway follows,
+    /// having lost nothing. The clerk's next command would find the new identity, and pay on.
+    fn stop(&self) -> Option<Stop> {
+        let crossed = self.state.crossed.clone().filter(|_| !self.has_crossed);
+        self.state.halted.clone().or(crossed.map(|mut stop| {
+            stop.claimed = self.state.identity;
+            stop.why =
+                "another program has followed it, which shows nothing of what this one was told"
+                    .into();
+            stop
+        }))
+    }
+
     fn newest(&self) -> &Anchor {
         self.successor.as_ref().map_or(&self.anchor, Lead::anchor)
     }
@@ -399,23 +345,23 @@ impl Belief {
     /// Makes `state` the one that is believed. It has an anchor.
     fn change_to(&mut self, state: State) {
         let is_decided = state.decisions != self.state.decisions;
-        if state.identity != self.state.identity && state.crossed.is_some() {
-            self.knew_at_crossing =
-                self.record.doubt.is_none() && state.follow != Some(BanksFollow::Lossless);
+        let was_stopped = self.stop().is_some();
+        if state.crossed != self.state.crossed {
+            self.has_crossed = self.first_answer.and(self.own).is_some()
+                && !is_decided
+                && state.follow != Some(BanksFollow::Lossless);
         }
-        self.era.0 += u64::from(state.halted.is_some() && self.state.halted.is_none());
         if is_decided {
-            self.own = None;
-            self.record = Record::in_doubt(state.identity, state.decisions);
+            (self.own, self.recorded, self.first_answer) = (None, None, None);
         }
         if is_decided || state.identity != self.state.identity {
             self.era.0 += 1;
             self.anchor = state.anchor().expect("it has met or entered one");
             (self.successor, self.waiting) = (None, None);
-            self.record.identity = state.identity;
             self.approved.clear();
         }
         self.listing += 1;
         self.state = state;
+        self.era.0 += u64::from(self.stop().is_some() && !was_stopped);
     }
 }

@@ -2,21 +2,20 @@
 
 use std::io;
 
-use kedge_trust::{Anchor, BanksFollow};
+use kedge_trust::BanksFollow;
 
-use super::Trust;
-use super::files::Lock;
-use super::record::{self, Record, RecordFile};
+use super::files::{Certificate, Lock};
+use super::record::{self, Record};
 use super::state::State;
+use super::{Belief, Trust};
 
 /// What the files held when they were last read or written.
 pub(super) struct InFiles {
-    certificate: Anchor,
+    certificate: Certificate,
     state: Option<State>,
-    /// Whether this process has looked at the record yet.
-    has_begun: bool,
-    /// Whether the record is the folder's, and not this process's alone.
-    pub(super) is_recording: bool,
+    record: Option<Record>,
+    /// Whether this process has found the record in order, or written it.
+    pub(super) has_begun: bool,
     has_warned: bool,
     /// The bank's choice, until the state's file has it. Another process's older one must not win.
     choice: Option<BanksFollow>,
@@ -24,7 +23,7 @@ pub(super) struct InFiles {
 
 impl InFiles {
     pub(super) fn new(
-        certificate: Anchor,
+        certificate: Certificate,
         state: Option<State>,
         choice: Option<BanksFollow>,
     ) -> Self {
@@ -32,10 +31,20 @@ impl InFiles {
             certificate,
             state,
             has_begun: false,
-            is_recording: false,
+            record: None,
             has_warned: false,
             choice,
         }
+    }
+
+    /// Whether the state's file has every checkpoint that is unproved in `state`.
+    pub(super) fn has_unproved_of(&self, state: &State) -> bool {
+        let is_stored = |it| {
+            self.state
+                .as_ref()
+                .is_some_and(|own| own.unproved.contains(it))
+        };
+        state.unproved.iter().all(is_stored)
     }
 }
 
@@ -47,9 +56,7 @@ impl Trust {
         }
         let (lock, mut in_files) = (self.files.lock(), self.in_files.lock());
         self.reread(&mut in_files);
-        let saved = lock.and_then(|lock| self.write(&mut in_files, &lock).map(drop));
-        self.belief.lock().is_read_only = saved.is_err() && record::is_read_only(&self.record_path);
-        saved
+        self.write(&mut in_files, &lock?)
     }
 
     /// Reads the files without the lock, and says whether there is nothing to write. In an outage
@@ -57,26 +64,28 @@ impl Trust {
     fn is_in_step(&self) -> bool {
         let mut in_files = self.in_files.lock();
         self.reread(&mut in_files);
-        let file = RecordFile::open(&self.record_path, false);
-        let Some(record) = file.ok().and_then(RecordFile::into_current) else {
-            return false;
-        };
-        let mut belief = self.belief.lock();
+        let belief = self.belief.lock();
         let is_in_step = in_files.state.as_ref() == Some(&belief.state)
-            && (self.files.is_apart || in_files.certificate == belief.anchor)
-            && belief.ticket().is_for(&record)
-            && (record.shared || !self.is_beside_running_stack());
+            && self.certificate_due(&in_files, &belief).is_none()
+            && in_files.record == Some(Record::under(&belief.state, in_files.record));
         if is_in_step {
-            (belief.record, in_files.is_recording, in_files.has_begun) = (record, true, true);
-            (belief.is_read_only, in_files.choice) = (false, None);
+            (in_files.has_begun, in_files.choice) = (true, None);
         }
         is_in_step
     }
 
-    fn is_beside_running_stack(&self) -> bool {
-        self.own_stack
-            .as_ref()
-            .is_some_and(|stack| stack.is_running)
+    /// What the certificate's file is to be replaced by.
+    ///
+    /// A bank's own stack is told of a payment that a recovery loses. A gateway in the same folder
+    /// follows, having lost nothing. With the new certificate, the stack would pay on. So past a
+    /// possible loss only a person replaces it, or `kedge follow` by the stack's checkpoint.
+    fn certificate_due(&self, in_files: &InFiles, belief: &Belief) -> Option<Certificate> {
+        let due = Certificate {
+            anchor: belief.anchor.clone(),
+            crossed: belief.state.crossed.clone(),
+        };
+        let may_write = due.crossed.is_none() || self.own_stack.is_some() && belief.has_crossed;
+        (may_write && !self.files.is_apart && due != in_files.certificate).then_some(due)
     }
 
     /// Saves, for a caller that otherwise goes on in memory.
@@ -86,21 +95,14 @@ impl Trust {
         }
     }
 
-    /// Leaves the record synced, so that it still counts after the machine is restarted. Blocks.
+    /// Puts the newest checkpoint in the state, which outlasts a crash of the machine. Blocks.
     pub(crate) fn close(&self) {
         {
             let mut belief = self.belief.lock();
             let Some(own) = belief.own else { return };
             belief.state.checkpoint = belief.state.checkpoint.max(Some(own));
         }
-        let close = || {
-            let (lock, mut in_files) = (self.files.lock()?, self.in_files.lock());
-            self.reread(&mut in_files);
-            let (mut file, mut record) = self.write(&mut in_files, &lock)?;
-            record.synced = true;
-            file.write(&record)
-        };
-        let _warned_of_already: io::Result<()> = close();
+        self.refresh();
     }
 
     /// Takes in what a person or another process has put in the files. A certificate that cannot be
@@ -109,87 +111,65 @@ impl Trust {
         let certificate = self.files.read_certificate();
         let certificate = certificate.unwrap_or_else(|_| in_files.certificate.clone());
         let stored = self.files.read_state();
+        // A person has deleted the state, to make the client forget.
+        let is_forgotten = !in_files.has_begun && !self.files.state.exists();
+        in_files.record = record::read(&self.record_path).filter(|_| !is_forgotten);
         let mut belief = self.belief.lock();
         let mut state = belief.state.clone();
         if let Some(mut theirs) = stored.clone().filter(|_| stored != in_files.state) {
-            theirs.meet(&certificate, || self.files.read_beside());
-            state.merge(theirs);
+            theirs.meet(&certificate, self.files.is_apart);
+            state.merge(theirs, in_files.state.as_ref());
         }
         if certificate != in_files.certificate {
-            state.meet(&certificate, || self.files.read_beside());
+            state.meet(&certificate, self.files.is_apart);
         }
         state.follow = in_files.choice.or(state.follow);
         if state != belief.state {
             belief.change_to(state);
         }
+        if in_files.record.is_some() {
+            belief.recorded = Record::under(&belief.state, in_files.record).checkpoint;
+        }
         (in_files.certificate, in_files.state) = (certificate, stored);
     }
 
-    /// Writes what is believed, and gives the folder's record. The files were read under `lock`.
-    pub(super) fn write(
-        &self,
-        in_files: &mut InFiles,
-        lock: &Lock,
-    ) -> io::Result<(RecordFile, Record)> {
-        let written = self.write_all(in_files, lock);
-        // Another process would go by a record that lacks this one's replies.
-        if written.is_err() && in_files.is_recording {
-            let _may_be_gone = record::remove(&self.record_path);
-        }
-        in_files.is_recording = written.is_ok();
-        in_files.choice.take_if(|_| written.is_ok());
-        written
-    }
-
-    fn write_all(&self, in_files: &mut InFiles, lock: &Lock) -> io::Result<(RecordFile, Record)> {
-        let (state, anchor) = {
+    /// Writes what is believed. The files were read under `lock`. A failure deletes nothing.
+    pub(super) fn write(&self, in_files: &mut InFiles, lock: &Lock) -> io::Result<()> {
+        let (state, certificate) = {
             let mut belief = self.belief.lock();
-            if in_files.certificate != belief.anchor {
-                belief.state.replaces = Some(in_files.certificate.fingerprint());
+            if in_files.certificate.anchor != belief.anchor {
+                belief.state.replaces = Some(in_files.certificate.anchor.fingerprint());
             }
-            (belief.state.clone(), belief.anchor.clone())
+            (
+                belief.state.clone(),
+                self.certificate_due(in_files, &belief),
+            )
         };
-        let is_replaced = in_files.certificate != anchor;
-        let before = in_files.state.clone();
-        let mut file = RecordFile::open(&self.record_path, true)?;
-        let found = match &before {
-            // A person has deleted the state, to make the client forget.
-            None if !in_files.has_begun && !self.files.state.exists() => None,
-            _ => file.record(),
+        let record = Record::under(&state, in_files.record);
+        let recorded = match in_files.record == Some(record) {
+            true => Ok(()),
+            false => record::write(&self.record_path, &record).map(drop),
         };
-        let is_shared = found.as_ref().is_some_and(|found| {
-            found.shared
-                || before
-                    .as_ref()
-                    .is_some_and(|state| state.certificate.is_none())
-        });
-        let mut record = found
-            .filter(|found| found.decisions == state.decisions)
-            .unwrap_or_else(|| Record::in_doubt(state.identity, state.decisions));
-        (record.identity, record.shared) = (state.identity, is_shared);
-        record.shared |= self.is_beside_running_stack();
-        file.write(&record)?;
-        in_files.has_begun = true;
-        if before.as_ref() != Some(&state) {
-            if let Err(error) = self.files.write_state(lock, &state) {
-                return record::remove(&self.record_path).and(Err(error));
-            }
+        in_files.has_begun |= recorded.is_ok();
+        if in_files.state.as_ref() != Some(&state) {
+            self.files.write_state(lock, &state)?;
             in_files.state = Some(state);
         }
-        self.belief.lock().record = record.clone();
-        if is_replaced && !self.files.is_apart {
-            match self.files.write_certificate(lock, &anchor) {
-                Ok(()) => in_files.certificate = anchor,
+        in_files.choice = None;
+        if let Some(certificate) = certificate {
+            match self.files.write_certificate(lock, &certificate) {
+                Ok(()) => in_files.certificate = certificate,
                 Err(error) => self.warn(in_files, &error),
             }
         }
-        Ok((file, record))
+        recorded
     }
 
     /// Fails unless the certificate's file holds the identity that is believed, or need not.
     pub(crate) fn check_certificate_written(&self) -> io::Result<()> {
-        let is_written = self.in_files.lock().certificate == self.anchor();
-        match is_written || self.files.is_apart {
+        let in_files = self.in_files.lock();
+        let due = self.certificate_due(&in_files, &self.belief.lock());
+        match due.is_none_or(|due| due.anchor == in_files.certificate.anchor) {
             true => Ok(()),
             false => Err(io::Error::other("it cannot be replaced")),
         }

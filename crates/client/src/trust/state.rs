@@ -1,10 +1,13 @@
 //! What a caller holds between runs, and how that changes when the files do. There is no I/O here.
 //! The Python client shares the format, which `docs/formats/client-files.md` describes.
 
-use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, Pins};
+use std::collections::BTreeSet;
+
+use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, Pins, Seqno};
 use serde::{Deserialize, Serialize};
 
 use super::Stop;
+use super::files::Certificate;
 
 /// How many of the identities that were held before are remembered.
 const MOST_EARLIER: usize = 256;
@@ -22,22 +25,30 @@ pub(super) struct State {
     #[serde(flatten)]
     pub(super) pins: Pins,
     pub(super) checkpoint: Option<Checkpoint>,
-    pub(super) owed: Option<Checkpoint>,
+    /// Those whose proof could not be read. Each stays until it is proved, or a person decides.
+    #[serde(default)]
+    pub(super) unproved: BTreeSet<Checkpoint>,
+    /// Where earlier releases stored one of them.
+    #[serde(skip_serializing)]
+    owed: Option<Checkpoint>,
     /// How often a person has accepted an identity, which running processes thereby learn.
     pub(super) decisions: u64,
     #[serde(default)]
     pub(super) earlier: Vec<Fingerprint>,
     /// Losses up to this epoch were a person's to reconcile. Later ones were followed by proof.
     pub(super) decided_epoch: Option<Epoch>,
+    /// What the identity that was followed to is known to share with its pinned parent.
+    pub(super) began_after: Option<Seqno>,
     pub(super) follow: Option<BanksFollow>,
     /// A call has halted on a listed node's word of a successor, so this identity has ended.
     pub(super) halted: Option<Stop>,
     /// The first possible loss that a client has followed by proof, and no person has accepted.
+    /// Its `claimed` is the identity that the last such loss led to.
     pub(super) crossed: Option<Stop>,
 }
 
 impl State {
-    pub(super) fn new(anchor: &Anchor) -> Self {
+    pub(super) fn new(Certificate { anchor, crossed }: &Certificate) -> Self {
         Self {
             identity: anchor.fingerprint(),
             certificate: Some(anchor.pem().into()),
@@ -45,14 +56,22 @@ impl State {
             supplied: Some(anchor.fingerprint()),
             pins: Pins::default(),
             checkpoint: None,
+            unproved: BTreeSet::new(),
             owed: None,
             decisions: 0,
             earlier: Vec::new(),
             decided_epoch: epoch(anchor),
+            began_after: None,
             follow: None,
             halted: None,
-            crossed: None,
+            crossed: crossed.clone(),
         }
+    }
+
+    pub(super) fn from_json(json: &[u8]) -> serde_json::Result<Self> {
+        let mut state: Self = serde_json::from_slice(json)?;
+        state.unproved.extend(state.owed.take());
+        Ok(state)
     }
 
     pub(super) fn anchor(&self) -> Option<Anchor> {
@@ -65,9 +84,10 @@ impl State {
     /// A bank follows a recovery and pays. Its deployment then puts the first certificate back, and
     /// every disk is rolled back. Taken for a person's decision, that would erase the checkpoint.
     ///
-    /// A program with a state of its own is told of a payment that a recovery loses. Another follows,
-    /// and replaces the file. That is no person's decision either, as the state `beside` it shows.
-    pub(super) fn meet(&mut self, in_file: &Anchor, beside: impl FnOnce() -> Option<Self>) {
+    /// A program with a state of its own is told of a payment that a recovery loses. Somebody else
+    /// replaces the file. So a state that `is_apart` finds its own way to a later identity.
+    pub(super) fn meet(&mut self, certificate: &Certificate, is_apart: bool) {
+        let (in_file, is_by_hand) = (&certificate.anchor, certificate.crossed.is_none());
         let (found, held) = (in_file.fingerprint(), self.anchor());
         let was_left = [self.replaces, self.supplied].contains(&Some(found));
         if was_left && held.is_some() {
@@ -79,23 +99,21 @@ impl State {
             (None, minted) => (minted.zip(self.pins.roster.as_ref()))
                 .is_none_or(|((ledger, _), roster)| ledger != roster.ledger),
         };
-        let is_followed = |held: &Anchor| {
-            beside().is_some_and(|theirs| {
-                (theirs.identity == found || theirs.earlier.contains(&found))
-                    && theirs.supplied != Some(found)
-                    && theirs.decided_epoch <= epoch(held)
-                    && is_before(held, in_file)
-            })
-        };
-        if is_decision && held.as_ref().is_some_and(is_followed) {
+        let is_on_its_way = |held: &Anchor| held.roster().is_some() && is_before(held, in_file);
+        if is_apart && held.as_ref().is_some_and(is_on_its_way) {
             return;
+        }
+        if found == self.identity && is_by_hand && !is_apart {
+            self.crossed = None;
         }
         if found != self.identity || held.is_none() {
             (self.supplied, self.decided_epoch) = (Some(found), epoch(in_file));
             self.enter(in_file);
         }
-        if is_decision {
+        if is_decision && is_by_hand {
             self.decide(in_file);
+        } else if is_decision {
+            self.crossed.clone_from(&certificate.crossed);
         }
     }
 
@@ -106,14 +124,18 @@ impl State {
         if self.pins.roster.as_ref().map(|roster| roster.ledger) != ledger {
             self.pins = Pins::default();
         }
-        (self.checkpoint, self.owed, self.decided_epoch) = (None, None, epoch(anchor));
+        (self.checkpoint, self.decided_epoch) = (None, epoch(anchor));
+        self.unproved.clear();
         (self.halted, self.crossed) = (None, None);
         self.decisions = self.decisions.saturating_add(1);
     }
 
     pub(super) fn enter(&mut self, anchor: &Anchor) {
         let left = std::mem::replace(&mut self.identity, anchor.fingerprint());
-        self.halted.take_if(|_| left != self.identity);
+        // An older certificate had led away from it, and the checkpoints have stayed.
+        (self.halted)
+            .take_if(|it| it.claimed == self.identity && self.earlier.contains(&it.claimed));
+        self.began_after.take_if(|_| left != self.identity);
         if left != self.identity && !self.earlier.contains(&left) {
             self.earlier.insert(0, left);
             self.earlier.truncate(MOST_EARLIER);
@@ -121,8 +143,13 @@ impl State {
         (self.certificate, self.replaces) = (Some(anchor.pem().into()), None);
     }
 
-    /// Takes in what another process has stored.
-    pub(super) fn merge(&mut self, theirs: Self) {
+    /// Takes in what another process has stored in place of `before`.
+    pub(super) fn merge(&mut self, mut theirs: Self, before: Option<&Self>) {
+        if theirs.decisions == self.decisions {
+            let was_stored = |it| before.is_some_and(|before| before.unproved.contains(it));
+            let unstored = self.unproved.iter().filter(|it| !was_stored(it));
+            theirs.unproved.extend(unstored);
+        }
         let follow = theirs.follow.or(self.follow);
         let is_same = (theirs.decisions, theirs.identity) == (self.decisions, self.identity);
         // It may have stored a step that this process has already gone beyond.

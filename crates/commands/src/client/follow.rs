@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use kedge_client::wire::checkpoint_from_header;
 use kedge_client::{Client, Current, Error, Halt, Halted, OwnStack, Supplied};
-use kedge_trust::{Checkpoint, Fingerprint};
+use kedge_trust::{Checkpoint, Code, Fingerprint};
 use kedge_wire::files::{self, Readers};
 use serde_json::json;
 use tokio::time::timeout;
@@ -36,7 +36,8 @@ pub struct Follow {
     /// it is a recovery that accepted a loss followed, if it holds that checkpoint
     #[arg(long, value_name = "SEQNO:ROOT", value_parser = checkpoint)]
     checkpoint: Option<Checkpoint>,
-    /// A file in which your stack stores that header before it acts on each reply
+    /// A file in which your stack stores that header before it acts on each reply. It serves only if
+    /// this command has been running since before the recovery
     #[arg(long, value_name = "FILE", conflicts_with = "checkpoint")]
     checkpoint_file: Option<PathBuf>,
 }
@@ -56,8 +57,6 @@ impl Follow {
         let in_file = self.checkpoint_file.clone().map(Supplied::File);
         settings.own_stack = Some(OwnStack {
             newest: self.checkpoint.map(Supplied::Checkpoint).or(in_file),
-            // A stack may have `--once` on a timer. Only accepting is for every bank.
-            is_running: !self.once || self.accept.is_none(),
         });
         let client = Client::new(settings)?;
         let (held, interrupted) = (client.identity(), interruption()?);
@@ -87,18 +86,20 @@ impl Follow {
         out: Output,
     ) -> anyhow::Result<()> {
         let mut decision = self.accept;
-        // For an identity that is held already, the checkpoint is given up only if it halts.
-        if decision == Some(client.identity()) {
-            client.accept_followed().await?;
-        }
-        if let Some(identity) = decision.filter(|identity| *identity != client.identity())
-            && client.accept_later(identity).await?
+        if let Some(identity) = decision
+            && accept(client, identity, out).await?
         {
             decision = None;
         }
         loop {
             match client.catch_up().await {
                 Ok(now) => {
+                    if let Some(identity) = decision.take().filter(|it| !client.has_held(*it)) {
+                        match client.accept_later(identity).await? {
+                            true => continue,
+                            false => return Err(not_accepted(identity, now.identity).into()),
+                        }
+                    }
                     self.list(&now.urls)?;
                     if !self.once && current.as_ref() != Some(&now) {
                         out.say(format_args!(
@@ -107,7 +108,7 @@ impl Follow {
                             now.urls.join(", ")
                         ));
                     }
-                    (*current, decision) = (Some(now), None);
+                    *current = Some(now);
                 }
                 Err(Error::Halted(halted)) => match decision.take() {
                     Some(identity) if client.accept(identity).await? => continue,
@@ -147,6 +148,34 @@ impl Follow {
         files::replace(&target, text.as_bytes(), Readers::Anyone)
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Carries out a person's decision, and says whether it has been used.
+async fn accept(client: &Client, identity: Fingerprint, out: Output) -> Result<bool, Error> {
+    if identity != client.identity() {
+        return client.accept_later(identity).await;
+    }
+    client.accept_followed().await?;
+    // For an identity that is held already, the checkpoints are given up only if it halts.
+    match client.with_patience(Duration::ZERO).catch_up().await {
+        Err(Error::Halted(halted)) => {
+            let is_accepted = client.accept(identity).await?;
+            if is_accepted {
+                out.say(format_args!("Accepted, although {}.", halted.halt));
+            }
+            Ok(is_accepted)
+        }
+        _ => Ok(false),
+    }
+}
+
+fn not_accepted(wanted: Fingerprint, found: Fingerprint) -> Refusal {
+    let message = format!(
+        "identity {wanted} was not accepted, because the nodes that answer are under identity \
+         {found}. Do not pay yet. Check the fingerprint, add the URL of one of its nodes to --url, \
+         and run this again"
+    );
+    Refusal::new(Code::Unavailable, message)
 }
 
 fn checkpoint(text: &str) -> Result<Checkpoint, &'static str> {

@@ -12,6 +12,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 
+use kedge_client::{Client, Error, Settings};
 use kedge_trust::{Anchor, Fingerprint};
 use serde_json::{Value, json};
 
@@ -53,12 +54,44 @@ impl Bank {
             .with("--urls", self.urls_file())
     }
 
+    fn settings(&self, urls: &str) -> Settings {
+        let [certificate, key] = ["pem", "key"].map(|end| self.keys.with_extension(end));
+        Settings::new(urls.split(','), &self.identity, certificate, key)
+    }
+
+    /// One that has paid once.
+    fn gateway(&self, urls: &str) -> Gateway {
+        let gateway = Gateway {
+            client: Client::new(self.settings(urls)).unwrap(),
+            runtime: tokio::runtime::Runtime::new().unwrap(),
+        };
+        gateway.pay().unwrap();
+        gateway
+    }
+
     fn urls_file(&self) -> PathBuf {
         self.identity.with_file_name("urls")
     }
 
     fn holds(&self) -> Fingerprint {
         identity_in(&self.identity)
+    }
+}
+
+/// A client that keeps running, and so can go past a possible loss.
+struct Gateway {
+    client: Client,
+    runtime: tokio::runtime::Runtime,
+}
+
+impl Gateway {
+    /// Gives the identity under which it paid.
+    fn pay(&self) -> Result<Fingerprint, Error> {
+        let payment = json!({"from": "payer", "to": "payee", "amount": 1, "currency": "EUR"});
+        let mut payments = [serde_json::from_value(payment).unwrap()];
+        self.runtime
+            .block_on(self.client.pay_by_id(&mut payments))?;
+        Ok(self.client.identity())
     }
 }
 

@@ -583,7 +583,9 @@ impl Machine {
         }
         if let Completeness::LossAccepted { after, .. } = completeness {
             let next = match findings.following {
-                Following::Approved => "A bank that was told of any of it stops; the others go on",
+                Following::Approved => {
+                    "Running clients that were told of none of it go on. Tell the banks"
+                }
                 _ => "Tell the banks",
             };
             let message = format!(

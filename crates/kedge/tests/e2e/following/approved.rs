@@ -2,7 +2,6 @@
 //! that cannot tell.
 
 use std::fs;
-use std::path::PathBuf;
 
 use kedge_client::wire::PageParameters;
 use kedge_client::{BanksFollow, Client, Error, Payment, Settings};
@@ -36,28 +35,6 @@ fn lose(cluster: &Cluster, pay: impl FnOnce()) {
 }
 
 impl Bank {
-    fn record(&self) -> PathBuf {
-        self.identity.with_extension("pem.state.seen")
-    }
-
-    fn edit(&self, ending: &str, change: impl FnOnce(&mut Value)) {
-        let path = self.identity.with_extension(ending);
-        let mut found = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-        change(&mut found);
-        fs::write(path, found.to_string()).unwrap();
-    }
-
-    fn restart_machine(&self) {
-        self.edit("pem.state.seen", |record| {
-            record["boot"] = "an earlier one".into()
-        });
-    }
-
-    fn settings(&self, urls: &str) -> Settings {
-        let [certificate, key] = ["pem", "key"].map(|end| self.keys.with_extension(end));
-        Settings::new(urls.split(','), &self.identity, certificate, key)
-    }
-
     fn client(&self, urls: &str, sync_checkpoints: bool) -> Client {
         let settings = self.settings(urls);
         Client::new(Settings {
@@ -97,46 +74,41 @@ fn one() -> [Payment; 1] {
 #[test]
 fn exactly_the_clients_that_were_told_of_a_lost_payment_or_cannot_tell_stop() {
     let (cluster, witness, all) = approving();
-    let bank = |name| Bank::of(&cluster, name);
-    let following = ["idle", "crashed", "synced", "closed", "looked on"].map(bank);
-    let stopping = ["told", "unsynced", "no record", "shared", "strict", "new"].map(bank);
-    let [idle, crashed, synced, closed, looked_on] = &following;
-    let [told, unsynced, no_record, shared, strict, _] = &stopping;
-    for bank in [idle, closed, looked_on, no_record, shared] {
-        bank.pay(&all).ok();
-    }
+    let (bank, runtime) = (|name| Bank::of(&cluster, name), runtime());
+    let pay = |client: &Client| runtime.block_on(client.pay_by_id(&mut one()));
+    let banks = [
+        "idle", "told", "beside", "strict", "closed", "synced", "new",
+    ]
+    .map(bank);
+    let [idle, told, beside, strict, closed, synced, _] = &banks;
+    let running = [idle, told, beside, strict].map(|bank| bank.client(&all, false));
+    running.iter().for_each(|client| _ = pay(client).unwrap());
+    let [following, stopping @ ..] = &running;
+    closed.pay(&all).ok();
     strict.pay(&all).words("--follow lossless").ok();
     synced.pay_and_crash(&all, true);
-    for bank in [crashed, unsynced] {
-        bank.pay_and_crash(&all, false);
-    }
     let kept = paid(&witness);
     let mut lost = Seqno(0);
     lose(&cluster, || {
-        lost = told.pay_and_crash(&all, false);
-        let look = format!("follow --once --accept {}", looked_on.holds());
-        looked_on.command(&look, &all).ok();
-    });
-    [synced, closed, unsynced]
-        .into_iter()
-        .for_each(Bank::restart_machine);
-    fs::remove_file(no_record.record()).unwrap();
-    // Release 0.2.0 writes the state without the fields that it does not know.
-    shared.edit("pem.state", |state| {
-        _ = state.as_object_mut().unwrap().remove("certificate")
+        lost = pay(&stopping[0]).unwrap()[0].seqno;
+        beside.pay_and_crash(&all, false);
     });
 
     let newest = identity_in(&cluster.identity());
-    for bank in stopping.iter().chain(&stopping) {
-        let refusal = bank.pay(&all).refused();
-        assert_eq!(refusal.code, "loss_accepted", "{:?}", bank.identity);
-        assert!(bank.holds() != newest && refusal.message.contains(&newest.to_string()));
+    for client in stopping {
+        assert_eq!(pay(client).unwrap_err().code(), Code::LossAccepted);
     }
-    assert_eq!(paid(&witness), kept);
-    for bank in &following {
-        bank.pay(&all).ok();
-        assert_eq!(bank.holds(), newest);
-    }
+    let commands_stop = || {
+        for bank in &banks {
+            let refusal = bank.pay(&all).refused();
+            assert_eq!(refusal.code, "loss_accepted", "{:?}", bank.identity);
+            assert!(bank.holds() != newest && refusal.message.contains(&newest.to_string()));
+        }
+    };
+    commands_stop();
+    pay(following).unwrap();
+    commands_stop();
+    assert_eq!((paid(&witness), following.identity()), (kept + 1, newest));
     told.follow(&format!("--once --accept {newest}"), &all).ok();
     let gone = told
         .command(&format!("receipt --chain {}", lost.0 + 100), &all)
@@ -146,9 +118,10 @@ fn exactly_the_clients_that_were_told_of_a_lost_payment_or_cannot_tell_stop() {
         "{gone:?}"
     );
     told.pay(&all).ok();
-    lose(&cluster, || _ = idle.pay(&all).ok());
-    told.pay(&all).ok();
-    assert_eq!(idle.pay(&all).refused().code, "loss_accepted");
+    pay(&stopping[0]).unwrap();
+    lose(&cluster, || _ = pay(following).unwrap());
+    pay(&stopping[0]).unwrap();
+    assert_eq!(pay(following).unwrap_err().code(), Code::LossAccepted);
 }
 
 #[test]
@@ -249,6 +222,31 @@ fn an_auditors_feed_is_told_of_each_loss_that_it_has_not_reconciled() {
     }
     let page = runtime.block_on(feed().reconciled(auditor.holds()).next());
     assert_eq!(page.unwrap()[0].seqno, from);
+}
+
+#[test]
+fn an_auditors_feed_goes_on_from_where_its_last_page_ended() {
+    let (cluster, witness, all) = approving();
+    let (mut auditor, runtime) = (Bank::of(&cluster, "auditor"), runtime());
+    auditor.keys = cluster.dir().join("operator");
+    let client = auditor.client(&all, false);
+    let read = |from| {
+        let mut feed = client.feed(PageParameters {
+            from: Some(from),
+            wait: Some(0.0),
+            ..PageParameters::default()
+        });
+        runtime.block_on(feed.next()).unwrap()
+    };
+    read(Seqno(1));
+    lose(&cluster, || _ = witness.pay(3));
+    Bank::of(&cluster, "payer").pay(&all).ok();
+    let last = read(Seqno(1)).pop().unwrap();
+    assert!(
+        read(last.seqno.next())
+            .iter()
+            .all(|it| it.seqno > last.seqno)
+    );
 }
 
 #[test]

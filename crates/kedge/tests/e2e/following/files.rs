@@ -87,11 +87,11 @@ fn a_process_that_is_paused_with_the_folders_lock_stops_no_payment() {
     bank.pay(&all).ok();
     let folder = fs::File::open(bank.identity.parent().unwrap()).unwrap();
     folder.lock().unwrap();
-    bank.pay(&all).ok();
+    let seqno = bank.pay(&all).ok()["results"][0]["seqno"].as_u64().unwrap();
     assert_eq!(paid(&witness), 2);
-    // A later trial of whether the record could be written leaves an empty file.
     let record = fs::read(bank.identity.with_extension("pem.state.seen"));
-    assert!(record.unwrap_or_default().is_empty());
+    let record: serde_json::Value = serde_json::from_slice(&record.unwrap()).unwrap();
+    assert!(record["checkpoint"]["seqno"].as_u64() >= Some(seqno));
 }
 
 #[test]

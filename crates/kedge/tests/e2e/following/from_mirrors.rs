@@ -11,7 +11,8 @@ use crate::harness::{Node, eventually};
 
 #[test]
 fn what_only_a_restarted_mirror_holds_is_recovered_and_a_bank_follows_through_a_mirror() {
-    let archive = crate::harness::scratch();
+    // Its path goes among flags that are split at spaces.
+    let archive = tempfile::tempdir().unwrap();
     let (cluster, witness) = up(&format!(
         "--replicas 3 --mirrors 2 --operators 3 --operators-needed 2 --banks-follow approved \
          --archive {}",
@@ -25,7 +26,7 @@ fn what_only_a_restarted_mirror_holds_is_recovered_and_a_bank_follows_through_a_
         (cluster.wait_open(&old[0])["unarchived"].as_u64() < Some(50)).then_some(())
     });
     assert_current(&cluster, &witness, &behind);
-    bank.pay(&old[0].url).ok();
+    let gateway = bank.gateway(&format!("{},{}", old[0].url, behind.url));
     behind.signal(Signal::STOP);
     let paid = witness.pay(7);
     cluster.until_holds(&restarted, paid);
@@ -77,8 +78,7 @@ fn what_only_a_restarted_mirror_holds_is_recovered_and_a_bank_follows_through_a_
     }
     assert!(log_of(&cluster, &behind).contains("going on from seqno"));
     witness.check();
-    bank.pay(&behind.url).ok();
-    assert_eq!(bank.holds(), identity_in(&cluster.identity()));
+    assert_eq!(gateway.pay().unwrap(), identity_in(&cluster.identity()));
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn one_dry_run_names_the_loss_and_saves_the_plan_unless_there_is_another_way_on(
         up("--replicas 3 --spares 3 --operators 3 --operators-needed 2 --banks-follow approved");
     let (old, bank) = (cluster.replicas(), Bank::of(&cluster, "gateway"));
     let spares = ["spare1", "spare2", "spare3"].map(|name| cluster.node(name));
-    bank.pay(&old[0].url).ok();
+    let gateway = bank.gateway(&format!("{},{}", old[0].url, spares[0].url));
     let (paid, path) = (witness.pay(7), cluster.dir().join("plan.json"));
     for node in old.iter().chain(&spares) {
         cluster.until_holds(node, paid);
@@ -115,6 +115,5 @@ fn one_dry_run_names_the_loss_and_saves_the_plan_unless_there_is_another_way_on(
     let report = cluster.recover().with("--approved", &path).ok();
     assert_eq!(report["completeness"]["loss_accepted"]["after"], *after);
     witness.move_to(spares.iter().map(|node| node.url.clone()).collect());
-    bank.pay(&spares[0].url).ok();
-    assert_eq!(bank.holds(), identity_in(&cluster.identity()));
+    assert_eq!(gateway.pay().unwrap(), identity_in(&cluster.identity()));
 }

@@ -2,8 +2,6 @@
 
 use std::fs;
 
-use kedge_wire::checkpoint_to_header;
-
 use super::{Bank, identity_in, paid, up, urls};
 use crate::harness::{Backup, Cluster, Node};
 
@@ -25,27 +23,31 @@ fn a_bank_that_slept_through_24_approved_recoveries_catches_up_in_one_step() {
         Bank::of(&cluster, "sleeper"),
         urls(&cluster.replicas()[2..]),
     );
-    bank.pay(&one).ok();
+    let gateway = bank.gateway(&one);
     for _ in 0..24 {
         let lossy = lose_all_but_one(&cluster);
         let report = cluster.carry_out(|| cluster.command(&lossy));
         assert_eq!(report["following"], "approved", "{report}");
     }
-    bank.pay(&one).ok();
     assert_eq!(
-        (bank.holds(), paid(&witness)),
+        (gateway.pay().unwrap(), paid(&witness)),
         (identity_in(&cluster.identity()), 2)
     );
 }
 
 #[test]
 fn banks_cross_to_a_successor_that_supersedes_theirs_unless_they_paid_under_that() {
-    let (cluster, witness) = up(APPROVING);
+    let (cluster, _) = up(APPROVING);
     let all = urls(&cluster.replicas());
-    let banks = ["asleep", "followed", "paid"].map(|name| Bank::of(&cluster, name));
-    banks.iter().for_each(|bank| _ = bank.pay(&all).ok());
-    let seen = checkpoint_to_header(witness.read("/v1/checkpoint").checkpoint.unwrap());
-    let follow = format!("follow --once --checkpoint {seen}");
+    let [asleep, followed, payer] =
+        ["asleep", "followed", "paid"].map(|name| Bank::of(&cluster, name).gateway(&all));
+    let follow = || {
+        followed
+            .runtime
+            .block_on(followed.client.catch_up())
+            .unwrap()
+            .identity
+    };
     let (parent, lossy) = (
         cluster.save_identity("parent.pem"),
         lose_all_but_one(&cluster),
@@ -54,11 +56,8 @@ fn banks_cross_to_a_successor_that_supersedes_theirs_unless_they_paid_under_that
     let folders = Vec::from_iter(cluster.replicas().iter().map(folder));
     let images = Vec::from_iter(folders.iter().map(|folder| Backup::of(folder)));
     cluster.carry_out(|| cluster.command(&lossy));
-    let [asleep, followed, payer] = &banks;
-    followed.command(&follow, &all).ok();
-    payer.pay(&all).ok();
     let first = identity_in(&cluster.identity());
-    assert_eq!([followed.holds(), payer.holds()], [first; 2]);
+    assert_eq!([follow(), payer.pay().unwrap()], [first; 2]);
 
     // Its machines are lost with all that they held, and others are made from the images.
     cluster.crash();
@@ -72,12 +71,10 @@ fn banks_cross_to_a_successor_that_supersedes_theirs_unless_they_paid_under_that
     assert_eq!(cluster.approval(&rival, 2).refused().code, "not_approved");
     cluster.carry_out(|| cluster.command(&format!("{lossy} --supersede {first}")));
 
-    asleep.pay(&all).ok();
-    followed.command(&follow, &all).ok();
     assert_eq!(
-        [asleep.holds(), followed.holds()],
+        [asleep.pay().unwrap(), follow()],
         [identity_in(&cluster.identity()); 2]
     );
-    assert_eq!(payer.pay(&all).refused().code, "loss_accepted");
-    assert_eq!(payer.holds(), first);
+    assert_eq!(payer.pay().unwrap_err().code().name(), "loss_accepted");
+    assert_eq!(payer.client.identity(), first);
 }

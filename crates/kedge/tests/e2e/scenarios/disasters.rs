@@ -2,10 +2,12 @@
 //! is dark and refuses no connection.
 
 use std::fs;
-use std::path::PathBuf;
+use std::time::Duration;
 
+use kedge_client::{Client, Settings};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use super::busy_cluster;
 use crate::harness::{
@@ -14,26 +16,33 @@ use crate::harness::{
 
 const APPROVALS: &str = "--banks 1 --operators 3 --operators-needed 2 --banks-follow approved";
 
-/// A bank that pays through `kedge pay`, from a certificate of its own that nobody replaces.
-struct Bank<'a>(&'a Cluster, PathBuf);
+/// A bank whose client keeps running, on a certificate of its own that nobody replaces.
+struct Bank(Client, Runtime);
 
-impl<'a> Bank<'a> {
-    fn of(cluster: &'a Cluster) -> Self {
+impl Bank {
+    fn of(cluster: &Cluster) -> Self {
         fs::create_dir(cluster.dir().join("gateway")).unwrap();
-        let bank = Self(cluster, cluster.save_identity("gateway/service.pem"));
-        bank.pay().ok();
+        let identity = cluster.save_identity("gateway/service.pem");
+        let urls = cluster.replicas().into_iter().map(|node| node.url);
+        let keys = cluster.dir().join("banks/bank01");
+        let [certificate, key] = ["pem", "key"].map(|end| keys.with_extension(end));
+        let client = Client::new(Settings::new(urls, identity, certificate, key)).unwrap();
+        let bank = Self(
+            client.with_patience(Duration::from_secs(120)),
+            Runtime::new().unwrap(),
+        );
+        bank.pay();
         bank
     }
 
-    fn pay(&self) -> Kedge {
-        let urls = Vec::from_iter(self.0.replicas().into_iter().map(|node| node.url));
-        let keys = self.0.dir().join("banks/bank01");
-        kedge("pay --from account-0 --to account-1 --amount 1 --currency EUR --timeout 120")
-            .with("--reference", format!("{:x}", rand::random::<u64>()))
-            .with("--url", urls.join(","))
-            .with("--identity", &self.1)
-            .with("--cert", keys.with_extension("pem"))
-            .with("--key", keys.with_extension("key"))
+    fn pay(&self) {
+        let payment = json!({
+            "from": "account-0", "to": "account-1", "amount": 1, "currency": "EUR",
+            "reference": format!("{:x}", rand::random::<u64>()),
+        });
+        let mut payments = [serde_json::from_value(payment).unwrap()];
+        let results = self.1.block_on(self.0.pay_by_id(&mut payments)).unwrap();
+        assert_eq!(json!(results[0].status), "settled");
     }
 }
 
@@ -130,7 +139,7 @@ fn with_every_replica_lost_warm_spares_take_over_and_a_bank_follows_by_itself() 
         (&report["following"], &report["path"]),
         (&json!("approved"), &json!("memory"))
     );
-    bank.pay().ok();
+    bank.pay();
     let settings = fs::read_to_string(cluster.dir().join("operator.toml")).unwrap();
     let settings: Value = toml::from_str(&settings).unwrap();
     assert_eq!(names(&settings["replicas"]), names(&report["onto"]));
@@ -248,7 +257,7 @@ fn empty_machines_get_what_the_archive_lacks_from_the_one_mirror_that_is_neither
         let snapshot = cluster.wait_open(&cluster.leader())["snapshot_seqno"].as_u64();
         snapshot.filter(|&seqno| seqno >= cut)
     });
-    bank.pay().ok();
+    bank.pay();
     let last = witness.pay(1);
     until_current(&cluster, last);
     empty_every_replica(&cluster);
@@ -278,7 +287,7 @@ fn empty_machines_get_what_the_archive_lacks_from_the_one_mirror_that_is_neither
     assert!(last_of(&error, "archive") < Some(last - 100), "{error}");
     let report = cluster.carry_out(|| accepting(&cluster, &error));
     assert_eq!(report["following"], "approved", "{report}");
-    bank.pay().ok();
+    bank.pay();
     witness.check();
 }
 
@@ -397,7 +406,7 @@ fn a_record_whose_disks_are_then_lost_is_still_followed() {
         }
         let report = cluster.command("recover").ok();
         assert_eq!(report["followed"], true, "{report}");
-        bank.pay().ok();
+        bank.pay();
         witness.check();
     }
 }
