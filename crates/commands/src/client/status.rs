@@ -1,7 +1,7 @@
 //! `kedge status` and `kedge directory`.
 
 use std::collections::HashSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use kedge_client::wire::{self, Role};
@@ -15,7 +15,7 @@ use super::verdict::{StatusSummary, Witness};
 use crate::output::{Output, Refusal};
 
 const NODES_AT_ONCE: usize = 256;
-/// For a read from a node that has just said that it works.
+/// For a read from a node that has just said that it works. Then all are asked again.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -79,14 +79,25 @@ impl Status {
             nodes.extend(ask(&client, &members.apart_from(&nodes), &members).await);
         }
         let (mut recoveries, mut directory) = (None, None);
-        if let Some(working) = working(&nodes, &settings)? {
+        let began = Instant::now();
+        while let Some(working) = working(&nodes, &settings)? {
             let (listing, listed) = tokio::join!(working.directory(), working.recoveries());
+            let is_unanswered = [listing.as_ref().err(), listed.as_ref().err()]
+                .iter()
+                .any(|error| matches!(error, Some(kedge_client::Error::Unavailable { .. })));
             if let Ok(listing) = listing {
                 directory = Some(listing.clone());
                 (members.replicas, members.mirrors) = (listing.replicas, listing.mirrors);
                 (members.spares, members.keepers) = (listing.spares, listing.keepers);
             }
-            recoveries = listed.ok();
+            recoveries = listed.ok().or(recoveries);
+            if !is_unanswered || began.elapsed() >= settings.patience {
+                break;
+            }
+            // It is slow, or works no longer.
+            let mut urls = members.apart_from(&nodes);
+            urls.splice(..0, nodes.into_iter().map(|node| node.url));
+            nodes = ask(&client, &urls, &members).await;
         }
         let others = members.apart_from(&nodes);
         nodes.extend(ask(&client, &others, &members).await);

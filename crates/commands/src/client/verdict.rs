@@ -78,7 +78,10 @@ impl StatusSummary {
         ];
         let sentences = sentences
             .into_iter()
-            .chain(recoveries.into_iter().flatten().map(of_loss));
+            .chain(recoveries.into_iter().flatten().map(of_loss))
+            .chain([(can_commit && recoveries.is_none()).then(|| {
+                "The recoveries could not be read, so no accepted loss is named here.".into()
+            })]);
         Self {
             words: Vec::from_iter(first.chain(sentences.flatten())).join(" "),
             can_commit,
