@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from rigs.disks import use_faulty_disks
 from rigs.losses import give_the_certificate, lost
 from rigs.mirrors import await_mirror, mirrored
 from rigs.operators import loss_after
@@ -53,16 +54,20 @@ def roll_back_and_pay_more(site, service):
     service.pay(750, "new")
 
 
-def test_a_mirror_lists_what_a_rollback_took_although_the_link_ends_beyond_it(site):
+@pytest.mark.parametrize("snapshot", ["is published", "hangs"])
+def test_a_mirror_lists_what_a_rollback_took_although_the_link_ends_beyond_it(site, snapshot):
+    use_faulty_disks(site)
     service = mirrored(site)
     service.pay(300)
     roll_back_and_pay_more(site, service)
     for name in THREE:
         require(within(LONG, lambda name=name: service.status(name).get("snapshot_seqno")), name)
+        if snapshot == "hangs":
+            (service.data(name) / "snapshots/stall").touch()
     require((recovery := service.recover_as_advised()).ok, recovery)
-    # From any snapshot before the recovery's own, the mirror finds a fork and asks for --after.
-    has_come = within(LONG, lambda: min(map(service.snapshot_seqno, THREE)) > service.seqno)
-    require(has_come, "no snapshot of the recovery")
+    if snapshot == "is published":
+        has_come = within(LONG, lambda: min(map(service.snapshot_seqno, THREE)) > service.seqno)
+        require(has_come, "no snapshot of the recovery")
     give_the_certificate(service, "mirror1")
     data = service.data("mirror1")
     expect(within(LONG, lambda: lost(data)[1] == 500), "the 500 payments", lost(data))
