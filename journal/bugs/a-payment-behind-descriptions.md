@@ -15,3 +15,5 @@ Now the text is made once. No other handler repeats work that never changes.
 **Not shown.** The failure itself never came back: 380 runs of the old program passed, some on starved cores. So this is the only cause of a long wait that was found, and
 not proved to be that of the two failures. Wrong guesses were a crash in `h2` and the cap on memory. After the fix, 10,000 connections that flooded and hung up at random
 left each leader running, at 270 MB at most.
+
+A harsher hunt [did bring it back](rare-failures-counted.md), and only without the fix.
