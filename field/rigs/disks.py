@@ -31,6 +31,14 @@ int fsync(int fd) { stall(fd); return syscall(SYS_fsync, fd); }
 int fdatasync(int fd) { stall(fd); return syscall(SYS_fdatasync, fd); }
 """
 
+# Writes stall too, as on a frozen file system.
+WRITES = r"""
+ssize_t write(int fd, const void *bytes, size_t count) {
+    stall(fd);
+    return syscall(SYS_write, fd, bytes, count);
+}
+"""
+
 # A sync of the file `pledge` copies it to `pledge.synced`.
 PLEDGES = r"""
 #include <fcntl.h>
@@ -83,6 +91,11 @@ def preload(site, name, source):
 def use_faulty_disks(site):
     """The disks of nodes that are started from now on can be slowed down or hung."""
     preload(site, "stall", LIBRARY)
+
+
+def use_freezing_disks(site):
+    """Like `use_faulty_disks`, but their writes stall as their syncs do."""
+    preload(site, "stall", LIBRARY + WRITES)
 
 
 def slow_notices(site, service, name):

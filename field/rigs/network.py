@@ -61,6 +61,13 @@ class Network:
         self.rules += [f"{origin}tcp dport {port} drop" for origin in origins for port in ports]
         run("nft", "-f", "-", text=CUTS % "\n".join(self.rules))
 
+    def drop_large_packets(self, ports):
+        """Between these nodes and all others, as a wrong MTU does."""
+        for port in ports:
+            for link in (f"ct mark {port}", f"tcp dport {port}", f"tcp sport {port}"):
+                self.rules.append(f"ct mark != 0 {link} meta length > 1450 drop")
+        self.block([])
+
     def unreached(self):
         """The ports that the test's own calls do not reach."""
         rules = (re.fullmatch(r"(?:ct mark 0 )?tcp dport (\d+) drop", it) for it in self.rules)

@@ -1,0 +1,66 @@
+"""`kedge status` claims no more protection than the service has."""
+
+from subprocess import DEVNULL, Popen
+
+import pytest
+
+from rigs.gaps import refill_slowly
+from rigs.operators import APPROVALS, approve, directory, settle
+from rigs.outages import WATCH
+from rigs.service import LONG, THREE, expect, kedge, known_issue, program, require, within
+
+
+def status(service):
+    return kedge("status", "--dir", service.office).json
+
+
+def is_said_to_survive(service, lost):
+    losses = status(service).get("site_losses", [])
+    return any(it["lost"] == [lost] and it["outcome"] != "may_lose" for it in losses)
+
+
+@known_issue("the status overlooks the vote of a replica that is being replaced", always=False)
+def test_a_site_that_commits_alone_with_a_leaving_voter_may_lose_payments(site):
+    def is_begun():
+        return any(it["name"] == "replica4" for it in directory(service)["replicas"])
+
+    sites = {"replica1": "north", "replica2": "north", "replica3": "south"}
+    service, plan = site.service(names=sites, **APPROVALS), site.dir / "plan.json"
+    service.sites["replica4"] = "north"
+    service.prepare("replica4")
+    words = ["replica", "replace", "replica2", "replica4"]
+    service.operate(*words, "--dry-run", "--plan", plan)
+    approve(service, plan)
+    command = [program(), *words, "--approved", plan, "--dir", service.office]
+    site.callback(site.enter_context(Popen(command, stdin=DEVNULL)).kill)
+    require(within(LONG, is_begun), "the replacement did not begin")
+
+    is_said = within(WATCH, lambda: is_said_to_survive(service, "north"))
+    expect(not is_said, "that payments may be lost with north", status(service).get("verdict"))
+
+
+@known_issue("the status counts on a spare that has yet to fetch the history", always=False)
+def test_a_site_with_the_only_history_may_lose_payments(site):
+    sites = dict.fromkeys(THREE, "north") | {"spare1": "south"}
+    service = site.service(names=sites, sites_needed=2, snapshot_every=250, proxied=True)
+    refill_slowly(service, "spare1")
+
+    is_said = within(WATCH, lambda: is_said_to_survive(service, "north"))
+    is_whole = service.status("spare1").get("history_complete")
+    expect(is_whole or not is_said, "no all-clear yet", status(service).get("verdict"))
+
+
+@known_issue("the status takes whoever answers at a listed URL for the listed node")
+@pytest.mark.parametrize(("role", "verb"), [("spare", "add"), ("mirror", "admit")])
+def test_a_dead_node_is_shown_although_another_has_its_url(site, role, verb):
+    dead, new = f"{role}1", f"{role}2"
+    service = site.service(names=["replica1", dead])
+    service.kill(dead)
+    service.ports[new] = service.ports.pop(dead)
+    service.init("--add", **service.settings)
+    service.start(new)
+    service.operate(role, verb, new, "--timeout", LONG)
+    settle(service, new)
+
+    shown = [node["name"] for node in status(service)["nodes"]]
+    expect(dead in shown, f"{dead} among the nodes", shown)
