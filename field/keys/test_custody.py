@@ -86,7 +86,8 @@ def test_a_recovery_is_approved_from_a_token_and_under_a_passphrase(site):
     encrypt(third)
     require(service.recover("--dry-run", "--plan", "plan").ok, "no plan")
     # A key that has signed this one may no longer sign the first.
-    later = service.recover("--dry-run", "--plan", "later", "--supersede", "ab" * 32)
+    first = kedge("approve", "plan", "--show").json["hash"]
+    later = service.recover("--dry-run", "--plan", "later", "--supersede", first)
     require(later.ok, later)
 
     expect(not by_token("later", second, pin="wrong").ok, "a refusal", "a signature")

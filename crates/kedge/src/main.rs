@@ -13,6 +13,7 @@ use clap_complete::Shell;
 use kedge_bench::{bench, demo, synth};
 use kedge_commands::output::{self, Output};
 use kedge_commands::{admin, archive, block_on, client, cluster, inspect, offline};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
 /// A replicated payments ledger that restarts safely from any old snapshot.
@@ -67,6 +68,7 @@ fn main() {
     let status = match Arguments::try_parse() {
         Ok(arguments) => {
             kedge_reader::FREED.give_back_by(allocator::give_back);
+            allow_many_connections();
             let out = Output::new(arguments.json);
             output::log_to_stderr(arguments.command.logs());
             out.finish(arguments.command.run(out))
@@ -77,6 +79,14 @@ fn main() {
     // An ordinary exit runs the TLS library's destructors, and a thread that is still in a
     // handshake then aborts the process.
     signal_hook::low_level::exit(status as i32)
+}
+
+/// Nodes need that, and so does a command that calls every mirror.
+fn allow_many_connections() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let current = maximum;
+    // Where the system refuses, the program runs under the limit that it was given.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current, maximum });
 }
 
 impl Command {

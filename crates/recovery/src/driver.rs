@@ -1,7 +1,7 @@
 //! Drives a [`Machine`] over the network, by the clock. It decides nothing.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,6 +15,7 @@ use kedge_protocol::{AnchorFile, Call, Connection, Connections, RecoveryStep, Re
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Fingerprint};
 use kedge_wire::Progress;
+use rustix::io::Errno;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -171,6 +172,8 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
             .as_secs_f64();
         StepTime { name, seconds }
     };
+    // Once the history is chosen, or where keepers hold it, a node that is missed costs no payment.
+    let mut needs_every_node = !matches!(run, Run::Unattended(..));
     loop {
         let event = match machine.poll() {
             None => attempt.next_event().await,
@@ -198,6 +201,7 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
             }
             Some(Action::Passed(milestone)) => {
                 steps.push(lap(name_of(milestone)));
+                needs_every_node &= milestone != Milestone::Mint;
                 passed(milestone);
                 continue;
             }
@@ -211,6 +215,13 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
                 continue;
             }
         };
+        if let Some(why) = attempt.shortage.get().filter(|_| needs_every_node) {
+            let message = format!(
+                "this machine could not call every node ({why}), and any of them may hold payments. \
+                 Raise the hard limit on open files (`ulimit -Hn`), and run this command again"
+            );
+            return Ending::Refused(Refusal::new(Code::IoError, message).into());
+        }
         machine.handle(event);
     }
 }
@@ -232,6 +243,8 @@ struct Attempt {
     network: Arc<dyn Network>,
     connections: Arc<Connections>,
     handshakes: mpsc::UnboundedReceiver<ReplicaId>,
+    /// Set once a connection has failed for want of descriptors here, which says nothing of its node.
+    shortage: Arc<OnceLock<String>>,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
     detector: Detector,
     /// It waits behind the change of health that it has caused.
@@ -251,7 +264,9 @@ enum Done {
 impl Attempt {
     fn new(network: Arc<dyn Network>, detector: Detector, began: Instant) -> Self {
         let (handshaken, handshakes) = mpsc::unbounded_channel();
+        let shortage = Arc::<OnceLock<_>>::default();
         let network = Arc::new(Observed {
+            shortage: shortage.clone(),
             network,
             handshaken,
         });
@@ -259,6 +274,7 @@ impl Attempt {
             connections: Connections::new(network.clone()).into(),
             network,
             handshakes,
+            shortage,
             work: FuturesUnordered::new(),
             detector,
             next: None,
@@ -409,12 +425,17 @@ fn beyond_0_4_0(step: &RecoveryStep) -> Option<&'static str> {
 struct Observed {
     network: Arc<dyn Network>,
     handshaken: mpsc::UnboundedSender<ReplicaId>,
+    shortage: Arc<OnceLock<String>>,
 }
 
 #[async_trait]
 impl Network for Observed {
     async fn connect(&self, peer: &Member) -> io::Result<Stream> {
-        let stream = self.network.connect(peer).await?;
+        let stream = self.network.connect(peer).await.inspect_err(|error| {
+            if let Some(Errno::MFILE | Errno::NFILE) = Errno::from_io_error(error) {
+                self.shortage.get_or_init(|| error.to_string());
+            }
+        })?;
         let _ = self.handshaken.send(id_of(peer));
         Ok(stream)
     }

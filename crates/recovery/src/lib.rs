@@ -102,6 +102,8 @@ pub struct Plan {
     pub without_keepers: bool,
     /// Earlier successors of the identity that are abandoned.
     pub supersedes: BTreeSet<Fingerprint>,
+    /// The hashes of the plans that were made from the operator's folder. Those may be superseded too.
+    pub plans_made: BTreeSet<Fingerprint>,
     /// Make a practice copy on `replicas`, and call no other node.
     pub drill: bool,
     /// Recover the one-member history that the replicas were given with `--from`. Its operator and
@@ -168,6 +170,7 @@ impl Plan {
             floor: None,
             without_archive: false,
             supersedes: BTreeSet::new(),
+            plans_made: BTreeSet::new(),
             drill: false,
             import: None,
             unattended: None,

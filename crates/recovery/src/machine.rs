@@ -33,6 +33,7 @@ mod search;
 mod searchers;
 mod successors;
 mod unattended;
+mod uncompared;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -1,13 +1,13 @@
 //! The operator's certificate file, which a recovery replaces, and the earlier ones kept beside it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::Member;
+use kedge_books::{Member, Plan};
 use kedge_node::replica::files_over;
 use kedge_peer::Network;
 use kedge_protocol::Connection;
@@ -21,6 +21,7 @@ use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code, Fingerprint, Link};
 use kedge_wire::files;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 
 use super::folder;
 use crate::output::Refusal;
@@ -52,11 +53,15 @@ pub fn read_note(
     certificate: &Path,
     identity: &Fingerprint,
 ) -> anyhow::Result<Option<Publication>> {
-    let path = note_beside(certificate, identity);
-    if !path.exists() {
+    read_if_there(&note_beside(certificate, identity))
+}
+
+fn read_if_there<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {
+    let cannot_read = || format!("cannot read {}", path.display());
+    if !path.try_exists().with_context(cannot_read)? {
         return Ok(None);
     }
-    serde_json::from_slice(&folder::read(&path)?).with_context(|| {
+    serde_json::from_slice(&folder::read(path)?).with_context(|| {
         format!(
             "{} is damaged; put a copy back, or move it away",
             path.display()
@@ -128,6 +133,23 @@ impl Published {
     /// Where the certificate that `identity` succeeded is kept: `service.before-….pem`.
     pub fn before(&self, identity: &Fingerprint) -> PathBuf {
         (self.path()).with_extension(format!("before-{identity:.16}.pem"))
+    }
+
+    /// The hashes of the recoveries' plans that were made here.
+    pub fn plans_made(&self) -> anyhow::Result<BTreeSet<Fingerprint>> {
+        Ok(read_if_there(&self.plans())?.unwrap_or_default())
+    }
+
+    pub fn note_plan(&self, plan: &Plan) -> anyhow::Result<()> {
+        let mut made = self.plans_made()?;
+        if self.is_drill || !made.insert(Fingerprint(plan.hash().0)) {
+            return Ok(());
+        }
+        folder::replace(&self.plans(), serde_json::to_string_pretty(&made)?)
+    }
+
+    fn plans(&self) -> PathBuf {
+        self.path().with_extension("plans.json")
     }
 
     /// The parent of each identity that was published here.

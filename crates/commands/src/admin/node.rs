@@ -1,6 +1,6 @@
 //! `kedge node`: one process for one replica, keeper or mirror.
 //!
-//! This file joins a node to the operating system: its files, port, signals and limits.
+//! This file joins a node to the operating system: its files, port and signals.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -22,7 +22,7 @@ use kedge_protocol::AnchorPath;
 use kedge_store::{Archive, LocalDisk};
 use kedge_tasks::cores;
 use kedge_trust::Code;
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::signal::unix::{SignalKind, signal};
@@ -66,7 +66,6 @@ impl Arguments {
             rustix::process::setsid()?;
         }
         end_at_any_panic();
-        allow_many_connections();
         let config = NodeConfig::load(&self.config)?;
         // They would fill each thread's heap and the allocator's gaps with real memory, and callers
         // would wait while 2 MiB are zeroed. Only the restore of a large state turns them on.
@@ -271,18 +270,6 @@ fn end_at_any_panic() {
         report(panic);
         std::process::abort();
     }));
-}
-
-fn allow_many_connections() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // Where the system refuses, the node runs under the limit that it was given.
-    let _ = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    );
 }
 
 /// Repeats `claim` for as long as what it wants may be about to be given up.

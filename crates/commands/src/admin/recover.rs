@@ -227,6 +227,7 @@ impl Recovery {
             without_archive: flags.without_archive,
             without_keepers: flags.without_keepers,
             supersedes: flags.supersede.iter().copied().collect(),
+            plans_made: published.plans_made()?,
             passed: Arc::new(move |milestone| {
                 if Some(milestone) == fatal {
                     kill_process(getpid(), Signal::KILL).expect("a process may signal itself");
@@ -236,6 +237,13 @@ impl Recovery {
         };
         if let Some((path, file)) = approve::read_copies(&flags.approved)? {
             plan_file::adopt(&mut plan, path, file.proposal)?;
+        }
+        // A successor's note may have outlived its certificate.
+        for named in &plan.supersedes {
+            let link = read_note(published.path(), named)?.and_then(|note| note.link);
+            if let Some(link) = link.filter(|it| it.claims().previous == plan.anchor.key()) {
+                plan.published.entry(*named).or_insert(Some(link));
+            }
         }
         Ok(Self {
             published,
@@ -319,6 +327,7 @@ impl Recovery {
         self.published.check_folder()?;
         if let Some(path) = &flags.plan {
             let proposal = self.plan.proposal(&preview);
+            self.published.note_plan(&proposal.plan)?;
             preview
                 .warnings
                 .extend(approve::save(path, proposal.into())?);

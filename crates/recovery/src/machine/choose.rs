@@ -253,6 +253,7 @@ impl Machine {
         } else if !is_whole {
             self.check_unlisted(&chosen.members, is_fenced)?;
             self.ask_listed_mirrors()?;
+            self.check_compared(&chosen, is_fenced)?;
             chosen.completeness = self.accept_loss(&chosen, &fate, is_fenced)?;
             chosen.abandons = self.abandoned(&fate);
         } else if plan.attestation.accept_loss_after > Some(chosen.log.seqno) {
@@ -285,7 +286,7 @@ impl Machine {
             return Ok(false);
         }
         self.check_not_succeeded(fate, true)?;
-        if !self.partings_of_successors(fate).is_empty() {
+        if !self.partings_of_successors(fate).is_empty() || self.parting_of_unseen(fate).is_some() {
             return Ok(false);
         }
         self.check_no_successor_is_archived()?;
@@ -318,6 +319,12 @@ impl Machine {
             .fold(signed.committed.seqno, Seqno::max);
 
         let mut partings = self.partings_of_successors(fate);
+        // A successor that the archive shows is among the forks.
+        partings.extend(
+            self.parting_of_unseen(fate)
+                .filter(|_| found.forks.is_empty()),
+        );
+        partings.extend(self.uncompared_disk(found, is_fenced).map(|_| None));
         // A witness has another root, and no source can supply the history that leads to it.
         // An election explains a mark that differs only from the tail, as after a deposed leader.
         let is_marked = |point: &Checkpoint| self.marked(is_fenced).any(|(_, it)| it == *point);
@@ -376,7 +383,18 @@ impl Machine {
             None => {
                 // The plan's number may rest on a mirror's commit point.
                 self.await_mirrors()?;
-                Err(self.too_few(found, lost, last, is_fenced).into())
+                let mut refused = self.too_few(found, lost, last, is_fenced);
+                if let Some(unseen) = self
+                    .unseen_successor(fate)
+                    .filter(|_| found.forks.is_empty())
+                {
+                    refused.refusal.message = format!(
+                        "--supersede names {unseen}, which no source shows, and which is no plan that \
+                         was made from this folder. So it counts as a successor that took payments.\n{}",
+                        refused.refusal.message
+                    );
+                }
+                Err(refused.into())
             }
         }
     }

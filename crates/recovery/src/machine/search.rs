@@ -344,7 +344,13 @@ impl Machine {
         }
         let claims = self.claims(is_fenced).into_values().take(MOST_CLAIMS);
         let marked = self.marked(is_fenced).map(|(_, point)| point);
-        let wanted = points.iter().copied().chain(claims).chain(marked);
+        let served = self.served_commit(is_fenced).map(|(point, _)| point);
+        let wanted = points
+            .iter()
+            .copied()
+            .chain(claims)
+            .chain(marked)
+            .chain(served);
         let is_unknown = |point: &Checkpoint| self.holds(end, *point).is_none();
         let unknown = Vec::from_iter(BTreeSet::from_iter(wanted.filter(is_unknown)));
         if !unknown.is_empty() {

@@ -356,6 +356,36 @@ impl Machine {
         Some(Warning::new(Code::StaleIdentity, message))
     }
 
+    /// An identity that the plan abandons, and of which no node and no file of the operator's knows.
+    ///
+    /// The service is recovered on the spares and takes payments. That site is lost with its operator's
+    /// folder, and the first replicas return. Every disk counts, and only `--supersede` tells of more.
+    pub(super) fn unseen_successor(&self, fate: &Fate) -> Option<Fingerprint> {
+        let plan = &self.plan;
+        let links = self.gone_on(fate).flat_map(|(_, it, _)| &it.links);
+        let shown =
+            BTreeSet::from_iter(links.chain(fate.link()).map(|it| it.signer().fingerprint()));
+        let is_known = |it: &Fingerprint| {
+            shown.contains(it)
+                || plan.parents.contains_key(it)
+                || plan.published.contains_key(it)
+                || plan.plans_made.contains(it)
+                || self.unreported.iter().any(|done| done.plans.contains(it))
+        };
+        let is_real = !plan.drill && plan.import.is_none() && self.has_opened();
+        (plan.supersedes.iter().copied()).find(|it| is_real && !is_known(it))
+    }
+
+    /// Where such a successor counts as having left the history. An approved plan has settled that,
+    /// and may have been made from another folder.
+    pub(super) fn parting_of_unseen(&self, fate: &Fate) -> Option<Option<Seqno>> {
+        self.unseen_successor(fate)?;
+        match self.plan.approval {
+            Some(_) => self.plan.attestation.accept_loss_after.map(Some),
+            None => Some(None),
+        }
+    }
+
     /// Where each successor that is passed over left the history. `None` where that is not known.
     pub(super) fn partings_of_successors(&self, fate: &Fate) -> Vec<Option<Seqno>> {
         let abandoned = self

@@ -24,6 +24,14 @@ pub struct Witnesses {
     has_asked_again: bool,
 }
 
+/// The highest commit point in a machine's log that the identity has signed.
+pub(super) fn commit_shown(report: &DiskReport) -> Option<Checkpoint> {
+    match report.signed_end {
+        Some(signed) => Some(signed.committed),
+        None => report.details()?.committed,
+    }
+}
+
 impl Machine {
     /// Every commit point that a machine or a mirror shows under the identity's signature, and each
     /// mirror's end. A mirror is fed only what is committed, but cannot always show that.
@@ -36,10 +44,7 @@ impl Machine {
 
     pub(super) fn shown_by_machines(&self, is_fenced: bool) -> impl Iterator<Item = Checkpoint> {
         let reports = self.reports(is_fenced).answers.values();
-        let on_nodes = reports.filter_map(|report| match report.signed_end {
-            Some(signed) => Some(signed.committed),
-            None => report.details()?.committed,
-        });
+        let on_nodes = reports.filter_map(commit_shown);
         let marked = self.marked(is_fenced).map(|(_, point)| point);
         on_nodes.chain(marked)
     }
@@ -104,9 +109,13 @@ impl Machine {
         let Some(held) = round.answers.remove(&holder) else {
             return Err(Stop::Again(round.shortfall("compare the histories")));
         };
-        // A segment that this disk lacks must not make one history look like two.
-        let held = |at: usize| held.get(at) != Some(&Some(false));
-        let answers = (points.into_iter().enumerate()).map(|(at, it)| ((end, it), held(at)));
+        // A segment that this disk lacks must not make one history look like two. But the operator has
+        // demanded the floor, so that must be shown.
+        let held = |at: usize, point| match held.get(at) {
+            Some(Some(is_held)) => *is_held,
+            _ => Some(point) != self.plan.floor,
+        };
+        let answers = (points.into_iter().enumerate()).map(|(at, it)| ((end, it), held(at, it)));
         self.witnesses.held.extend(answers);
         Ok(())
     }

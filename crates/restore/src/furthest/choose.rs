@@ -115,9 +115,15 @@ fn best_of(
     floor: Option<Checkpoint>,
 ) -> Option<(usize, Vec<Fork>)> {
     let all = Vec::from_iter(ranked.iter().map(|it| it.offer.history(reader)));
-    // A lost segment must not make two copies of one history look like two histories.
-    let holds = |place: usize, point| all[place].holds(point).unwrap_or(true);
-    let holds_floor = |place: &usize| floor.is_none_or(|floor| holds(*place, floor));
+    let at_floor = Vec::from_iter(
+        all.iter()
+            .map(|it| floor.map_or(Ok(true), |floor| it.holds(floor))),
+    );
+    // A history that cannot be read at the floor gives way to one that shows it.
+    let is_shown = at_floor.iter().any(|it| matches!(it, Ok(true)));
+    let holds_floor = |place: &usize| *at_floor[*place].as_ref().unwrap_or(&!is_shown);
+    // Otherwise a lost segment must not make two copies of one history look like two histories.
+    let holds = |place: usize, point| all[place].holds(point).unwrap_or(holds_floor(&place));
     let (mut order, others): (Vec<_>, Vec<_>) = (0..ranked.len()).partition(holds_floor);
     order.first()?;
     order.extend(others);

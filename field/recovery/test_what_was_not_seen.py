@@ -1,0 +1,164 @@
+"""What a recovery could not compare, see or call never counts as agreeing with it."""
+
+import json
+import re
+import resource
+import shutil
+import socket
+import subprocess
+
+import pytest
+
+from rigs.archives import archived_service, pay_into_archive
+from rigs.images import flip
+from rigs.operators import (
+    CLEAN,
+    await_signed,
+    code,
+    copy_office,
+    kept,
+    loss_after,
+    put_office_back,
+    settle,
+)
+from rigs.service import LONG, THREE, empty, expect, kedge, program, require, within
+
+
+def segments_with(folder, seqno):
+    names = ((re.match(r"(\d+)-(\d+)-", it.name), it) for it in folder.glob("ledger/*.segment"))
+    return [path for name, path in names if name and int(name[1]) <= seqno <= int(name[2])]
+
+
+def one_disk_beside_a_clones_archive(site, harm):
+    """The segment in which they part is harmed. Gives the service, and the last shared seqno."""
+    service, archive = archived_service(site, snapshot_every=200)
+    pay_into_archive(service, 10)
+    service.kill()
+    nodes, shared = service.office / "nodes", service.seqno
+    clone = shutil.copytree(nodes, site.dir / "clone")
+    earlier = shutil.copytree(archive, site.dir / "earlier")
+    service.start()
+    service.pay(50)
+    await_signed(service, "replica1")
+    service.kill()
+
+    real = nodes.rename(site.dir / "real")
+    clone.rename(nodes)
+    shutil.rmtree(archive)
+    earlier.rename(archive)
+    service.start()
+
+    def has_a_later_snapshot():
+        service.pay(250, "clone")
+        pay_into_archive(service, 1)
+        cuts = (
+            int(re.match(r"\d+", it.name)[0]) for it in archive.glob("snapshots/[0-9]*.snapshot")
+        )
+        return max(cuts, default=0) > 400
+
+    require(within(LONG, has_a_later_snapshot), "no snapshot is archived")
+    require(within(LONG, lambda: segments_with(archive, shared)), "no segment is archived")
+    service.kill()
+    (segment,) = segments_with(archive, shared)
+    segment.unlink() if harm == "missing" else flip(segment, segment.read_bytes().index(b"clone"))
+    shutil.rmtree(nodes)
+    real.rename(nodes)
+    for name in THREE[1:]:
+        empty(service.data(name))
+    service.start(flags=["--hold"])
+    return service, shared
+
+
+@pytest.mark.parametrize(
+    ("harm", "choice"),
+    [("missing", "replica1's"), ("rotten", "replica1's"), ("missing", "the longer history")],
+)
+def test_a_lost_segment_does_not_let_a_clone_beat_a_real_disk(site, harm, choice):
+    service, shared = one_disk_beside_a_clones_archive(site, harm)
+    refused = service.recover_as_advised()
+    floor = re.search(rf"To keep {choice}, add --floor (\d+:\w+)", refused.text)
+    expect(not refused.ok and floor, "a choice of the two", refused.text)
+    recovery = service.recover_as_advised("--floor", floor[1])
+    payments = 60 if choice == "replica1's" else service.paid - 50
+    expect(recovery.ok and kept(service) == payments, f"{payments} payments", recovery)
+    assert loss_after(recovery) <= shared
+
+
+def test_a_floor_that_cannot_be_compared_is_not_taken_as_held(site):
+    service = site.service(snapshot_every=100)
+    for _ in range(3):
+        service.pay(120)
+    has_gone_on = within(LONG, lambda: all(service.snapshot_seqno(it) > 300 for it in THREE))
+    require(has_gone_on, "no snapshot")
+    service.kill()
+    for name in THREE:
+        segments_with(service.data(name), 51)[0].unlink()
+    service.start(flags=["--hold"])
+    dry_run = service.recover("--dry-run", "--floor", "51:" + "ab" * 32)
+    expect(code(dry_run) == "too_few_ledgers", "too_few_ledgers", dry_run)
+
+
+def test_superseding_a_successor_that_nothing_shows_records_a_loss(site):
+    service = site.service()
+    service.pay(10)
+    backup, office = service.back_up(site.dir / "backup"), copy_office(service, "copy")
+    shared = service.seqno
+    service.pay(50)
+    settle(service)
+    service.kill()
+    service.prepare(*CLEAN)
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start(*CLEAN)
+    require((unseen := service.recover_as_advised("--onto", ",".join(CLEAN))).ok, unseen)
+    service.pay(1)
+    service.kill(*CLEAN)
+
+    put_office_back(service, office)
+    service.start(*THREE, flags=["--hold"])
+    recovery = service.recover_as_advised("--supersede", unseen.json["fingerprint"])
+    after = loss_after(recovery)
+    expect(after is not None and after <= shared, f"a loss after {shared} or sooner", recovery.text)
+    assert kept(service) == 60
+
+
+def test_superseding_a_plan_that_never_ran_loses_nothing(site):
+    service, plan = site.service(), site.dir / "plan.json"
+    require(service.recover("--dry-run", "--plan", plan).ok, "no plan")
+    recovery = service.recover("--supersede", kedge("approve", plan, "--show").json["hash"])
+    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+
+
+@pytest.mark.parametrize("may_raise_it", [True, False])
+def test_a_command_that_is_short_of_descriptors_takes_no_mirror_for_silent(site, may_raise_it):
+    service = site.service(names=[*THREE, "mirror1"])
+    service.pay(100)
+    settle(service)
+    service.kill(*THREE)
+    for name in THREE:
+        empty(service.data(name))
+    service.start(*THREE)
+    dark = site.enter_context(socket.create_server(("127.0.0.1", 0), backlog=1024))
+    settings, url = service.office / "operator.toml", f"https://127.0.0.1:{dark.getsockname()[1]}"
+    tables = (
+        f'[[mirrors]]\nname = "m{n}"\nurl = "{url}"\nkey = "{n:02x}{0:062}"\n' for n in range(99)
+    )
+    settings.write_text(
+        settings.read_text().replace("[[mirrors]]", "".join(tables) + "[[mirrors]]")
+    )
+
+    def limit():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (64, 1024 if may_raise_it else 64))
+
+    words = program(), "--json", "recover", "--config", settings, "--dry-run", "--accept-loss"
+    words += "--plan", site.dir / "plan.json"
+
+    def dry_run():
+        return json.loads(
+            subprocess.run(words, capture_output=True, preexec_fn=limit, check=False).stdout
+        )
+
+    if may_raise_it:  # On a busy machine, the mirror can be slow enough to be reported as silent.
+        is_found = within(LONG, lambda: dry_run().get("seqno", 0) >= service.seqno)
+        expect(is_found, "the mirror's payments", dry_run())
+    else:
+        expect("ulimit" in str(said := dry_run()), "a refusal that names the limit", said)
