@@ -16,4 +16,5 @@ handed down, and an audit accepts a head that evidence covers.
 
 **Cost.** A copy with a false term is cut there like any damaged one. If it is the last copy, the recorded loss begins there.
 
-**Test.** `test_an_altered_head_spoils_nothing`, `test_a_copy_with_a_false_term_gives_way_to_a_true_one`.
+**Test.** `test_an_altered_head_spoils_nothing`, `test_a_copy_with_a_false_term_gives_way_to_a_true_one`,
+`test_what_the_last_release_sealed_from_an_altered_archive_is_whole`.
