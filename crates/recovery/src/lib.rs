@@ -96,6 +96,8 @@ pub struct Plan {
     pub proposes_loss: bool,
     /// Only a history that holds this is recovered.
     pub floor: Option<Checkpoint>,
+    /// The archive that the operator's files name.
+    pub archive: Option<String>,
     /// Go on although a configured archive cannot be read.
     pub without_archive: bool,
     /// Go on although too few keepers are left, record a possible loss, and open with none.
@@ -168,6 +170,7 @@ impl Plan {
             attestation: Attestation::default(),
             proposes_loss: false,
             floor: None,
+            archive: None,
             without_archive: false,
             supersedes: BTreeSet::new(),
             plans_made: BTreeSet::new(),

@@ -107,6 +107,33 @@ impl NodeFolder {
         self.0.join(IDENTITY)
     }
 
+    /// It lies there from [`Self::begin`] until the folder is whole.
+    pub fn unfinished(&self) -> PathBuf {
+        self.0.join("unfinished")
+    }
+
+    pub fn is_prepared(&self) -> bool {
+        self.config().exists() && !self.is_abandoned()
+    }
+
+    /// No node can have run from it, since it never got the service's certificate.
+    fn is_abandoned(&self) -> bool {
+        self.unfinished().exists() && !self.identity().exists()
+    }
+
+    /// For a node that `operator.toml` does not have. Only a key that an interrupted run has left goes.
+    pub fn begin(&self) -> anyhow::Result<()> {
+        let key = self.keys().key;
+        match (key.exists(), self.is_abandoned()) {
+            (true, true) => write(&key, |key| fs::remove_file(key)),
+            (true, false) => Ok(()),
+            (false, _) => {
+                write(&self.0, create_private)?;
+                replace(&self.unfinished(), "Run `kedge init --add` again.\n")
+            }
+        }
+    }
+
     pub fn data(&self) -> PathBuf {
         self.0.join(DATA)
     }
@@ -152,7 +179,17 @@ pub fn key_in_certificate(path: &Path) -> anyhow::Result<Fingerprint> {
     key.with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// The same, if its holder could connect with that certificate.
+/// The key of every certificate in a PEM file. There is at least one.
+pub fn keys_in_certificates(path: &Path) -> anyhow::Result<Vec<Fingerprint>> {
+    let text = String::from_utf8_lossy(&read(path)?).into_owned();
+    let later = text.match_indices("-----BEGIN CERTIFICATE-----").skip(1);
+    let keys = [0].into_iter().chain(later.map(|(at, _)| at)).map(|at| {
+        certificate_from_pem(&text.as_bytes()[at..]).and_then(|der| certificate_fingerprint(&der))
+    });
+    (keys.collect::<Result<_, _>>()).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// The key of the first, if its holder could connect with that certificate.
 pub fn usable_key_in(path: &Path) -> anyhow::Result<Fingerprint> {
     let key = certificate_from_pem(&read(path)?).and_then(|der| kedge_peer::tls::usable_key(&der));
     key.with_context(|| format!("cannot use {}", path.display()))

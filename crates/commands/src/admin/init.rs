@@ -18,6 +18,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::folder::{self, Folder};
+use super::node_lists;
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Args)]
@@ -54,6 +55,7 @@ impl Arguments {
         if !self.add || operator.nodes().any(|known| lists(known) && !is_new(known)) {
             let path = fs::canonicalize(&self.config).ok();
             operator.description = path.filter(|path| path.is_file());
+            operator.archive = cluster.archive.clone().or(operator.archive);
         }
         write_operator_config(&folder.config(), operator)?;
         let fingerprint = folder::anchor_in(&folder.identity())?.fingerprint();
@@ -91,7 +93,8 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         bail!(Refusal::new(Code::BadSettings, message));
     }
     let taken = [folder.identity(), folder.config(), folder.operator().key];
-    if let Some(taken) = taken.iter().find(|path| path.exists()) {
+    let of_nodes = (cluster.machines()).map(|(_, machine)| folder.node(&machine.name).config());
+    if let Some(taken) = taken.into_iter().chain(of_nodes).find(|path| path.exists()) {
         let message = format!(
             "{} exists, and a new service would replace its keys; choose another folder \
              (or, for new nodes of that service, use `kedge init --add`)",
@@ -115,6 +118,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         certificate: folder::OPERATOR_CERTIFICATE.into(),
         key: folder::OPERATOR_KEY.into(),
         description: None,
+        archive: cluster.archive.clone(),
         replicas: Vec::new(),
         spares: Vec::new(),
         keepers: Vec::new(),
@@ -130,19 +134,34 @@ pub fn add_nodes(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec
     let operator = OperatorConfig::load(&folder.config())?;
     let anchor = folder::anchor_in(&operator.identity)?;
     folder::usable_key_in(&operator.certificate)?;
-    // A file of spares alone says nothing of the archive. Without it they could not recover from there.
+    // A file of new machines alone says nothing of the archive. Without it they could not recover from there.
     let mut cluster = cluster.clone();
-    let description = operator.description.as_ref().filter(|it| it.exists());
-    if let Some(path) =
-        description.filter(|_| cluster.replicas.is_empty() && cluster.archive.is_none())
+    if cluster.archive.is_none()
+        && let Some(path) = node_lists::find_description(folder, &operator)
     {
-        let whole = ClusterConfig::load(path)?;
+        let whole = ClusterConfig::load(&path)?;
         cluster.archive = whole.archive;
         cluster.disk_budget = cluster.disk_budget.or(whole.disk_budget);
         cluster.leader_timeout = cluster.leader_timeout.or(whole.leader_timeout);
     }
-    let nodes = prepare_nodes(folder, &cluster, operator)?;
+    cluster.archive = cluster.archive.or(operator.archive.clone());
+
+    // A run that was interrupted has left its mark in each folder that it began.
+    let is_unfinished = |node: &&Member| {
+        cluster.machines().any(|(_, it)| it.name == node.name)
+            && folder.node(&node.name).unfinished().exists()
+    };
+    let mut nodes = Vec::from_iter(operator.nodes().filter(is_unfinished).cloned());
+    let machines = new_machines(folder, &cluster, &operator)?;
+    if machines.is_empty() && nodes.is_empty() {
+        let message =
+            "every node in the file is prepared already; add the new one, under a new name";
+        bail!(Refusal::new(Code::BadSettings, message));
+    }
+    (machines.par_iter()).try_for_each(|(_, machine)| folder.node(&machine.name).begin())?;
+    nodes.extend(prepare_nodes(folder, &cluster, operator)?);
     hand_out(folder, &nodes, &anchor)?;
+    (nodes.iter()).try_for_each(|node| fs::remove_file(folder.node(&node.name).unfinished()))?;
     Ok(nodes)
 }
 
@@ -282,7 +301,7 @@ fn new_machines<'a>(
         match operator.nodes().find(|known| known.name == machine.name) {
             // It was removed or lost, and this copy of the file still has it.
             None if operator.removed.iter().any(is_same)
-                || folder.node(&machine.name).config().exists() => {}
+                || folder.node(&machine.name).is_prepared() => {}
             None => new.push((role, machine)),
             Some(known) if known.url == machine.url => {}
             Some(known) => bail!(Refusal::new(
@@ -293,11 +312,6 @@ fn new_machines<'a>(
                 )
             )),
         }
-    }
-    if new.is_empty() {
-        let message =
-            "every node in the file is prepared already; add the new one, under a new name";
-        bail!(Refusal::new(Code::BadSettings, message));
     }
     Ok(new)
 }

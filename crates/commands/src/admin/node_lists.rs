@@ -93,6 +93,7 @@ pub fn refile<'a>(
 pub fn adopt(config: &Path, cluster: &ClusterConfig, removed: &[String]) -> anyhow::Result<()> {
     let before = OperatorConfig::load(config)?;
     let mut operator = before.clone();
+    operator.archive = cluster.archive.clone().or(operator.archive);
     let OperatorConfig {
         replicas,
         spares,
@@ -189,6 +190,16 @@ pub fn find_description(folder: &Folder, operator: &OperatorConfig) -> Option<Pa
         .into_iter()
         .map(|name| folder.path().join(name))
         .find(is_ours)
+}
+
+/// The service's archive. A folder of release 0.4.0 has it only in its description.
+pub fn find_archive(folder: &Folder, operator: &OperatorConfig) -> Option<String> {
+    let described = || {
+        ClusterConfig::load(&find_description(folder, operator)?)
+            .ok()?
+            .archive
+    };
+    described().or(operator.archive.clone())
 }
 
 fn move_tables(

@@ -182,6 +182,8 @@ impl Recovery {
         let nodes = operator.nodes().cloned().collect();
         let placed = Vec::from_iter(flags.site.iter().map(|(name, _)| name.clone()));
         named(&operator, &placed)?;
+        let archive =
+            node_lists::find_archive(&Folder::new(&config.with_file_name("."))?, &operator);
         let mut plan = Plan {
             operator: Some(key.fingerprint()),
             own_key: Some(OwnKey::from_pem(&folder::read(&operator.key)?)?.into()),
@@ -224,6 +226,7 @@ impl Recovery {
             },
             proposes_loss: flags.accept_loss,
             floor: flags.floor,
+            archive,
             without_archive: flags.without_archive,
             without_keepers: flags.without_keepers,
             supersedes: flags.supersede.iter().copied().collect(),

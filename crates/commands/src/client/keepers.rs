@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::changes::Changer;
 use super::connection::Connection;
-use super::nodes::find;
+use super::nodes::{find, first_site};
 use super::waits::wait_for_keepers;
 use crate::admin::node_lists::List;
 use crate::output::{Output, Refusal};
@@ -32,7 +32,12 @@ pub struct Keepers {
 impl Keeper {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let (Keepers { names, changer }, changes, list, done) = match &self {
-            Self::Add(it) => (it, it.additions()?, List::Keepers, "Listed as keepers"),
+            Self::Add(it) => (
+                it,
+                it.additions().await?,
+                List::Keepers,
+                "Listed as keepers",
+            ),
             Self::Remove(it) => {
                 let done = "No longer keepers, though their disks still hold the ledger";
                 (it, it.removals().await?, List::Removed, done)
@@ -50,9 +55,10 @@ impl Keeper {
 }
 
 impl Keepers {
-    fn additions(&self) -> anyhow::Result<Vec<Change>> {
+    async fn additions(&self) -> anyhow::Result<Vec<Change>> {
         let connection = &self.changer.connection;
         let (prepared, mut changes) = (connection.prepared()?, Vec::new());
+        let listing = connection.client()?.directory().await?;
         for name in &self.names {
             if find(prepared.may_vote().chain(&prepared.mirrors), name).is_ok() {
                 let message = format!(
@@ -64,7 +70,7 @@ impl Keepers {
             let member = find(prepared.keepers.iter().chain(&prepared.removed), name)?;
             connection.check_prepared(&member)?;
             changes.push(Change::AddKeeper(member));
-            changes.extend(prepared.site_change(name));
+            changes.extend(first_site(&prepared, &listing, name));
         }
         Ok(changes)
     }

@@ -1,5 +1,6 @@
 //! `kedge key`: whose keys the service accepts.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -9,7 +10,7 @@ use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
 use super::changes::{Changer, holders};
-use crate::admin::folder::{KeyFiles, key_in_certificate, usable_key_in};
+use crate::admin::folder::{KeyFiles, keys_in_certificates, usable_key_in};
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Subcommand)]
@@ -96,15 +97,21 @@ impl Key {
                     .await
             }
             Self::Rotate { old, new, changer } => {
-                let (old, new) = (fingerprint(&old)?, new_key(&new)?);
-                anyhow::ensure!(old != new, "the old key and the new one are the same");
-                let changes = [
-                    grant(holders_to_revoke(&changer, &[old]).await?.remove(0), new),
-                    Change::RevokeKey { key: old },
-                ];
-                changer
-                    .apply(&changes, &format!("The key {new} has replaced {old}."), out)
-                    .await
+                let (old, new) = (keys_named(&old)?, new_key(&new)?);
+                anyhow::ensure!(
+                    !old.contains(&new),
+                    "the old key and the new one are the same"
+                );
+                let held = held_keys(&changer, &[old]).await?;
+                let holder = &held[0].1;
+                anyhow::ensure!(
+                    held.iter().all(|(_, its)| its == holder),
+                    "the old file has keys of several holders, and one key cannot replace them all"
+                );
+                let granted = [grant(holder.clone(), new)].into_iter();
+                let changes = Vec::from_iter(granted.chain(revoking(&held)));
+                let done = format!("The key {new} has replaced {}.", fingerprints(&held));
+                changer.apply(&changes, &done, out).await
             }
             Self::Require { operators, changer } => {
                 let done = format!("Operators who must approve: {operators}.");
@@ -113,10 +120,9 @@ impl Key {
                     .await
             }
             Self::Revoke { keys, changer } => {
-                let changes = revocations(&changer, &keys).await?;
-                changer
-                    .apply(&changes, &format!("Revoked {}.", keys.join(", ")), out)
-                    .await
+                let held = held_keys(&changer, &keys_of_each(&keys)?).await?;
+                let done = format!("Revoked {}.", fingerprints(&held));
+                changer.apply(&revoking(&held), &done, out).await
             }
         }
     }
@@ -130,46 +136,64 @@ fn grant(holder: Principal, key: Fingerprint) -> Change {
     }
 }
 
-/// The changes that revoke `keys`, each a certificate or a fingerprint.
+/// The changes that revoke `keys`, each a file of certificates or a fingerprint.
 pub async fn revocations(changer: &Changer, keys: &[String]) -> anyhow::Result<Vec<Change>> {
-    let named = Result::<Vec<_>, _>::from_iter(keys.iter().map(|key| fingerprint(key)))?;
-    holders_to_revoke(changer, &named).await?;
-    Ok(named.iter().map(|&key| Change::RevokeKey { key }).collect())
+    Ok(revoking(&held_keys(changer, &keys_of_each(keys)?).await?))
 }
 
-/// Refuses if nobody holds one of `keys`: a mistyped fingerprint must not pass for a revocation.
-async fn holders_to_revoke(
-    changer: &Changer,
-    keys: &[Fingerprint],
-) -> anyhow::Result<Vec<Principal>> {
+type Held = (Fingerprint, Principal);
+
+fn revoking(held: &[Held]) -> Vec<Change> {
+    Vec::from_iter(held.iter().map(|&(key, _)| Change::RevokeKey { key }))
+}
+
+fn fingerprints(held: &[Held]) -> String {
+    Vec::from_iter(held.iter().map(|(key, _)| key.to_string())).join(", ")
+}
+
+/// Those keys of `arguments` that somebody holds, each once. A file may have others too, such as its
+/// issuer's. An argument with none is refused: a mistyped fingerprint must not pass for a revocation.
+async fn held_keys(changer: &Changer, arguments: &[Vec<Fingerprint>]) -> anyhow::Result<Vec<Held>> {
     let holders = holders(&changer.connection.client()?.directory().await?);
-    let unlisted = Vec::from_iter(keys.iter().filter(|key| !holders.contains_key(key)));
-    let Some(first) = unlisted.first() else {
-        return Ok(keys.iter().map(|key| holders[key].clone()).collect());
-    };
-    let revocations = Vec::from_iter(unlisted.iter().map(|&&key| Change::RevokeKey { key }));
+    let is_held = |key: &Fingerprint| holders.contains_key(key);
+    let mut seen = BTreeSet::new();
+    let keys = arguments.iter().flatten().copied();
+    let (held, unheld): (Vec<_>, Vec<_>) = keys.filter(|key| seen.insert(*key)).partition(is_held);
+    let revocations = Vec::from_iter(unheld.into_iter().map(|key| Change::RevokeKey { key }));
     changer.restate(&revocations).await?;
-    let message =
-        format!("no bank, auditor or operator holds the key {first}; see `kedge directory`");
-    Err(Refusal::new(Code::NotFound, message).into())
+    if let Some(keys) = arguments.iter().find(|keys| !keys.iter().any(is_held)) {
+        let message = format!(
+            "no bank, auditor or operator holds the key {}; see `kedge directory`",
+            keys[0]
+        );
+        return Err(Refusal::new(Code::NotFound, message).into());
+    }
+    Ok(Vec::from_iter(
+        held.iter().map(|key| (*key, holders[key].clone())),
+    ))
 }
 
-/// The key that an argument names, by its fingerprint or by a certificate file.
-fn fingerprint(argument: &str) -> anyhow::Result<Fingerprint> {
-    named_key(argument, key_in_certificate)
+fn keys_of_each(arguments: &[String]) -> anyhow::Result<Vec<Vec<Fingerprint>>> {
+    arguments.iter().map(|one| keys_named(one)).collect()
 }
 
-/// The same for a key that is to be let in, whose certificate must be able to connect.
+/// The keys that an argument names: one by its fingerprint, or all in a file of certificates.
+fn keys_named(argument: &str) -> anyhow::Result<Vec<Fingerprint>> {
+    named(argument, |key| vec![key], keys_in_certificates)
+}
+
+/// A key that is to be let in. Its certificate is the file's first, and must be able to connect.
 pub fn new_key(argument: &str) -> anyhow::Result<Fingerprint> {
-    named_key(argument, usable_key_in)
+    named(argument, |key| key, usable_key_in)
 }
 
-fn named_key(
+fn named<T>(
     argument: &str,
-    in_file: fn(&Path) -> anyhow::Result<Fingerprint>,
-) -> anyhow::Result<Fingerprint> {
+    by_fingerprint: fn(Fingerprint) -> T,
+    in_file: fn(&Path) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     match hex::FromHex::from_hex(argument) {
-        Ok(bytes) => Ok(Fingerprint(bytes)),
+        Ok(bytes) => Ok(by_fingerprint(Fingerprint(bytes))),
         Err(_) if Path::new(argument).exists() => in_file(Path::new(argument)),
         Err(_) => in_file(Path::new(argument))
             .context("a key is named by a PEM certificate or by 64 hex digits"),

@@ -3,10 +3,12 @@
 //! Each command describes an end state and only restates what is already so, so running it again
 //! after an interruption finishes the job.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::Context;
+use kedge_client::wire::Listing;
 use kedge_client::{Change, Client, Member};
+use kedge_node::config::OperatorConfig;
 use kedge_trust::Code;
 use serde_json::json;
 
@@ -119,12 +121,7 @@ impl Replica {
             } else {
                 connection.check_prepared(&member)?;
                 adding.push(Change::AddReplica(member));
-                // A listed spare keeps the site that it has.
-                adding.extend(
-                    prepared
-                        .site_change(name)
-                        .filter(|_| !listing.sites.contains_key(name)),
-                );
+                adding.extend(first_site(&prepared, &listing, name));
             }
         }
         let is_listed = |name: &String| find(&listed, name).is_ok();
@@ -195,23 +192,35 @@ impl Mirror {
                 changer,
             } => {
                 let connection = &changer.connection;
-                let mirrors = match file {
+                let mut mirrors = match file {
                     Some(file) => rows::read(&file)?,
                     None => {
                         let prepared = connection.prepared()?;
-                        // One that was revoked comes back only by its name.
-                        let revoked = prepared.removed.into_iter().filter(|_| !all);
-                        let known = prepared.mirrors.into_iter().chain(revoked);
-                        let chosen = choose(known.collect(), &names, all)?;
+                        let known = || prepared.mirrors.iter().chain(&prepared.removed);
+                        let chosen = match all {
+                            true => prepared.mirrors.clone(),
+                            false => Result::from_iter(names.iter().map(|it| find(known(), it)))?,
+                        };
                         (chosen.iter()).try_for_each(|mirror| connection.check_prepared(mirror))?;
                         chosen
                     }
                 };
+                let listing = connection.client()?.directory().await?;
+                if all {
+                    // The folder may have missed a revocation, so the ledger is asked too.
+                    for Member { name, .. } in
+                        mirrors.extract_if(.., |it| listing.removed_nodes.contains(&it.name))
+                    {
+                        out.say(format_args!(
+                            "{name} was revoked, and is admitted again only by its name."
+                        ));
+                    }
+                    anyhow::ensure!(!mirrors.is_empty(), NO_MIRRORS);
+                }
                 let (count, prepared) = (mirrors.len(), connection.prepared().ok());
                 let admit = |mirror: Member| {
-                    let site = prepared
-                        .as_ref()
-                        .and_then(|all| all.site_change(&mirror.name));
+                    let site =
+                        (prepared.as_ref()).and_then(|all| first_site(all, &listing, &mirror.name));
                     [Change::AddMirror(mirror)].into_iter().chain(site)
                 };
                 let changes = Vec::from_iter(mirrors.into_iter().flat_map(admit));
@@ -226,36 +235,61 @@ impl Mirror {
                 names,
                 all,
                 changer,
-            } => {
-                let connection = &changer.connection;
-                let revoke = |name: &String| Change::RemoveMirror { name: name.clone() };
-                let listed = connection.client()?.directory().await?.mirrors;
-                let prepared = connection.prepared().ok().filter(|_| all);
-                let prepared = prepared.map_or(Vec::new(), |prepared| prepared.mirrors);
-                let meant = names.iter().chain(prepared.iter().map(|one| &one.name));
-                let unlisted = meant.filter(|name| find(&listed, name).is_err());
-                (changer.restate(&Vec::from_iter(unlisted.map(revoke)))).await?;
-                let mirrors = choose(listed, &names, all)?;
-                let names = Vec::from_iter(mirrors.into_iter().map(|mirror| mirror.name));
-                let changes = Vec::from_iter(names.iter().map(revoke));
-                let done = format!("Mirrors revoked: {}.", changes.len());
-                changer.apply(&changes, &done, out).await?;
-                if !changer.only_plans() {
-                    connection.refile(&names, List::Removed, out).await;
-                }
-                Ok(())
-            }
+            } => revoke_mirrors(names, all, &changer, out).await,
         }
     }
 }
 
-fn choose(nodes: Vec<Member>, names: &[String], all: bool) -> anyhow::Result<Vec<Member>> {
+const NO_MIRRORS: &str = "there are no mirrors";
+
+async fn revoke_mirrors(
+    mut names: Vec<String>,
+    all: bool,
+    changer: &Changer,
+    out: Output,
+) -> anyhow::Result<()> {
+    let connection = &changer.connection;
+    let listing = connection.client()?.directory().await?;
+    let (filed, removed) = connection
+        .prepared()
+        .map_or(Default::default(), |it| (it.mirrors, it.removed));
     if all {
-        return Some(nodes)
-            .filter(|nodes| !nodes.is_empty())
-            .context("there are no mirrors");
+        let every = listing.mirrors.iter().chain(&filed);
+        names.extend(BTreeSet::from_iter(every.map(|it| it.name.clone())));
+        anyhow::ensure!(!names.is_empty(), NO_MIRRORS);
     }
-    names.iter().map(|name| Ok(find(&nodes, name)?)).collect()
+    let revoke = |name: &String| Change::RemoveMirror { name: name.clone() };
+    let unlisted = Vec::from_iter(
+        names
+            .iter()
+            .filter(|it| find(&listing.mirrors, it).is_err()),
+    );
+    // One that is not listed was revoked already, unless its name is mistyped or another node's.
+    let others = [listing.replicas, listing.spares, listing.keepers].concat();
+    let known = || (filed.iter().chain(&removed)).filter(|it| find(&others, &it.name).is_err());
+    if let Some(unknown) = unlisted.iter().find_map(|name| find(known(), name).err()) {
+        (changer.restate(&Vec::from_iter(unlisted.into_iter().map(revoke)))).await?;
+        return Err(unknown.into());
+    }
+    let changes = Vec::from_iter(names.iter().map(revoke));
+    if changer.only_plans() {
+        return changer.apply(&changes, "", out).await;
+    }
+    match unlisted.len() == names.len() {
+        true => changer.make_again(&changes).await?,
+        false => changer.make(&changes).await?,
+    }
+    connection.refile(&names, List::Removed, out).await;
+    let done = format!("Mirrors revoked: {}.", changes.len());
+    out.print(&json!({ "applied": changes }), done)
+}
+
+/// Gives a node the site that it was prepared with, unless the ledger has one for it.
+///
+/// A spare moves to the replicas' site, and `spare add` is repeated from an older copy of the folder.
+/// The service would count one site as two.
+pub fn first_site(prepared: &OperatorConfig, listing: &Listing, name: &str) -> Option<Change> {
+    (prepared.site_change(name)).filter(|_| !listing.sites.contains_key(name))
 }
 
 pub fn find<'a>(

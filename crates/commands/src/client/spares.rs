@@ -4,7 +4,7 @@ use kedge_client::Change;
 use kedge_trust::Code;
 
 use super::changes::Changer;
-use super::nodes::{Force, find};
+use super::nodes::{Force, find, first_site};
 use crate::admin::node_lists::List;
 use crate::output::{Output, Refusal};
 
@@ -46,7 +46,7 @@ impl Spare {
                 let member = connection.prepared_node(name)?;
                 connection.check_prepared(&member)?;
                 changes.push(Change::AddSpare(member));
-                changes.extend(prepared.site_change(name));
+                changes.extend(first_site(&prepared, &listed, name));
             } else {
                 // One that is not listed was removed already, unless its name is mistyped.
                 if find(&listed.spares, name).is_err() {

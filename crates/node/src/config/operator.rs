@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use kedge_books::{Change, Member};
 use serde::{Deserialize, Serialize};
 
-use super::{ConfigError, Settings, check_node, load};
+use super::{ConfigError, Settings, check_node, load, settle_archive};
 
 /// `operator.toml`, which `kedge recover` runs from.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct OperatorConfig {
     /// The `cluster.toml` that the nodes were prepared from, which the commands keep true.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub description: Option<PathBuf>,
+    /// The service's archive. New machines get it, and no loss is accepted while no machine has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<String>,
     /// Every replica that has been prepared and not removed, whether or not it votes yet.
     pub replicas: Vec<Member>,
     /// Machines that a recovery may put in the places of lost replicas.
@@ -66,6 +69,6 @@ impl Settings for OperatorConfig {
         for path in files.into_iter().chain(&mut self.description) {
             *path = folder.join(&*path);
         }
-        Ok(())
+        settle_archive(&mut self.archive, false, folder)
     }
 }

@@ -1,0 +1,57 @@
+"""The operator's folder has missed a change, or a command that was writing it was killed."""
+
+import shutil
+import subprocess
+import tomllib
+
+from rigs.operators import APPROVALS, CLEAN, add_clean_machines, await_archive, change, copy_office
+from rigs.service import LONG, expect, free_port, kedge, known_issue, program, require
+
+
+def test_adding_a_node_again_from_an_older_folder_does_not_move_it_back(site):
+    service = site.service(names={"replica1": "north", "spare1": "north", "mirror1": "north"})
+    older = copy_office(service, "older")
+    service.operate("policy", "--site", "spare1=south", "--site", "mirror1=south")
+    for words in ("spare", "add", "spare1"), ("mirror", "admit", "mirror1"):
+        assert kedge(*words, "--dir", older, "--timeout", LONG).ok
+    sites = service.ask("/v1/directory", caller="operator")[1]["sites"]
+    expect(sites["spare1"] == sites["mirror1"] == "south", "both where they moved to", sites)
+
+
+def test_a_killed_init_can_be_repeated(site):
+    service = site.machines(site.dir / "office", ["replica1"])
+    service.init()
+    described = site.dir / "more.toml"
+    table = '[[spares]]\nname = "{}"\nurl = "https://127.0.0.1:{}"\n'
+    described.write_text("".join(table.format(name, free_port()) for name in CLEAN))
+    for file in "node.key", "node.pem", "node.toml", "service.pem":
+        office = shutil.copytree(service.office, site.dir / f"killed-at-{file}")
+        folders = {name: office / "nodes" / name for name in CLEAN}
+        words = "init", "--add", "--config", described, "--dir", office
+        with subprocess.Popen([program(), *words], stdout=subprocess.DEVNULL) as first:
+            while first.poll() is None and not any((it / file).exists() for it in folders.values()):
+                pass
+            first.kill()
+        repeat = kedge(*words)
+        expect(repeat.ok or repeat.names("prepared already"), "the job finished", repeat)
+        spares = tomllib.loads((office / "operator.toml").read_text()).get("spares", [])
+        expect({it["name"] for it in spares} == set(CLEAN), "all in operator.toml", spares)
+        for folder in folders.values():
+            assert (folder / "service.pem").exists() and not (folder / "unfinished").exists()
+
+
+@known_issue("new machines take the operators' keys from the folder, revoked or not")
+def test_new_machines_do_not_let_a_revoked_operator_end_a_drill(site):
+    (site.dir / "store").mkdir()
+    service = site.service(names=["replica1"], archive=site.dir / "store", **APPROVALS)
+    revoked = service.office / "operators/operator3"
+    change(service, "key", "rotate", f"{revoked}.pem", service.new_key("next"))
+    service.pay(1)
+    await_archive(service)
+    add_clean_machines(service, CLEAN[:1])
+    require((drill := service.recover("--drill", "--onto", CLEAN[0])).ok, drill)
+    his = copy_office(service, "his")
+    for kind in "pem", "key":
+        shutil.copy(f"{revoked}.{kind}", his / f"operator.{kind}")
+    ended = kedge("recover", "--config", his / "operator.toml", "--end-drill").json.get("ended")
+    expect(not ended, "the drill to go on", ended)
