@@ -77,6 +77,12 @@ impl Choice {
         matches!(self.completeness, LossAccepted { .. } | Drill { .. })
     }
 
+    /// Whether a recovery that started by itself made the identity. It has listed the replicas that
+    /// were lost then as spares, since only operators may remove a node.
+    pub fn follows_unattended(&self) -> bool {
+        (self.kept.as_ref()).is_some_and(|it| !it.holder().continued.is_empty())
+    }
+
     /// Its grounds are left for the caller to fill in.
     pub fn of_found(holder: ReplicaId, found: Found) -> Self {
         Self {
@@ -221,6 +227,9 @@ impl Machine {
             None => None,
         };
         let is_whole = whole.is_some();
+        if !is_whole {
+            self.find_keepers_on_mirrors()?;
+        }
         let mut chosen = whole.map_or_else(|| self.search(is_fenced), Ok)?;
         self.check_not_succeeded(&fate, is_whole)?;
         chosen.warnings.extend(self.unvouched_successor(&fate));

@@ -13,16 +13,16 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::steps::{KeeperLook, KeeperReport, Stage};
-use kedge_protocol::{Call, RecoveryStep, Successor};
+use kedge_protocol::{Call, RecoveryStep, Refusal, Successor};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::keepers::{self, PossibleLoss, Reports};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Checkpoint, Lineage};
+use kedge_trust::{Checkpoint, Code, Lineage, Pins, Route};
 
 use super::choose::Choice;
 use super::mirrors::Tip;
-use super::{Machine, Step, Topic, require};
+use super::{Machine, Step, Stop, Topic, require};
 use crate::round::{Obstacle, Round};
 use crate::{Health, Ids, Timer, id_of};
 
@@ -123,6 +123,36 @@ impl Machine {
         }
         self.await_all_keepers(false)?;
         Err(self.keepers_unheard().into())
+    }
+
+    /// Begins again if a mirror proves that the identity has keepers, of whom no other source knows.
+    /// Mirrors may lie, so none is heard on this against enough disks.
+    ///
+    /// Keepers are added, and the mirror drops its ledger. The replicas are lost, and the backup and the
+    /// operator's file are from before. The recovery would drop all that the keepers hold.
+    pub(super) fn find_keepers_on_mirrors(&mut self) -> Step<()> {
+        if self.has_keepers || !self.heeds_keepers() {
+            return Ok(());
+        }
+        let anchor = &self.plan.anchor;
+        let proven = |lineage: &Lineage| match lineage.verify(anchor, &Pins::default()) {
+            Ok(Route::Signed(it)) if it.anchor() == anchor && it.keepers().is_some() => {
+                listed_in(lineage, anchor.fingerprint())
+            }
+            _ => Vec::new(),
+        };
+        let lineages = (self.rounds.mirrors.answers.values()).flat_map(|it| &it.lineage);
+        let listed = Vec::from_iter(
+            lineages
+                .filter(|it| !it.keeper_lists.is_empty())
+                .flat_map(proven),
+        );
+        if listed.is_empty() {
+            return Ok(());
+        }
+        self.note_keepers(listed);
+        let message = "only a mirror has shown that the identity has keepers";
+        Err(Stop::Again(Refusal::new(Code::TooFewKeepers, message)))
     }
 
     pub(super) fn note_keepers(&mut self, listed: Vec<Member>) {

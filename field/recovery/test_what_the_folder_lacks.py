@@ -1,0 +1,107 @@
+"""A recovery finds the archive and the keepers, although the operator's files are few or old."""
+
+import re
+import shutil
+
+import pytest
+
+from rigs.keepers import counts
+from rigs.mirrors import await_mirror
+from rigs.operators import await_archive, code, copy_office, kept, put_office_back
+from rigs.service import KEEPERS, LONG, empty, expect, kedge, known_issue, require, within
+
+
+def backed_up(site, *others, **settings):
+    """One replica, with a backup in the site's folder."""
+    service = site.service(names=["replica1", *others], **settings)
+    service.pay(7)
+    service.back_up(site.dir / "backup")
+    return service
+
+
+def archiving(site):
+    (site.dir / "store").mkdir()
+    return backed_up(site, archive=site.dir / "store")
+
+
+def pay_and_lose_all(service):
+    service.pay(10)
+    await_archive(service)
+    service.kill()
+
+
+def new_machine(site, service, name):
+    """Prepared from a file of its own, and given the backup."""
+    new, described = site.machines(service.office, [name]), site.dir / "new.toml"
+    address = f"127.0.0.1:{new.ports[name]}"
+    described.write_text(
+        f'[[{new.role(name)}s]]\nname = "{name}"\nurl = "https://{address}"\nlisten = "{address}"'
+    )
+    made = kedge("init", "--config", described, "--dir", service.office, "--add")
+    require(made.ok, made)
+    shutil.copytree(site.dir / "backup", new.data(name), dirs_exist_ok=True)
+    return new
+
+
+def set_archive(file, place):
+    line = f'archive = "{place}"' if place else ""
+    file.write_text(re.sub(r"(?m)^archive = .*", line, file.read_text()))
+
+
+@pytest.mark.parametrize(("name", "has_description"), [("spare1", False), ("replica2", True)])
+def test_a_machine_that_is_prepared_in_a_disaster_reads_the_archive(site, name, has_description):
+    service = archiving(site)
+    pay_and_lose_all(service)
+    if not has_description:
+        service.office.with_suffix(".toml").unlink()
+    new = new_machine(site, service, name)
+    new.start()
+    require((recovery := service.recover_as_advised("--onto", name)).ok, recovery)
+    expect(kept(new) == service.paid, "every archived payment", kept(new))
+
+
+def test_no_loss_is_offered_while_no_machine_is_set_to_read_the_archive(site):
+    service = archiving(site)
+    pay_and_lose_all(service)
+    service.office.with_suffix(".toml").unlink()
+    new = new_machine(site, service, "spare1")
+    set_archive(new.node("spare1") / "node.toml", None)
+    new.start()
+    refusal = service.recover_as_advised("--onto", "spare1")
+    expect(code(refusal) == "archive_unread" and refusal.names("store"), "a refusal", refusal)
+    assert service.recover_as_advised("--onto", "spare1", "--without-archive").ok
+
+
+@known_issue("only the operator's files say where the archive is")
+def test_an_archive_that_moved_without_the_operators_files_is_not_read_in_its_old_place(site):
+    service = archiving(site)
+    await_archive(service)
+    service.stop()
+    moved = shutil.copytree(site.dir / "store", site.dir / "moved")
+    set_archive(service.node("replica1") / "node.toml", moved)
+    service.start()
+    pay_and_lose_all(service)
+    new = new_machine(site, service, "spare1")
+    new.start()
+    recovery = service.recover_as_advised("--onto", "spare1")
+    holds = kept(new) == service.paid if recovery.ok else recovery.names(moved)
+    expect(holds, "every archived payment, or word of the new place", recovery)
+
+
+def test_a_mirror_shows_the_keepers_that_the_backup_and_the_folder_lack(site):
+    service, keepers = backed_up(site, "mirror1"), KEEPERS[:3]
+    before = copy_office(service, "before")
+    service.prepare(*keepers)
+    service.start(*keepers)
+    service.operate("keeper", "add", *keepers, "--timeout", LONG)
+    service.pay(10)
+    await_mirror(service)
+    require(within(LONG, lambda: all(counts(service, name) for name in keepers)), "no keepers")
+    service.kill("replica1")
+    empty(service.data("replica1"))
+    put_office_back(service, before)
+    new = new_machine(site, service, "spare1")
+    new.start()
+    recovery = service.recover("--onto", "spare1")
+    expect(recovery.json.get("completeness") == "keepers", "the keepers' word", recovery)
+    assert kept(new) == service.paid
