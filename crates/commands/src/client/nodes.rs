@@ -99,7 +99,8 @@ impl Replica {
         changer.is_forced = is_forced;
         let connection = &changer.connection;
         anyhow::ensure!(old != new, "a replica cannot replace itself");
-        let listing = connection.client()?.directory().await?;
+        let client = connection.client()?;
+        let (listing, began_under) = (client.directory().await?, client.anchor());
         let listed = listing.replicas.clone();
         if let Some(old) = &old
             && find(&listed, old).is_err()
@@ -169,9 +170,13 @@ impl Replica {
             connection
                 .refile(std::slice::from_ref(name), List::Removed, out)
                 .await;
-            if leader.leaving.contains(name) && !is_forced {
+            if !is_forced {
                 let old = find(&listed, name).or_else(|_| connection.prepared_node(name))?;
-                wait_for_history(&client, &old, &leader).await?;
+                // Replicas know who has left only from their own identity's rosters. One from release
+                // 0.1.0 has none, and a removal that is repeated may be an earlier identity's.
+                let epoch = began_under.roster().and(began_under.minted_for()).unzip().1;
+                let known_in = epoch.filter(|epoch| is_listed(name) || epoch.0 == 0);
+                wait_for_history(&client, &old, &leader, known_in).await?;
             }
             voters = leader.voters;
         }

@@ -1,12 +1,13 @@
 //! Waits for what the leader does by itself after a change of the directory: it moves the voters
 //! and the keepers' list there, newcomers first.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_client::wire::{Role, Status};
 use kedge_client::{Client, Member};
-use kedge_trust::Code;
+use kedge_trust::{Code, Epoch, majority};
 use tokio::time::{Instant, sleep};
 
 use crate::output::Refusal;
@@ -48,27 +49,58 @@ pub async fn wait_for_leader(
 
 /// Waits until some replica that is as far as `leader` was has seen that the history of `old` is
 /// handed over. One that is silent for a moment loses its vote before that.
+///
+/// Only in the epoch `known_in` do they watch for that. In any other, a majority must have all history:
+/// a recovery during a replacement makes them forget `old`, whose disk would be given up too soon.
 pub async fn wait_for_history(
     client: &Client,
     old: &Member,
     leader: &Status,
+    known_in: Option<Epoch>,
 ) -> anyhow::Result<()> {
     let (name, mut last_hope) = (&old.name, Instant::now());
+    let known_in = (leader.epoch.filter(|_| leader.leaving.contains(name))).or(known_in);
+    let watches = |status: &Status| known_in.is_some() && status.epoch == known_in;
+    let has_seen_it = |status: &Status| {
+        watches(status) && status.commit >= leader.commit && !status.leaving.contains(name)
+    };
+    if has_seen_it(leader) {
+        return Ok(());
+    }
+    let (mut whole, mut is_watched) = (BTreeSet::new(), true);
     while last_hope.elapsed() < LONGEST_SILENCE {
         let statuses = statuses(client).await?;
-        let knows =
-            |status: &&Status| status.commit >= leader.commit && status.epoch == leader.epoch;
-        if (statuses.iter().filter(knows)).any(|status| !status.leaving.contains(name)) {
+        let unaware = Vec::from_iter(statuses.iter().filter(|it| !watches(it)));
+        is_watched &= unaware.is_empty();
+        whole.extend(
+            unaware
+                .iter()
+                .filter(|it| it.history_complete)
+                .map(|it| it.name.clone()),
+        );
+        let are_most_whole = |Status { voters, .. }: &&Status| {
+            voters.iter().filter(|it| whole.contains(*it)).count() >= majority(voters.len())
+        };
+        if statuses.iter().any(has_seen_it) || unaware.iter().any(are_most_whole) {
             return Ok(());
         }
-        if statuses.iter().any(|status| status.refilling) || client.status(&old.url).await.is_ok() {
+        if statuses.iter().any(|status| status.refilling)
+            || (is_watched && client.status(&old.url).await.is_ok())
+        {
             last_hope = Instant::now();
         }
         sleep(POLL_GAP).await;
     }
+    let (state, advice) = match is_watched {
+        true => ("it does not answer, and ", "repeat this command"),
+        false => (
+            "",
+            "add it again until the others' status has history_complete",
+        ),
+    };
     let message = format!(
-        "{name} no longer votes, but it does not answer, and may hold history that the others lack. \
-         Keep its disk, start it, and repeat this command. If its disk is lost, nothing is left to do"
+        "{name} no longer votes, but {state}may hold history that the others lack. Keep its disk, \
+         start it, and {advice}. If its disk is lost, nothing is left to do"
     );
     Err(Refusal::new(Code::HistoryIncomplete, message).into())
 }

@@ -103,11 +103,14 @@ async fn next_change(
     if next.len() < wanted.len() && !may_leave_early {
         // Only those that were removed by force go now.
         next = voters.iter().copied().filter(|id| !is_forced(id)).collect();
-        leavers.retain(|it| directory.is_forced_out(&it.name));
+        leavers.clear();
         if next == *voters {
             return None;
         }
     }
+    // A stolen replica would vote, and get every payment, for as long as another refills its disk. It
+    // still keeps its keys until its history is handed over.
+    leavers.retain(|it| !directory.is_forced_out(&it.name));
     let staying = Vec::from_iter(next.iter().map(|id| &now.members[id]));
     if handover.done_by(engine, &leavers, &staying).await != leavers
         || next != *voters && !would_work(engine, &next, &now.members).await

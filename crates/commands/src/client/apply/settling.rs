@@ -122,7 +122,7 @@ pub async fn until_settled<'a>(
             "Waiting until the others have the history of {}.",
             old.name
         ));
-        wait_for_history(&client, &old, &leader).await?;
+        wait_for_history(&client, &old, &leader, leader.epoch).await?;
     }
     let is_open = |status: &Status| status.can_commit && status.state == Readiness::Open;
     let running = (replicas.iter().chain(&spares)).filter(|it| !absent.contains(&it.name.as_str()));

@@ -1,0 +1,121 @@
+"""Replicas that leave while only they have some of the history, or stand for a needed site."""
+
+import os
+import subprocess
+
+from rigs.operators import await_evidence
+from rigs.service import (
+    LONG,
+    THREE,
+    expect,
+    free_port,
+    kedge,
+    known_issue,
+    program,
+    release,
+    require,
+    within,
+)
+
+
+def begin(site, service, *words):
+    words = (*words, "--timeout", str(LONG), "--dir", service.office)
+    command = subprocess.Popen([program(), *words], stdout=subprocess.DEVNULL)
+    site.callback(lambda: (command.kill(), command.wait()))
+    return command
+
+
+def slow_history(site, service):
+    """Gives replica1 a history that takes minutes to fetch over its link, and gives that link."""
+    for _ in range(60):
+        service.pay(250, os.urandom(500).hex())
+    service.pay(2500)
+    await_evidence(service, "replica1")
+    require(within(LONG, lambda: service.status("replica1").get("history_complete")), "history")
+    link = service.links.pop("replica1")
+    site.callback(link.close)
+    link.rate = 80_000
+    return link
+
+
+def add_replica(service, name):
+    service.prepare(name)
+    service.start(name)
+    service.operate("replica", "add", name, "--timeout", LONG)
+
+
+def upgraded_from_0_1_0(site, **settings):
+    with release("0.1.0"):
+        service = site.service(names=THREE[:1], **settings)
+        service.stop()
+    service.start()
+    require(service.opens(), "the upgrade failed")
+    return service
+
+
+def test_a_forced_removal_takes_the_vote_at_once_and_the_history_still_follows(site):
+    service = site.service(names=THREE[:1], proxied=True)
+    link = slow_history(site, service)
+    add_replica(service, "replica2")
+    removal = begin(site, service, "replica", "remove", "replica1", "--force")
+    within(LONG, lambda: removal.poll() is not None)
+    expect(removal.poll() == 0, "the removal", service.status("replica2").get("voters"))
+    service.pay(1)
+    assert service.is_running("replica1")
+    link.rate = None
+    assert within(LONG, lambda: not service.is_running("replica1"))
+    assert service.payments_from(1) == (service.paid, 200)
+
+
+def test_a_recovery_does_not_make_a_replacement_succeed_without_the_history(site):
+    service = site.service(names=THREE[:1], proxied=True)
+    link = slow_history(site, service)
+    add_replica(service, "replica2")
+    replacement = begin(site, service, "replica", "replace", "replica1", "replica2")
+
+    def is_unlisted():
+        return len(service.ask("/v1/directory", caller="operator")[1].get("replicas", [])) == 1
+
+    require(within(LONG, is_unlisted), "the replacement did not begin")
+    require((recovery := service.recover()).ok, recovery)
+    if not within(3, lambda: replacement.poll() is not None):
+        link.rate = None
+    has_succeeded = replacement.wait(LONG) == 0
+    service.kill("replica1")
+    readable = has_succeeded and service.payments_from(1)[0]
+    expect(not has_succeeded or readable == service.paid, "all history, or no success", readable)
+
+
+def test_a_silent_replica_of_0_1_0_is_not_removed_with_the_only_copy_of_some_history(site):
+    service = upgraded_from_0_1_0(site, proxied=True)
+    slow_history(site, service)
+    for name in THREE[1:]:
+        add_replica(service, name)
+    service.stop("replica1")
+    removal = kedge("replica", "remove", "replica1", "--dir", service.office, "--timeout", LONG)
+    if not removal.names("history_incomplete"):
+        # On a very slow machine the others have fetched it all meanwhile.
+        are_whole = all(service.status(name).get("history_complete") for name in THREE[1:])
+        expect(removal.ok and are_whole, "history_incomplete", removal)
+
+
+@known_issue("under a certificate from 0.1.0, a removed replica keeps its keys")
+def test_a_removed_replica_of_0_1_0_erases_the_service_key(site):
+    service = upgraded_from_0_1_0(site)
+    add_replica(service, "replica2")
+    service.operate("replica", "remove", "replica2", "--force", "--timeout", LONG)
+    is_erased = within(10, lambda: not any(service.node("replica2").glob("service-*.key")))
+    expect(is_erased, "no service key", "one")
+
+
+@known_issue("a replica that is being replaced in one request no longer counts for its site")
+def test_payments_flow_while_a_needed_sites_replica_waits_for_its_replacement(site):
+    sites = {"replica1": "north", "replica2": "north", "replica3": "east", "spare1": "south"}
+    service = site.service(names=sites, sites_needed=2)
+    newcomer = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
+    changes = [{"add_replica": newcomer}, {"site": {"name": "new", "site": "east"}}]
+    request = {"changes": [*changes, {"remove_replica": {"name": "replica3"}}]}
+    replaced = service.ask("/v1/directory", request, "operator", LONG, {"Kedge-Force": "true"})
+    require(replaced[0] == 200, replaced)
+    service.kill("spare1")
+    expect(service.try_to_pay(seconds=10), "a payment in north and east", "none")
