@@ -258,19 +258,25 @@ async fn revoke_mirrors(
     let (filed, removed) = connection
         .prepared()
         .map_or(Default::default(), |it| (it.mirrors, it.removed));
+    let revoke = |name: &String| Change::RemoveMirror { name: name.clone() };
+    let others = [listing.replicas, listing.spares, listing.keepers].concat();
     if all {
+        // An attempt to admit one of these by its name may still be on its way.
+        let is_out = |name: &&String| find(others.iter().chain(&listing.mirrors), name).is_err();
+        let earlier = removed.iter().map(|it| &it.name).filter(is_out);
+        changer
+            .restate(&Vec::from_iter(earlier.map(revoke)))
+            .await?;
         let every = listing.mirrors.iter().chain(&filed);
         names.extend(BTreeSet::from_iter(every.map(|it| it.name.clone())));
         anyhow::ensure!(!names.is_empty(), NO_MIRRORS);
     }
-    let revoke = |name: &String| Change::RemoveMirror { name: name.clone() };
     let unlisted = Vec::from_iter(
         names
             .iter()
             .filter(|it| find(&listing.mirrors, it).is_err()),
     );
     // One that is not listed was revoked already, unless its name is mistyped or another node's.
-    let others = [listing.replicas, listing.spares, listing.keepers].concat();
     let known = || (filed.iter().chain(&removed)).filter(|it| find(&others, &it.name).is_err());
     if let Some(unknown) = unlisted.iter().find_map(|name| find(known(), name).err()) {
         (changer.restate(&Vec::from_iter(unlisted.into_iter().map(revoke)))).await?;
