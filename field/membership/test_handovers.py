@@ -99,7 +99,7 @@ def test_a_silent_replica_of_0_1_0_is_not_removed_with_the_only_copy_of_some_his
         expect(removal.ok and are_whole, "history_incomplete", removal)
 
 
-@known_issue("under a certificate from 0.1.0, a removed replica keeps its keys")
+@known_issue("under a certificate from 0.1.0, a removed replica keeps its keys", always=False)
 def test_a_removed_replica_of_0_1_0_erases_the_service_key(site):
     service = upgraded_from_0_1_0(site)
     add_replica(service, "replica2")
