@@ -6,11 +6,10 @@ import pytest
 
 from rigs.disasters import approval_of
 from rigs.operators import APPROVALS, CLEAN
-from rigs.service import THREE, expect, known_issue, require
+from rigs.service import THREE, expect, require
 from rigs.unattended import pay_as_bank, roles, standing_by
 
 
-@known_issue("replicas that were lost before an unattended recovery stay listed as spares")
 @pytest.mark.parametrize(("onto", "approvals"), [(CLEAN, APPROVALS), ((), {})], ids=["new", "same"])
 def test_a_recovery_by_hand_removes_the_replicas_that_were_lost_before(site, onto, approvals):
     service = standing_by(site, **approvals)

@@ -30,7 +30,7 @@ pub struct Seating {
     pub planned: Vec<Member>,
     /// The spares that the new identity will list, once the seats are given out.
     pub kept_spares: Vec<Member>,
-    /// Those that are dead or removed, where a replica that is so loses its seat.
+    /// Those that are dead or removed, where a replica that is so loses its seat, or may have lost it unattended.
     pub lost_spares: Vec<Fingerprint>,
 }
 

@@ -186,8 +186,8 @@ pub fn may_be_seated(is_listed: bool, is_removed: bool, has_served: bool) -> boo
 /// could not fill the seats of the old `replicas`, the spares without a seat are lost too. Ransomware
 /// has their keys, with which it would go on reading the ledger and counting as a site.
 ///
-/// It may as well take the spares' site and too few replicas for a loss. So a recovery that drops
-/// replicas also drops the spares that were `lost` with them.
+/// It may as well take the spares' site and too few replicas for a loss. So a recovery from a
+/// disaster also drops the spares that were `lost` in it.
 pub fn dismissed_spares<'a>(
     (replicas, spares): (&[Member], &'a [Member]),
     seated: &[Member],
@@ -198,7 +198,7 @@ pub fn dismissed_spares<'a>(
     let is_loss = matches!(grounds, Completeness::LossAccepted { .. });
     let are_dismissed = grounds.is_drill() || (is_loss && filled < replicas.len());
     let unseated = spares.iter().filter(|spare| !has_seat(spare));
-    let drops_replicas = !replicas.iter().all(|one| has_seat(&one));
-    let is_lost = |spare: &Member| drops_replicas && lost.contains(&spare.key);
-    unseated.filter(|it| are_dismissed || is_lost(it)).collect()
+    unseated
+        .filter(|it| are_dismissed || lost.contains(&it.key))
+        .collect()
 }

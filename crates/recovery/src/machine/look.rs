@@ -108,7 +108,7 @@ impl Machine {
             None => self.seating.seat(&self.plan, &choice.replicas),
         };
         let spares = self.listed_spares();
-        self.await_decisive((&choice.replicas, &spares), &members)?;
+        self.await_decisive(&choice, &spares, &members)?;
         self.check_none_removed(&choice, &members)?;
         let is_gone = |one: &&Member| {
             let is_removed = self.plan.removed.iter().any(|it| it.key == one.key);
@@ -116,7 +116,8 @@ impl Machine {
                 || (is_removed && self.plan.machine(&id_of(one)).is_none())
         };
         let mut gone = choice.replicas.iter().filter(is_gone);
-        let is_disaster = gone.any(|old| members.iter().all(|one| one.key != old.key));
+        let is_disaster = choice.follows_unattended()
+            || gone.any(|old| members.iter().all(|one| one.key != old.key));
         // A plan places every spare that its dry run kept.
         let is_planned =
             |one: &Member| self.plan.approval.is_some() && self.plan.placed.contains(&one.name);
@@ -196,17 +197,14 @@ impl Machine {
     ///
     /// Two sites are switched off, and answer no packet. The other five disks report at once. The run
     /// would end the identity for a successor that needs those sites, where its dry run had waited.
-    fn await_decisive(
-        &self,
-        (replicas, spares): (&[Member], &[Member]),
-        members: &[Member],
-    ) -> Step<()> {
+    fn await_decisive(&self, choice: &Choice, spares: &[Member], members: &[Member]) -> Step<()> {
         let looks = &self.rounds.looks;
         let has_reported = |one: &&Member| looks.answers.contains_key(&id_of(one));
         let sites = self.count_sites(members.iter().chain(spares).filter(has_reported));
         let loses_seat = |old: &Member| members.iter().all(|one| one.key != old.key);
-        let may_lose_spares =
-            replicas.iter().any(loses_seat) && !spares.iter().all(|one| has_reported(&one));
+        let may_lose_spares = (choice.follows_unattended()
+            || choice.replicas.iter().any(loses_seat))
+            && !spares.iter().all(|one| has_reported(&one));
         let is_unheard = |id| self.health_of(id) == Health::Unheard;
         let wanted = self.plan.sites_needed.unwrap_or(self.sites_needed_before());
         let is_decisive = may_lose_spares || sites < wanted;
