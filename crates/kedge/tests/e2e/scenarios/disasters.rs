@@ -533,6 +533,12 @@ fn a_backup_from_before_a_recovery_is_led_to_the_payments_that_a_mirror_took_sin
         .with("--to", &folder)
         .ok();
     cluster.recover().ok();
+    // Its record takes a seqno, which must not come after the last payment.
+    eventually("the succession is in the ledger", || {
+        let page = witness.read("/v1/transactions?limit=1000").json();
+        let mut listed = page["transactions"].as_array()?.iter();
+        (listed.any(|it| it["change"]["succession"].is_object())).then_some(())
+    });
     let last = witness.pay(20);
     until_current(&cluster, last);
     empty_every_replica(&cluster);
