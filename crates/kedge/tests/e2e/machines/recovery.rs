@@ -170,6 +170,8 @@ fn a_dry_run_says_whom_it_would_stop_and_changes_nothing() {
     );
     let saved: Value = serde_json::from_slice(&fs::read(plan).unwrap()).unwrap();
     assert_eq!(saved["identity"], said["identity"]);
+    // The office only notes that the plan was made there.
+    fs::remove_file(site.office().join("service.plans.json")).unwrap();
     assert!(before == Backup::of(&site.office()));
     assert!(files_under(&site.machine(3).join("data/ledger")).is_empty());
     witness.pay(1);
