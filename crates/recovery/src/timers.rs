@@ -37,6 +37,8 @@ pub enum Timer {
     Unheard,
     /// With enough reports, for live machines.
     SlowLooks,
+    /// Before an unattended run gives away the seat of a live replica that has yet to report.
+    SlowReplicas,
     /// Before a rerun fences a successor that its first run has published, for that one to open.
     Opening,
     /// With enough fences, for the machines that were looked at.
@@ -71,7 +73,7 @@ impl Timer {
             Self::SlowLooks | Self::SlowFences | Self::SlowKeepers(_) | Self::Aftermath => {
                 millis(250)
             }
-            Self::Signatures => millis(2_000),
+            Self::Signatures | Self::SlowReplicas => millis(2_000),
             Self::Lineage => GONE_AFTER,
             Self::Archive | Self::SlowSeats(_) => millis(5_000),
             Self::Opening | Self::Growth => millis(1_000),

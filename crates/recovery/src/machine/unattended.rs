@@ -60,7 +60,11 @@ impl Machine {
         let is_coming = self.rounds.looks.pending.iter().any(is_coming);
         let lingered = self.linger(Timer::SlowLooks, is_coming);
         let choice = self.choose(false)?;
-        lingered?;
+        let is_slow = |id: ReplicaId| {
+            self.rounds.looks.pending.contains(&id) && self.health_of(&id) == Health::Live
+        };
+        let has_slow = choice.replicas.iter().map(id_of).any(is_slow);
+        self.linger(Timer::SlowReplicas, has_slow).and(lingered)?;
         self.seating = self.seating_for(&choice);
         loop {
             let members = self.seats(&choice);
