@@ -30,7 +30,7 @@ def fall_asleep(stage: Stage) -> Teller:
 def wake(stage: Stage, teller: Teller) -> None:
     """One call and one command, and each must hold today's certificate."""
     due = signers.of_certificate(stage.cluster.site.identity)
-    found = teller.try_once(None).what, signers.of_certificate(teller.identity)
+    found = teller.try_once(None).what, signers.of_client(teller.identity)
     teller.crash()
     stage.note("following", "the first call of a bank that slept", found, (ANSWERED, due))
     own = teller.identity.parent.with_name("own stack") / "service.pem"
