@@ -186,6 +186,21 @@ impl Restored {
             .ok_or_else(|| Error::damaged(head.open_name(), head.first(), problem))
     }
 
+    /// A check that a verified tail executes, which runs on a copy and leaves this state as it is.
+    pub fn trial(&self) -> impl FnOnce(&Tail) -> Result<(), Error> + use<> {
+        let (state, head) = (
+            self.executor.state().clone(),
+            self.sealer.open_part().head().clone(),
+        );
+        let (manifest, chain) = (self.sealer.manifest().cloned(), self.chain.clone());
+        let report = self.report.clone();
+        move |tail| {
+            let sealer = Sealer::new(state.clone(), head, manifest, None);
+            let copy = (Executor::new(state), sealer, chain);
+            Finished::after(copy, report, &[], tail.entries()).map(drop)
+        }
+    }
+
     /// Executes all of `tail` as committed and ends the epoch there, checking the evidence in it
     /// and the operator's receipts. Writes nothing.
     pub fn finish(self, tail: &Tail) -> Result<Finished, Error> {

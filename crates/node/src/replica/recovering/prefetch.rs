@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::Member;
+use kedge_books::{Directory, Member};
 use kedge_protocol::steps::Prefetch;
 use kedge_protocol::{Choices, Prepare, Refusal};
 use kedge_restore::{Options, Progress, Restored, Sources, restore};
@@ -217,6 +217,22 @@ impl Replica {
             let directory = restored.executor.committed().directory();
             *self.searches.rehearsed.lock() = Some((early.head.clone(), directory));
         }
+    }
+
+    /// Executes `log` on a copy of the state that a dry run has restored for it, if there is one, and
+    /// gives the directory at its start. Blocks.
+    pub(super) fn try_on_early_restore(
+        &self,
+        anchor: &Anchor,
+        log: &Tail,
+    ) -> Option<(Arc<Directory>, Result<(), kedge_restore::Error>)> {
+        let early = self.early_restore.lock().clone();
+        let early = early.filter(|it| it.anchor == *anchor && it.head == *log.head())?;
+        let (directory, trial) = match &*early.restored.lock() {
+            Some(Ok(restored)) => (restored.executor.committed().directory(), restored.trial()),
+            _ => return None,
+        };
+        Some((directory, trial(log)))
     }
 
     pub(crate) fn forget_early_restore(&self) {

@@ -489,11 +489,20 @@ impl Replica {
             if let Some((_, directory)) = known {
                 return Ok(directory);
             }
-            let restored = restore(sources, anchor, log, &options)?;
-            let directory = restored.executor.committed().directory();
+            let tried = (must_execute && options.receipts.is_empty())
+                .then(|| self.try_on_early_restore(anchor, log));
+            let (directory, executed) = match tried.flatten() {
+                Some(tried) => tried,
+                None => {
+                    let restored = restore(sources, anchor, log, &options)?;
+                    let directory = restored.executor.committed().directory();
+                    let finished = must_execute.then(|| restored.finish(log));
+                    (directory, finished.transpose().map(drop))
+                }
+            };
             *self.searches.rehearsed.lock() = Some((log.head().clone(), directory.clone()));
             if must_execute {
-                restored.finish(log).inspect_err(|why| {
+                executed.inspect_err(|why| {
                     if let Some(refuted) = found.and_then(|_| Refuted::of(log, why)) {
                         self.searches.refute(refuted);
                     }
