@@ -1,0 +1,30 @@
+"""A recovery gives advice that can be taken, even as a service is being given its keepers."""
+
+import time
+from subprocess import DEVNULL, Popen
+
+from rigs.outages import WATCH, leader_first
+from rigs.service import KEEPERS, SAMPLE, expect, known_issue, open_segment, program
+
+
+@known_issue("a list that no keeper got makes a recovery miss keepers that run", always=False)
+def test_a_recovery_does_not_ask_for_more_keepers_while_all_run(site):
+    def is_listed():
+        url = f"127.0.0.1:{service.ports['keeper5']}".encode()
+        return open_segment(service.data(leader)).read_bytes().count(url) >= 2
+
+    service = site.service(names=SAMPLE, sites_needed=3)
+    del service.settings["sites_needed"]
+    service.prepare(*KEEPERS)
+    service.start(*KEEPERS)
+    leader, *_ = leader_first(service)
+    lost = {"north", "west" if SAMPLE[leader] == "west" else "east"}
+    words = [program(), "keeper", "add", *KEEPERS, "--dir", service.office]
+    site.callback(site.enter_context(Popen(words, stdin=DEVNULL)).kill)
+    deadline = time.monotonic() + WATCH
+    while not is_listed() and time.monotonic() < deadline:  # `within` would miss the moment.
+        time.sleep(0.001)
+    service.kill(*(name for name in SAMPLE if SAMPLE[name] in lost))
+
+    recovery = service.recover_as_advised()
+    expect(not recovery.names("Bring more of them back"), "advice that can be taken", recovery)
