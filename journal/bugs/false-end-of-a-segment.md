@@ -12,6 +12,7 @@ search, so another wins or the loss begins there. No block of a history in files
 
 **Not chosen.** Only to reject the copy would lose signed payments where it is the last one.
 
-**Cost.** The first dry run or run executes the open segments once more, on one machine.
+**Cost.** The first dry run or run executes the open segments once more, on one machine. At first that machine also restored the
+whole state again, which `empty_machines_restore_the_state_between_the_dry_run_and_the_recovery` showed. It now tries the log on a copy of the state that it has.
 
 **Test.** `test_a_false_end_of_a_segment_costs_no_payment`, `test_two_segments_that_pass_for_one_cost_no_payment`.

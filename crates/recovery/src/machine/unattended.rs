@@ -61,7 +61,8 @@ impl Machine {
         let lingered = self.linger(Timer::SlowLooks, is_coming);
         let choice = self.choose(false)?;
         let is_slow = |id: ReplicaId| {
-            self.rounds.looks.pending.contains(&id) && self.health_of(&id) == Health::Live
+            self.rounds.looks.pending.contains(&id)
+                && matches!(self.health_of(&id), Health::Unheard | Health::Live)
         };
         let has_slow = choice.replicas.iter().map(id_of).any(is_slow);
         self.linger(Timer::SlowReplicas, has_slow).and(lingered)?;
