@@ -5,8 +5,9 @@
 **Cause.** A node shows that it can write before it reports. An unattended run waited 250 ms for reports, and then seated a spare in
 the place of the very replica that ran it. Nothing was lost.
 
-**Fix.** A replica that shows signs of life gets 2 s.
+**Fix.** A replica gets 2 s, unless it is found dark. A first fix waited only for one that had shown a sign of life, which on a
+standing connection can take longer than 250 ms: 4 of 20 runs on real processes still lost the seat.
 
 **Cost.** A live replica whose disk hangs delays an unattended recovery by 1.75 s more.
 
-**Test.** `test_a_replica_with_slow_syncs_keeps_its_seat`, which fails without the fix.
+**Test.** The simulation's `a_replica_with_a_slow_disk_keeps_its_seat`, which fails without the fix.

@@ -87,6 +87,20 @@ fn two_sites_go_dark_or_are_cut_off_and_their_replicas_rejoin_as_spares() {
 }
 
 #[test]
+fn a_replica_with_a_slow_disk_keeps_its_seat() {
+    for_seeds(0..4, |seed| {
+        let mut world = unattended(seed, 3);
+        world.go_dark(0..2);
+        world.machines[2].disk_delay = SECOND * 3 / 10;
+        world.until_first_fence();
+        world.machines[2].disk_delay = Default::default();
+        world.until_succeeded(1);
+        world.end_with(1);
+        assert_ne!(world.status(2).role, Role::Spare);
+    });
+}
+
+#[test]
 fn every_replica_is_lost_twice_while_two_keepers_are_down() {
     for_seeds(SEEDS, |seed| {
         let mut world = unattended(seed, 3);
