@@ -115,11 +115,11 @@ def test_a_pause_of_the_followers_leaves_no_outcome_unknown(site):
         before = service.paid
         payment = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
         request = {"channel": "paused", "sequence": sequence, "payments": [payment]}
-        status, reply = service.call(leader, "/v1/payments", request)
+        status, reply = service.call(leader, "/v1/payments", request, timeout=5)
         waking.join()
         if status == 504:
             assert newest_term() > term, reply
-            assert service.ask("/v1/payments", request)[0] == 200
+            assert service.ask("/v1/payments", request, seconds=15)[0] == 200
         service.paid = service.balance()
         assert (status, service.paid - before) in [(200, 1), (503, 0), (504, 1)], reply
         statuses.append(status)

@@ -117,7 +117,7 @@ def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
     bank.stop()
     total = service.paid + REQUEST * len(bank.times()) + 1
     assert service.balance() == total
-    assert service.payments_from(1) == (total, 200)
+    assert service.payments_from(1, seconds=5) == (total, 200)
     for mirror in MIRRORS:
         # Its first answer must be right. A second call could get a 503 from a busy machine.
         first = within(60, lambda m=mirror: service.call(m, "/v1/accounts/B")[1].get("balance"))
@@ -150,7 +150,7 @@ def test_a_released_backup_opens_whole(site, version):
     assert service.as_bank("acknowledge", loss["epoch"]).ok
     service.pay(1200)
     assert service.balance() == service.paid
-    assert service.payments_from(1) == (service.paid, 200)
+    assert service.payments_from(1, seconds=5) == (service.paid, 200)
 
 
 @pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
