@@ -44,6 +44,17 @@ It now has a second case, in which that snapshot hangs. Release 0.4.0 fails it, 
 Three failures stay without a cause, since they left no log or need separate machines: the checker's `progress` there, which held in a later run; one round of
 [divided replays](../decisions/divided-replay.md); and one story of [good disks that return](../decisions/steady-tests.md).
 
+## The Rust process tests, starved
+
+Of 388 that ran once each, five failed. Two did so every time, after recent changes: a dry run now notes its plan in the operator's folder, which that test now expects, and one machine
+restored its state twice. The other three began their disaster before the service had finished a step, and now wait for it. Its answers were right each time.
+
+| test | what came late |
+| --- | --- |
+| `a_backup_from_before_a_recovery_is_led_to_the_payments_that_a_mirror_took_since` | The ledger's record of the succession, by 5 s. It took the seqno after the last payment. |
+| `a_bank_that_slept_through_24_approved_recoveries_catches_up_in_one_step` | The replicas' word that epoch 9 had opened, going by the bank's halt. Two of three disks were lost just then. |
+| `a_record_whose_disks_are_then_lost_is_still_followed` | One of the four disks that remained was still installing the successor, so only three counted. |
+
 ## What the rigs hid
 
 | fault | mend |

@@ -24,7 +24,9 @@ fn a_bank_that_slept_through_24_approved_recoveries_catches_up_in_one_step() {
         urls(&cluster.replicas()[2..]),
     );
     let gateway = bank.gateway(&one);
-    for _ in 0..24 {
+    for epoch in 0..24 {
+        // Or the disaster may take the replicas' word that this epoch opened, and the bank halts.
+        witness.until_recorded("opened", epoch);
         let lossy = lose_all_but_one(&cluster);
         let report = cluster.carry_out(|| cluster.command(&lossy));
         assert_eq!(report["following"], "approved", "{report}");

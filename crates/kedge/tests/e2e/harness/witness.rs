@@ -64,6 +64,15 @@ impl Witness {
         self.line("operator").call(path, Some(body)).json()
     }
 
+    /// Waits until the ledger has `count` changes of that `kind`. The service records its own late.
+    pub fn until_recorded(&self, kind: &str, count: usize) {
+        eventually(&format!("the ledger records {kind}"), || {
+            let page = self.read("/v1/transactions?limit=1000").json();
+            let listed = page["transactions"].as_array()?.iter();
+            (listed.filter(|it| it["change"][kind].is_object()).count() >= count).then_some(())
+        });
+    }
+
     /// Reads as the operator.
     pub fn read(&self, path: &str) -> Reply {
         self.line("operator").call(path, None)

@@ -404,6 +404,10 @@ fn a_record_whose_disks_are_then_lost_is_still_followed() {
             node.kill();
             node.empty_disk();
         }
+        // All four are needed, and the slowest may still be installing the successor.
+        eventually("four disks count", || {
+            cluster.command("recover --dry-run").result().ok()
+        });
         let report = cluster.command("recover").ok();
         assert_eq!(report["followed"], true, "{report}");
         bank.pay();
@@ -534,11 +538,7 @@ fn a_backup_from_before_a_recovery_is_led_to_the_payments_that_a_mirror_took_sin
         .ok();
     cluster.recover().ok();
     // Its record takes a seqno, which must not come after the last payment.
-    eventually("the succession is in the ledger", || {
-        let page = witness.read("/v1/transactions?limit=1000").json();
-        let mut listed = page["transactions"].as_array()?.iter();
-        (listed.any(|it| it["change"]["succession"].is_object())).then_some(())
-    });
+    witness.until_recorded("succession", 1);
     let last = witness.pay(20);
     until_current(&cluster, last);
     empty_every_replica(&cluster);
