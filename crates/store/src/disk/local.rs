@@ -15,12 +15,17 @@ use std::{
 };
 
 use bytes::Bytes;
+use kedge_trust::Hash;
 use rustix::io::Errno;
 
 use self::named_file::NamedFile;
 use self::tail_note::{LastListing, TailNote};
 use super::{Disk, DiskFile};
-use crate::source::{self, FileSource, LEDGER};
+use crate::{
+    RANGES, UNSEALED,
+    segment::{SegmentName, ids::IDS},
+    source::{self, FileSource, LEDGER, PIECES, SNAPSHOTS},
+};
 
 /// A data directory on this machine. Nothing is created until something is written.
 #[derive(Clone, Debug)]
@@ -125,9 +130,10 @@ impl LocalDisk {
     ) -> io::Result<Vec<(String, u64)>> {
         let mut files = Vec::new();
         for entry in self.entries(folder)? {
-            let entry = entry?;
-            if let (Some(metadata), Some(file)) = (if_file(&entry)?, entry.file_name().to_str()) {
-                files.push((source::join(folder, file), measure(&metadata)));
+            if let Some(name) = (entry?.file_name().to_str()).map(|file| source::join(folder, file))
+                && let Some(metadata) = self.if_file(&name)?
+            {
+                files.push((name, measure(&metadata)));
             }
         }
         files.sort_unstable();
@@ -149,18 +155,37 @@ impl LocalDisk {
         }
         Ok(self.path(name))
     }
-}
 
-/// The metadata of the file that `entry` is or links to, as backups do. `None` only if there is surely
-/// no such file: one may vanish while it is listed.
-fn if_file(entry: &fs::DirEntry) -> io::Result<Option<fs::Metadata>> {
-    let leads_nowhere = [Errno::NOENT, Errno::NOTDIR, Errno::LOOP].map(Some);
-    match fs::metadata(entry.path()) {
-        Ok(metadata) => Ok(Some(metadata).filter(fs::Metadata::is_file)),
-        Err(error) if leads_nowhere.contains(&Errno::from_io_error(&error)) => Ok(None),
-        Err(error) => {
-            let problem = format!("{}: {error}", entry.file_name().display());
-            Err(io::Error::new(error.kind(), problem))
+    /// The metadata of the file that `name` is or links to, as backups do. `None` if there is surely no
+    /// such file, since one may vanish while it is listed, or if it is a link that nobody will miss.
+    fn if_file(&self, name: &str) -> io::Result<Option<fs::Metadata>> {
+        let leads_nowhere = [Errno::NOENT, Errno::NOTDIR, Errno::LOOP].map(Some);
+        let path = self.path(name);
+        match fs::metadata(&path) {
+            Ok(metadata) => Ok(Some(metadata).filter(fs::Metadata::is_file)),
+            Err(error) if leads_nowhere.contains(&Errno::from_io_error(&error)) => Ok(None),
+            Err(_) if path.is_symlink() && !self.may_show_history(name) => Ok(None),
+            Err(error) => {
+                let problem = format!("{}: {error}", source::split(name).1);
+                Err(io::Error::new(error.kind(), problem))
+            }
+        }
+    }
+
+    /// Whether a listing without `name` could make the history here seem shorter than it is.
+    fn may_show_history(&self, name: &str) -> bool {
+        match source::split(name) {
+            (_, file) if file.starts_with('.') => false,
+            // These are read by their names.
+            ("", _) => false,
+            // A node's own snapshots only save it a replay of its log.
+            (SNAPSHOTS | PIECES, _) if self.tail_note.is_some() => false,
+            (SNAPSHOTS, file) => file.ends_with(".snapshot") || file.ends_with(".endorsements"),
+            (PIECES, file) => file.parse::<Hash>().is_ok(),
+            (LEDGER, _) => SegmentName::parse(name).is_some(),
+            (UNSEALED, file) => file.ends_with(".entries"),
+            (RANGES | IDS, file) => file.starts_with(|first: char| first.is_ascii_digit()),
+            _ => true,
         }
     }
 }
@@ -200,7 +225,7 @@ impl FileSource for LocalDisk {
             let fits = page.len() < limit || page.peek().is_some_and(|last| name < *last);
             // Where the listing itself does not show a file, the name is looked at.
             let is_plain = || entry.file_type().is_ok_and(|kind| kind.is_file());
-            if fits && *name > *after && (is_plain() || if_file(&entry)?.is_some()) {
+            if fits && *name > *after && (is_plain() || self.if_file(&name)?.is_some()) {
                 page.push(name);
                 if page.len() > limit {
                     page.pop();
