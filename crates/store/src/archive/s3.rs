@@ -328,9 +328,6 @@ impl Bucket {
                 reply => return Ok((place, reply)),
             };
             gateway.note_failure();
-            if is_silence && order.len() > 1 {
-                self.note_unheard(place, &error);
-            }
             attempt += 1;
             silences += usize::from(is_silence);
             let pause = pauses.next().unwrap_or(LONGEST_BACKOFF);
@@ -376,6 +373,8 @@ impl Bucket {
     {
         let answer = move |place: usize| async move {
             let (gateway, began, mut pauses) = (&self.gateways[place], Instant::now(), pauses());
+            // A verdict fails for want of a gateway, so one that was well until now may stall once.
+            let mut may_stall = !self.patience_for_each.is_zero() && !gateway.is_shunned();
             for attempt in 1.. {
                 let error = match request(gateway).await {
                     Err(error) if !is_final(&error) => error,
@@ -383,7 +382,9 @@ impl Bucket {
                 };
                 gateway.note_failure();
                 let is_patient = error.kind() == BUSY && began.elapsed() < self.patience_for_each;
-                if error.kind() == ErrorKind::TimedOut || (attempt >= ATTEMPTS && !is_patient) {
+                let is_silent =
+                    error.kind() == ErrorKind::TimedOut && !std::mem::take(&mut may_stall);
+                if is_silent || (attempt >= ATTEMPTS && !is_patient) {
                     self.note_unheard(place, &error);
                     break;
                 }
