@@ -14,7 +14,7 @@ use kedge_protocol::{ConfirmNoNotice, Connection, Refusal, Reply, Request};
 use kedge_rules::notice::{Served, before_reopenings, merge};
 use kedge_rules::safeguards::Safeguard;
 use kedge_store::{
-    Archive, FileSource, InFile, Marker, encode_note, if_sound, read_note, write_note,
+    Archive, FileSource, InFile, Marker, Miss, encode_note, if_sound, read_note, write_note,
 };
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Fingerprint, LedgerId};
@@ -248,9 +248,15 @@ fn read(
     archive: &Archive,
     (ledger, identity): (LedgerId, Fingerprint),
 ) -> Result<Option<Vec<Served>>, String> {
-    let why = match if_sound(read_note(archive, &name_in_archive(&identity))) {
-        Ok(Some(Some(all))) => return Ok(Some(all)),
-        Ok(_) => match Marker::read(archive) {
+    let why = match read_note(archive, &name_in_archive(&identity)) {
+        Ok(Some(all)) => return Ok(Some(all)),
+        Err(error) if error.miss() != Miss::Unread => {
+            return Err(format!(
+                "{error}. That file is the notice of a recovery that ended this identity. Delete it \
+                 only if you are sure that there was none"
+            ));
+        }
+        Ok(None) => match Marker::read(archive) {
             Ok(Some(marker)) if marker.ledger == ledger => {
                 return archive.unheard().map_or(Ok(Some(Vec::new())), Err);
             }
