@@ -53,6 +53,14 @@ def without_the_mirror(service, payments, budget=NO_ROOM):
     await_mirror(service)
     await_saved(service, before + 1)
 
+    def has_gap():
+        """A replica may offer an older snapshot. The gap then opens only as the mirror trims."""
+        names = (it.name.split("-") for it in service.data("mirror1").glob("ledger/*.segment"))
+        sealed = (map(int, name[:2]) for name in names if name[1] != "open")
+        return not any(first <= before + 1 <= last for first, last in sealed)
+
+    require(budget != NO_ROOM or within(LONG, has_gap), "the mirror has no gap")
+
 
 def lose_replicas(service):
     service.kill(*THREE)
