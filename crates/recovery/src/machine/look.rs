@@ -46,7 +46,9 @@ impl Machine {
                 Ok(Phase::Look)
             }
             // A machine that was taken for dark may only be far away.
-            Err(Stop::Refuse(why)) if is_hurried || !self.is_dry_run => {
+            Err(Stop::Refuse(why))
+                if is_hurried || !self.is_dry_run || self.rounds.looks.answers.is_empty() =>
+            {
                 require(self.rounds.looks.pending.is_empty())?;
                 Err(Stop::Refuse(why))
             }
