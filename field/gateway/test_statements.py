@@ -2,16 +2,19 @@
 
 from xml.etree import ElementTree
 
+import pytest
+
 from rigs.clocks import clocks_off_by
 from rigs.holds import add_payee, answer, pay, payment
 from rigs.iso20022 import text
 from rigs.service import LONG, require
 
 
-def test_its_closing_balance_is_that_of_its_time_whatever_the_desks_clock(site):
+@pytest.mark.parametrize("offset", ["+5", "+120", "-120"])
+def test_its_closing_balance_is_that_of_its_time_whatever_the_desks_clock(site, offset):
     service, file = add_payee(site.service(names=["replica1"]), limit=10), site.dir / "day.xml"
     pay(service, [payment("before")])
-    with clocks_off_by("+5"):
+    with clocks_off_by(offset):
         done = service.as_bank("statement", "bank", "--camt053", file, "--timeout", LONG)
     require(done.ok, done)
     pay(service, [payment("after")])

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::Context;
-use kedge_client::Movement;
-use kedge_client::wire::{files, parse_time};
+use kedge_client::wire::{AccountParameters, files, parse_time};
+use kedge_client::{Client, Error, Movement};
 use kedge_trust::Time;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
@@ -40,7 +40,7 @@ pub struct Statement {
     /// Write the statement to this file, and print only its totals
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
-    /// The same, as ISO 20022's camt.053. With no --until, it ends now by this machine's clock
+    /// The same, as ISO 20022's camt.053. With no --until, it ends now by the service's clocks
     #[arg(long, value_name = "FILE", conflicts_with = "csv")]
     camt053: Option<PathBuf>,
     #[command(flatten)]
@@ -49,11 +49,12 @@ pub struct Statement {
 
 impl Statement {
     pub async fn run(mut self, out: Output) -> anyhow::Result<()> {
-        // A camt.053 names its end, and the next begins there. So the balance is read at that time.
-        if self.camt053.is_some() {
-            self.until.get_or_insert_with(|| SystemTime::now().into());
-        }
         let client = self.connection.client()?;
+        // A camt.053 names its end, and the next begins there. So the balance is read at that time.
+        if self.camt053.is_some() && self.until.is_none() {
+            let now = service_time(&client, &self.account).await?;
+            self.until = Some(Time::from_millis(now.millis() + 1));
+        }
         let mut statement = client
             .statement(&self.account, self.since, self.until)
             .await?;
@@ -115,6 +116,23 @@ impl Statement {
             .with_context(unwritable)?;
         saved(report, path, count)
     }
+}
+
+/// The service names its time only in refusing one that is still to come. Failing that, this
+/// machine's will do: the service checks it like any other.
+async fn service_time(client: &Client, account: &str) -> Result<Time, Error> {
+    let never = AccountParameters {
+        as_of: None,
+        at: Some(Time::MAX),
+    };
+    let named = match client.account_then(account, &never).await {
+        Err(Error::Refused { problem, .. }) => (problem.message.split(' '))
+            .filter_map(|word| word.trim_end_matches('.').parse().ok())
+            .find(|time: &Time| *time < Time::MAX),
+        Err(error) => return Err(error),
+        Ok(_) => None,
+    };
+    Ok(named.unwrap_or_else(|| SystemTime::now().into()))
 }
 
 fn balance_row(entry: &str, time: Option<Time>, balance: i64) -> [String; 7] {
