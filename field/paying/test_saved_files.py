@@ -42,6 +42,21 @@ def test_a_part_of_a_rejected_group_is_neither_saved_nor_paid(site, service, des
     expect_paid(service, 2)
 
 
+def test_no_other_row_makes_up_for_one_that_a_rejected_group_lacks(site, service, desk):
+    def send(*ids, to="B"):
+        legs = site.dir / "legs.csv"
+        legs.write_text(f"id,{HEADER}\n" + "".join(f"{it},A,{to},1,EUR,\n" for it in ids))
+        return desk.pay("--file", legs, "--atomic")
+
+    for group in "pq", "rs":
+        require(code(send(*group, to="X")) == "payment_rejected", "the rejection")
+    for others in ["r~retry1"], ["new"], ["r~retry1", "s~retry1"]:
+        assert code(send("p~retry1", *others)) == "bad_request"
+    expect_paid(service, 0)
+    assert send(*(f"{it}~retry1" for it in "prqs"), "new").ok
+    expect_paid(service, 5)
+
+
 def test_an_old_rejected_row_whose_retry_is_unread_is_not_saved(site, file):
     words = *file(["rent"]), "--rejected", (saved := site.dir / "again.csv")
     with release("0.4.0"):

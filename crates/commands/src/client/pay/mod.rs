@@ -110,6 +110,8 @@ struct Row {
     is_overtaken: bool,
     /// Whether it may have been paid under another id or none, for all that a search has shown.
     is_unsearched: bool,
+    /// The group in which it was last rejected, if it is to be tried again.
+    rejected_in: Option<kedge_books::Group>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -134,6 +136,7 @@ impl Row {
             sending: None,
             is_overtaken: false,
             is_unsearched: false,
+            rejected_in: None,
         }
     }
 
@@ -194,7 +197,7 @@ impl Pay {
             rows,
             is_atomic: self.atomic,
             retries_group: false,
-            fewest_rows: 0,
+            has_cancelled_row: false,
             may_resume: self.resume,
             out,
         };

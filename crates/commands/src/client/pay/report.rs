@@ -175,12 +175,12 @@ fn explain(stop: Stop, job: &Job, fields: &mut Value) -> Refusal {
                  again. Give --atomic to send them together, or new ids to send them one by one";
             return Refusal::new(Code::BadRequest, message);
         }
-        Stop::PartOfGroup => {
+        Stop::PartOfGroup(group) => {
             let message = format!(
                 "some of these {} payments were rejected in a group of {}, so nothing was paid. Send \
                  the whole group, or give new ids to pay only these",
                 rows.len(),
-                job.fewest_rows
+                group.size
             );
             return Refusal::new(Code::BadRequest, message);
         }

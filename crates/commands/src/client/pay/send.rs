@@ -1,5 +1,8 @@
 //! Looks for the rows in the ledger, sends those that are due, and follows rejected ones' retries.
 
+use std::collections::HashMap;
+
+use kedge_books::Group;
 use kedge_client::wire::{
     MAX_BODY_BYTES, MAX_ITEMS, PaymentResult, PaymentStatus, PaymentsRequest, Unread,
 };
@@ -20,8 +23,8 @@ pub struct Job {
     pub is_atomic: bool,
     /// Whether some row that is due last failed as a member of a group.
     pub retries_group: bool,
-    /// The size of the largest such group that was rejected.
-    pub fewest_rows: usize,
+    /// Whether some id to be sent has been cancelled, so that the service will fail any group with it.
+    pub has_cancelled_row: bool,
     /// Whether any row that is found in the ledger from now on is known to be this file's.
     pub may_resume: bool,
     pub out: Output,
@@ -41,8 +44,8 @@ pub enum Stop {
     Divided,
     /// Some rows failed together, and would now be tried again one by one.
     Ungrouped,
-    /// Some rows were rejected together with others, and would now be tried again without those.
-    PartOfGroup,
+    /// Some rows were rejected in this group, and would now be tried again without the rest.
+    PartOfGroup(Group),
     /// Some rows were not sent, because an earlier try stands in their way.
     Overtaken,
     /// The rows must go together, but do not fit in one request.
@@ -100,8 +103,8 @@ impl Job {
         if self.retries_group && !self.is_atomic {
             return Err(Stop::Ungrouped);
         }
-        if self.rows.len() < self.fewest_rows {
-            return Err(Stop::PartOfGroup);
+        if let Some(group) = incomplete_group(&self.rows).filter(|_| !self.has_cancelled_row) {
+            return Err(Stop::PartOfGroup(group));
         }
         let as_sent = |&at: &usize| [self.rows[at].as_sent()];
         if self.is_atomic && requests(&due, as_sent).len() > 1 {
@@ -173,10 +176,13 @@ impl Job {
                     continue;
                 };
                 let group = last.transaction.payment().and_then(|it| it.group);
-                let size = group.map_or(1, |it| it.size.into());
-                self.retries_group |= size > 1;
-                if last.result.status == PaymentStatus::Rejected {
-                    self.fewest_rows = self.fewest_rows.max(size);
+                self.retries_group |= group.is_some_and(|it| it.size > 1);
+                let status = last.result.status;
+                self.has_cancelled_row |=
+                    status == PaymentStatus::Cancelled && last.of == row.tried;
+                if status == PaymentStatus::Rejected && last.of < row.tried {
+                    // A stand-in has no group, and takes its row out of none.
+                    row.rejected_in = group.or(row.rejected_in);
                 }
             }
         }
@@ -224,6 +230,16 @@ impl Row {
             status => status == PaymentStatus::Held,
         }
     }
+}
+
+/// The first rejected group that some of these rows retry, and that has other payments too.
+fn incomplete_group(rows: &[Row]) -> Option<Group> {
+    let groups = || rows.iter().filter_map(|row| row.rejected_in);
+    let mut counts = HashMap::<Group, usize>::new();
+    for group in groups() {
+        *counts.entry(group).or_default() += 1;
+    }
+    groups().find(|group| counts[group] < group.size.into())
 }
 
 /// Divides the items into the fewest requests, in order. The payments of one item stay together.
