@@ -2,10 +2,11 @@
 
 import pytest
 
+from rigs.bank_programs import go_back_to, image_of
 from rigs.clocks import clocks_off_by, stamp
 from rigs.holds import add_payee, funds
 from rigs.iso20022 import AGENTS, Gateway, agents_file, new_uetr, pacs008, pacs028, transfer
-from rigs.service import LONG
+from rigs.service import LONG, expect, known_issue, require
 
 NEW = "NEWBFRPP"
 
@@ -45,3 +46,16 @@ def test_a_file_of_agents_that_is_cut_off_in_a_hold_is_refused(site, service):
         cut = agents_file(site, AGENTS.removesuffix("1h\n") + rest)
         done = service.as_bank("pay", "--file", file, "--agents", cut, "--timeout", LONG)
         assert not done.ok and done.names("cut short")
+
+
+@known_issue("a loss takes the cancellation behind a gateway's rejection")
+def test_one_stays_rejected_after_a_loss(site, service):
+    message = pacs008(transfer(new_uetr(), payee=NEW))
+    backup = image_of(service, site.dir / "backup")
+    stale = Gateway(site, service, "bank")
+    require(stale.send(message) == ["RJCT RC01"], "the rejection")
+    stale.kill()
+    go_back_to(service, backup)
+    mended = Gateway(site, service, "bank", agents=f"{AGENTS}{NEW},other,other,EUR,\n")
+    said = mended.send(message)
+    expect(said == ["RJCT DS02"], "RJCT DS02", said)

@@ -15,5 +15,7 @@ shows it, and an earlier rollback may have taken more. The halt now says so. Fin
 from between it and the loss, and no short list of old ones is sure to have that. Only the bank's own books can tell.
 
 **Cost.** A bank whose last checkpoint is only in the archive cannot pay while the archive is away, unless a person accepts.
+After a bucket had been silent for 35 s, the halt lasted about 27 s more; after 5 s, no longer. The likely cause is that a node leaves
+a silent bucket alone for 30 s.
 
 **Tests.** `field/following/test_unproved_checkpoints.py` and `test_client_halts.py`.
