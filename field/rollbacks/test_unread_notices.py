@@ -66,6 +66,6 @@ def test_a_restart_without_the_archive_says_what_ends_its_wait(site, way_on):
     elif way_on == "archive init":
         assert kedge("archive", "init", "--archive", archive, "--identity", service.identity).ok
     else:
-        assert service.recover_as_advised("--without-archive").ok
+        assert service.recover("--without-archive", "--disks-intact").ok
     service.pay(1)
     assert service.balance() == 11
