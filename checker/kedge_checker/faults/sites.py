@@ -65,6 +65,7 @@ class SiteDisasters:
         self._stage = stage
         self._cluster = stage.cluster
         others = [step for step in STEPS if step not in ("mint", "record")]
+        self._opened: set[str] = set()
         self._deaths = cycle(["mint", None, "record", stage.rng.choice(others), None])
 
     def all(self) -> list[Callable[[], None]]:
@@ -167,7 +168,9 @@ class SiteDisasters:
         """Mostly the command is killed on its way first, which may leave a dangling identity."""
         stage, program = self._stage, self._cluster.program
         command, killed, held = [*stage.operators.recover, "--approved", plan], 0, set()
-        known = {signers.of_certificate(self._cluster.site.identity)}
+        # Past a possible loss, a bank's certificate stays that of an earlier identity.
+        known = self._opened
+        known.add(signers.of_certificate(self._cluster.site.identity))
         if step := next(self._deaths):
             killed += program.run(*command, "--die-after", step).status == -signal.SIGKILL
             stage.linger(1.0, 1.5)
