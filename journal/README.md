@@ -115,6 +115,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [How much memory a mirror touches](measurements/mirror-memory.md)
 - [A storm on a network whose first packets are slow](measurements/mirror-slow-paths.md)
 - [Payments and the peak, as measured for release 0.1.0](measurements/payments-in-0.1.0.md)
+- [The promises that 0.5.0 adds or changes](measurements/promises-of-0.5.0.md)
 - [Disasters in regions](measurements/regions.md)
 - [Reopening on separate machines, step by step](measurements/reopening-measured.md)
 - [Single payments, and feeds beside them](measurements/single-payments.md)
@@ -125,8 +126,11 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 ## Bugs
 
 - [A copy that was cut between two open segments passed for whole](bugs/a-copy-cut-between-open-segments.md)
+- [A damaged notice counted as none](bugs/a-damaged-notice-counted-as-none.md)
+- [A dry run said that no machine answered, after 250 ms](bugs/a-dry-run-that-heard-nobody.md)
 - [A silent archive stopped every file](bugs/a-file-beside-a-silent-archive.md)
 - [A first write that was sent twice](bugs/a-first-write-sent-twice.md)
+- [A test's mirror had no gap yet](bugs/a-gap-that-was-not-yet-there.md)
 - [`kedge follow --accept` halted on the loss that it had just accepted](bugs/a-halt-after-accepting.md)
 - [A halt for slow signatures](bugs/a-halt-for-slow-signatures.md)
 - [A halt at attested disks left out that it could not check](bugs/a-halt-that-did-not-say.md)
@@ -134,6 +138,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A good disk that returned after a recovery did not stop the service](bugs/a-loss-across-a-recovery.md)
 - [Nothing showed that a mirror was ahead of its disk](bugs/a-mirror-ahead-of-its-disk.md)
 - [A mirror that started first never served again](bugs/a-mirror-lost-its-replicas.md)
+- [A mirror's ledger stayed closed, and its status said that all was synced](bugs/a-mirrors-ledger-stayed-closed.md)
 - [A number that had been refused paid after all](bugs/a-number-that-came-back.md)
 - [A payment waited behind requests for the API's description](bugs/a-payment-behind-descriptions.md)
 - [A plan ahead of the keepers](bugs/a-plan-ahead-of-the-keepers.md)
@@ -142,20 +147,32 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A rerun claimed a quorum that the first run lacked](bugs/a-reruns-grounds.md)
 - [A cursor was told of a loss that began too late](bugs/a-rollback-before-a-loss.md)
 - [A healthy recovery gave up a site that had only spares](bugs/a-site-of-spares.md)
+- [A link that could not be followed kept a replica from opening](bugs/a-stray-link-stopped-a-replica.md)
+- [Errors whose advice paid twice](bugs/advice-that-paid-twice.md)
+- [What a bank was told after the operators went back](bugs/after-going-back.md)
+- [A file of agents was taken although it was cut off](bugs/agents-cut-in-a-hold.md)
 - [Alarms about a loss ended too soon, or never](bugs/alarms-about-losses.md)
 - [An upload made the archive's folder afresh](bugs/an-upload-remade-the-archive.md)
 - [One `archive init` with a fast clock disabled the later ones](bugs/archive-init-and-clocks.md)
 - [What an archive's upkeep took on trust](bugs/archive-mishaps.md)
+- [An edit of the archive gave an outsider a seat](bugs/archive-seated-an-outsider.md)
+- [One attachment made a page of an inbox unreadable](bugs/attachment-spoiled-an-inbox.md)
 - [Refreshing a backup erased the only copy of payments](bugs/backup-refresh.md)
 - [A bank whose last checkpoint lay in a hole was told to try again for ever](bugs/banks-in-a-hole.md)
 - [What a recovery found out too late, or misjudged](bugs/before-the-fence.md)
 - [A bind mount passed for the missing disk](bugs/bind-mount-for-a-disk.md)
 - [A node that could not start itself again died of SIGPIPE](bugs/broken-pipe-after-a-failed-start.md)
 - [Listings of a bucket that were not whole](bugs/bucket-listings.md)
+- [A camt.053 named a time whose payments it lacked](bugs/camt053-closing-time.md)
+- [A clean stop left the last payments out of the archive](bugs/clean-stop-left-payments-unarchived.md)
 - [An abandoned attempt undid the command that took it back](bugs/commands-that-sent-nothing.md)
+- [Replicas in containers wrote into each other's uploads](bugs/containers-shared-temporary-names.md)
+- [A copy of a backup that was cut in the order of its names passed the drill](bugs/copy-cut-in-name-order-passed.md)
 - [A cursor read on across a rollback of every disk](bugs/cursors-and-rollbacks.md)
 - [A drill passed a copy with a cut segment before a gap](bugs/cut-before-a-gap.md)
 - [A damaged segment in the archive waited for the daily scrub](bugs/damage-in-the-archive.md)
+- [One rotted bit in a pinned snapshot cost all its pieces](bugs/damaged-pin-lost-its-pieces.md)
+- [A row with decomposed letters was paid twice](bugs/decomposed-letters-paid-twice.md)
 - [A segment that was deleted as it was sealed stopped its replica](bugs/deleted-as-it-was-sealed.md)
 - [After a hole in history, a replaced disk never said `open`](bugs/disks-after-a-hole.md)
 - [A removed replica that restarted left only by chance](bugs/dismissal-by-chance.md)
@@ -165,28 +182,40 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Dry runs and drills that claimed too much](bugs/dry-runs-that-claimed-too-much.md)
 - [An emptied mirror did not find the new replicas](bugs/emptied-mirror-in-a-recovery.md)
 - [An identity that a recovery had ended paid again](bugs/ended-identities.md)
+- [A false end of a segment dropped payments, or stopped every recovery](bugs/false-end-of-a-segment.md)
 - ["Nothing is lost", against witnesses that were not heard](bugs/false-lossless.md)
 - [Statuses, drills and audits that claimed too much, or too little](bugs/false-verdicts.md)
 - [Files that were taken for others, or not known again](bugs/files-misjudged.md)
+- [A revocation took only a file's first certificate](bugs/files-of-several-keys.md)
 - [Files that paid twice, or left rows unpaid](bugs/files-paid-twice.md)
 - [Claims of files that were not there](bugs/files-that-are-not-there.md)
+- [Files that vouched for a client](bugs/files-that-vouched-for-a-client.md)
 - [Finding the log without a listing](bugs/finding-the-log.md)
+- [The operator's folder undid what the ledger had](bugs/folders-that-missed-a-change.md)
 - [A forced removal waited for a replica that never joined](bugs/forced-behind-a-newcomer.md)
+- [A replica that was removed by force went on voting](bugs/forced-removal-waited-for-history.md)
+- [A payment was called cancelled although its retry had settled](bugs/forgotten-first-try.md)
 - [A formula after a semicolon, and a file that is cut off](bugs/formulas-and-cut-files.md)
 - [Replicas that were frozen through a recovery paid as they woke](bugs/frozen-through-a-recovery.md)
+- [Old replicas left on the strength of an archive that was known to be lost](bugs/hand-over-counted-a-lost-archive.md)
+- [A removal succeeded with no history handed over](bugs/hand-overs-that-nobody-watched.md)
 - [A flooded replica was taken for lost](bugs/handshakes-in-a-flood.md)
 - [A recovery left a hole, or was refused, although a mirror held everything](bugs/holes-that-a-mirror-could-fill.md)
+- [An inbox showed a hold that paid another bank](bugs/inbox-showed-decided-holds.md)
+- [A recovery never heard of keepers that had just been added](bugs/keepers-known-only-to-a-mirror.md)
 - [The newest certificate was left with no way to reopen](bugs/kept-openings.md)
 - [Limits of a recovery that no fix removes](bugs/keys-out-of-reach.md)
 - [A mistyped key took a voter's seat](bugs/keys-that-begin-alike.md)
 - [A key with another role failed every recovery behind its fence](bugs/keys-with-another-role.md)
 - [A rollback of every disk gives a lane's number out again](bugs/lanes-after-a-rollback.md)
 - [A recovery was lossless without the last second before a rollback](bugs/last-second-of-a-rollback.md)
+- [An archive that was slow, or whose uploads hung, raised no alarm](bugs/late-archive-raised-no-alarm.md)
 - [An abandoned attempt undid a freeze or a revocation](bugs/late-attempts.md)
 - [Payments stopped although a healthy majority was there](bugs/leaders-that-cannot-serve.md)
 - [A good disk that had lost its seat found nothing lost](bugs/left-out-good-disk.md)
 - [A replica that was listed again erased its keys](bugs/listed-again.md)
 - [The sequence that the ledger lists paid again](bugs/listed-sequences.md)
+- [A replica whose log was overwritten at its own length went on acknowledging](bugs/log-overwritten-in-place.md)
 - [A client went on past a loss that no person had accepted](bugs/losses-that-nobody-accepted.md)
 - [`kedge lost --after` passed a disk that it had not compared](bugs/lost-before-the-loss.md)
 - [Telling readers of an accepted loss, and paying a file once](bugs/lost-history.md)
@@ -194,7 +223,9 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [`kedge lost` listed payments that the recovery had kept](bugs/lost-lists-what-was-kept.md)
 - [`kedge lost` on a mirror listed too little, and then too much](bugs/lost-on-mirrors.md)
 - [`kedge lost` passed what nobody had compared](bugs/lost-passed-the-uncompared.md)
+- [Lost replicas stayed listed after the recovery from ransomware](bugs/lost-replicas-stayed-as-spares.md)
 - [`kedge lost` said "nothing" of a disk with lost payments](bugs/lost-says-nothing.md)
+- [A lost segment let a clone beat a real disk](bugs/lost-segment-hid-a-clone.md)
 - [`kedge lost` took a dead log for the living ledger](bugs/lost-twice-from-one-backup.md)
 - [A node that had compared nothing passed for one that had lost nothing](bugs/lost-without-a-comparison.md)
 - [Three wrong clocks of seven dated the ledger a year ahead](bugs/minority-of-clocks.md)
@@ -210,6 +241,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An emptied mirror stayed away, a long query cut one off, and a busy one raised a false alarm](bugs/mirror-upkeep.md)
 - [A mirror said that all was well, with a copy that no recovery could use](bugs/mirror-with-a-useless-copy.md)
 - [A mistyped number paid again](bugs/mistyped-numbers.md)
+- [Machines that were prepared in a disaster got no archive](bugs/new-machines-without-the-archive.md)
 - [A checkpoint that is known to be the newest](bugs/newest-checkpoint.md)
 - ["Nothing was applied", after it was](bugs/nothing-was-applied.md)
 - [Notices that ended nothing](bugs/notices-that-ended-nothing.md)
@@ -217,32 +249,45 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An old file paid its last rows again, after another old one that began alike](bugs/old-files-alike.md)
 - [An old file, whose rows had been sent since](bugs/old-files-and-their-rows.md)
 - [Two old runs that were not looked for](bugs/old-runs-not-looked-for.md)
+- [One gateway, or one failed look, could say that a file was not there](bugs/one-gateway-spoke-for-all.md)
+- [One slow sync cost a sound replica its seat](bugs/one-slow-sync-cost-a-seat.md)
+- [One stalled request failed an audit that had read everything](bugs/one-stall-failed-an-audit.md)
 - [The opening that was handed in was swept away](bugs/opening-swept-away.md)
 - [The operator's files, unmounted disks and harmless losses](bugs/operators-files.md)
 - [A key that was revoked after a rollback stayed an operator's](bugs/operators-of-a-lost-history.md)
+- [`--rejected` replaced a link](bugs/output-replaced-a-link.md)
 - [An audit that a recovery overtook called sound snapshots bad](bugs/overtaken-audit.md)
 - [Two callers were not told the truth because their own key had changed](bugs/own-key-changed.md)
+- [Half of a rejected group was saved, and settled alone](bugs/part-of-a-group-saved.md)
 - [An identity that was passed over opened afterwards](bugs/passed-over-and-opened.md)
+- [Tests that had failed once, hunted and counted](bugs/rare-failures-counted.md)
 - [A read got a 504](bugs/read-with-an-unknown-outcome.md)
 - [Folders of payments that every local user could read](bugs/readable-folders.md)
 - [Readers missed a loss, or were told of one that was not theirs](bugs/readers-and-losses.md)
 - [Two faults of readers that stay open](bugs/readers-by-seqno.md)
 - [A read was given up for the leader that had refused it](bugs/reads-given-up.md)
 - [Reads of history that told, failed or cost too much](bugs/reads-of-history.md)
+- [Four reads that were wrongly refused](bugs/reads-that-were-wrongly-refused.md)
 - [A closed replica gave reasons that were not true](bugs/reasons-of-a-closed-status.md)
 - [An auditor's `reconciled` passed over a new loss](bugs/reconciled-by-epoch.md)
+- [Short of descriptors, a recovery took a running mirror for silent](bugs/recover-ran-out-of-descriptors.md)
 - [Smaller faults of a recovery](bugs/recovery-leftovers.md)
 - [A refresh went ahead where it could not compare](bugs/refresh-without-a-comparison.md)
 - [A failed freeze looked done](bugs/rejected-accounts.md)
 - [Rejected rows were said to have settled](bugs/rejected-rows-said-to-be-settled.md)
+- [A transfer settled after a gateway had rejected it](bugs/rejected-transfer-settled.md)
+- [A rejected transfer settles after a loss](bugs/rejection-lost-in-a-loss.md)
 - [A removal beside a hung disk stopped all payments](bugs/removal-beside-a-hung-disk.md)
 - [What a killed recovery's rerun dropped, or did not say](bugs/reruns-that-dropped-history.md)
 - [A file that 0.3.0 sent padded paid again, trimmed](bugs/respelled-files.md)
 - [Restarts that closed the service](bugs/restarts-that-closed-the-service.md)
+- [The advice after an outage left wages unpaid](bugs/resume-advised-too-early.md)
+- [After a loss, a retry went under another id](bugs/retry-lost-its-id.md)
 - [A stolen key held back its own approved revocation](bugs/revocation-held-back.md)
 - [A revoked mirror was fed at a total restart](bugs/revoked-mirror-at-a-restart.md)
 - [A client that reached no replica believed a revoked mirror](bugs/revoked-mirrors.md)
 - [A revoked key finished its requests](bugs/role-where-ordered.md)
+- [No roll call succeeded on slow disks](bugs/roll-calls-on-slow-disks.md)
 - [A rollback of every disk gave a revoked operator the service back](bugs/rollback-past-the-operators.md)
 - [Two rolled-back disks forked the ledger with no total restart](bugs/rollbacks-without-a-restart.md)
 - [A refresh did not notice rot in what it had copied](bugs/rot-in-a-backup.md)
@@ -263,6 +308,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [After a recovery, the balances were in the archive alone](bugs/state-in-the-archive-alone.md)
 - [A statement opened with an earlier balance](bugs/statement-that-began-ahead.md)
 - [A closed replica gives its status to a key that was revoked while it was down](bugs/status-for-a-revoked-key.md)
+- [`kedge status` left out an accepted loss after a stall](bugs/status-left-out-a-loss.md)
 - [History that no replica fetched](bugs/stranded-history.md)
 - [A voter took a replica that had returned for a stranger](bugs/taken-back-behind-a-voters-back.md)
 - [A replica that a roster had dropped never came back](bugs/taken-back.md)
@@ -270,11 +316,18 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A lost segment failed searches for a time far from it](bugs/times-beside-a-lost-segment.md)
 - [Two payments taken for one](bugs/two-payments-taken-for-one.md)
 - [A status said that nothing was unarchived, just after a payment](bugs/unarchived-said-too-early.md)
+- [A recovery that had not heard the archive recorded that nothing was lost](bugs/unheard-archive-was-lossless.md)
+- [Checkpoints that were never proved](bugs/unproved-checkpoints.md)
 - [An archive that could not be read passed for one with no notice](bugs/unread-notices.md)
+- [A pledge that could not be read was no pledge](bugs/unread-pledge.md)
+- [A row was saved as due although its retry had settled](bugs/unread-retry-saved-as-due.md)
 - [A machine that a recovery did not seat could not be added](bugs/unseated-and-never-added.md)
 - [New replicas forgot the machine with the backup](bugs/unseated-backup-forgotten.md)
 - [A loss that no link admits raised its alarm where nobody looked](bugs/unseen-loss.md)
+- [Superseding a successor that no source showed lost nothing, by the record](bugs/unseen-successor-was-lossless.md)
+- [A recovery sealed an altered term or format into the ledger](bugs/unsigned-bytes-were-sealed.md)
 - [A statement was named before it was synced](bugs/unsynced-statement.md)
+- [One operator stops payments with a plan that was never run (open)](bugs/unused-plan-stops-payments.md)
 - [Strangers and revoked mirrors were believed](bugs/unverified-nodes.md)
 - [A long gap hid more than was said](bugs/what-a-long-gap-hides.md)
 - [Every place that destroys a file, or takes "unread" for "none"](bugs/what-is-destroyed.md)
