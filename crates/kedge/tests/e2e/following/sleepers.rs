@@ -3,18 +3,9 @@
 use std::fs;
 
 use super::{Bank, identity_in, paid, up, urls};
-use crate::harness::{Backup, Cluster, Node};
+use crate::harness::{Backup, Node};
 
 const APPROVING: &str = "--replicas 3 --operators 3 --operators-needed 2 --banks-follow approved";
-
-/// Leaves one disk, and gives the command that accepts the loss.
-fn lose_all_but_one(cluster: &Cluster) -> String {
-    cluster.settle_signed();
-    let last = cluster.wait_open(&cluster.leader())["commit"].clone();
-    cluster.crash();
-    cluster.replicas()[1..].iter().for_each(Node::empty_disk);
-    format!("recover --accept-loss-after {last}")
-}
 
 #[test]
 fn a_bank_that_slept_through_24_approved_recoveries_catches_up_in_one_step() {
@@ -27,7 +18,7 @@ fn a_bank_that_slept_through_24_approved_recoveries_catches_up_in_one_step() {
     for epoch in 0..24 {
         // Or the disaster may take the replicas' word that this epoch opened, and the bank halts.
         witness.until_recorded("opened", epoch);
-        let lossy = lose_all_but_one(&cluster);
+        let lossy = cluster.lose_all_but_one();
         let report = cluster.carry_out(|| cluster.command(&lossy));
         assert_eq!(report["following"], "approved", "{report}");
     }
@@ -52,7 +43,7 @@ fn banks_cross_to_a_successor_that_supersedes_theirs_unless_they_paid_under_that
     };
     let (parent, lossy) = (
         cluster.save_identity("parent.pem"),
-        lose_all_but_one(&cluster),
+        cluster.lose_all_but_one(),
     );
     let folder = |node: &Node| node.data.parent().unwrap().to_owned();
     let folders = Vec::from_iter(cluster.replicas().iter().map(folder));

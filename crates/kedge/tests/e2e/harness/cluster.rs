@@ -152,15 +152,31 @@ impl Cluster {
     /// later, and a recovery from a log without it offers a greater loss.
     pub fn settle_signed(&self) {
         self.settle();
-        let anchor = Anchor::from_pem(&std::fs::read(self.identity()).unwrap()).unwrap();
         for node in self.replicas() {
             eventually("the commit point is signed", || {
-                let log = Tail::read(&LocalDisk::new(&node.data), &anchor.fingerprint()).ok()??;
+                let log = self.log_of(&node)?;
                 let signed = signed_commit(log.entries(), &log.head().key);
                 let last = log.entries().rev().find_map(Entry::block);
                 last.is_none_or(|it| it.last() <= signed).then_some(())
             });
         }
+    }
+
+    /// Leaves one disk, and gives the command that accepts the loss.
+    pub fn lose_all_but_one(&self) -> String {
+        self.settle_signed();
+        self.crash();
+        let replicas = self.replicas();
+        replicas[1..].iter().for_each(Node::empty_disk);
+        // From the disk, since the service may add a record of its own up to the last moment.
+        let log = self.log_of(&replicas[0]).unwrap();
+        let last = signed_commit(log.entries(), &log.head().key);
+        format!("recover --accept-loss-after {last}")
+    }
+
+    fn log_of(&self, node: &Node) -> Option<Tail> {
+        let anchor = Anchor::from_pem(&std::fs::read(self.identity()).unwrap()).unwrap();
+        Tail::read(&LocalDisk::new(&node.data), &anchor.fingerprint()).ok()?
     }
 
     pub fn start(&self, nodes: &[Node]) {

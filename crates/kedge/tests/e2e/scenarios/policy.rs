@@ -48,15 +48,6 @@ fn approved(lineage: &Lineage, held: &Anchor, pins: &Pins) -> Provisional {
     }
 }
 
-/// Leaves one disk, and gives the flag that accepts the loss.
-fn lose_all_but_one(cluster: &Cluster) -> String {
-    cluster.settle_signed();
-    let last = cluster.wait_open(&cluster.leader())["commit"].clone();
-    cluster.crash();
-    cluster.replicas()[1..].iter().for_each(Node::empty_disk);
-    format!("recover --accept-loss-after {last}")
-}
-
 #[test]
 fn a_change_is_acknowledged_only_once_banks_can_pin_its_policy() {
     let (cluster, _, held) = approving(3);
@@ -103,7 +94,7 @@ fn every_new_replica_shows_an_approved_loss_to_a_bank_that_slept_through_several
     let (cluster, witness, held) = approving(3);
     let pinned = pins(&cluster, &cluster.leader(), &held);
     for round in 0..3 {
-        let lossy = lose_all_but_one(&cluster);
+        let lossy = cluster.lose_all_but_one();
         cluster.carry_out(|| cluster.command(&lossy));
         for node in cluster.replicas() {
             let provisional = approved(&lineage(&cluster, &node, &held), &held, &pinned);
@@ -119,7 +110,7 @@ fn every_new_replica_shows_an_approved_loss_to_a_bank_that_slept_through_several
 #[test]
 fn a_rerun_is_followed_through_the_identities_that_it_left_unopened() {
     let (cluster, _, held) = approving(3);
-    let lossy = lose_all_but_one(&cluster);
+    let lossy = cluster.lose_all_but_one();
     let plan = cluster.planned(cluster.command(&lossy), "plan.json", &[2, 3]);
     let run = || cluster.command("recover").with("--approved", &plan);
     for step in ["mint", "publish"] {
@@ -140,7 +131,7 @@ fn a_rerun_is_followed_through_the_identities_that_it_left_unopened() {
 fn a_plans_machines_open_no_second_successor_whatever_else_they_forget() {
     let (cluster, _, _) = approving(3);
     let before = cluster.save_identity("before.pem");
-    let lossy = lose_all_but_one(&cluster);
+    let lossy = cluster.lose_all_but_one();
     let nodes = cluster.replicas();
     let backup = Backup::of(&nodes[0].data);
     let plan = cluster.planned(cluster.command(&lossy), "plan.json", &[1, 2]);
