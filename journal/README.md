@@ -136,6 +136,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A halt at attested disks left out that it could not check](bugs/a-halt-that-did-not-say.md)
 - [A halt at an accepted loss hid an earlier rollback](bugs/a-halt-that-hid-a-rollback.md)
 - [A good disk that returned after a recovery did not stop the service](bugs/a-loss-across-a-recovery.md)
+- [Tests dated a loss before the crash that made it](bugs/a-loss-dated-before-the-crash.md)
 - [Nothing showed that a mirror was ahead of its disk](bugs/a-mirror-ahead-of-its-disk.md)
 - [A mirror that started first never served again](bugs/a-mirror-lost-its-replicas.md)
 - [A mirror's ledger stayed closed, and its status said that all was synced](bugs/a-mirrors-ledger-stayed-closed.md)
