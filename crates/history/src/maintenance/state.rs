@@ -486,9 +486,11 @@ impl State {
             reach: archive.reach,
             snapshot: own.snapshot,
         });
+        // What it has left to the archive is missing while that is away, but is surely not on the disk.
+        let dropped = self.disk.absent.clone() & &own.leaned_on;
         self.has_started.then(|| Holdings {
             on_disk: self.inventory.disk.verified.clone(),
-            is_verifying: !self.untried().is_empty(),
+            is_verifying: !(self.untried() - &dropped).is_empty(),
             archive,
         })
     }
