@@ -1,9 +1,11 @@
 """A replica that is told to stop leaves no acknowledged payment out of the archive."""
 
+import shutil
+
 import pytest
 
 from rigs.archives import archived_service, pay_into_archive
-from rigs.service import KEEPERS, LONG, THREE, expect, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, require, sealed_ends, within
 
 
 # With 1,000 the last request fills a segment, which may or may not be sealed by the stop.
@@ -31,3 +33,18 @@ def test_a_stop_beside_a_bare_mount_point_writes_nothing_there_and_says_so(site)
     expect("may lack this node's last payments" in logs, "a warning", logs[-2000:])
     files = [path for path in archive.rglob("*") if path.is_file()]
     expect(not files, "no uploads", files)
+
+
+def test_a_stop_just_after_a_long_outage_leaves_no_silent_hole(site):
+    service, archive = archived_service(site, names=["replica1"], snapshot_every=250)
+    pay_into_archive(service, 500)
+    away = archive.rename(site.dir / "away")
+    require(within(LONG, lambda: service.status("replica1").get("archive_failing")), "no alarm")
+    service.pay(250 * 60 + 20)
+    # An upload that was under way may have made the folder again.
+    shutil.rmtree(archive, ignore_errors=True)
+    away.rename(archive)
+    service.stop()
+    lacking = sealed_ends(service.data("replica1")) - sealed_ends(archive)
+    ran_out_of_time = "the upload took too long" in service.log("replica1")
+    expect(not lacking or ran_out_of_time, "every segment, or a warning", lacking)

@@ -104,13 +104,17 @@ impl ClosedUpload {
         }
     }
 
-    /// Uploads the newest segments and the entries after them, or says why not. Blocks.
+    /// Uploads all that the archive lacks, newest first, or says why not. Blocks.
     pub fn bring_up_the_end(mut self) -> Result<(), String> {
-        let status = self.step();
+        let (mut status, mut before) = (self.step(), Some(u64::MAX));
+        while !status.is_done && status.alarm.is_none() && status.unarchived < before {
+            (before, status) = (status.unarchived, self.step());
+        }
+        let lacking = status.unarchived.unwrap_or_default();
         match status.alarm {
             Some(alarm) => Err(alarm),
-            None if status.is_done || self.runs.is_empty() => Ok(()),
-            None => Err("the archive has no marker yet".into()),
+            None if status.is_done => Ok(()),
+            None => Err(format!("{lacking} transactions are not known to be there")),
         }
     }
 
