@@ -10,6 +10,7 @@
 //!   never what is not durable.
 //! - A file is cut only at an offset that was read from it or written to it.
 
+use std::ops::Range;
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_trust::{Fingerprint, Seqno};
@@ -40,8 +41,9 @@ pub struct Log {
     end: Position,
     buffer: Vec<u8>,
     noted: Option<Synced>,
-    /// How many of the last file's entries have been read back in this round.
-    read_back: usize,
+    /// Which of the last file's entries this round has yet to read back. Those that are appended
+    /// meanwhile wait for the next, or a busy log's round would never end.
+    read_back: Range<usize>,
     poisoned: bool,
 }
 
@@ -132,7 +134,7 @@ impl Log {
             current,
             file,
             buffer: Vec::new(),
-            read_back: 0,
+            read_back: 0..0,
             poisoned: false,
         };
         log.note_zeros().map(|()| log)
@@ -172,7 +174,7 @@ impl Log {
     pub fn check_in_place(&mut self) -> Result<()> {
         self.guarded(|log| {
             log.file.check_in_place().in_file(&log.current.name)?;
-            log.read_back = log.current.read_back(&*log.disk, log.read_back)?;
+            log.read_back = log.current.read_back(&*log.disk, &log.read_back)?;
             Ok(())
         })
     }
@@ -246,6 +248,7 @@ impl Log {
         let (next, file) = start_file(&*self.disk, head)?;
         self.file = file;
         let closed = std::mem::replace(&mut self.current, next);
+        self.read_back = 0..0;
         self.closed.push_back(closed);
         self.note_zeros()?;
         self.forget_sealed()
@@ -302,23 +305,27 @@ impl Layout {
         Ok(layout)
     }
 
-    /// Checks some entries after the first `done`, or else the head and the first ones. Gives how many
-    /// are then done.
-    fn read_back(&self, disk: &dyn Disk, done: usize) -> Result<usize> {
-        let done = if done < self.marks.len() { done } else { 0 };
-        let (before, left) = self.marks.split_at(done);
+    /// Checks the first entries of `round`, or else begins a new one, with the head. Gives what is
+    /// then left of it.
+    fn read_back(&self, disk: &dyn Disk, round: &Range<usize>) -> Result<Range<usize>> {
+        let (done, until) = match round.end.min(self.marks.len()) {
+            until if round.start < until => (round.start, until),
+            _ => (0, self.marks.len()),
+        };
+        let (before, left) = self.marks[..until].split_at(done);
         let start = before.last().map_or(0, |mark| mark.length);
         let count = left.partition_point(|mark| mark.length <= start + READ_BACK);
         let due = &left[..count.max(1).min(left.len())];
         let end = due.last().map_or(self.head_length, |mark| mark.length);
         // A node that is short of descriptors must not stop for that. The next check tries again.
         let Ok(mut bytes) = disk.read(&self.name, start..end) else {
-            return Ok(done);
+            return Ok(done..until);
         };
         let is_sound = (done > 0 || Head::take(&mut bytes).is_ok_and(|it| it == self.head))
             && (due.iter()).all(|mark| Entry::take(&mut bytes).is_ok_and(|it| it.id == mark.id));
         let problem = "it has been overwritten, or has rotted, while this node was writing it";
-        (is_sound.then_some(done + due.len())).ok_or_else(|| Error::damaged(&self.name, problem))
+        (is_sound.then_some(done + due.len()..until))
+            .ok_or_else(|| Error::damaged(&self.name, problem))
     }
 
     /// Notes the next entry, which is stored as `frame`.

@@ -142,6 +142,27 @@ fn a_running_log_finds_a_bit_that_has_flipped_anywhere_in_its_last_file() {
 }
 
 #[test]
+fn a_log_that_grows_between_all_checks_is_still_read_again_from_its_start() {
+    let entries = ledger(Format::NEWEST).entries();
+    let mut cases = 0;
+    for count in 1..entries.len() {
+        let disk = written(Format::NEWEST, 0, &entries[..count]);
+        let mut log = reopen(&disk);
+        log.check_in_place().unwrap();
+        let (name, bytes) = files(&disk).pop().unwrap();
+        log.append(&entries[count..=count]).unwrap();
+        log.sync().unwrap();
+        if files(&disk).pop().unwrap().0 == name {
+            disk.flip_bit(&name, 8 * (bytes.len() as u64 - 1)).unwrap();
+            let checked = log.check_in_place();
+            assert!(matches!(checked, Err(Error::Damaged { .. })), "{count}");
+            cases += 1;
+        }
+    }
+    assert!(cases > 1);
+}
+
+#[test]
 fn a_log_is_cut_where_its_entries_lie_however_they_were_encoded() {
     for format in Format::ALL {
         let entries = ledger(format).entries();
