@@ -43,7 +43,8 @@ impl Arguments {
         let work = || drill(located.data(), &located.sources, &located.anchor, &options);
         let mut finished = gauge::showing(&options.progress, work)?;
         if let Some(data) = located.data() {
-            Backup::check_copy(data, &located.sources)?;
+            let warning = Backup::check_copy(data, &located.sources, options.full_replay)?;
+            finished.report.warnings.extend(warning);
         }
         finished.report.warnings.extend(located.warnings);
         finished.report.seconds = started.elapsed().as_secs_f64();

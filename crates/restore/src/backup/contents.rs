@@ -4,11 +4,11 @@
 //! the order of the names, and cut short; nothing shows that the log went on; and the drill passes.
 
 use kedge_store::{FileSource, HighWaterMark, encode_note, read_note};
-use kedge_trust::Seqno;
+use kedge_trust::{Code, Seqno};
 
 use super::Copier;
 use super::snapshots::{Ready, has_snapshot_from};
-use crate::Error;
+use crate::{Error, Warning};
 
 /// It holds the cut of the newest snapshot, if there is one.
 const NOTE: &str = "contents";
@@ -19,22 +19,31 @@ impl Copier<'_> {
     }
 }
 
-/// Refuses a copy that has the note, and lacks `reach` or the newest snapshot.
-pub(super) fn check_contents(data: &dyn FileSource) -> Result<(), Error> {
+/// Refuses a copy that has the note, and lacks `reach` or the newest snapshot. A full replay needs no
+/// snapshot, and is only warned of that.
+pub(super) fn check_contents(
+    data: &dyn FileSource,
+    full_replay: bool,
+) -> Result<Option<Warning>, Error> {
     let unread = |error| Error::reading(data, Seqno(0), error);
     let Some(newest) = read_note::<Option<Seqno>>(data, NOTE).map_err(unread)? else {
-        return Ok(());
+        return Ok(None);
     };
-    let lacking = match newest {
+    let advice = "so this copy is not whole; copy it again, or refresh it";
+    let problem = match newest {
         _ if HighWaterMark::read(data).map_err(unread)?.is_none() => {
-            "its note `reach` is missing, which says where the log ends"
+            format!("its note `reach` is missing, which says where the log ends, {advice}")
         }
         Some(cut) if !has_snapshot_from(data, cut)? => {
-            "its newest snapshot is missing, cut short or damaged"
+            let problem = format!("its newest snapshot is missing, cut short or damaged, {advice}");
+            if full_replay {
+                let message = format!("{}: {problem}", data.label());
+                return Ok(Some(Warning::new(Code::CopyDamaged, message)));
+            }
+            format!("{problem}; a drill with --full-replay needs no snapshot")
         }
-        _ => return Ok(()),
+        _ => return Ok(None),
     };
-    let problem = format!("{lacking}, so this copy is not whole; copy it again, or refresh it");
     Err(Error::damaged(
         data.label(),
         newest.unwrap_or_default(),

@@ -12,7 +12,7 @@ use super::contents::check_contents;
 use super::unbroken::{OLDER, Stretches};
 use super::{Backup, newest_log};
 use crate::identities::names_on;
-use crate::{Error, Sources};
+use crate::{Error, Sources, Warning};
 
 /// A node's directory has one of these files at least.
 const NEVER_COPIED: [&str; 4] = ["standing", "keeper", "known", "tail"];
@@ -20,11 +20,19 @@ const NEVER_COPIED: [&str; 4] = ["standing", "keeper", "known", "tail"];
 impl Backup {
     /// Refuses if `sources` lack segments that `data` was made with. A node's own directory may lack
     /// any, as under a disk budget.
-    pub fn check_copy(data: &dyn FileSource, sources: &Sources) -> Result<(), Error> {
+    pub fn check_copy(
+        data: &dyn FileSource,
+        sources: &Sources,
+        full_replay: bool,
+    ) -> Result<Option<Warning>, Error> {
         if is_a_nodes(data) {
-            return Ok(());
+            return Ok(None);
         }
-        check_contents(data)?;
+        let warning = check_contents(data, full_replay)?;
+        Self::check_segments(data, sources).map(|()| warning)
+    }
+
+    fn check_segments(data: &dyn FileSource, sources: &Sources) -> Result<(), Error> {
         // Whatever cannot be read here, a restore has judged.
         let (mark, start) = match HighWaterMark::read_with_start(data) {
             Ok(Some((mark, start))) => (Some(mark), start),
