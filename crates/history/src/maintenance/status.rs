@@ -226,7 +226,9 @@ impl State {
         let Some(failure) = failure else {
             let (count, waited) = archive.arrears.overdue()?;
             return Some(format!(
-                "the archive is late: {count} transactions have waited over {} s to reach {place}, the                  oldest for {} s. Give up no disk. Unless a new archive is being filled, look for                  uploads that are slow or hang",
+                "the archive is late: {count} transactions have waited over {} s to reach {place}, the \
+                 oldest for {} s. Give up no disk. Unless a new archive is being filled, look for \
+                 uploads that are slow or hang",
                 PROMISED.as_secs(),
                 waited.as_secs()
             ));
