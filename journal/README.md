@@ -198,6 +198,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A payment was called cancelled although its retry had settled](bugs/forgotten-first-try.md)
 - [A formula after a semicolon, and a file that is cut off](bugs/formulas-and-cut-files.md)
 - [Replicas that were frozen through a recovery paid as they woke](bugs/frozen-through-a-recovery.md)
+- [A full replay refused a backup whose newest snapshot had rotted](bugs/full-replay-wanted-a-snapshot.md)
 - [Old replicas left on the strength of an archive that was known to be lost](bugs/hand-over-counted-a-lost-archive.md)
 - [A removal succeeded with no history handed over](bugs/hand-overs-that-nobody-watched.md)
 - [A flooded replica was taken for lost](bugs/handshakes-in-a-flood.md)
@@ -262,6 +263,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Half of a rejected group was saved, and settled alone](bugs/part-of-a-group-saved.md)
 - [An identity that was passed over opened afterwards](bugs/passed-over-and-opened.md)
 - [Tests that had failed once, hunted and counted](bugs/rare-failures-counted.md)
+- [Under steady payments a node never read its earlier entries again](bugs/read-back-followed-the-end.md)
 - [A read got a 504](bugs/read-with-an-unknown-outcome.md)
 - [Folders of payments that every local user could read](bugs/readable-folders.md)
 - [Readers missed a loss, or were told of one that was not theirs](bugs/readers-and-losses.md)
@@ -279,6 +281,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A transfer settled after a gateway had rejected it](bugs/rejected-transfer-settled.md)
 - [A rejected transfer settles after a loss](bugs/rejection-lost-in-a-loss.md)
 - [A removal beside a hung disk stopped all payments](bugs/removal-beside-a-hung-disk.md)
+- [Under a disk budget, a removal waited for an absent archive, with nothing to hand over](bugs/removal-waited-for-an-absent-archive.md)
 - [What a killed recovery's rerun dropped, or did not say](bugs/reruns-that-dropped-history.md)
 - [A file that 0.3.0 sent padded paid again, trimmed](bugs/respelled-files.md)
 - [Restarts that closed the service](bugs/restarts-that-closed-the-service.md)
@@ -310,6 +313,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A statement opened with an earlier balance](bugs/statement-that-began-ahead.md)
 - [A closed replica gives its status to a key that was revoked while it was down](bugs/status-for-a-revoked-key.md)
 - [`kedge status` left out an accepted loss after a stall](bugs/status-left-out-a-loss.md)
+- [A clean stop uploaded only 16 segments, and did not warn of the rest](bugs/stop-left-a-silent-hole.md)
 - [History that no replica fetched](bugs/stranded-history.md)
 - [A voter took a replica that had returned for a stranger](bugs/taken-back-behind-a-voters-back.md)
 - [A replica that a roster had dropped never came back](bugs/taken-back.md)
