@@ -17,6 +17,7 @@ from rigs.bank_programs import (
     recover_approved,
     running,
 )
+from rigs.operators import printed
 from rigs.service import LONG, expect, known_issue, require
 
 
@@ -71,7 +72,6 @@ def test_a_halt_dates_a_loss_from_an_earlier_rollback(site, service, desk):
     expect_a_halt_before(desk, lost)
 
 
-@known_issue("a recovery that supersedes lists its own last seqno, not where the histories part")
 def test_the_recoveries_date_a_loss_from_where_a_superseded_identity_began(site, service, desk):
     shorter = image_of(service, site.dir / "shorter")
     service.pay(50)
@@ -88,8 +88,10 @@ def test_the_recoveries_date_a_loss_from_where_a_superseded_identity_began(site,
     service.restore(longer)
     recover_approved(service, "--accept-loss", "--supersede", abandoned)
     desk.accept(service)
-    listed = [it["last"] for it in desk.run("recoveries").json["recoveries"]]
-    expect(min(listed) < lost, f"a loss before seqno {lost}", listed)
+    (listed,) = desk.run("recoveries").json["recoveries"]
+    after = listed["completeness"]["loss_accepted"]["after"]
+    last_kept = int(printed("recoveries", "--dir", service.office).splitlines()[1].split()[2])
+    expect(last_kept == after < lost, f"a loss before seqno {lost}", (last_kept, listed))
 
 
 @known_issue("a newer certificate that is copied into service.pem counts as an acceptance")

@@ -7,7 +7,7 @@ import pytest
 from rigs.gaps import refill_slowly
 from rigs.operators import APPROVALS, approve, directory, settle
 from rigs.outages import WATCH
-from rigs.service import LONG, THREE, expect, kedge, known_issue, program, require, within
+from rigs.service import LONG, THREE, expect, kedge, program, require, within
 
 
 def status(service):
@@ -19,7 +19,6 @@ def is_said_to_survive(service, lost):
     return any(it["lost"] == [lost] and it["outcome"] != "may_lose" for it in losses)
 
 
-@known_issue("the status overlooks the vote of a replica that is being replaced", always=False)
 def test_a_site_that_commits_alone_with_a_leaving_voter_may_lose_payments(site):
     def is_begun():
         return any(it["name"] == "replica4" for it in directory(service)["replicas"])
@@ -39,18 +38,19 @@ def test_a_site_that_commits_alone_with_a_leaving_voter_may_lose_payments(site):
     expect(not is_said, "that payments may be lost with north", status(service).get("verdict"))
 
 
-@known_issue("the status counts on a spare that has yet to fetch the history", always=False)
 def test_a_site_with_the_only_history_may_lose_payments(site):
     sites = dict.fromkeys(THREE, "north") | {"spare1": "south"}
     service = site.service(names=sites, sites_needed=2, snapshot_every=250, proxied=True)
     refill_slowly(service, "spare1")
 
-    is_said = within(WATCH, lambda: is_said_to_survive(service, "north"))
+    def is_all_clear():
+        return is_said_to_survive(service, "north") or "1 of 1 spares" in status(service)["verdict"]
+
+    is_said = within(WATCH, is_all_clear)
     is_whole = service.status("spare1").get("history_complete")
     expect(is_whole or not is_said, "no all-clear yet", status(service).get("verdict"))
 
 
-@known_issue("the status takes whoever answers at a listed URL for the listed node")
 @pytest.mark.parametrize(("role", "verb"), [("spare", "add"), ("mirror", "admit")])
 def test_a_dead_node_is_shown_although_another_has_its_url(site, role, verb):
     dead, new = f"{role}1", f"{role}2"
@@ -63,4 +63,4 @@ def test_a_dead_node_is_shown_although_another_has_its_url(site, role, verb):
     settle(service, new)
 
     shown = [node["name"] for node in status(service)["nodes"]]
-    expect(dead in shown, f"{dead} among the nodes", shown)
+    expect(sorted(shown) == sorted(["replica1", dead, new]), "each node once", shown)

@@ -3,12 +3,14 @@
 import re
 import shutil
 
+import pytest
+
 from rigs.desk import ONE
-from rigs.service import LONG, THREE, empty, expect, kedge, known_issue, require, within
+from rigs.service import LONG, THREE, empty, expect, kedge, require, within
 
 
-@known_issue("cluster recover starts no stopped spare, and offers to lose what it holds")
-def test_a_stopped_spare_supplies_what_the_backup_lacks(site):
+@pytest.mark.parametrize("role", ["spare", "mirror"])
+def test_a_stopped_node_supplies_what_the_backup_lacks(site, role):
     folder, backup = site.dir / "cluster", site.dir / "backup"
 
     def run(*words):
@@ -24,14 +26,14 @@ def test_a_stopped_spare_supplies_what_the_backup_lacks(site):
         require(within(LONG, is_held), f"{holder} lags")
 
     site.callback(kedge, "cluster", "down", "--dir", folder)
-    run("cluster", "up", "--replicas", 3, "--spares", 1, "--banks", 1)
+    run("cluster", "up", "--replicas", 3, f"--{role}s", 1, "--banks", 1)
     terms = ["--bank", "bank01", "--currency", "EUR", "--credit-limit", 9, "--timeout", LONG]
     run("open-accounts", *terms, "A", "B")
     pay("before the backup", "replica1")
     made = kedge("backup", "--data", folder / "nodes/replica1/data", "--to", backup)
     require(made.ok, made)
     for number in range(3):
-        pay(f"after the backup {number}", "spare1")
+        pay(f"after the backup {number}", f"{role}1")
     run("cluster", "down")
     for name in THREE:
         empty(folder / "nodes" / name / "data")
@@ -42,3 +44,15 @@ def test_a_stopped_spare_supplies_what_the_backup_lacks(site):
     run("cluster", "recover", "--accept-loss-after", offer[1])
     kept = run("balance", "B", "--timeout", LONG)["balance"]
     expect(kept == 4, "all 4 payments", kept)
+
+
+def test_a_dry_run_of_a_stopped_cluster_hears_its_keepers_and_leaves_them_stopped(site):
+    folder = site.dir / "cluster"
+    site.callback(kedge, "cluster", "down", "--dir", folder)
+    for words in (["up", "--replicas", 3, "--keepers", 3, "--banks", 1], ["down"]):
+        require((done := kedge("cluster", *words, "--dir", folder)).ok, done)
+
+    dry_run = kedge("cluster", "recover", "--dry-run", "--dir", folder)
+    expect(dry_run.json.get("following") == "keepers", "a recovery through the keepers", dry_run)
+    nodes = kedge("status", "--dir", folder).json["nodes"]
+    expect(all("error" in node for node in nodes), "every node to be stopped again", nodes)

@@ -81,20 +81,26 @@ def test_a_bank_that_called_a_cut_off_node_and_paid_on_is_not_called_found(isola
         expect(said == [None], "no word on its payments", said)
 
 
-def test_a_bank_that_calls_after_the_disaster_has_its_payments_found(site):
-    service = site.service()
+def test_a_claim_that_is_held_says_nothing_of_the_banks_other_programs(isolated_site):
+    service = isolated_site.service()
     *lost, survivor = leader_first(service)
-    desk = Desk(service, site.dir / "desk", [survivor])
+    desk = Desk(service, isolated_site.dir / "desk", [survivor])
     require(desk.run(*PAY).ok, "no payment")
     service.pay(1)
     settle(service)
+    isolated_site.network.cut(service.ports_of(survivor), service.ports_of(*lost))
+    service.names = lost
+    service.pay(100)
     service.kill(*lost)
 
-    def is_found():
+    def banks():
         desk.run("accounts", timeout=1)
-        return verdicts(service.recover("--dry-run")) == [True]
+        dry_run = service.recover("--dry-run").json
+        return [it for it in dry_run.get("error", dry_run).get("banks", []) if it["held"]]
 
-    expect(within(LONG, is_found), "its payments to be found", "no such word")
+    for _ in range(2):
+        expect(held := within(LONG, banks), "its claim to be held", "no such word")
+        expect(held[0]["found"] is None, "no word on its payments", held)
 
 
 def test_disks_that_stopped_cleanly_during_an_election_lose_nothing(site):

@@ -6,12 +6,11 @@ from signal import SIGCONT, SIGSTOP
 from subprocess import TimeoutExpired
 
 from rigs.desk import ONE, Desk
-from rigs.operators import add_clean_machines, settle
+from rigs.operators import add_clean_machines, loss_after, settle
 from rigs.outages import begin_recovery, leader_first, lose_disks
-from rigs.service import HUNG, LONG, expect, known_issue, require, within
+from rigs.service import HUNG, LONG, expect, require, within
 
 
-@known_issue("a claim from an earlier outage counts as the bank's last word", always=False)
 def test_a_dry_run_does_not_call_a_lost_payment_found(isolated_site):
     service, network = isolated_site.service(), isolated_site.network
     desk = Desk(isolated_site, service)
@@ -37,7 +36,6 @@ def test_a_dry_run_does_not_call_a_lost_payment_found(isolated_site):
     expect(not any(bank.get("found") for bank in banks), "no word that it was found", banks)
 
 
-@known_issue("a run that died as the service opened taints the next report", always=False)
 def test_a_lossless_recovery_does_not_say_that_banks_will_not_follow(site, service):
     service.pay(100)
     settle(service)
@@ -60,5 +58,18 @@ def test_a_lossless_recovery_does_not_say_that_banks_will_not_follow(site, servi
     service.pay(1000)
     settle(service)
 
-    require((recovery := service.recover()).ok, recovery)
-    expect(recovery.json["following"] != "by_hand", "banks to follow", recovery.json["warnings"])
+    for flags in (["--dry-run"], []):
+        require((recovery := service.recover(*flags)).ok, recovery)
+        expect(recovery.json["following"] != "by_hand", "banks to follow", recovery.text)
+    is_told = recovery.names("still has the certificate") and recovery.names("accepted a loss")
+    expect(is_told, "what the first run never said", recovery.json["warnings"])
+
+
+def test_a_dry_run_offers_no_loss_for_machines_that_answer_a_second_late(site):
+    service = site.service(proxied=True)
+    service.pay(10)
+    settle(service)
+    for name in leader_first(service)[1:]:
+        service.links[name].delay = 0.25
+    dry_run = service.recover("--dry-run")
+    expect(dry_run.ok and loss_after(dry_run) is None, "no loss", dry_run)

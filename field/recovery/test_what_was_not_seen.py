@@ -121,6 +121,32 @@ def test_superseding_a_successor_that_nothing_shows_records_a_loss(site):
     assert kept(service) == 60
 
 
+def test_superseding_a_plan_that_ran_from_another_folder_records_a_loss(site):
+    service, plan = site.service(), site.dir / "plan.json"
+    service.pay(10)
+    backup, shared = service.back_up(site.dir / "backup"), service.seqno
+    service.pay(50)
+    settle(service)
+    service.kill()
+    service.prepare(*CLEAN)
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start(*CLEAN)
+    flags = "--dry-run", "--plan", plan, "--accept-loss", "--onto", ",".join(CLEAN)
+    require((dry_run := service.recover(*flags)).ok, dry_run)
+    office = copy_office(service, "copy")
+    require((unseen := service.recover("--approved", plan)).ok, unseen)
+    service.pay(1)
+    service.kill(*CLEAN)
+
+    put_office_back(service, office)
+    service.start(*THREE, flags=["--hold"])
+    name = kedge("approve", plan, "--show").json["hash"]
+    recovery = service.recover_as_advised("--supersede", name)
+    after = loss_after(recovery)
+    expect(after is not None and after <= shared, f"a loss after {shared} or sooner", recovery.text)
+    assert kept(service) == 60
+
+
 def test_superseding_a_plan_that_never_ran_loses_nothing(site):
     service, plan = site.service(), site.dir / "plan.json"
     require(service.recover("--dry-run", "--plan", plan).ok, "no plan")

@@ -112,6 +112,8 @@ def test_a_good_disk_whose_seat_went_to_a_spare_finds_the_loss(site, has_new_cer
     expect(within(LONG, lambda: said in service.log(GOOD)), "an alarm", service.log(GOOD)[-300:])
     listed = kedge("lost", "--data", service.data(GOOD))
     expect(listed.ok and listed.json["count"] == 90, "the 90 lost payments", listed.text[-400:])
+    is_shown = within(LONG, lambda: said in str(service.status("replica1").get("alarms")))
+    expect(is_shown, "the alarm on the replicas too", service.status("replica1"))
     service.pay(1)
 
 

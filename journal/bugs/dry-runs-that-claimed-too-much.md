@@ -15,8 +15,7 @@
 | With replicas on 0.3.0, a dead spare was reported as removed, and stayed listed | that release's minter passes over the field | it is reported as listed, with the command that removes it | `test_lost_revocations.py` |
 | `rehearse` said only that files beyond a gap were damaged | it never tried what lay before the gap | it restores that as a recovery would, and names the seqno. It still fails, since payments are missing | `test_recoveries_open.py` |
 
-Nothing that survives knows when the lost machines stopped. The operator does, who sees to it before the first dry run. So a bank can
-still be found wrongly if a dry run was made while they served, and less than 15 minutes before the next.
+The first fix [did not hold](payments-called-found.md).
 
 Letting a stale machine take a peer's word for the operators was tried on paper. One operator with one stolen replica could then fence
 the rest with no approval.

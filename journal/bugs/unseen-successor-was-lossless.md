@@ -10,8 +10,11 @@
 **Fix.** A name that nothing shows counts as a successor that paid, and left where this identity began. The flag also takes a plan's
 hash, which looks the same. So the operator's folder now lists the plans made there, in `service.plans.json`.
 
-**What remains.** A plan that was made here, and carried out from another folder, still passes for one that never ran. Name its successor.
+A plan that was made here, and carried out from another folder, at first still passed for one that never ran. The folder now keeps each
+whole plan. One with no loss needs most of the old disks, which would show it. One with a loss needs only its own machines, so it
+counts as carried out unless enough of those answer. Its loss is dated as that plan dates it.
 
-**Cost.** To supersede a plan that was made from another folder, or by 0.4.0, records a possible loss.
+**Cost.** To supersede a plan that was made from another folder, or by 0.4.0, records a possible loss. So does one with a loss whose
+machines are gone, even if it never ran.
 
 **Test.** `field/recovery/test_what_was_not_seen.py`.

@@ -127,6 +127,10 @@ pub trait Service: Send + Sync + 'static {
     /// Takes the checkpoint that a request of `bank` carried, for its [`crate::Claims`].
     fn note_claim(&self, _bank: &str, _claimed: Checkpoint) {}
 
+    /// Takes the word of `witness` that what an `ended` identity committed after the first seqno, up to
+    /// the second, is lost.
+    fn note_hidden_loss(&self, _witness: Fingerprint, _ended: Fingerprint, _lost: (Seqno, Seqno)) {}
+
     /// On a node whose bare word no caller takes, a checkpoint that covers every answer so far,
     /// with the service key's signature on it.
     fn signed_checkpoint(&self) -> Option<(Checkpoint, Bytes)> {

@@ -133,8 +133,6 @@ struct MirrorStatus {
     checkpoint: Option<(Checkpoint, Bytes)>,
     /// Whether it had caught up when it last checked with a replica.
     current: bool,
-    /// When it last had.
-    current_at: Option<Instant>,
     /// Whether anything has failed since it was last current, or since it started.
     has_trouble: bool,
     /// When it first became current.
@@ -150,7 +148,6 @@ impl MirrorStatus {
     /// Records a check that the mirror is current.
     fn checked(&mut self, refusal: Option<&Refusal>) {
         (self.current, self.has_trouble) = (refusal.is_none(), refusal.is_some());
-        self.current_at = self.current.then(Instant::now).or(self.current_at);
         let message = refusal.map(Refusal::to_string);
         if let Some(message) = message.as_ref().filter(|_| message != self.message) {
             tracing::info!("this mirror is not current: {message}");

@@ -93,8 +93,7 @@ impl Mirror {
     pub(super) fn take_claim(&self, bank: &str, claimed: Checkpoint) {
         let directory = self.books.applied().map(|applied| applied.directory);
         let under = (self.swarm.anchor.fingerprint(), directory.as_deref());
-        let is_current = self.mirror_status.lock().current;
-        self.home.claims.note(under, (bank, claimed), is_current);
+        self.home.claims.note(under, (bank, claimed));
     }
 
     fn report(&self, asked: AskSource) -> Result<SourceReport, Refusal> {
@@ -105,13 +104,10 @@ impl Mirror {
         }
         let (header, checkpoint) = home.store.end_of(&identity)?;
         let directory = self.books.applied().map(|applied| applied.directory);
-        let current_at = self.mirror_status.lock().current_at;
-        let was_current_within = |span| current_at.is_some_and(|at| at.elapsed() < span);
         let mut report = SourceReport {
             header,
             checkpoint,
             claims: home.claims.highest(&identity, directory.as_deref()),
-            late_claimants: Some(home.claims.late(was_current_within)),
             ..SourceReport::default()
         };
         if asked.with_mirrors {

@@ -45,6 +45,8 @@ enum Question {
     ListsAsker,
     /// [`Self::Lists`], from the host of a drill.
     ListsForDrill(Fingerprint, Principal, Signed<DrillPass>),
+    /// No question, but the word of a former replica on what was lost of its identity.
+    Lost(Fingerprint, (Seqno, Seqno)),
 }
 
 type Answer = Result<Bytes, Refusal>;
@@ -96,6 +98,10 @@ async fn answer(
         (Question::Holds(earlier, seen), _) => {
             let is_held = holds(&*service, (key, earlier), seen).await?;
             Ok(is_held.to_string().into())
+        }
+        (Question::Lost(ended, lost), _) => {
+            service.note_hidden_loss(key, ended, lost);
+            Ok("null".into())
         }
         (Question::Checkpoint(_), Ok(None)) => Err(unlisted(key)),
         (Question::Checkpoint(from), Ok(Some(caller))) => checkpoint(&*service, caller, from).await,
@@ -174,6 +180,18 @@ pub async fn knows_version_2(network: Arc<dyn Network>, node: Member) -> bool {
         .ask::<bool>(question)
         .await;
     !matches!(answer, Err(Unanswered(None)))
+}
+
+/// Tells `node` what was lost of an `ended` identity. It takes no call from one that has no seat.
+pub async fn tell_of_loss(
+    network: Arc<dyn Network>,
+    node: Member,
+    ended: Fingerprint,
+    lost: (Seqno, Seqno),
+) {
+    let _ = Inquiry::of_holder(network, node)
+        .ask::<()>(Question::Lost(ended, lost))
+        .await;
 }
 
 /// A connection for inquiries.

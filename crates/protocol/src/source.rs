@@ -29,6 +29,6 @@ pub struct SourceReport {
     pub mirrors: Vec<Member>,
     /// Given with the mirrors: the identity's rosters and policies.
     pub lineage: Option<Lineage>,
-    /// The banks that have made a claim since it was last current.
+    /// Only release 0.4.0 gives or reads this.
     pub late_claimants: Option<Vec<String>>,
 }

@@ -535,7 +535,7 @@ pub struct DiskDetails {
     pub marked: Option<Checkpoint>,
     /// The latest time for which it knows a read to have been answered.
     pub time_floor: Option<Time>,
-    /// The banks that have made a claim since an earlier look, and since it last heard from a leader.
+    /// Only release 0.4.0 gives or reads this.
     pub late_claimants: Vec<String>,
     /// Its pledge, if its log ends before that entry and it has not been cleared since it started.
     pub broken_pledge: Option<Pledge>,

@@ -25,7 +25,7 @@ use kedge_books::{Change, Member, Proposal};
 use kedge_protocol::Refusal;
 use kedge_rules::notice::Served;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Checkpoint, Fingerprint, Lineage, Link, OwnKey};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, Lineage, Link, OwnKey, RecoveryPlan};
 
 pub use detector::Health;
 pub use driver::{dry_run, end_drill, hand_in, recover, recover_unattended};
@@ -104,8 +104,8 @@ pub struct Plan {
     pub without_keepers: bool,
     /// Earlier successors of the identity that are abandoned.
     pub supersedes: BTreeSet<Fingerprint>,
-    /// The hashes of the plans that were made from the operator's folder. Those may be superseded too.
-    pub plans_made: BTreeSet<Fingerprint>,
+    /// The plans that were made from the operator's folder, by their hashes. Those may be superseded too.
+    pub plans_made: BTreeMap<Fingerprint, RecoveryPlan>,
     /// Make a practice copy on `replicas`, and call no other node.
     pub drill: bool,
     /// Recover the one-member history that the replicas were given with `--from`. Its operator and
@@ -173,7 +173,7 @@ impl Plan {
             archive: None,
             without_archive: false,
             supersedes: BTreeSet::new(),
-            plans_made: BTreeSet::new(),
+            plans_made: BTreeMap::new(),
             drill: false,
             import: None,
             unattended: None,

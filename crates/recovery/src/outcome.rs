@@ -167,8 +167,8 @@ pub struct Claim {
     pub seen: Seqno,
     /// Whether the chosen history holds it, if that was compared by its root.
     pub held: Option<bool>,
-    /// The same for the bank's payments. One that has not called since an earlier dry run may have been
-    /// told of more, so its payments are never found.
+    /// Whether it holds the bank's payments: `false`, or not known. Another of the bank's programs may
+    /// have been told of more, or this one since its claim.
     pub found: Option<bool>,
 }
 
@@ -244,22 +244,13 @@ impl fmt::Display for Findings {
                 "The bank {name:?} claims to have seen seqno {seen}, which is NOT FOUND."
             )?;
         }
-        let banks = |found| {
-            let those = self.banks.iter().filter(move |claim| claim.found == found);
-            Vec::from_iter(those.map(|claim| format!("{:?}", claim.name))).join(", ")
-        };
-        let (found, unknown) = (banks(Some(true)), banks(None));
-        if !found.is_empty() {
+        let held = self.banks.iter().filter(|claim| claim.held == Some(true));
+        let held = Vec::from_iter(held.map(|claim| format!("{:?}", claim.name))).join(", ");
+        if !held.is_empty() && self.may_lose {
             writeln!(
                 f,
-                "Banks that have called since an earlier dry run, and whose claims are found: {found}."
-            )?;
-        }
-        if !unknown.is_empty() && self.may_lose {
-            writeln!(
-                f,
-                "Banks that may have been told of more than is found: {unknown}. Have each make one \
-                 call, and repeat the dry run."
+                "The history holds what these banks last claimed to have seen: {held}. Any bank may \
+                 have been told of more, and checks for itself."
             )?;
         }
         f.write_str(match self.following {

@@ -35,6 +35,8 @@ pub enum Timer {
     Disks,
     /// With enough reports, for machines that have shown no sign of life.
     Unheard,
+    /// In a dry run, for machines that are dark but have not refused. One lost packet costs a second.
+    Latecomers,
     /// With enough reports, for live machines.
     SlowLooks,
     /// Before an unattended run gives away the seat of a live replica that has yet to report.
@@ -73,7 +75,7 @@ impl Timer {
             Self::SlowLooks | Self::SlowFences | Self::SlowKeepers(_) | Self::Aftermath => {
                 millis(250)
             }
-            Self::Signatures | Self::SlowReplicas => millis(2_000),
+            Self::Signatures | Self::SlowReplicas | Self::Latecomers => millis(2_000),
             Self::Lineage => GONE_AFTER,
             Self::Archive | Self::SlowSeats(_) => millis(5_000),
             Self::Opening | Self::Growth => millis(1_000),

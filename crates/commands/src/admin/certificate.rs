@@ -1,6 +1,6 @@
 //! The operator's certificate file, which a recovery replaces, and the earlier ones kept beside it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use kedge_recovery::{Publication, ancestry};
 use kedge_restore::{Warning, keep_opening};
 use kedge_store::{FileSource, LEDGER, LocalDisk, SegmentName};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Code, Fingerprint, Link};
+use kedge_trust::{Anchor, Code, Fingerprint, Link, RecoveryPlan};
 use kedge_wire::files;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -136,15 +136,16 @@ impl Published {
     }
 
     /// The hashes of the recoveries' plans that were made here.
-    pub fn plans_made(&self) -> anyhow::Result<BTreeSet<Fingerprint>> {
+    pub fn plans_made(&self) -> anyhow::Result<BTreeMap<Fingerprint, RecoveryPlan>> {
         Ok(read_if_there(&self.plans())?.unwrap_or_default())
     }
 
     pub fn note_plan(&self, plan: &Plan) -> anyhow::Result<()> {
-        let mut made = self.plans_made()?;
-        if self.is_drill || !made.insert(Fingerprint(plan.hash().0)) {
+        let Plan::Recovery(recovery) = plan else {
             return Ok(());
-        }
+        };
+        let mut made = self.plans_made()?;
+        made.insert(Fingerprint(plan.hash().0), recovery.clone());
         folder::replace(&self.plans(), serde_json::to_string_pretty(&made)?)
     }
 

@@ -20,7 +20,7 @@ enum Outcome {
     RiddenOut,
     /// They stop, and the nodes that remain are sure to hold all that were acknowledged.
     Recovered,
-    /// They stop, and the last ones may be only on the sites that were lost.
+    /// Some of them may be only on the sites that were lost.
     MayLose,
 }
 
@@ -38,22 +38,30 @@ pub struct Foresight {
     pub failures_survived: Option<usize>,
 }
 
-/// `works` is asked of a node's name.
-pub fn foresee(listing: &Listing, voters: &[String], works: impl Fn(&str) -> bool) -> Foresight {
-    let nodes = listing.replicas.iter().chain(&listing.spares);
-    let nodes = BTreeMap::from_iter(nodes.map(|node| (ReplicaId::of(&node.key), &node.name)));
+/// `works` and `has_history` are asked of a node's name.
+///
+/// A replica in the north is being replaced. It is listed no more, but still votes, and with its
+/// neighbour commits what the south has not seen. So every voter counts, and one whose site the
+/// directory has forgotten is taken to be lost with any.
+pub fn foresee(
+    listing: &Listing,
+    voters: &[String],
+    works: impl Fn(&str) -> bool,
+    has_history: impl Fn(&str) -> bool,
+) -> Foresight {
+    let listed = || (listing.replicas.iter().chain(&listing.spares)).map(|node| &node.name);
+    let names = BTreeSet::from_iter(listed().chain(voters));
+    let nodes = BTreeMap::from_iter((0..).map(ReplicaId).zip(names));
+    let is_listed = |id: &ReplicaId| listed().any(|name| name == nodes[id]);
     let site_of = |id: &ReplicaId| listing.sites.get(nodes[id]).unwrap_or(nodes[id]);
+    let ids = || nodes.keys().copied();
     let sites = Sites::new(
-        nodes.keys().map(|id| (*id, &**site_of(id))),
+        ids().filter(is_listed).map(|id| (id, &**site_of(&id))),
         listing.sites_needed,
     );
-    let quorum = Quorum::new([(nodes
-        .keys()
-        .copied()
-        .filter(|id| voters.contains(nodes[id])))
-    .collect()]);
-    let placed = nodes.values().copied().chain(&listing.listed_keepers);
-    let named = BTreeSet::from_iter(placed.filter_map(|name| listing.sites.get(name)));
+    let quorum = Quorum::new([ids().filter(|id| voters.contains(nodes[id])).collect()]);
+    let placed = || listed().chain(&listing.listed_keepers);
+    let named = BTreeSet::from_iter(placed().filter_map(|name| listing.sites.get(name)));
     let mut losses = Vec::from_iter(named.iter().map(|site| vec![*site]));
     if (3..=MOST_FOR_PAIRS).contains(&named.len()) {
         let pairs = named
@@ -62,13 +70,18 @@ pub fn foresee(listing: &Listing, voters: &[String], works: impl Fn(&str) -> boo
         losses.extend(pairs.filter(|pair| pair[0] < pair[1]));
     }
     let judge = |lost: Vec<&String>| {
-        let remains = |id: &ReplicaId| works(nodes[id]) && !lost.contains(&site_of(id));
-        let keepers_suffice =
-            listing.listed_keepers.is_empty() || keepers_remain(listing, &lost, &works);
-        let outcome = if quorum.may_commit(remains) && sites.suffice(remains) && keepers_suffice {
+        let is_spared =
+            |name: &String| listing.sites.get(name).is_none_or(|it| !lost.contains(&it));
+        let remains =
+            |id: &ReplicaId| is_listed(id) && works(nodes[id]) && !lost.contains(&site_of(id));
+        let keepers_suffice = listing.listed_keepers.is_empty()
+            || are_most_keepers(listing, |name| is_spared(name) && works(name));
+        let outcome = if !placed().any(|name| is_spared(name) && has_history(name)) {
+            Outcome::MayLose
+        } else if quorum.may_commit(remains) && sites.suffice(remains) && keepers_suffice {
             Outcome::RiddenOut
         } else if !listing.listed_keepers.is_empty() {
-            match keepers_remain(listing, &lost, |_| true) {
+            match are_most_keepers(listing, is_spared) {
                 true => Outcome::Recovered,
                 false => Outcome::MayLose,
             }
@@ -86,12 +99,9 @@ pub fn foresee(listing: &Listing, voters: &[String], works: impl Fn(&str) -> boo
     }
 }
 
-/// Whether a majority of the keepers stands outside the `lost` sites, and `works`.
-fn keepers_remain(listing: &Listing, lost: &[&String], works: impl Fn(&str) -> bool) -> bool {
+fn are_most_keepers(listing: &Listing, counts: impl Fn(&String) -> bool) -> bool {
     let keepers = &listing.listed_keepers;
-    let is_lost = |name| listing.sites.get(name).is_some_and(|it| lost.contains(&it));
-    let remaining = keepers.iter().filter(|name| works(name) && !is_lost(*name));
-    remaining.count() >= kedge_trust::majority(keepers.len())
+    keepers.iter().filter(|name| counts(name)).count() >= kedge_trust::majority(keepers.len())
 }
 
 pub fn in_words(losses: &[SiteLoss]) -> Option<String> {
@@ -103,7 +113,7 @@ pub fn in_words(losses: &[SiteLoss]) -> Option<String> {
         ),
         (
             Outcome::MayLose,
-            "A recovery might lack the last payments after the loss of",
+            "A recovery might lack payments after the loss of",
         ),
     ];
     let sentences = sentences.into_iter().filter_map(|(outcome, words)| {

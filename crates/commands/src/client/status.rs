@@ -101,6 +101,7 @@ impl Status {
         }
         let others = members.apart_from(&nodes);
         nodes.extend(ask(&client, &others, &members).await);
+        nodes.extend(members.displaced(&nodes));
 
         let verdict = StatusSummary::of(
             &Vec::from_iter(nodes.iter().map(Node::witness)),
@@ -186,7 +187,28 @@ impl Members {
         let members = self.all().map(|(_, member)| member);
         let others =
             members.filter(|node| !known.contains(&*node.url) && !known.contains(&*node.name));
+        let mut urls = HashSet::new();
+        let others = others.filter(|node| urls.insert(&node.url));
         others.map(|node| node.url.clone()).collect()
+    }
+
+    /// Those that share a URL with a node that was asked, and so were not heard themselves.
+    fn displaced(&self, asked: &[Node]) -> Vec<Node> {
+        let heard = HashSet::<&str>::from_iter(asked.iter().map(|node| node.witness().name));
+        let unheard = self.all().filter(|(_, it)| !heard.contains(&*it.name));
+        let silent = |(role, member): (Role, &Member)| {
+            let other = asked.iter().find(|node| node.url == member.url)?;
+            let why = format!("{} has its URL", other.witness().name);
+            Some(Node {
+                url: member.url.clone(),
+                role,
+                answer: Answer::Failed {
+                    name: Some(member.name.clone()),
+                    error: Refusal::new(Code::Unreachable, why),
+                },
+            })
+        };
+        unheard.filter_map(silent).collect()
     }
 }
 

@@ -1,6 +1,6 @@
 //! What `kedge status` concludes about the whole service, from what its nodes confirmed just now.
 
-use kedge_client::wire::{Listing, Recovery, Role, Status};
+use kedge_client::wire::{Listing, Readiness, Recovery, Role, Status};
 use kedge_node::config::RecoverAfter;
 use kedge_trust::Completeness;
 use serde::Serialize;
@@ -45,7 +45,18 @@ impl StatusSummary {
                     .iter()
                     .any(|node| node.name == name && node.confirming().is_some())
         };
-        let foresee = |listing| site_losses::foresee(listing, voters(&replicas), works);
+        // Where no node has all of it, one that is open has all that there is.
+        let is_complete = (nodes.iter().filter_map(|node| node.status))
+            .any(|it| it.history_complete && it.role != Role::Mirror);
+        let is_whole = |status: &Status| match is_complete {
+            true => status.history_complete,
+            false => status.state == Readiness::Open,
+        };
+        let has_history = |name: &str| {
+            (nodes.iter()).any(|node| node.name == name && node.status.is_some_and(is_whole))
+        };
+        let foresee =
+            |listing| site_losses::foresee(listing, voters(&replicas), works, has_history);
         let sites = listing.map(foresee).unwrap_or_default();
         let by_others = match heard {
             Some(heard) => Some(Some(keeper_health::margin(heard))),
@@ -57,9 +68,8 @@ impl StatusSummary {
             false => (stopped(&replicas), None),
         };
         // While nothing commits, no spare can confirm that it is current, and none falls behind.
-        let is_whole = |status: &Status| status.serves() && status.history_complete;
         let is_warm = |node: &Witness| {
-            node.confirming().is_some() || !can_commit && node.status.is_some_and(is_whole)
+            node.status.is_some_and(is_whole) && (node.confirming().is_some() || !can_commit)
         };
         let spares = with(&[Role::Spare]).into_iter();
         let mirrors = with(&[Role::Mirror]).into_iter();

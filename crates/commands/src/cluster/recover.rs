@@ -17,21 +17,37 @@ const RETRIES: usize = 2;
 impl Cluster {
     /// Returns once the service takes writes under a new identity, whichever nodes were running.
     pub async fn recover(&self, flags: &Flags) -> anyhow::Result<Outcome> {
-        let keepers = self.listing()?.names(NodeRole::Keeper);
         let recovery = Recovery::new(&self.folder.config(), flags)?;
-        self.start(&keepers, &Launch::Serve).await?;
+        self.start_sources().await?;
         self.carry_out(&recovery, &Launch::Hold { from: None })
             .await
     }
 
-    /// Says what a recovery would do. Stopped replicas are started on hold, and stopped again.
+    /// Says what a recovery would do. Stopped nodes are started, replicas on hold, and stopped again.
     pub(super) async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
         let replicas = self.listing()?.names(NodeRole::Replica);
         let recovery = Recovery::new(&self.folder.config(), flags)?;
         let held = self.start(&replicas, &Launch::Hold { from: None }).await?;
+        let mut names = self.start_sources().await?;
         let previewed = recovery.preview(flags, out).await;
-        let names = Vec::from_iter(held.iter().map(|node| node.name.clone()));
+        names.extend(held.iter().map(|node| node.name.clone()));
         self.stop(&names).await.and(previewed)
+    }
+
+    /// Starts the stopped keepers, spares and mirrors, any of which may alone hold some payments, and
+    /// names them. The recovery judges whether it can do without one that fails to start.
+    async fn start_sources(&self) -> anyhow::Result<Vec<String>> {
+        let mut nodes = self.listing()?.nodes;
+        nodes.retain(|node| {
+            node.role != NodeRole::Replica
+                && !self.is_running(&node.name)
+                && self.folder.node(&node.name).config().exists()
+        });
+        let names = Vec::from_iter(nodes.into_iter().map(|node| node.name));
+        if let Err(error) = self.start(&names, &Launch::Serve).await {
+            tracing::warn!("{error:#}");
+        }
+        Ok(names)
     }
 
     pub(super) async fn carry_out(

@@ -14,7 +14,7 @@ mod serving;
 mod supervisor;
 mod unattended;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -58,6 +58,8 @@ struct Lasting {
     restoring: Option<Restoring>,
     /// Why it has not followed a recovery that it has heard of.
     not_following: Option<String>,
+    /// The former replicas whose word of a loss has raised its alarm.
+    unseated: BTreeSet<Fingerprint>,
 }
 
 pub struct Replica {

@@ -67,8 +67,10 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
         let serving = replica.serve(&anchor, &job, std::mem::take(&mut handover));
         let following = job.cancelled.run_until_cancelled(replica.follow(&anchor));
         let pulsing = (job.cancelled).run_until_cancelled(replica.keep_pulse(anchor.fingerprint()));
+        let telling = (job.cancelled).run_until_cancelled(loss::spread_hidden(&replica));
         tokio::join!(
             pulsing,
+            telling,
             serving,
             following,
             replica.watch_anchor(&anchor, &job, &mut recovery)
@@ -166,7 +168,7 @@ impl Replica {
     async fn idle(&self, identity: Fingerprint) {
         if let Some(reason) = self.reason_to_idle(&identity) {
             self.wait_because(reason);
-            return loss::spread_hidden(self, identity).await;
+            return std::future::pending().await;
         }
         let Some(known) = self.host.durable_state.get().loss(&identity).cloned() else {
             return;

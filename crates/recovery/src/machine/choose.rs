@@ -394,12 +394,13 @@ impl Machine {
                 self.await_mirrors()?;
                 let mut refused = self.too_few(found, lost, last, is_fenced);
                 if let Some(unseen) = self
-                    .unseen_successor(fate)
+                    .unseen_successors(fate)
+                    .first()
                     .filter(|_| found.forks.is_empty())
                 {
                     refused.refusal.message = format!(
                         "--supersede names {unseen}, which no source shows, and which is no plan that \
-                         was made from this folder. So it counts as a successor that took payments.\n{}",
+                         is known never to have run. So it counts as a successor that took payments.\n{}",
                         refused.refusal.message
                     );
                 }

@@ -90,7 +90,10 @@ impl Machine {
             (None, None) => false,
         };
         if !needs_no_more {
-            return self.hear_out(looks).map(|()| false);
+            let (heard, has_silent) = (self.hear_out(looks), !looks.pending.is_empty());
+            let may_lose = self.is_dry_run && !self.goes_through_keepers();
+            let waited = self.linger(Timer::Latecomers, may_lose && has_silent);
+            return heard.and(waited).map(|()| false);
         }
         let awaits = |health| (looks.pending.iter()).any(|id| self.health_of(id) == health);
         let (has_unheard, has_slow) = (awaits(Health::Unheard), awaits(Health::Live));

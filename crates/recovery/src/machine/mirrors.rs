@@ -142,15 +142,6 @@ impl Machine {
         })
     }
 
-    /// Whether `bank` has made a claim to some node since an earlier look at this disaster.
-    pub(super) fn has_called_since(&self, bank: &str) -> bool {
-        let looks = self.rounds.looks.answers.values();
-        let on_nodes = looks.filter_map(|it| Some(&it.details()?.late_claimants));
-        let mirrors = self.rounds.mirrors.answers.values();
-        let on_mirrors = mirrors.filter_map(|it| it.late_claimants.as_ref());
-        on_nodes.chain(on_mirrors).flatten().any(|it| it == bank)
-    }
-
     /// The highest checkpoint that each bank has claimed to any node.
     pub(super) fn claims(&self, is_fenced: bool) -> BTreeMap<&str, Checkpoint> {
         let on_nodes = (self.reports(is_fenced).answers.values()).flat_map(|one| &one.claims);

@@ -143,10 +143,12 @@ impl Machine {
         let has_signers =
             (choice.adopts.as_ref()).is_none_or(|it| succession::would_settle(it, &logs, answers));
         let settings = self.settings();
-        let needs_plan = self.plan.unreported.iter().any(Unreported::needs_plan);
-        match self.unreported_loss().unwrap_or(completeness) {
+        let is_rerun = !self.has_opened();
+        let needs_plan = is_rerun && self.plan.unreported.iter().any(Unreported::needs_plan);
+        let is_stranded = is_rerun && self.strands_banks();
+        match (self.unreported_loss().filter(|_| is_rerun)).unwrap_or(completeness) {
             _ if self.held.roster().is_none() || self.plan.import.is_some() => Following::ByHand,
-            _ if self.replacing_operator().is_some() || self.strands_banks() => Following::ByHand,
+            _ if self.replacing_operator().is_some() || is_stranded => Following::ByHand,
             Completeness::Quorum { .. } | Completeness::MajorityRunning { .. }
                 if has_signers && !needs_plan =>
             {
@@ -214,7 +216,7 @@ impl Machine {
                 name: name.into(),
                 seen: seen.seqno,
                 held,
-                found: held.filter(|is_held| !is_held || self.has_called_since(name)),
+                found: held.filter(|is_held| !is_held),
             }
         };
         // Where the disks suffice, a real run waits for no mirror.
@@ -546,15 +548,30 @@ impl Machine {
         let is_another = self.has_opened() && !self.rounds.mints.answers.is_empty();
         let weakest = self.weakest(grounds.chain([completeness]));
         let completeness = weakest.filter(|_| !is_another).unwrap_or(completeness);
-        let is_approved = steps.iter().any(|link| !link.claims().may_be_followed())
-            && (lineage.opened.iter()).any(|it| it.statement.certificate == lineage.certificate);
         let mut findings = self.findings(choice, completeness, true);
         let mut report = minter.report.clone();
         report.warnings.extend(self.warnings(choice, members, true));
         let mut warn = |code, message: String| report.warnings.push(Warning { code, message });
 
-        let held = self.banks_anchor();
-        let since = lineage.since(held.fingerprint()).unwrap_or(lineage);
+        let since = |held: &Anchor| lineage.since(held.fingerprint()).unwrap_or(lineage.clone());
+        let mut held = self.banks_anchor();
+        if is_another && held != self.held {
+            if since(&held).verify(&held, &Pins::default()).is_err() {
+                let message = format!(
+                    "an earlier recovery did not live to report. Any bank or mirror that still has \
+                     the certificate {} must be handed the new one",
+                    held.fingerprint()
+                );
+                warn(Code::HandOutCertificate, message);
+            }
+            held = self.held.clone();
+        }
+        let since = since(&held);
+        let own_steps = if is_another { &since.links } else { &steps };
+        let is_approved = own_steps
+            .iter()
+            .any(|link| !link.claims().may_be_followed())
+            && (lineage.opened.iter()).any(|it| it.statement.certificate == lineage.certificate);
         findings.following = match since.verify(&held, &Pins::default()) {
             Ok(Route::Signed(_)) if is_approved => Following::Approved,
             Ok(Route::Signed(_)) => signers_of(choice),

@@ -3,13 +3,16 @@
 
 use std::collections::BTreeSet;
 
+use kedge_books::Member;
 use kedge_protocol::{DiskReport, Refusal, Successor};
 use kedge_restore::Warning;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::safeguards::Safeguard;
 use kedge_rules::{choice, fence};
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Link, Pins, Receipt, Seqno};
+use kedge_trust::{
+    Anchor, Code, Completeness, Fingerprint, Lineage, Link, Pins, Receipt, RecoveryPlan, Seqno,
+};
 
 use super::choose::{Choice, Reports, log_summaries};
 use super::{Machine, Step, require};
@@ -356,11 +359,12 @@ impl Machine {
         Some(Warning::new(Code::StaleIdentity, message))
     }
 
-    /// An identity that the plan abandons, and of which no node and no file of the operator's knows.
+    /// The identities that the plan abandons, and of which no node and no file of the operator's knows.
+    /// An earlier plan's hash stands for the one that it may have made.
     ///
     /// The service is recovered on the spares and takes payments. That site is lost with its operator's
     /// folder, and the first replicas return. Every disk counts, and only `--supersede` tells of more.
-    pub(super) fn unseen_successor(&self, fate: &Fate) -> Option<Fingerprint> {
+    pub(super) fn unseen_successors(&self, fate: &Fate) -> Vec<Fingerprint> {
         let plan = &self.plan;
         let links = self.gone_on(fate).flat_map(|(_, it, _)| &it.links);
         let shown =
@@ -369,20 +373,31 @@ impl Machine {
             shown.contains(it)
                 || plan.parents.contains_key(it)
                 || plan.published.contains_key(it)
-                || plan.plans_made.contains(it)
+                || (plan.plans_made.get(it)).is_some_and(|made| self.would_show(made))
                 || self.unreported.iter().any(|done| done.plans.contains(it))
         };
         let is_real = !plan.drill && plan.import.is_none() && self.has_opened();
-        (plan.supersedes.iter().copied()).find(|it| is_real && !is_known(it))
+        (plan.supersedes.iter().copied())
+            .filter(|it| is_real && !is_known(it))
+            .collect()
+    }
+
+    /// Whether some machine that answers would have recorded the successor of `earlier`, whichever
+    /// folder that was carried out from. With no loss, that takes most of the identity's own disks.
+    fn would_show(&self, earlier: &RecoveryPlan) -> bool {
+        let onto = Vec::from_iter(earlier.onto.iter().map(Member::from));
+        let answers = |id: &ReplicaId| self.rounds.looks.answers.contains_key(id);
+        earlier.accept_loss_after.is_none() || are_enough(&onto, answers)
     }
 
     /// Where such a successor counts as having left the history. An approved plan has settled that,
     /// and may have been made from another folder.
     pub(super) fn parting_of_unseen(&self, fate: &Fate) -> Option<Option<Seqno>> {
-        self.unseen_successor(fate)?;
+        let planned = |it: &Fingerprint| self.plan.plans_made.get(it)?.accept_loss_after;
+        let earliest = self.unseen_successors(fate).iter().map(planned).min()?;
         match self.plan.approval {
             Some(_) => self.plan.attestation.accept_loss_after.map(Some),
-            None => Some(None),
+            None => Some(earliest),
         }
     }
 

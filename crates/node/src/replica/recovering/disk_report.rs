@@ -19,9 +19,6 @@ use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Term};
 use crate::replica::Replica;
 use crate::replica::operators::changes_in;
 
-/// With no word from a leader for this long, a replica takes the service to have stopped.
-const OUTAGE_AFTER: Duration = Duration::from_millis(500);
-
 impl Replica {
     /// The report before a fence, which also finds out whether the disk could take one. Blocks.
     pub(crate) fn look(&self, anchor: &Anchor) -> DiskReport {
@@ -122,7 +119,6 @@ impl Replica {
             is_own: durable_state.opened == Some(identity),
             marked: self.host.marks.committed(&identity).filter(|_| is_suspect),
             time_floor: Some(self.host.time_floor.get()),
-            late_claimants: self.claims.late(|span| self.was_led_within(span)),
             links: self.known_links(),
             ..DiskDetails::default()
         };
@@ -174,12 +170,7 @@ impl Replica {
 
     pub(crate) fn take_claim(&self, bank: &str, claimed: Checkpoint) {
         let (identity, directory) = (self.anchor.load().fingerprint(), self.known_directory());
-        let is_in_service = self.was_led_within(OUTAGE_AFTER);
-        (self.claims).note(
-            (identity, directory.as_deref()),
-            (bank, claimed),
-            is_in_service,
-        );
+        (self.claims).note((identity, directory.as_deref()), (bank, claimed));
     }
 
     pub(crate) fn was_led_within(&self, span: Duration) -> bool {

@@ -354,7 +354,7 @@ impl Replica {
     }
 
     /// Everywhere that a replica has been said to be.
-    fn addresses(&self) -> Vec<Member> {
+    pub(super) fn addresses(&self) -> Vec<Member> {
         let mut all = self.contacts();
         all.extend(self.host.setup.peers.iter().cloned());
         let noted = self.host.durable_state.get();

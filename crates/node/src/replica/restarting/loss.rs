@@ -3,9 +3,12 @@
 //! [`kedge_rules::discard`] has the rules. Ledgers are compared by their signed roots, never by
 //! entry ids: nothing signs those, and disks that forgot a term can use it again.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kedge_books::Member;
+use kedge_node_follow::tell_of_loss;
 use kedge_protocol::Refusal;
 use kedge_protocol::{Checkpoint, Compare, ReportLoss, Request};
 use kedge_rules::clearance::Clearance;
@@ -188,17 +191,21 @@ async fn review_alarms(running: &Running) {
 
 /// Tells every other replica, again and again, since some may be down. Never returns.
 pub async fn spread(replica: &Replica, identity: Fingerprint, loss: &Loss) {
-    let call = ReportLoss(loss.clone()).under(identity);
-    let tell = async |member: Member| loop {
-        let _ = replica
-            .host
-            .connection(&member)
-            .ask(&call, SYNC_TIMEOUT)
-            .await;
+    let keep_telling = async |member: Member| loop {
+        tell(replica, &member, identity, loss).await;
         sleep(REPORT_INTERVAL).await;
     };
-    futures::future::join_all(replica.contacts().into_iter().map(tell)).await;
+    join_all(replica.contacts().into_iter().map(keep_telling)).await;
     std::future::pending().await
+}
+
+async fn tell(replica: &Replica, member: &Member, identity: Fingerprint, loss: &Loss) {
+    let call = ReportLoss(loss.clone()).under(identity);
+    let _ = replica
+        .host
+        .connection(member)
+        .ask(&call, SYNC_TIMEOUT)
+        .await;
 }
 
 /// What this disk's log of `ended` has been found to hold, and no link admits.
@@ -214,17 +221,33 @@ async fn hidden_loss(replica: &Replica, ended: Fingerprint) -> Option<Loss> {
     })
 }
 
-/// Tells the replicas that went on from `ended` of a loss that no link admits, once this replica has
-/// found one. It stays under the old certificate, where no operator would see its alarm. Never returns.
-pub async fn spread_hidden(replica: &Replica, ended: Fingerprint) {
+/// Tells the replicas that went on of a loss that no link admits, once this replica has found one. It
+/// stays under the old certificate or has no seat under the new, so no operator would see its alarm.
+pub async fn spread_hidden(replica: &Replica) -> Infallible {
     loop {
         sleep(LOOK_INTERVAL).await;
-        let state = replica.host.durable_state.get();
-        if (state.lineages.values()).any(|it| descends(it, &ended))
-            && state.counts_for.contains(&ended)
-            && let Some(loss) = hidden_loss(replica, ended).await
-        {
-            return spread(replica, ended, &loss).await;
+        if replica.running().is_some() {
+            continue;
+        }
+        let (state, anchor) = (
+            replica.host.durable_state.get(),
+            replica.anchor.load().fingerprint(),
+        );
+        for ended in &state.counts_for {
+            let is_succeeded = (state.lineages.values()).any(|it| descends(it, ended));
+            // Under the new certificate it may yet be seated, and compare exactly.
+            if (is_succeeded || *ended != anchor)
+                && let Some(loss) = hidden_loss(replica, *ended).await
+                && (loss.is_exact || *ended == anchor)
+            {
+                let (network, lost) = (&replica.host.setup.network, (loss.after, loss.through));
+                // It does not know whether it still has a seat.
+                let tell = async |member: Member| {
+                    tell(replica, &member, *ended, &loss).await;
+                    tell_of_loss(network.clone(), member, *ended, lost).await;
+                };
+                join_all(replica.addresses().into_iter().map(tell)).await;
+            }
         }
     }
 }
@@ -243,10 +266,7 @@ pub async fn hear_of_hidden(
     };
     let core = &running.engine.core;
     let links = core.chain.links().iter().map(Link::claims);
-    let since = links
-        .clone()
-        .skip_while(|link| link.previous.fingerprint() != ended);
-    if !ended::is_unrecorded(loss.after, since.map(|link| link.lost_after())) {
+    if !is_unrecorded(&running, ended, loss.after) {
         return;
     }
     let is_replica = core.directory.load().replicas().any(|it| it.key == witness);
@@ -264,11 +284,49 @@ pub async fn hear_of_hidden(
             .note_loss(core.identity, Loss { after, ..loss })
             .await;
     }
+    raise_alarm(replica, &loss.witness, ended, (loss.after, loss.through));
+}
+
+/// Takes up the word of a replica that had a seat under `ended`, and is listed no more.
+///
+/// It only raises an alarm, and one for each such key. A thief of that machine has the retired key
+/// too, and could otherwise stop the service after every recovery.
+pub fn hear_from_unseated(
+    replica: &Replica,
+    witness: Fingerprint,
+    ended: Fingerprint,
+    (after, through): (Seqno, Seqno),
+) {
+    let (Ok(running), Ok(lineage)) = (replica.open(), replica.lineage_from(ended)) else {
+        return;
+    };
+    let rosters = lineage.rosters.iter().map(|it| &it.statement);
+    let mut seated = (rosters.filter(|it| it.identity == ended)).flat_map(|it| &it.replicas);
+    if let Some(seat) = seated.find(|it| it.key == witness)
+        && replica.peer(witness).is_none()
+        && is_unrecorded(&running, ended, after)
+        && replica.lasting.lock().unseated.insert(witness)
+    {
+        raise_alarm(replica, &seat.name, ended, (after, through));
+    }
+}
+
+fn is_unrecorded(running: &Running, ended: Fingerprint, after: Seqno) -> bool {
+    let links = running.engine.core.chain.links().iter().map(Link::claims);
+    let since = links.skip_while(|link| link.previous.fingerprint() != ended);
+    ended::is_unrecorded(after, since.map(|link| link.lost_after()))
+}
+
+fn raise_alarm(
+    replica: &Replica,
+    witness: &str,
+    ended: Fingerprint,
+    (after, through): (Seqno, Seqno),
+) {
     let alarm = format!(
-        "committed transactions are lost: {} holds a ledger of identity {ended} that was committed \
-         up to seqno {}, and the service went on from seqno {} without the rest. No recovery admits \
-         that. `kedge lost --data DIR` on {0} lists them for the banks",
-        loss.witness, loss.through, loss.after
+        "committed transactions are lost: {witness} holds a ledger of identity {ended} that was \
+         committed up to seqno {through}, and the service went on from seqno {after} without the \
+         rest. No recovery admits that. `kedge lost --data DIR` on {witness} lists them for the banks"
     );
     replica.host.alarm_of_loss(alarm);
 }

@@ -14,7 +14,7 @@ use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
 
 use super::maintenance::describe_archive;
 use crate::engine::Engine;
-use crate::replica::{Replica, Running};
+use crate::replica::{Replica, Running, restarting::loss};
 
 impl query::ReadState for Engine {
     async fn read<T: Send>(&self, read: impl FnOnce(&View) -> T + Send) -> T {
@@ -327,6 +327,10 @@ impl Service for Replica {
 
     fn note_claim(&self, bank: &str, claimed: kedge_trust::Checkpoint) {
         self.take_claim(bank, claimed);
+    }
+
+    fn note_hidden_loss(&self, witness: Fingerprint, ended: Fingerprint, lost: (Seqno, Seqno)) {
+        loss::hear_from_unseated(self, witness, ended, lost);
     }
 
     fn peer_kind(&self, key: &Fingerprint) -> PeerKind {

@@ -1,0 +1,19 @@
+# What the fixes in 0.5.0 cost
+
+Each pair of commits was timed alternately, three times, on one idle machine with 32 cores. The figures are of all the fixes between the
+two together, not of each.
+
+| measure | command |
+| --- | --- |
+| a payment's time at 30,000 a second | `kedge bench payments --batch 1 --accounts 100000 --seconds 5 --keepers 5 --ids random` |
+| peak | `kedge bench payments --peak --batch 8192 --accounts 1000000 --references short --seconds 4` |
+| reopening | `kedge bench reopen --from oldest --size 500MB --accounts 1000000 --runs 1` |
+
+| | 52a48ed | 9546608 |
+| --- | --- | --- |
+| median, ms | 12.5, 12.5, 12.6 | 13.2, 12.9, 12.1 |
+| 99th percentile, ms | 38, 40, 47 | 47, 58, 51 |
+| peak, million a second | 0.88, 0.96, 1.05 | 0.97, 1.01, 1.04 |
+| reopening, s | 0.55, 0.46, 0.42 | 0.48, 0.51, 0.45 |
+
+The slowest payments took about 10 ms longer. Which fix did that was not looked for.
