@@ -40,9 +40,8 @@ impl Service {
     /// Loses every disk, recovers from the backup, and gives the last seqno kept.
     fn lose_all_but(&self, backup: &Backup) -> u64 {
         self.cluster.crash();
-        let replicas = self.cluster.replicas();
-        replicas.iter().for_each(|node| node.empty_disk());
-        backup.restore(&replicas[0].data);
+        (self.cluster.nodes().iter()).for_each(|node| node.empty_disk());
+        backup.restore(&self.cluster.replicas()[0].data);
         let advice = self.cluster.command("recover").refused().message;
         let offered = advice.split("--accept-loss-after ").nth(1).expect(&advice);
         let last: String = offered.chars().take_while(char::is_ascii_digit).collect();
