@@ -12,10 +12,10 @@ from rigs.bank_programs import (
     PAY,
     Desk,
     checkpoint_of,
+    forgetting,
     go_back_to,
     image_of,
     pays,
-    read_only,
     recover_approved,
     roll_back,
     running,
@@ -47,7 +47,7 @@ def test_a_program_with_a_state_of_its_own_halts_though_another_has_followed(sit
         assert desk.pay(by, desk.dir / "told") == "settled"
 
 
-def test_a_program_that_stores_no_checkpoint_halts_though_another_has_followed(site):
+def test_a_program_whose_checkpoint_is_gone_halts_though_another_has_followed(site):
     service = site.service(**APPROVALS)
     beside_gateway, beside_stack = desks = [Desk(service, site.dir / name) for name in "ab"]
     gateway, kept = running(site, beside_gateway), checkpoint_of(service)
@@ -55,7 +55,7 @@ def test_a_program_that_stores_no_checkpoint_halts_though_another_has_followed(s
     backup = image_of(service, site.dir / "backup")
 
     def pay_without_storing(desk, programs=(*BOTH, "bare")):
-        with read_only(desk.dir):
+        with forgetting(desk.dir):
             return {desk.pay(by) for by in programs}
 
     for desk in desks:
@@ -181,6 +181,7 @@ def test_a_halt_at_a_loss_says_that_an_earlier_payment_is_gone(site, is_rolled_b
     shutil.copytree(service.office / "nodes", site.dir / "images")
     service.start()
     desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    before = service.ask("/v1/accounts/B")[1]["as_of"]
     require(all(desk.pay(by) == "settled" for by, desk in desks.items()), "no payment")
     if is_rolled_back:
         service.stop()
@@ -194,7 +195,8 @@ def test_a_halt_at_a_loss_says_that_an_earlier_payment_is_gone(site, is_rolled_b
         bank.account("B")
     for text in (str(desks["command"].run("accounts").json), str(halt.value)):
         assert "loss_accepted" in text
-        assert "has not shown" not in text
+        assert (int(re.search(r"after seqno (\d+)", text)[1]) <= before) == is_rolled_back, text
+        assert ("has not shown" in text) == is_rolled_back, text
         assert ("does not hold seqno" in text) == is_rolled_back, text
 
 
@@ -203,6 +205,7 @@ def test_a_halt_does_not_vouch_for_what_lies_before_a_lost_checkpoint(site):
     desk, backup = Desk(service, site.dir / "desk"), image_of(service, site.dir / "backup")
     require(desk.pay("command") == "settled", "no payment")
     go_back_to(service, backup)
+    (desk.dir / "service.pem.state.past").unlink()
     words = "has not shown that it holds what this caller was told up to seqno"
     assert desk.run("accounts").names(words)
     with desk.client() as bank, pytest.raises(Halted, match=words):

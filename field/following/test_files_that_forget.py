@@ -4,46 +4,17 @@ Each seed gives every folder its own programs and mishaps. What each program was
 outside the folders.
 """
 
-import fcntl
-import json
-import os
 import random
 import re
-import resource
 import shutil
-import signal
-import subprocess
-import sys
-from contextlib import ExitStack
 
 import pytest
 
-from rigs.bank_programs import (
-    APPROVALS,
-    PAY,
-    Desk,
-    checkpoint_of,
-    give_up_override,
-    go_back_to,
-    image_of,
-    pays,
-    read_only,
-    running,
-)
-from rigs.service import LONG, program, require
+from rigs.bank_programs import APPROVALS, Desk, checkpoint_of, go_back_to, image_of, pays, running
+from rigs.mishaps import RECORD_BYTES, drafts, pay_once
+from rigs.service import require
 
-GATEWAY = """
-import json, sys
-from kedge import Client, Halted, Payment
-try:
-    with Client(**json.loads(sys.argv[1])) as bank:
-        (paid,) = bank.pay([Payment("A", "B", 1, "EUR")])
-        print(json.dumps({"results": [{"seqno": paid.seqno}]}))
-except Halted as halted:
-    print(json.dumps({"error": {"code": halted.code, "message": halted.message}}))
-"""
 FOLDERS = 4
-RECORD_BYTES = 512
 
 
 class Program:
@@ -57,27 +28,7 @@ class Program:
         self.image = shutil.copytree(self.desk.dir, site.dir / f"{name}.image", ignore=drafts)
 
     def pay(self, mishap=None):
-        def confine():
-            give_up_override()
-            if mishap == "full disk":  # The record is written in place, so it still has room.
-                signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
-                resource.setrlimit(resource.RLIMIT_FSIZE, (RECORD_BYTES, RECORD_BYTES))
-
-        desk = self.desk
-        command = [program(), "--json", *PAY, "--url", ",".join(desk.urls), "--timeout", LONG]
-        command += ["--identity", desk.identity, "--cert", desk.certificate, "--key", desk.key]
-        command += ["--state", self.state] if self.state else []
-        settings = json.dumps(desk.settings(state=self.state), default=str)
-        words = self.rng.choice([command, [sys.executable, "-B", "-c", GATEWAY, settings]])
-        with ExitStack() as mishaps:
-            if mishap == "read only":
-                mishaps.enter_context(read_only(desk.dir))
-            if mishap == "held lock":
-                mishaps.callback(os.close, folder := os.open(desk.dir, os.O_RDONLY))
-                fcntl.flock(folder, fcntl.LOCK_EX)
-            done = subprocess.run(list(map(str, words)), capture_output=True, preexec_fn=confine)
-        require(done.stdout, done.stderr)
-        return json.loads(done.stdout)
+        return pay_once(self.desk, self.rng.choice(["command", "python"]), self.state, mishap)
 
     def suffer(self, mishap, followed_to):
         """`followed_to` is the certificate of a stack that lost nothing."""
@@ -91,11 +42,6 @@ class Program:
                 shutil.copy(followed_to, self.desk.dir / "next.pem").replace(self.desk.identity)
             case "gateway calls":
                 pays(self.gateway)
-
-
-def drafts(_, names):
-    """A running gateway may be about to rename them."""
-    return [name for name in names if not name.endswith((".pem", ".state", ".seen"))]
 
 
 def pay_through(programs, mishaps, rng):
@@ -113,7 +59,7 @@ def test_after_an_approved_loss_nobody_who_was_told_pays_until_a_person_accepts(
     programs = [Program(site, service, f"desk{number}", rng) for number in range(FOLDERS)]
     stack, kept = Desk(service, site.dir / "stack"), checkpoint_of(service)
     backup = image_of(service, site.dir / "backup")
-    told = pay_through(programs, [None, "full disk", "held lock", "read only"], rng)
+    told = pay_through(programs, [None, "full disk", "held lock", None], rng)
     go_back_to(service, backup)
     require(stack.run("follow", "--once", "--checkpoint", kept).ok, "the stack did not follow")
 

@@ -6,7 +6,17 @@ from contextlib import contextmanager
 import pytest
 
 from kedge import Halted, OutcomeUnknown, Payment, Unavailable
-from rigs.bank_programs import PAY, Desk
+from rigs.bank_programs import (
+    APPROVALS,
+    PAY,
+    Desk,
+    checkpoint_of,
+    go_back_to,
+    image_of,
+    pays,
+    rolled_back_afterwards,
+    running,
+)
 from rigs.service import LONG, require, sealed_ends, within
 
 BOTH = ("command", "python")
@@ -89,6 +99,50 @@ def test_a_rollback_is_noticed_though_its_proof_was_put_off(site, by):
         assert accepting.pay(by) == "settled"
     assert sound.pay(by) == "settled"
     assert [told.pay(each) for each in BOTH] == ["history_diverged"] * 2
+
+
+def read(desk, by):
+    """That gives its folder a newer checkpoint."""
+    if by == "command":
+        require(desk.run("balance", "B").ok, "no balance")
+    else:
+        with desk.client() as bank:
+            bank.account("B")
+
+
+@pytest.mark.parametrize("by", BOTH)
+def test_an_approved_recovery_drops_no_unproved_checkpoint(site, by):
+    service = site.service(snapshot_every=EVERY, **APPROVALS)
+    desk = Desk(service, site.dir / "desk")
+    with rolled_back_afterwards(service):
+        gateway = running(site, desk)
+        seqno = gateway.account("B").as_of
+    with without_segment(service, seal(service, seqno)):
+        read(desk, by)
+        if by == "python":
+            gateway.account("B")
+        seen = checkpoint_of(service)
+    go_back_to(service, image_of(service, site.dir / "backup"))
+    if by == "python":
+        assert pays(gateway) == "loss_accepted"
+    else:
+        assert desk.run("follow", "--once", "--checkpoint", seen).names("loss_accepted")
+    assert desk.run("follow", "--once").json["claims"]["after"] < seqno
+
+
+@pytest.mark.parametrize("by", BOTH)
+def test_a_second_unproved_checkpoint_is_kept_beside_the_first(site, by):
+    service = site.service(snapshot_every=EVERY)
+    desk = Desk(service, site.dir / "desk")
+    first = seal(service, desk.run(*PAY).json["results"][0]["seqno"])
+    with without_segment(service, first):
+        with rolled_back_afterwards(service):
+            service.pay(1, "a payment that the bank only reads of")
+            read(desk, by)
+            lost = service.seqno
+        with without_segment(service, seal(service, lost)):
+            read(desk, by)
+    assert [desk.pay(each) for each in BOTH] == ["history_diverged"] * 2
 
 
 def test_a_checkpoint_just_after_a_lost_segment_is_proved(site):

@@ -1,24 +1,26 @@
-"""Known issues in which a bank is not told that a payment of its own is gone."""
+"""A bank is told that a payment of its own is gone, and of a seqno before that payment."""
 
 import re
 import shutil
-from contextlib import contextmanager
 
 import pytest
 
+from kedge import Halted, OutcomeUnknown, Payment, Unavailable
 from rigs.bank_programs import (
     APPROVALS,
     PAY,
     Desk,
+    forgetting,
     go_back_to,
     image_of,
     pays,
     read_only,
     recover_approved,
+    rolled_back_afterwards,
     running,
 )
 from rigs.operators import printed
-from rigs.service import LONG, expect, known_issue, require
+from rigs.service import LONG, expect, known_issue, require, within
 
 
 @pytest.fixture
@@ -39,37 +41,34 @@ def pay(desk):
     return done.json["results"][0]["seqno"]
 
 
-@contextmanager
-def rolled_back_afterwards(site, service):
-    nodes = service.office / "nodes"
-    service.stop()
-    images = shutil.copytree(nodes, site.dir / "images")
-    service.start()
-    yield
-    service.stop()
-    shutil.rmtree(nodes)
-    shutil.copytree(images, nodes)
-    service.start()
-
-
 def expect_a_halt_before(desk, lost):
-    told = desk.run("balance", "B").text
-    named = re.findall(r"after seqno (\d+)", told)
-    require(named, told)
-    expect(min(map(int, named)) < lost, f"a loss before seqno {lost}", told)
+    """Gives the seqno that the command, `kedge follow` and Python all name."""
+    with desk.client() as bank, pytest.raises(Halted) as halted:
+        bank.account("B")
+    told = desk.run("balance", "B").text, str(halted.value)
+    named = {int(re.search(r"after seqno (\d+)", it)[1]) for it in told}
+    named |= {halted.value.after, desk.run("follow", "--once").json["claims"]["after"]}
+    expect(len(named) == 1 and max(named) < lost, f"a loss before seqno {lost}", (named, told))
+    return max(named)
 
 
-@known_issue("a halt at a loss cannot find a rollback that came before it")
-def test_a_halt_dates_a_loss_from_an_earlier_rollback(site, service, desk):
-    with rolled_back_afterwards(site, service):
-        lost = pay(desk)
-        service.pay(500)
-        pay(desk)
-    other = Desk(service, site.dir / "other")
-    for _ in range(10):
-        pay(other)
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_a_halt_dates_a_loss_from_an_earlier_rollback(site, service, desk, by):
+    service.pay(500)
+    kept = pay(desk)
+    service.pay(600)
+    with rolled_back_afterwards(service):
+        lost = service.seqno + 1
+        for others in 100, 200, 3, 0:
+            require(desk.pay(by) == "settled", "no payment")
+            service.pay(others)
+    service.pay(150)
+    assert expect_a_halt_before(desk, lost) >= kept
+    service.pay(1, "shows that those were committed")
     go_back_to(service, image_of(service, site.dir / "backup"))
-    expect_a_halt_before(desk, lost)
+    assert expect_a_halt_before(desk, lost) >= kept
+    (desk.dir / "service.pem.state.past").write_bytes(b"damage" * 999)
+    assert expect_a_halt_before(desk, lost) == 0
 
 
 def test_the_recoveries_date_a_loss_from_where_a_superseded_identity_began(site, service, desk):
@@ -94,39 +93,75 @@ def test_the_recoveries_date_a_loss_from_where_a_superseded_identity_began(site,
     expect(last_kept == after < lost, f"a loss before seqno {lost}", (last_kept, listed))
 
 
-@known_issue("a newer certificate that is copied into service.pem counts as an acceptance")
-def test_a_deployed_certificate_accepts_no_loss(site, service, desk):
-    other = Desk(service, site.dir / "other")
-    backup = image_of(service, site.dir / "backup")
-    pay(desk)
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_a_deployed_certificate_accepts_no_loss(site, service, desk, by):
+    other, halted, crossed = (Desk(service, site.dir / name) for name in "abc")
+    gateway, backup = running(site, crossed), image_of(service, site.dir / "backup")
+    with forgetting(crossed.dir):
+        for each in (told := (desk, halted, crossed)):
+            pay(each)
     go_back_to(service, backup)
     other.accept(service)
-    shutil.copy(other.identity, desk.identity)
-    said = desk.pay("command")
-    expect(said == "loss_accepted", "loss_accepted", said)
+    require((halted.pay(by), pays(gateway)) == ("loss_accepted", "settled"), "the first calls")
+    for each in told:
+        shutil.copy(other.identity, each.identity)
+        assert [each.pay(by), each.pay(by)] == ["loss_accepted"] * 2
+        assert each.identity.read_text() == other.identity.read_text()
+        each.accept(service)
+        assert each.pay(by) == "settled"
 
 
-@known_issue("a folder shows no rollback of the payments that it missed")
-@pytest.mark.parametrize("mishap", ["restored", "read only"])
-def test_a_rollback_is_noticed_by_a_folder_that_missed_the_payment(site, service, desk, mishap):
-    with rolled_back_afterwards(site, service):
-        if mishap == "restored":
-            copy = shutil.copytree(desk.dir, site.dir / "copy")
-            pay(desk)
-            shutil.rmtree(desk.dir)
-            copy.rename(desk.dir)
-        else:
-            with read_only(desk.dir):
-                pay(desk)
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_a_deployed_certificate_stops_nobody_at_lossless_recoveries(site, service, desk, by):
+    def recover():
+        require(service.opens(LONG), "the replicas are not level")
+        recover_approved(service)
+        return service.identity.read_text()
+
+    skipped, newest = recover(), recover()
+    desk.identity.write_text(skipped)
+    assert (desk.pay(by), desk.identity.read_text()) == ("settled", newest)
+    desk.identity.write_text(skipped)
+    assert desk.pay(by) == "settled" and desk.run("follow", "--once").ok
+    assert desk.identity.read_text() == newest
+
+
+def test_a_folder_that_cannot_be_written_pays_nothing_but_reads(service, desk):
+    def is_refused():
+        done = desk.run(*PAY, timeout=2, obey_modes=True)
+        assert done.json.get("error", {}).get("code") == "unavailable", done
+        return done.names("--state")
+
+    with read_only(desk.dir):
+        assert within(LONG, is_refused)
+        assert desk.run("balance", "B", obey_modes=True).ok
+    assert service.balance() == 1
+
+
+def test_a_running_client_tells_of_no_payment_that_it_cannot_record(site, service, desk):
+    gateway, record = running(site, desk, patience=15), desk.dir / "service.pem.state.seen"
+    record.unlink()
+    record.mkdir()
+    with pytest.raises(OutcomeUnknown) as unknown:
+        gateway.pay([Payment("A", "B", 1, "EUR")])
+    with pytest.raises(Unavailable):
+        gateway.pay([Payment("A", "B", 10, "EUR")])
+    record.rmdir()
+    assert gateway.pay(unknown.value.payments)[0].settled and service.balance() == 3
+
+
+@known_issue("a folder that is restored from a copy shows no rollback of the payments since")
+def test_a_rollback_is_noticed_by_a_folder_that_missed_the_payment(service, desk):
+    with rolled_back_afterwards(service), forgetting(desk.dir):
+        pay(desk)
     said = desk.pay("command")
     expect(said == "history_diverged", "history_diverged", said)
 
 
-@known_issue("a halt at a second loss hides a first one that the folder's gateway followed")
 def test_a_halt_names_the_earliest_loss_that_nobody_has_accepted(site, service, desk):
     gateway = running(site, desk)
     backup = image_of(service, site.dir / "first")
-    with read_only(desk.dir):
+    with forgetting(desk.dir):
         lost = pay(desk)
     go_back_to(service, backup)
     require(pays(gateway) == "settled", "the gateway did not follow")

@@ -2,11 +2,11 @@
 
 import pytest
 
-from rigs.bank_programs import go_back_to, image_of
+from rigs.bank_programs import Desk, go_back_to, image_of
 from rigs.clocks import clocks_off_by, stamp
-from rigs.holds import add_payee, funds
+from rigs.holds import add_payee, funds, pay, payment, statuses
 from rigs.iso20022 import AGENTS, Gateway, agents_file, new_uetr, pacs008, pacs028, transfer
-from rigs.service import LONG, expect, known_issue, require
+from rigs.service import LONG, require
 
 NEW = "NEWBFRPP"
 
@@ -48,14 +48,39 @@ def test_a_file_of_agents_that_is_cut_off_in_a_hold_is_refused(site, service):
         assert not done.ok and done.names("cut short")
 
 
-@known_issue("a loss takes the cancellation behind a gateway's rejection")
-def test_one_stays_rejected_after_a_loss(site, service):
-    message = pacs008(transfer(new_uetr(), payee=NEW))
-    backup = image_of(service, site.dir / "backup")
-    stale = Gateway(site, service, "bank")
-    require(stale.send(message) == ["RJCT RC01"], "the rejection")
+@pytest.mark.parametrize(
+    ("before", "fault", "code"),
+    [
+        ("</GrpHdr>", "<IntrBkSttlmDt>2025-01-31T00:00:00</IntrBkSttlmDt>", "DT01"),
+        ("</FIToFICstmrCdtTrf>", f"<SplmtryData><Envlp>{'x' * 8200}</Envlp></SplmtryData>", "FF01"),
+    ],
+    ids=["a date", "shared data"],
+)
+def test_a_fault_in_its_message_changes_no_transfers_answer(site, service, before, fault, code):
+    gateway = Gateway(site, service, "bank")
+    rejected, settled = (pacs008(transfer(new_uetr())) for _ in range(2))
+    assert gateway.send(rejected.replace(before, fault + before)) == [f"RJCT {code}"]
+    assert gateway.send(rejected) == ["RJCT DS02"]
+    assert (
+        gateway.send(settled) == gateway.send(settled.replace(before, fault + before)) == ["ACSC"]
+    )
+    assert funds(service) == (-100, 0)
+
+
+@pytest.mark.parametrize("is_accepted", [False, True], ids=["at its folder", "at any"])
+def test_one_stays_rejected_after_a_loss(site, service, is_accepted):
+    """A gateway in the operator's folder needs no `--accept`."""
+    desk, backup = Desk(service, site.dir / "desk"), image_of(service, site.dir / "backup")
+    stale = Gateway(site, service, "bank", *(["--identity", desk.identity] * is_accepted))
+    due = pacs008(transfer(new_uetr()))
+    require(stale.send(due) == ["ACSC"], "the payment")
+    require(statuses(pay(service, [payment("rest", 10**6 - 100)])) == ["settled"], "all funds")
+    message = pacs008(transfer(new_uetr(), payee=NEW), transfer(new_uetr()))
+    require(stale.send(message) == ["RJCT RC01", "RJCT AM04"], "the rejections")
     stale.kill()
     go_back_to(service, backup)
+    if is_accepted:
+        desk.accept(service)
     mended = Gateway(site, service, "bank", agents=f"{AGENTS}{NEW},other,other,EUR,\n")
-    said = mended.send(message)
-    expect(said == ["RJCT DS02"], "RJCT DS02", said)
+    assert (mended.send(message), mended.send(due)) == (["RJCT DS02"] * 2, ["ACSC"])
+    assert funds(service) == (-100, 0)

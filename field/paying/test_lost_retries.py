@@ -5,7 +5,7 @@ import pytest
 from rigs.bank_programs import go_back_to, image_of
 from rigs.desk import Desk, code
 from rigs.holds import add_payee, decide, funds, pay, payment, statuses
-from rigs.service import expect, known_issue, require
+from rigs.service import LONG, require
 
 
 @pytest.fixture
@@ -81,9 +81,25 @@ def test_a_corrected_row_is_not_called_settled_for_another_amount(service, desk,
     assert done.names("(line 2) were not sent") and funds(service) == (-1650, 0)
 
 
-@known_issue("a row that settles under its first id cannot be returned under its retry's")
-def test_a_return_finds_a_retried_row_whose_first_file_was_paid_first(service, desk, rows):
-    require(desk.pay(*rows("X")).ok and desk.pay(*rows("X~retry1")).ok, "both files")
-    back = payment("R", to="bank", returns={"bank": "bank", "id": "X~retry1"}) | {"from": "other"}
-    said = statuses(pay(service, [back], "other"))
-    expect(said == ["settled"], "the return to settle", said)
+@pytest.mark.parametrize("flags", [(), ("--atomic",)], ids=["apart", "as a group"])
+def test_a_return_finds_a_retried_row_whose_first_file_was_paid_first(
+    site, service, desk, rows, flags
+):
+    backup, last = image_of(service, site.dir / "backup"), ("X~retry2", "Y~retry2")
+    files = ("X", "Y"), ("X~retry1", "Y~retry1"), last
+    require(statuses(pay(service, [payment("all", 10_000)])) == ["settled"], "the funds are used")
+    for ids in files[:2]:
+        require(code(desk.pay(*rows(*ids), *flags)) == "payment_rejected", "the rejection")
+    refund = payment("refund", 200, to="bank") | {"from": "other"}
+    require(statuses(pay(service, [refund], "other")) == ["settled"], "the funds are back")
+    require(desk.pay(*rows(*last), *flags).ok, "the retry")
+    go_back_to(service, backup)
+    identity = service.ask("/v1/status", seconds=LONG)[1]["fingerprint"]
+    require((done := desk.start("follow", "--once", "--accept", identity).outcome()).ok, done)
+
+    another = Desk(site, service, "another")
+    assert code(another.pay(*rows(*files[0]), *flags)) == "payment_rejected"
+    assert told(another.pay(*rows(*last), *flags)) == (None, [(id, "settled") for id in last])
+    back = payment("R", 100, to="bank", returns={"bank": "bank", "id": last[0]}) | {"from": "other"}
+    assert statuses(pay(service, [back], "other")) == ["settled"]
+    assert funds(service) == (-100, 0)

@@ -7,7 +7,7 @@ import pytest
 from rigs.desk import HEADER, Desk, a_week_later, advice, code, expect_paid
 from rigs.payment_files import have_rejected
 from rigs.reads import lose_segment_of, pay_until_saved, payment, post
-from rigs.service import known_issue, release, require
+from rigs.service import LONG, release, require, within
 from rigs.storm import saved_references
 
 
@@ -108,8 +108,28 @@ def test_a_file_behind_a_link_is_the_one_that_is_replaced(site, desk, file):
     assert desk.pay(*file("a"), "--rejected", circle).names("cannot write")
 
 
-@known_issue("a reference that mixed composed and decomposed letters is found only as it was sent")
-def test_a_batch_with_mixed_letters_is_known_once_they_are_composed(service, desk, file):
-    require(desk.pay(*file(["J\u00f6rg Ja\u0308ger"]), "--batch", "March").ok, "the batch")
-    desk.pay(*file(["J\u00f6rg J\u00e4ger"]))
-    expect_paid(service, 1)
+def test_a_batch_with_mixed_letters_is_known_however_they_are_composed_later(service, desk, file):
+    require(desk.pay(*file(["J\u00f6rg Ja\u0308ger", "5 \u212a"]), "--batch", "March").ok, "March")
+    for saved in "J\u00f6rg J\u00e4ger", "Jo\u0308rg Ja\u0308ger", "Jo\u0308rg J\u00e4ger", "5 K":
+        assert code(desk.pay(*file([saved]))) == "already_sent"
+    expect_paid(service, 2)
+
+
+def test_the_index_of_0_4_0_hides_no_row_with_mixed_letters(site, file):
+    with release("0.4.0"):
+        service = site.service(names=["replica1"], snapshot_every=20_000)
+        desk = Desk(site, service)
+        require(desk.pay(*file(["J\u00f6rg Ja\u0308ger", "rent"])).ok, "March")
+        # A file of the index covers 131,072 transactions.
+        for _ in range(21):
+            post(service, [payment("A", "X")] * 8000)
+        index = service.data("replica1") / "index"
+        require(within(LONG, lambda: any(index.glob("*/*.accounts"))), "no index")
+        service.stop()
+    service.start()
+    require(
+        within(LONG, lambda: service.ask("/v1/payments/lookup", {"ids": ["X"]})[0] == 200), "ids"
+    )
+    for saved in "J\u00f6rg J\u00e4ger", "rent":
+        assert code(desk.pay(*file([saved]))) == "already_sent"
+    expect_paid(service, 2)

@@ -105,7 +105,7 @@ def test_receipts_outlast_a_loss(site):
 
     receipt, evidence = save(kept, "kept"), save(lost, "lost")
     go_back_to(service, backup)
-    shutil.copy(service.identity, desk.identity)
+    desk.accept(service)
     service.pay(20)
 
     assert save(lost, "lost") != evidence

@@ -13,6 +13,7 @@ from rigs.service import CAP_DAC_OVERRIDE, LONG, PR_CAPBSET_DROP, empty, kedge, 
 
 APPROVALS = {"operators": 3, "operators_needed": 2, "banks_follow": "approved"}
 PAY = "pay", "--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR"
+CLIENT_FILES = ".pem", ".state", ".seen", ".past"
 GATEWAY = """
 import json, sys
 if sys.argv[2] == "bare":
@@ -95,13 +96,37 @@ def checkpoint_of(service):
 
 @contextmanager
 def read_only(folder):
-    files = (path for path in folder.iterdir() if path.suffix in (".pem", ".state", ".seen"))
+    files = (path for path in folder.iterdir() if path.suffix in CLIENT_FILES)
     modes = {path: path.stat().st_mode for path in (folder, *files)}
     for path, mode in modes.items():
         path.chmod(mode & 0o555)
     yield
     for path, mode in modes.items():
         path.chmod(mode)
+
+
+@contextmanager
+def forgetting(folder):
+    """Afterwards it is restored from a copy that was made before."""
+    files = {path: path.read_bytes() for path in folder.iterdir() if path.suffix in CLIENT_FILES}
+    yield
+    for path, content in files.items():
+        path.write_bytes(content)
+
+
+@contextmanager
+def rolled_back_afterwards(service):
+    """Every machine is then put back from an image that was made before."""
+    nodes, images = service.office / "nodes", service.office.with_suffix(".images")
+    service.stop()
+    shutil.copytree(nodes, images)
+    service.start()
+    yield
+    service.stop()
+    shutil.rmtree(nodes)
+    images.rename(nodes)
+    service.start()
+    service.seqno = 0
 
 
 def recover_approved(service, *flags):

@@ -7,8 +7,10 @@ that loss, so the bank kept a payment that was gone.
 
 **Cause.** Neither client asked for a proof of its checkpoint at a loss that it could not follow anyway, and accepting gives the checkpoint up.
 
-**Fix.** If the checkpoint lies before the loss, both ask, and the halt says that the history does not hold it, or was not shown to. It costs a call at such a halt.
+**Fix.** At a halt both clients ask for proofs. If a checkpoint is gone, they search their earlier ones for the last that the history holds, and the halt names that seqno.
+`history_diverged` names one too. We first thought that no short list would do, since none is sure to have a checkpoint between the rollback and the loss. But the halt need not
+find the rollback: any proved checkpoint lies before it. The folder keeps up to 64, each about twice as far back as the last.
 
-**What is left.** A checkpoint beyond the loss is gone either way, and shows nothing of a rollback. Only the balances of step 5 in the manual do.
+**Cost.** One more small write for each stored reply, never synced, and up to seven calls at a halt. A bank whose newest checkpoint was lost reconciles from further back than the recovery says, even with no rollback.
 
-**Test.** `test_a_halt_at_a_loss_says_that_an_earlier_payment_is_gone`.
+**Tests.** `field/following/test_unseen_losses.py` and `test_shared_folders.py`.

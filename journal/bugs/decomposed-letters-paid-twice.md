@@ -4,8 +4,8 @@
 
 **Cause.** Rows are equal once normalised, but only one spelling was sought, and the service compares bytes.
 
-**Fix.** The search has each spelling in the file, and the composed and decomposed ones. A reference that mixed both forms is still found only by its own spelling.
+**Fix.** The service composes a reference before it indexes or compares it. At first the command sought the composed and the decomposed spelling instead. That missed a reference that had mixed both, and there are too many mixtures to seek.
 
-**Cost.** Such a row counts twice in a search.
+**Cost.** Each replica makes its index again once. Until then a file of 0.4.0 serves for accounts, and for references that have only one form; other searches read the ledger. One of 0.3.0 no longer serves.
 
 **Test.** `field/paying/test_saved_files.py`.

@@ -28,8 +28,7 @@ The record's doubt, boot id and note of sharing are gone, with every deletion of
 `kedge follow --accept` also exited 0 if it reached only nodes under another identity. It now fails. We store no halt then,
 since a fingerprint that was mistyped, or left in a script, would stop a sound bank.
 
-We kept the rule that a newer certificate, put there by hand, is an acceptance. The operator's own folder works so, as does a
-bank with only the Python client.
+We kept the rule that a newer certificate, put there by hand, is an acceptance. That was [a mistake](deployed-certificate-accepted-a-loss.md).
 
 ## Cost
 

@@ -4,6 +4,12 @@
 
 **Cause.** The loss took the gateway's cancellation of the UETR, which only the ledger records. The bank was told to repeat its cancels, but had made none itself.
 
-**Open.** The steps for reconciling now say to cancel those UETRs again.
+**Fix.** A gateway notes every rejected UETR beside its state before it answers. `kedge follow --accept` cancels those that the ledger lacks, so they stay rejected at every gateway. A gateway in that folder also does so when one comes again.
 
-**Test.** `field/gateway/test_rejections.py`, as a known issue.
+Refusing every message from before the loss would not do: those that had settled must be sent again.
+
+**What no fix can do.** If that folder is gone too, two histories leave the same bytes everywhere: the message was rejected, or it settled and is due again. The manual has a step for that.
+
+**Cost.** A sync for each batch of rejections, up to 32 MiB of files, and memory for them. Only the newest 250,000 or so are sure to be kept.
+
+**Test.** `field/gateway/test_rejections.py`.

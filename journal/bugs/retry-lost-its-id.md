@@ -4,8 +4,10 @@
 
 **Cause.** A row took the first id that the ledger lacked, and an earlier try's result was reported without comparing values.
 
-**Fix.** Each missing try is first used up by a payment whose `not_after` has passed. An earlier try that is held, or settled with other values, fails the command. After a loss the newest file of rejected rows is paid first. In the other order `X` itself may settle, and a return must then name `X`.
+**Fix.** Each missing try is first used up by a payment whose `not_after` has passed. An earlier try that is held, or settled with other values, fails the command.
 
-**Cost.** One request and one rejected payment for each missing try. Through the API, such an id then gets `id_conflict`.
+If the first file was paid first, `X` itself still settled, and a return of `X~retry1` failed. Nothing in that file or the ledger says that `X` was ever rejected. So before it sends a retry, `pay` now notes the earlier tries [as a gateway does](rejection-lost-in-a-loss.md), and accepting a loss uses them up again. We did not have the ledger take one try's name for another's: through the API they can be two payments.
+
+**Cost.** One request and one rejected payment for each missing try. Through the API, such an id then gets `id_conflict`. A request with retries takes a sync first.
 
 **Test.** `field/paying/test_lost_retries.py`.

@@ -11,8 +11,7 @@ that has left one unproved. Other calls go on: refusing them all was simpler, bu
 bank to stop its payments, while the archive is away.
 
 A halt at a loss also implied that everything up to `after` was kept. If the bank's checkpoint lies beyond that seqno, nothing
-shows it, and an earlier rollback may have taken more. The halt now says so. Finding such a rollback would take a checkpoint
-from between it and the loss, and no short list of old ones is sure to have that. Only the bank's own books can tell.
+shows it, and an earlier rollback may have taken more. The halt now [names a seqno that is proved](a-halt-that-hid-a-rollback.md).
 
 **Cost.** A bank whose last checkpoint is only in the archive cannot pay while the archive is away, unless a person accepts.
 After a bucket had been silent for 35 s, the halt lasted about 27 s more; after 5 s, no longer. The likely cause is that a node leaves

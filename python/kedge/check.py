@@ -18,7 +18,7 @@ from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
 from kedge.model import Checkpoint, Json
 from kedge.pacing import process
 from kedge.transport import Answered, Broken, Credentials, Link, NotSent, Response, Unverified
-from kedge.trust import Held, Rank, Trust
+from kedge.trust import Held, Rank, Trust, past
 from kedge.trust.folder import Ticket, Withheld
 
 if not CANNOT_FOLLOW:
@@ -153,11 +153,12 @@ class Check:
         for _ in range(ATTEMPTS):
             held, was_open = self._trust.held(), self.link is not None
             try:
-                if self._passes(held) and self.link:
-                    link, self.link = self.link, None
-                    return link
-            except Halted as halted:
-                raise self._disqualified(halted, held) from halted
+                try:
+                    if self._passes(held) and self.link:
+                        link, self.link = self.link, None
+                        return link
+                except Halted as halted:
+                    raise self._disqualified(halted, held) from halted
             except Answered as refusal:
                 if self._is_believed(refusal.response):
                     raise
@@ -293,52 +294,62 @@ class Check:
 
     def _disqualified(self, halted: Halted, held: Held) -> Disqualified:
         is_vouched = self._under == held.identity
-        is_listed = is_later = False
-        _date(halted, held.identity, self._trust.folder.state.began_after)
-        if self.link and self.link.is_open:
-            is_listed = self._rank(self.link, held.identity) != "other"
-            with suppress(Broken, ValueError):
-                lineage = self._ask("/v1/succession")
-                if lineage.code == "unknown_key":
-                    lineage = self._ask(f"/v1/succession?from={held.identity.fingerprint}")
-                own = follower.anchor_in(lineage.json())
-                halted.claimed = halted.claimed or (own.fingerprint if own else None)
-                is_later = bool(own and held.identity.is_before(identity_in(own.pem)))
-                if own and halted.code not in ("history_diverged", "history_unread"):
-                    self._say_what_it_lacks(halted, own, held)
+        if not (self.link and self.link.is_open):
+            raise NotSent(f"{self.url} has closed the connection")
+        is_listed = self._rank(self.link, held.identity) != "other"
+        lineage, own = self._ask("/v1/succession"), None
+        if lineage.code == "unknown_key":
+            lineage = self._ask(f"/v1/succession?from={held.identity.fingerprint}")
+        if not lineage.is_definite:
+            raise Answered(lineage)
+        with suppress(ValueError):
+            own = follower.anchor_in(lineage.json())
+        halted.claimed = halted.claimed or (own.fingerprint if own else None)
+        is_later = bool(own and held.identity.is_before(identity_in(own.pem)))
         # A replica that lags may lack the newest roster.
         may_lag = is_vouched and halted.code == "succession_invalid"
         # An unread segment may come back, so it is waited for as long as patience lasts.
         is_credible = is_listed and not may_lag and halted.code != "history_unread"
         ends = held.ticket if is_credible and is_later and not halted.is_drill else None
+        if not (halted.code == "history_unread" or halted.is_drill or may_lag):
+            self._date(halted, own, held)
         return Disqualified(self.url, self._advised(halted), is_credible, ends)
 
-    def _say_what_it_lacks(self, halted: Halted, claimed: "Anchor", held: Held) -> None:
-        """No recovery lists what a rollback took, and accepting it gives up the checkpoint."""
-        if not held.checkpoints:
-            return
-        newest = max(held.checkpoints)[0]
-        doubt = f"the node has not shown that it holds seqno {newest} as this caller saw it"
-        try:
-            with suppress(NotSent, Broken, Answered):
-                if not follower.prove(self._ask, claimed, held.checkpoints, None).owed:
-                    return
-        except Halted as lacks:
-            if lacks.code == "history_diverged":
-                doubt = lacks.message
-        if doubt not in halted.message:
-            halted.message += f"; and {doubt}"
-        # A checkpoint in the lost part proves nothing about the part that is said to be kept.
-        if halted.code == "loss_accepted" and halted.loss and newest > halted.loss["after"]:
-            halted.message += (
-                "; and the node has not shown that it holds what this caller was told up to seqno "
-                f"{halted.loss['after']} either, so compare your balances as of that seqno"
-            )
+    def _date(self, halted: Halted, claimed: "Anchor | None", held: Held) -> None:
+        """Gives a halt the seqno to reconcile from.
+
+        Every disk is rolled back past a bank's payment, and the ledger grows again. A recovery then
+        accepts a loss after a later seqno. Reconciling from there, the bank would keep the payment.
+        """
+        earlier, kept = past.read(self._trust.folder.files.past), None
+        asked = held.checkpoints, earlier.checkpoints
+        if claimed and (shortfall := follower.shortfall(self._ask, claimed, *asked)):
+            lacks, kept = shortfall[0], shortfall[1] or earlier.began_after
+            if lacks not in halted.message:
+                halted.message += f"; and {lacks}"
+        loss = self._trust.dated(halted.loss)
+        if loss and (admitted := loss.get("after")) is not None:
+            kept = admitted if kept is None else min(kept, admitted)
+            halted.code, halted.loss = "loss_accepted", loss | {"after": kept}
+            if kept < admitted:
+                halted.message += (
+                    "; and the node has not shown that it holds what this caller was told up to "
+                    f"seqno {admitted} either, which the recovery says it kept"
+                )
+        if halted.after is not None:
+            said, meant = (f"after seqno {seqno}" for seqno in (halted.after, kept))
+            halted.message = halted.message.replace(said, meant, 1)
+        elif kept is not None:
+            halted.message += f". Transactions after seqno {kept} may be lost"
+        halted.after = kept
 
     def _advised(self, halted: Halted) -> Halted:
         claimed, files = halted.claimed, self._trust.folder.files
         state = f" --state {files.state}" if files.is_apart else ""
-        advice = f"After a recovery, put the operator's new certificate in {self._file}"
+        advice = (
+            "After a recovery, get the new fingerprint from the operator, and run "
+            f"`kedge follow --once --accept FINGERPRINT{state}` on {self._file}"
+        )
         if halted.is_drill:
             advice = (
                 "That machine runs a drill. Call the service's own nodes, and never put a drill's "
@@ -351,25 +362,12 @@ class Check:
                 f"{self._file}, and reconcile before you pay again"
             )
         told = Halted(halted.code, f"{self.url}: {halted.message}. {advice}", claimed, halted.loss)
-        told.is_drill = halted.is_drill
+        told.is_drill, told.after = halted.is_drill, halted.after
         return told
 
     @property
     def _file(self) -> str:
         return str(self._trust.folder.files.certificate)
-
-
-def _date(halted: Halted, held: Identity, began_after: int | None) -> None:
-    """Moves a loss back to where `held` began, if the recovery went back behind that.
-
-    A bank follows onto the spares, and pays. The operators then go back to an old disk that has
-    more than the spares had. The loss that they name lies beyond the bank's payment.
-    """
-    loss = halted.loss if halted.code == "loss_accepted" else None
-    if loss and began_after and began_after < loss["after"] and loss["epoch"] <= (held.epoch or 0):
-        said, meant = (f"after seqno {seqno}" for seqno in (loss["after"], began_after))
-        halted.message = halted.message.replace(said, meant, 1)
-        halted.loss = loss | {"after": began_after}
 
 
 def _anchor(identity: Identity) -> "Anchor":

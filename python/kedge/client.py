@@ -76,7 +76,7 @@ class Client(ById):
     anything. `sync_checkpoints` costs a sync for each reply, and lets it notice a rollback of
     its last replies after a crash of its own machine too.
 
-    `timeout` bounds the wait for one node, and `patience` the retries of one call, in seconds.
+    `timeout` bounds the silence of one node, and `patience` the retries of one call, in seconds.
     """
 
     def __init__(
@@ -300,12 +300,16 @@ class Client(ById):
         began, route = time.monotonic(), self._route
         self._trust.folder.is_closed = False
         deadline = began + self._patience + hold
-        in_doubt = is_repeated = False
+        in_doubt, is_repeated, stay = False, False, 0.0
         precondition = "new" if data is not None and path in CONDITIONAL else None
         while node := route.connect(began, deadline):
+            sent_at = time.monotonic()
             try:
-                response = route.send(node, path, data, hold, is_repeated, precondition)
+                stays = min(sent_at + stay, deadline)
+                response = route.send(node, path, data, hold, is_repeated, precondition, stays)
             except (NotSent, Broken, Disqualified) as error:
+                # It may only have been slow, behind buffers that hide its progress.
+                stay = max(stay, 2 * (time.monotonic() - sent_at - hold))
                 in_doubt |= isinstance(error, Broken)
                 route.leave(node.url, error)
             else:

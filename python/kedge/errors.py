@@ -51,6 +51,7 @@ class Halted(KedgeError):
     `history_unread`, which also ends if the service gets the missing segment back.
     `claimed` is the fingerprint that a node says is now the service's, which nothing shows.
     `loss` has the `epoch` and `after` of what that node admits, if it admits a loss.
+    `after`, here and there, is the seqno to reconcile from, if something may be lost.
     `in_doubt` says whether an earlier attempt at this request may have been applied.
     """
 
@@ -62,5 +63,6 @@ class Halted(KedgeError):
         self.message = message
         self.claimed = claimed
         self.loss = loss
+        self.after: int | None = loss.get("after") if loss else None
         self.in_doubt = False
         self.is_drill = False

@@ -109,6 +109,38 @@ def prove(
     return Proved(newest if seen else signed_in(ask("/v1/checkpoint"), anchor), frozenset(owed))
 
 
+def shortfall(
+    ask: Ask, anchor: Anchor, seen: Collection[Checkpoint], earlier: Collection[Checkpoint]
+) -> tuple[str, int | None] | None:
+    """None if the history holds all that was `seen`. Otherwise what it lacks, or may, and the last
+    seqno before that which it is proved to hold."""
+
+    def is_held(checkpoint: Checkpoint) -> bool | None:
+        try:
+            return None if prove(ask, anchor, [checkpoint], None).owed else True
+        except Halted as halted:
+            return False if halted.code == "history_diverged" else None
+        except Answered as refusal:
+            if refusal.response.code not in FOR_GOOD:
+                raise
+            return None
+
+    for unproved in sorted(seen):
+        if answer := is_held(unproved):
+            continue
+        kept, left = None, sorted(it for it in {*seen, *earlier} if it[0] < unproved[0])
+        while left:
+            middle = len(left) // 2
+            if found := is_held(left[middle]):
+                kept = left[middle][0]
+            left = left[:middle] if found is False else left[middle + 1 :]
+        lacks = "the service's history does not hold"
+        if answer is None:
+            lacks = "the node has not shown that it holds"
+        return f"{lacks} seqno {unproved[0]} as this caller saw it", kept
+    return None
+
+
 def unread(seqno: int, identity: str) -> Halted:
     why = (
         f"the service cannot read seqno {seqno}, so nothing proves that it still holds what this "

@@ -25,7 +25,7 @@ DARK = 2.0
 """After this long it no longer holds up the verdict that no node passes."""
 PIN_GAP = 1.0
 MOVE_MONEY = ("/v1/payments", "/v1/decisions")
-"""These wait for every proof. A read or a stop must work while the archive is away."""
+"""These wait for every proof, and for files that can be written. A read or a stop must not."""
 GRAVEST_FIRST = [
     "loss_accepted",
     "disks_attested",
@@ -136,10 +136,14 @@ class Route:
         hold: float,
         claims: bool,
         precondition: str | None = None,
+        stays: float = 0,
     ) -> Response:
-        """With `claims` the node is also told of the newest checkpoint."""
+        """With `claims` the node is also told of the newest checkpoint. Until `stays` it is not
+        left for another."""
         if on.unread is not None and path in MOVE_MONEY:
             raise self._nodes[on.url].check.unread(on.unread)
+        if path in MOVE_MONEY and (why := self._trust.folder.why_unstored()):
+            raise NotSent(why)
         trust, sent_at = self._trust, time.monotonic()
         ticket = trust.folder.ticket(on.era)
 
@@ -148,7 +152,8 @@ class Route:
             self._collect(0)
             self._take_news()
             now, nodes, own = time.monotonic(), self._known(), self._nodes[on.url]
-            is_dark = own.word.silence(now) > 2 * SILENT
+            longest_silence = min(max(2 * SILENT, 2 * on.handshake_time), DARK)
+            is_dark = own.word.silence(now) > longest_silence and now > max(on.excused_until, stays)
             others = (node.word.has_passed() for node in nodes if node is not own)
             if on.era != trust.folder.era or (is_dark and any(others)):
                 return True
@@ -190,6 +195,8 @@ class Route:
             trust.folder.deliver(ticket, checkpoint, on.is_replica)
         except Withheld:
             raise Broken(f"{on.url} answered under an identity that has ended") from None
+        if path in MOVE_MONEY and (why := trust.folder.why_unstored()):
+            raise Broken(why)
         self._nodes[on.url].pause = FIRST_PAUSE
         self._nodes[on.url].word.passed()
         return response

@@ -12,7 +12,7 @@ import selectors
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import lru_cache
@@ -27,6 +27,10 @@ from kedge.model import Checkpoint, Json
 SLOW = 0.2
 ADDRESS_GAP = 0.1
 WATCH_GAP = 0.02
+PIECE = 32 << 10
+"""A longer request is sent in parts, each of which shows that the node has taken the last."""
+BUFFERED_PIECES, LONGEST_DRAIN = 16, 10.0
+"""The buffers on the way may take so many times as long to drain as one part has waited."""
 UNTRUSTED_BYTES = 16 << 20
 CHECKPOINT = re.compile(r"(\d+):([0-9a-f]{64})")
 
@@ -133,6 +137,8 @@ class Link:
         self.is_replica = self.offers_checkpoints = False
         # A checkpoint's seqno that the node could not prove, so that it may have been rolled back.
         self.unread: int | None = None
+        self.excused_until = 0.0
+        """Until then the request may be on its way, and hold up every sign of life."""
         self._timeout = timeout
         self._longest = UNTRUSTED_BYTES if context.verify_mode == ssl.CERT_NONE else None
         self._http = http.client.HTTPSConnection(*address(url), timeout=timeout, context=context)
@@ -151,6 +157,7 @@ class Link:
             kind = Unverified if isinstance(error, ssl.SSLCertVerificationError) else NotSent
             raise kind(f"{url}: {error}") from error
         beat()
+        self.handshake_time = time.monotonic() - self.opened_at
         self.certificate: bytes = self._http.sock.getpeercert(binary_form=True) or b""
         subject: Any = (self._http.sock.getpeercert() or {}).get("subject", ())
         self.name: str | None = dict(chain(*subject)).get("commonName")
@@ -180,6 +187,9 @@ class Link:
         While the answer is late, `is_futile` is asked whether to give up.
         """
         headers = {} if data is None else {"Content-Type": "application/json"}
+        body: bytes | Iterator[bytes] | None = data
+        if data and len(data) > PIECE:
+            body, headers["Content-Length"] = self._pieces(data, is_futile), str(len(data))
         if claim:
             headers["Kedge-Checkpoint"] = f"{claim[0]}:{claim[1]}"
         if precondition:
@@ -189,9 +199,9 @@ class Link:
         try:
             threads.uses(self._http.sock)
             self._http.sock.settimeout(self._timeout + hold)
-            self._http.request("GET" if data is None else "POST", path, data, headers)
-            if is_futile:
-                self._wait(hold, is_futile)
+            self._http.request("GET" if data is None else "POST", path, body, headers)
+            if is_futile or time.monotonic() < self.excused_until:
+                self._wait(selectors.EVENT_READ, hold, is_futile)
             reply = self._http.getresponse()
             content = reply.read(self._longest)
         except (OSError, http.client.HTTPException) as error:
@@ -214,13 +224,22 @@ class Link:
     def close(self) -> None:
         self._http.close()
 
-    def _wait(self, hold: float, is_futile: Callable[[], bool]) -> None:
-        deadline = time.monotonic() + hold + self._timeout
+    def _pieces(self, data: bytes, is_futile: Callable[[], bool] | None) -> Iterator[bytes]:
+        for start in range(0, len(data), PIECE):
+            began = time.monotonic()
+            self._wait(selectors.EVENT_WRITE, 0, is_futile)
+            yield data[start : start + PIECE]
+            now = time.monotonic()
+            drain = min(BUFFERED_PIECES * (now - began), LONGEST_DRAIN)
+            self.excused_until = max(self.excused_until, now + drain)
+
+    def _wait(self, event: int, hold: float, is_futile: Callable[[], bool] | None) -> None:
+        deadline = max(time.monotonic(), self.excused_until) + hold + self._timeout
         with selectors.DefaultSelector() as selector:
-            selector.register(self._http.sock, selectors.EVENT_READ)
+            selector.register(self._http.sock, event)
             pause = hold + SLOW
             while not selector.select(pause):
-                if time.monotonic() >= deadline or is_futile():
+                if time.monotonic() >= deadline or (is_futile and is_futile()):
                     raise TimeoutError("no answer")
                 pause = pacing.process.poll_gap(WATCH_GAP)
 
@@ -266,6 +285,9 @@ def _connect(host: str, port: int, timeout: float) -> socket.socket:
                 ended: socket.socket = pending.unregister(key.fileobj).data
                 if not (failure := ended.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):
                     ended.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    # Otherwise the kernel takes megabytes at once, and hides whether they move.
+                    with suppress(AttributeError, OSError):
+                        ended.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, PIECE)
                     ended.settimeout(timeout)
                     return ended.dup()
     raise OSError(failure, os.strerror(failure))

@@ -155,7 +155,7 @@ def test_a_bank_stops_when_every_disk_was_rolled_back_until_a_person_accepts(
         assert channel.pay(ONE * 2)[0].settled
 
 
-def test_a_bank_does_not_follow_an_accepted_loss_until_it_is_handed_the_certificate(cluster, held):
+def test_a_bank_does_not_follow_an_accepted_loss_until_a_person_accepts_it(cluster, held):
     with bank(cluster, held) as client:
         channel = client.channel("loss")
         data, image = cluster.home / "nodes/replica1/data", held.with_name("image")
@@ -175,6 +175,10 @@ def test_a_bank_does_not_follow_an_accepted_loss_until_it_is_handed_the_certific
         assert raised.value.claimed == fingerprint(cluster.identity)
         assert held.read_bytes() == before
         shutil.copy(cluster.identity, held)
+        with pytest.raises(Halted, match="loss_accepted"):
+            client.transaction(last.seqno)
+        follow = [cluster.program, "follow", "--once", "--dir", cluster.home, "--identity", held]
+        subprocess.run([*follow, "--accept", raised.value.claimed], check=True)
         with bank(cluster, held) as first_to_notice:
             first_to_notice.channel("after").pay(ONE)
         assert client.account(PAYER).id == PAYER

@@ -83,6 +83,11 @@ class Followers:
             raise Stalled(f"{bank} did not follow after {after}: {followed}")
         self._running[bank] = program.start(*self._command(bank))
 
+    def accept(self, bank: str, identity: Path) -> None:
+        """A person's decision, for that copy of the certificate, to go on with today's."""
+        current = signers.identity(self._cluster.site.identity)
+        self._cluster.program.must(*self._command(bank, identity), "--once", "--accept", current)
+
     def once(self, bank: str, identity: Path, nodes: list[Node], *flags: str) -> None:
         """Lets `kedge follow` do what it will to a copy of the certificate, given only `nodes`."""
         command = self._command(bank, identity, ",".join(urls(nodes)))

@@ -4,7 +4,6 @@ They come after the ledger has been collected, so that their losses excuse nothi
 """
 
 import contextlib
-import shutil
 from typing import Unpack
 
 from kedge import Client, NewAccount
@@ -132,7 +131,7 @@ class RealLoss:
         self._told, self._untold = tellers[:3], tellers[3:]
         # A person accepts the earlier loss, or a teller that restarts would halt over that one.
         for teller in tellers:
-            shutil.copy(stage.cluster.site.identity, teller.identity)
+            stage.followers.accept(teller.bank, teller.identity)
         stage.operators.change("policy", "--sites-needed", 2)
         self._kept = pay_everywhere(stage, tellers, "before the cut")
 

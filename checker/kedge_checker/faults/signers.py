@@ -16,6 +16,12 @@ def of_certificate(path: Path) -> str:
     return _of_pem(path.read_text())
 
 
+def identity(certificate: Path) -> str:
+    """The fingerprint of the service's certificate."""
+    key = bytes.fromhex(of_certificate(certificate))
+    return hashlib.sha256(BEFORE_A_CERTIFICATES_KEY + key).hexdigest()
+
+
 def of_client(certificate: Path) -> str:
     """By its state, since past a possible loss a client leaves the certificate as it is."""
     return _of_pem(json.loads(Path(f"{certificate}.state").read_text())["certificate"])

@@ -9,12 +9,13 @@ use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use kedge_trust::Code;
 use kedge_wire::MAX_BODY_BYTES;
-use tokio::time::timeout;
+use kedge_wire::tcp::time_to_cross;
+use tokio::time::{Instant, timeout};
 
 use super::caller::Caller;
 use super::error::ApiError;
 
-/// Enough for the largest body at 5 Mbit/s.
+/// How long a body may stand still, or lag behind the slowest link.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
@@ -27,18 +28,20 @@ pub(super) async fn read(body: &mut Body, caller: &mut Caller) -> Result<Vec<u8>
     let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
     make_room(caller, announced)?;
     let mut bytes = Vec::with_capacity(announced);
-    let receive = async {
-        while let Some(piece) = next_piece(body).await? {
-            make_room(caller, bytes.len() + piece.len())?;
-            bytes.extend_from_slice(&piece);
-        }
-        Ok::<_, ApiError>(())
-    };
-    timeout(READ_TIMEOUT, receive).await.map_err(|_| {
-        let message = format!("the body did not arrive within {READ_TIMEOUT:?}");
+    let began = Instant::now();
+    let late = |_| {
+        let message = format!("the body stood still, or only trickled, for {READ_TIMEOUT:?}");
         ApiError::new(Code::BodyTooSlow, message)
-    })??;
-    Ok(bytes)
+    };
+    loop {
+        let lag = began.elapsed().saturating_sub(time_to_cross(bytes.len()));
+        let piece = timeout(READ_TIMEOUT.saturating_sub(lag), next_piece(body)).await;
+        let Some(piece) = piece.map_err(late)?? else {
+            return Ok(bytes);
+        };
+        make_room(caller, bytes.len() + piece.len())?;
+        bytes.extend_from_slice(&piece);
+    }
 }
 
 /// Reads and drops the body of a refused request. Many clients do not look at a reply until they

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -23,7 +24,8 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use crate::pulse::Pulse;
+use crate::pulse::{Length, Pulse};
+use crate::uplink::Uplink;
 use crate::write::Write;
 use crate::{Halted, tls};
 
@@ -103,7 +105,7 @@ impl Connection {
         let socket = kedge_wire::tcp::connect(name, address.port_u16().unwrap_or(443));
         let socket = timeout(CONNECT_TIMEOUT, socket).await??;
         pulse.beat();
-        socket.set_nodelay(true)?;
+        let socket = Uplink::new(socket, pulse.clone())?;
         let stream = tls.connect(host.clone(), Gathered::new(socket)).await?;
         pulse.beat();
         let shown = stream
@@ -155,7 +157,8 @@ impl Connection {
         path: &str,
         claim: Option<Checkpoint>,
     ) -> Result<Reply, Failure> {
-        self.request(path, None, claim, UNTRUSTED_BYTES).await
+        self.request(path, None, claim, UNTRUSTED_BYTES, &Length::default())
+            .await
     }
 
     /// POSTs `body` if there is one, and otherwise GETs. `path` is already escaped. A node notes
@@ -166,7 +169,10 @@ impl Connection {
         body: Option<Write>,
         claim: Option<Checkpoint>,
         longest_reply: usize,
+        exchanged: &Length,
     ) -> Result<Reply, Failure> {
+        let sent = body.as_ref().map_or(0, |it| it.json.len());
+        exchanged.store(sent, Relaxed);
         let url = Uri::builder()
             .scheme("https")
             .authority(self.address.clone());
@@ -207,6 +213,7 @@ impl Connection {
         let mut length = 0;
         let body = response.into_body().map_frame(|frame| {
             length += frame.data_ref().map_or(0, Bytes::len);
+            exchanged.store(sent + length, Relaxed);
             match length > LONG_BYTES {
                 true => self.pulse.streamed(),
                 false => self.pulse.beat(),

@@ -94,6 +94,8 @@ pub struct Halted {
     /// The identity that the node at `url` says is the service's. Nothing shows that it is.
     pub claimed: Option<Fingerprint>,
     pub url: String,
+    /// The seqno to reconcile from, if something may be lost. What this client was told up to it is kept.
+    pub after: Option<Seqno>,
     /// Whether an earlier attempt at this write may have been applied.
     pub in_doubt: bool,
     /// Whether it comes from one of the service's own nodes, so that waiting will not help.
@@ -126,6 +128,9 @@ impl fmt::Display for Halted {
         if let Some(why) = &self.why {
             write!(out, "It is not followed: {why}. ")?;
         }
+        if let (Some(after), None) = (self.after, self.halt.lost_after()) {
+            write!(out, "Transactions after seqno {after} may be lost. ")?;
+        }
         if self.in_doubt {
             write!(
                 out,
@@ -147,9 +152,14 @@ impl fmt::Display for Halted {
                  Then run `kedge follow --once --accept {claimed}{state}` on {file}, and reconcile before \
                  you pay again"
             ),
-            None => write!(
+            None if self.is_by_hand => write!(
                 out,
                 "After a disaster recovery, get the new certificate from the operator, and put it in {file}"
+            ),
+            None => write!(
+                out,
+                "After a disaster recovery, get the new fingerprint from the operator, and run \
+                 `kedge follow --once --accept FINGERPRINT{state}` on {file}"
             ),
         }
     }

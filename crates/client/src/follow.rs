@@ -132,7 +132,7 @@ async fn check_once(
 }
 
 /// For a node that cannot read the proof of a checkpoint at `seqno`.
-pub(crate) fn unread(node: &Connection, trust: &Trust, seqno: Seqno) -> Failure {
+pub(crate) fn unread(node: &Connection, trust: &Arc<Trust>, seqno: Seqno) -> Failure {
     let halted = Asked::new(node, trust).halted(Halt::HistoryUnread(seqno));
     let claimed = Some(trust.anchor().fingerprint());
     Failure::Halted(Box::new(Halted { claimed, ..halted }))
@@ -148,7 +148,7 @@ pub(crate) async fn learn_from(node: &Connection, trust: &Arc<Trust>) {
 }
 
 /// Has a node that is no replica show again that it is admitted, unless it has just done so.
-pub(crate) async fn admit_again(node: &Connection, trust: &Trust) -> Result<(), Failure> {
+pub(crate) async fn admit_again(node: &Connection, trust: &Arc<Trust>) -> Result<(), Failure> {
     if (*node.admitted_at.lock()).is_some_and(|at| at.elapsed() < ADMISSION_LIFETIME) {
         return Ok(());
     }
@@ -212,13 +212,13 @@ pub(crate) async fn claimed(
 /// A node as the follower sees it.
 struct Asked<'a> {
     connection: &'a Connection,
-    trust: &'a Trust,
+    trust: &'a Arc<Trust>,
     /// Whether it offers its checkpoints for keeping, which it does not in format 1.
     offers_checkpoints: AtomicBool,
 }
 
 impl<'a> Asked<'a> {
-    fn new(connection: &'a Connection, trust: &'a Trust) -> Self {
+    fn new(connection: &'a Connection, trust: &'a Arc<Trust>) -> Self {
         Self {
             connection,
             trust,
@@ -359,7 +359,7 @@ impl<'a> Asked<'a> {
         let kedge_successor::Halted {
             mut halt,
             claimed,
-            why,
+            mut why,
             is_drill,
         } = match stop {
             Stop::Halt(halted) => *halted,
@@ -370,27 +370,11 @@ impl<'a> Asked<'a> {
                 ));
             }
         };
-        held.date(&mut halt);
         let claimed = match claimed {
             None => self::claimed(node, held.anchor.fingerprint())
                 .await
                 .map(|(claimed, _)| claimed),
             known => known,
-        };
-        // A recovery that admits no loss lists none, and accepting it gives up the checkpoint. Nor
-        // does one that admits a later loss list what a rollback took before that.
-        let may_hide_loss = !matches!(halt, Halt::HistoryDiverged(_) | Halt::HistoryUnread(_));
-        let why = match &claimed {
-            Some(claimed) if may_hide_loss => {
-                let lacks = self.lacks(claimed, held).await;
-                let earlier = lacks.as_ref().and_then(|_| unproved_before(&halt, held));
-                let lacks = lacks.filter(|lacks| why.as_ref() != Some(lacks));
-                why.into_iter()
-                    .chain(lacks)
-                    .chain(earlier)
-                    .reduce(|why, lacks| format!("{why}; and {lacks}"))
-            }
-            _ => why,
         };
         let is_vouched = self.is_under(&held.anchor);
         let is_by_hand = held.anchor.roster().is_none();
@@ -400,7 +384,41 @@ impl<'a> Asked<'a> {
         let may_lag = is_vouched && matches!(halt, Halt::SuccessionInvalid(_));
         let is_credible = is_listed && !may_lag && !halt.may_pass();
         let is_later = (claimed.as_ref()).is_some_and(|claimed| is_before(&held.anchor, claimed));
+        // A recovery that admits no loss lists none, and accepting it gives up the checkpoint. Nor
+        // does one that admits a later loss list what a rollback took before that.
+        let mut kept = None;
+        if let Some(claimed) = claimed.as_ref().filter(|_| !halt.may_pass() && !is_drill) {
+            let (past, lead) = (self.trust.past().await, Lead::staying(claimed));
+            match lead
+                .shortfall(self, &held.checkpoints, &past.checkpoints)
+                .await
+            {
+                Ok(None) => {}
+                Ok(Some(shortfall)) => {
+                    kept = Some(shortfall.kept.unwrap_or(past.began_after));
+                    let lacks = shortfall.to_string();
+                    if !matches!(halt, Halt::HistoryDiverged(_)) && why.as_ref() != Some(&lacks) {
+                        add(&mut why, &lacks);
+                    }
+                }
+                Err(failure) => return failure,
+            }
+        }
+        if !(halt.may_pass() || is_drill || may_lag) {
+            held.date(&mut halt);
+        }
+        if let (Halt::LossAccepted { after, .. }, Some(kept)) = (&mut halt, kept)
+            && kept < *after
+        {
+            let unproved = format!(
+                "the node has not shown that it holds what this caller was told up to seqno {after} \
+                 either, which the recovery says it kept"
+            );
+            add(&mut why, &unproved);
+            *after = kept;
+        }
         Failure::Halted(Box::new(Halted {
+            after: halt.lost_after().or(kept),
             is_credible,
             is_by_hand,
             is_drill,
@@ -411,23 +429,9 @@ impl<'a> Asked<'a> {
         }))
     }
 
-    /// What the history of the identity that this node claims lacks of all that was seen, or may.
-    async fn lacks(&self, claimed: &Anchor, held: &Held) -> Option<String> {
-        let newest = held.checkpoints.last()?.seqno;
-        let seen = held.seen();
-        match Lead::staying(claimed).prove(self, &seen).await {
-            Err(Stop::Halt(halted)) if matches!(halted.halt, Halt::HistoryDiverged(_)) => {
-                Some(halted.halt.to_string())
-            }
-            Ok(proved) if proved.owed.is_empty() => None,
-            _ => Some(format!(
-                "the node has not shown that it holds seqno {newest} as this caller saw it"
-            )),
-        }
-    }
-
     fn halted(&self, halt: Halt) -> Halted {
         Halted {
+            after: halt.lost_after(),
             halt,
             why: None,
             claimed: None,
@@ -498,17 +502,11 @@ impl Held {
     }
 }
 
-/// A checkpoint in the lost part proves nothing about the part that a recovery says it kept.
-fn unproved_before(halt: &Halt, held: &Held) -> Option<String> {
-    match *halt {
-        Halt::LossAccepted { after, .. } if held.checkpoints.last()?.seqno > after => {
-            Some(format!(
-                "the node has not shown that it holds what this caller was told up to seqno {after} \
-             either, so compare your balances as of that seqno"
-            ))
-        }
-        _ => None,
-    }
+fn add(why: &mut Option<String>, more: &str) {
+    *why = Some(
+        why.take()
+            .map_or(more.into(), |why| format!("{why}; and {more}")),
+    );
 }
 
 fn ended(node: &Connection) -> Failure {

@@ -37,12 +37,14 @@ mod numbered;
 mod own_stack;
 mod places;
 mod pulse;
+mod rejections;
 mod retry;
 mod route;
 mod statement;
 mod tls;
 mod transport;
 mod trust;
+mod uplink;
 mod write;
 
 use std::path::PathBuf;
@@ -64,7 +66,9 @@ pub use kedge_books::{
 pub use kedge_trust::{BanksFollow, Halt};
 pub use kedge_wire as wire;
 pub use own_stack::{OwnStack, Supplied};
+pub use rejections::{Rejection, Rejections};
 pub use statement::{Movement, Statement};
+pub use trust::published_beside;
 
 use crate::places::Places;
 use crate::route::Route;

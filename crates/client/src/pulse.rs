@@ -1,7 +1,9 @@
 //! Signs of life from one node, by which a slow link is told from a dark one.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use kedge_wire::tcp::time_to_cross;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -9,6 +11,9 @@ use tokio::time::{sleep, timeout};
 pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(2);
 /// Questions that follow each other within this are one spell of asking.
 const LONGEST_GAP: Duration = Duration::from_millis(2250);
+/// The buffers on the way may take so many times as long to drain as one write has waited.
+const BUFFERED_WRITES: u32 = 16;
+const LONGEST_DRAIN: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Pulse(Mutex<Beats>);
@@ -16,13 +21,16 @@ pub(crate) struct Pulse(Mutex<Beats>);
 #[derive(Default)]
 struct Beats {
     heard_at: Option<Instant>,
-    /// When a part of a long reply last came.
+    /// When a part of a long request or reply last crossed.
     streamed_at: Option<Instant>,
     /// A long request is on its way until then, and holds up all that is sent after it.
     excused_until: Option<Instant>,
     /// The first and the last question of the latest spell.
     asked: Option<(Instant, Instant)>,
 }
+
+/// The bytes of one request, and of as much of its reply as has come.
+pub(crate) type Length = AtomicUsize;
 
 impl Pulse {
     pub(crate) fn beat(&self) {
@@ -32,6 +40,32 @@ impl Pulse {
     pub(crate) fn streamed(&self) {
         let (mut beats, now) = (self.0.lock(), Some(Instant::now()));
         (beats.heard_at, beats.streamed_at) = (now, now);
+    }
+
+    /// The node has taken more of a request, after the socket had been full for `waited`.
+    pub(crate) fn drained(&self, waited: Duration) {
+        self.streamed();
+        self.excuse((waited * BUFFERED_WRITES).min(LONGEST_DRAIN));
+    }
+
+    /// Whether a long request may still be on its way.
+    pub(crate) fn is_excused(&self) -> bool {
+        self.0.lock().excused_until > Some(Instant::now())
+    }
+
+    /// Returns once nothing long has crossed for `limit`. Neither a trickle nor other calls' bytes
+    /// put that off by more than an exchange of this `length` may take.
+    pub(crate) async fn until_still(&self, limit: Duration, length: &Length) {
+        let began = Instant::now();
+        let left = || {
+            let beats = self.0.lock();
+            let moved_at = beats.streamed_at.max(beats.excused_until).unwrap_or(began);
+            let latest = began + time_to_cross(length.load(Relaxed));
+            (moved_at.clamp(began, latest) + limit).checked_duration_since(Instant::now())
+        };
+        while let Some(left) = left() {
+            sleep(left).await;
+        }
     }
 
     pub(crate) fn is_streaming(&self) -> bool {

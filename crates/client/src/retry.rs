@@ -13,6 +13,7 @@
 //!
 //! A pause ends as soon as a node that has not failed since says that it leads, or that it commits.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
@@ -23,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::connection::{Failure, LONG_BYTES};
-use crate::pulse::LONGEST_SILENCE;
+use crate::pulse::{LONGEST_SILENCE, Length};
 use crate::route::{self, Node, NodeShowed};
 use crate::transport::Checked;
 use crate::write::Write;
@@ -207,10 +208,11 @@ impl Client {
                     .await
                     .ok()?
                     .ok()?;
-                timeout(limit, transport.send(&on, path, Some(body), false))
-                    .await
-                    .ok()?
-                    .ok()
+                let length = Length::default();
+                tokio::select! {
+                    answer = transport.send(&on, path, Some(body), false, &length) => answer.ok(),
+                    () = on.pulse().until_still(limit, &length) => None,
+                }
             }
         };
         self.route.addresses().into_iter().map(ask).collect()
@@ -234,10 +236,11 @@ impl Client {
         let exchange = async {
             let link = transport.verified(&address, writes).await?;
             is_sent = true;
+            let length = Length::default();
             loop {
                 let reply = link
                     .connection
-                    .request(path, body.clone(), None, usize::MAX);
+                    .request(path, body.clone(), None, usize::MAX, &length);
                 match reply.await {
                     Err(failure) if body.as_mut().is_some_and(|it| it.renew(&failure)) => {}
                     answer => return answer,
@@ -300,7 +303,12 @@ impl Client {
         } = request.clone();
         let stay = if is_blind { LONGEST_SILENCE } else { stay };
         let (transport, writes) = (&self.route.transport, body.is_some());
-        let began = Instant::now();
+        let (pulse, length) = (on.pulse(), Length::default());
+        let sent = body.as_ref().map_or(0, |it| it.json.len());
+        let is_moving = || match writes && length.load(Relaxed) <= sent {
+            true => sent > LONG_BYTES && pulse.is_excused(),
+            false => pulse.is_streaming(),
+        };
         let outdated = async {
             while !transport.is_outdated(on) {
                 sleep(route::PROBE_GAP).await;
@@ -309,26 +317,24 @@ impl Client {
         let give_up = async {
             sleep(SLOW).await;
             let moved = async {
-                on.pulse().excuse(grace.min(limit));
-                let undisturbed = grace.max(stay).min(limit);
-                sleep(hold + undisturbed).await;
-                let _ = timeout(
-                    limit - undisturbed,
-                    self.route.moved_from(node, writes, &unable),
-                )
-                .await;
-                while !writes && on.pulse().is_streaming() && began.elapsed() < hold + limit {
-                    sleep(SLOW).await;
+                pulse.excuse(grace.min(limit));
+                sleep(hold + grace.max(stay).min(limit)).await;
+                loop {
+                    self.route.moved_from(node, writes, &unable).await;
+                    if !is_moving() {
+                        break;
+                    }
                 }
             };
             tokio::select! {
                 () = moved => {}
                 () = outdated => {}
+                () = pulse.until_still(hold + limit, &length) => {}
             }
         };
         tokio::select! {
             biased;
-            answer = transport.send(on, path, body, is_repeated) => answer,
+            answer = transport.send(on, path, body, is_repeated, &length) => answer,
             () = give_up => {
                 Err(Failure::Lost(format!("https://{}{path} did not answer", self.route.address(node))))
             }

@@ -173,7 +173,9 @@ impl Route {
                 // It has just proved a successor, so the calls that wait need not wait for its status.
                 self.nodes().hear(node, Heard::Followed);
             }
-            let status = transport.send(&checked, "/v1/status", None, true).await?;
+            let status = transport
+                .send(&checked, "/v1/status", None, true, &Default::default())
+                .await?;
             let status = serde_json::from_slice::<Status>(&status);
             let status = status.map_err(|why| Failure::NotSent(why.to_string()))?;
             if !status.serves() {

@@ -17,7 +17,7 @@ use crate::coalesce::Coalescer;
 use crate::connection::{Connection, Failure, Reply, Versions};
 use crate::flight::Flight;
 use crate::follow::Pass;
-use crate::pulse::Pulse;
+use crate::pulse::{Length, Pulse};
 use crate::route::parse;
 use crate::trust::{Era, Rank, Trust};
 use crate::write::Write;
@@ -26,7 +26,8 @@ use crate::{Error, Settings, follow, tls};
 /// A node that names a version which it cannot give is asked no more often than this.
 const PIN_GAP: Duration = Duration::from_secs(1);
 
-/// These wait for every proof. A read, a revocation or a stop must work while the archive is away.
+/// These wait for every proof, and for files that can be written. A read, a revocation or a stop must
+/// work without either.
 const MOVE_MONEY: [&str; 2] = ["/v1/payments", "/v1/decisions"];
 
 pub(crate) struct Transport {
@@ -91,10 +92,15 @@ impl Transport {
         path: &str,
         body: Option<Write>,
         claims: bool,
+        length: &Length,
     ) -> Result<Bytes, Failure> {
-        if let Some(seqno) = on.pass.unread.filter(|_| MOVE_MONEY.contains(&path)) {
+        let moves_money = MOVE_MONEY.contains(&path);
+        if let Some(seqno) = on.pass.unread.filter(|_| moves_money) {
             on.doubt();
             return Err(follow::unread(&on.link.connection, &self.trust, seqno));
+        }
+        if moves_money {
+            self.trust.check_stored().await.map_err(Failure::NotSent)?;
         }
         let departure = self.coalescer.lock().join(Instant::now().into());
         if let Some(departure) = departure {
@@ -106,7 +112,7 @@ impl Transport {
             claims.then(|| self.trust.claim()).flatten(),
         );
         let writes = body.is_some();
-        let reply = node.request(path, body, claim, usize::MAX).await;
+        let reply = node.request(path, body, claim, usize::MAX, length).await;
         if let Ok(_) | Err(Failure::Answered { .. }) = reply {
             self.coalescer.lock().note_latency(left.elapsed());
             if !writes && on.pass.rank != Rank::Replica {
@@ -173,6 +179,10 @@ impl Transport {
             }
         };
         match self.trust.deliver(ticket, checkpoint, on.pass.rank).await {
+            Ok(()) if moves_money => {
+                self.trust.check_stored().await.map_err(Failure::Lost)?;
+                Ok(reply.body)
+            }
             Ok(()) => Ok(reply.body),
             Err(_withheld) => Err(Failure::Lost(format!(
                 "https://{} answered under an identity that has ended",

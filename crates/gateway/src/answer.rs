@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_books::Reason;
-use kedge_client::wire::PaymentResult;
-use kedge_client::{Decision, PaymentId, Transaction};
+use kedge_client::wire::{PaymentResult, PaymentStatus};
+use kedge_client::{Decision, PaymentId, Rejection, Transaction};
 use kedge_iso20022::status::{Status, Told};
-use kedge_iso20022::{Body, Fault, Item, Names, Query, Transfer, Verdict};
+use kedge_iso20022::{Body, Fault, Item, Query, Transfer, Verdict};
 use tokio::time::timeout;
 
 use crate::agents::{id_of, id_of_uetr};
@@ -43,52 +43,63 @@ impl From<Unanswered> for Failure {
     }
 }
 
+impl From<kedge_client::Error> for Failure {
+    fn from(error: kedge_client::Error) -> Self {
+        Self::Unanswered(error.into())
+    }
+}
+
 type Done = Result<PaymentResult, Failure>;
 
 impl Gateway {
     pub(crate) async fn answer(&self, body: &Body) -> Answer {
         let patience = self.patience;
         match body {
-            Body::Transfers(all) => {
-                each(all, patience, Status::Rejected, |names, it| {
-                    self.pay(names, it)
-                })
-                .await
-            }
-            Body::Queries(all) => {
-                each(all, patience, Status::Untold, |names, it| {
-                    self.find(names, it)
-                })
-                .await
-            }
-            Body::Verdicts(all) => {
-                each(all, patience, Status::Untold, |names, it| {
-                    self.decide(names, it)
-                })
-                .await
-            }
+            Body::Transfers(all) => each(all, patience, Status::Rejected, |it| self.pay(it)).await,
+            Body::Queries(all) => each(all, patience, Status::Untold, |it| self.find(it)).await,
+            Body::Verdicts(all) => each(all, patience, Status::Untold, |it| self.decide(it)).await,
         }
     }
 
-    async fn pay(&self, names: &Names, transfer: &Transfer) -> Done {
-        let payment = check_due(transfer).and_then(|()| self.agents.payment(names, transfer));
+    async fn pay(&self, item: &Item<Transfer>) -> Done {
+        let payment = (item.content.as_ref().map_err(Fault::clone))
+            .and_then(|it| check_due(it).and_then(|()| self.agents.payment(&item.names, it)));
+        // One whose own ids cannot be read can settle in no message.
+        let uetr = item.names.uetr.as_ref().filter(|_| item.spelling.is_some());
+        let Some(id) = uetr.map(|uetr| id_of(&item.names, uetr)) else {
+            return Err(payment.expect_err("a sound one has its ids").into());
+        };
+        self.rejections.restore(vec![id]).await?;
         let fault = match payment {
             Ok(payment) => match self.payments.ask(payment).await? {
                 PaymentResult {
                     reason: Some(why @ Reason::IdConflict),
                     ..
                 } => reasons::fault(why),
-                result => return Ok(result),
+                result => return self.noted(id, result).await,
             },
             Err(fault) => fault,
         };
         // A payment settles, and its answer is lost. It comes again under a new MsgId, or to a
         // gateway whose file of agents has changed. A rejection would say that it was never paid.
-        let earlier = self.use_up(id_of(names, &transfer.uetr)).await?;
+        let earlier = self.use_up(id).await?;
+        let result = PaymentResult::of(&earlier).ok_or_else(|| fault.clone())?;
+        let result = self.noted(id, result).await?;
         let first = earlier.payment().and_then(attached);
-        let is_same = first.is_some_and(|(_, first)| transfer.repeats(&first));
-        let result = PaymentResult::of(&earlier).filter(|_| is_same);
-        Ok(result.ok_or(fault)?)
+        match first.is_some_and(|first| item.repeats(&first)) {
+            true => Ok(result),
+            false => Err(fault.into()),
+        }
+    }
+
+    /// Gives `result` back once a loss can no longer turn it from a rejection into a payment.
+    async fn noted(&self, id: PaymentId, result: PaymentResult) -> Done {
+        use PaymentStatus::{Cancelled, Expired, Rejected, Released};
+        if matches!(result.status, Rejected | Released | Expired | Cancelled) {
+            let rejection = Rejection { id, stand_in: None };
+            self.notes.ask(rejection).await?;
+        }
+        Ok(result)
     }
 
     /// The payment with that id, or else its cancellation.
@@ -104,14 +115,17 @@ impl Gateway {
         self.lookups.ask(id).await?.ok_or_else(open)
     }
 
-    async fn find(&self, names: &Names, query: &Query) -> Done {
-        let found = self.lookups.ask(id_of(names, &query.uetr)).await?;
+    async fn find(&self, Item { names, content, .. }: &Item<Query>) -> Done {
+        let id = id_of(names, &content.as_ref().map_err(Fault::clone)?.uetr);
+        let found = self.lookups.ask(id).await?;
         let unknown = "OrgnlUETR names nothing that this bank has sent, but it may be on its way";
         let result = found.as_ref().and_then(PaymentResult::of);
-        Ok(result.ok_or_else(|| Fault::new("NOOR", unknown))?)
+        let result = result.ok_or_else(|| Fault::new("NOOR", unknown))?;
+        self.noted(id, result).await
     }
 
-    async fn decide(&self, names: &Names, verdict: &Verdict) -> Done {
+    async fn decide(&self, Item { names, content, .. }: &Item<Verdict>) -> Done {
+        let verdict = content.as_ref().map_err(Fault::clone)?;
         if names.is_return() {
             let text = "OrgnlMsgNmId names a return, which settles with no decision";
             return Err(Fault::new("AG03", text).into());
@@ -130,18 +144,18 @@ async fn each<'a, T, F: Future<Output = Done>>(
     items: &'a [Item<T>],
     patience: Duration,
     faulty: fn(Fault) -> Status,
-    act: impl Fn(&'a Names, &'a T) -> F,
+    act: impl Fn(&'a Item<T>) -> F,
 ) -> Answer {
-    let mut acts = Vec::new();
-    for Item { names, content } in items {
-        let acting = content.as_ref().map(|it| timeout(patience, act(names, it)));
-        acts.push(async move {
-            let late =
-                |_| Unanswered::new("the service has not answered; send the same message again");
-            acting.map_err(Fault::clone)?.await.map_err(late)?
-        });
-    }
-    let all: Vec<Done> = join_all(acts).await;
+    let late = |_| {
+        Err(Unanswered::new("the service has not answered; send the same message again").into())
+    };
+    let acts = Vec::from_iter(items.iter().map(|item| timeout(patience, act(item))));
+    let all = Vec::from_iter(
+        join_all(acts)
+            .await
+            .into_iter()
+            .map(|it| it.unwrap_or_else(late)),
+    );
     let is_whole = !all
         .iter()
         .any(|it| matches!(it, Err(Failure::Unanswered(_))));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_client::{Client, Error};
+use kedge_client::Error;
 use kedge_iso20022::Fault;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
@@ -31,12 +31,20 @@ impl Unanswered {
     }
 }
 
+impl From<Error> for Unanswered {
+    fn from(error: Error) -> Self {
+        tracing::warn!("{error}");
+        Self::new(format_args!("{}: {error}", error.code()))
+    }
+}
+
 pub(crate) struct Gatherer<T, R>(mpsc::Sender<Waiting<T, R>>);
 
 impl<T: Send + 'static, R: Send + 'static> Gatherer<T, R> {
     /// `call` gives a result for each item, in order.
-    pub fn new<F>(client: &Client, call: fn(Client, Vec<T>) -> F) -> Self
+    pub fn new<C, F>(client: &C, call: fn(C, Vec<T>) -> F) -> Self
     where
+        C: Clone + Send + 'static,
         F: Future<Output = Result<Vec<R>, Error>> + Send + 'static,
     {
         let (sender, mut waiting) = mpsc::channel::<Waiting<T, R>>(WAITING);
@@ -57,8 +65,7 @@ impl<T: Send + 'static, R: Send + 'static> Gatherer<T, R> {
                     let results = match called.await {
                         Ok(results) => Vec::from_iter(results.into_iter().map(Ok)),
                         Err(error) => {
-                            tracing::warn!("{error}");
-                            let why = Unanswered::new(format_args!("{}: {error}", error.code()));
+                            let why = Unanswered::from(error);
                             replies.iter().map(|_| Err(why.clone())).collect()
                         }
                     };

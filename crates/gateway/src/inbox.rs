@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use kedge_books::{Outcome, RecordedPayment};
-use kedge_client::wire::{AccountsParameters, Kinds, PageParameters, PaymentResult};
+use kedge_client::wire::{Kinds, PageParameters, PaymentResult};
 use kedge_client::{Error, Transaction};
 use kedge_iso20022::cash::{Account, Entry};
 use kedge_iso20022::{Body, Item, Names, Single, Transfer, Uetr, Writer, status};
@@ -54,15 +54,8 @@ impl Gateway {
     }
 
     async fn own_name(&self) -> Result<String, Error> {
-        // Only a bank has controls. The operator's key would list any bank's accounts.
-        self.client.controls().await?;
-        let first = AccountsParameters {
-            after: None,
-            limit: Some(1),
-        };
-        let account = self.client.accounts(&first).await?.accounts.pop();
         let none = || Error::Settings("this bank has no account yet".into());
-        Ok(account.ok_or_else(none)?.bank)
+        self.client.own_bank().await?.ok_or_else(none)
     }
 
     /// By the ledger, since the file of agents may lack an account. A bank can read only its own.
@@ -125,7 +118,8 @@ impl Gateway {
     }
 
     fn true_message(&self, paid: &RecordedPayment) -> Option<Single> {
-        let (names, transfer) = attached(paid)?;
+        let Item { names, content, .. } = attached(paid)?;
+        let transfer = content.ok()?;
         let said = self.agents.payment(&names, &transfer).ok()?;
         let is_true = (said.id, &said.from, &said.to) == (paid.id, &paid.from, &paid.to)
             && (said.amount, &said.currency) == (paid.amount, &paid.currency)
@@ -141,11 +135,11 @@ fn may_only_decide(bank: &str, payment: &RecordedPayment) -> bool {
 }
 
 /// The one transfer in a payment's attachment.
-pub(crate) fn attached(payment: &RecordedPayment) -> Option<(Names, Transfer)> {
+pub(crate) fn attached(payment: &RecordedPayment) -> Option<Item<Transfer>> {
     let message = kedge_iso20022::read(&payment.attachment.as_ref()?.0);
     let Ok(Body::Transfers(all)) = message.body else {
         return None;
     };
-    let [Item { names, content }] = <[_; 1]>::try_from(all).ok()?;
-    Some((names, content.ok()?))
+    let [only] = <[_; 1]>::try_from(all).ok()?;
+    Some(only)
 }

@@ -1,6 +1,6 @@
 //! A bank's ISO 20022 gateway to the ledger.
 //!
-//! It stores nothing. A message always becomes the same payment, whose id is its UETR, and the
+//! It stores no message. One always becomes the same payment, whose id is its UETR, and the
 //! ledger makes one payment for each id. So any message may be sent again, to any gateway.
 
 mod agents;
@@ -11,11 +11,14 @@ mod inbox;
 mod listen;
 mod reasons;
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kedge_client::wire::PaymentResult;
-use kedge_client::{Client, Decision, Payment, PaymentId, Transaction};
+use kedge_client::{
+    Client, Decision, Error, Payment, PaymentId, Rejection, Rejections, Transaction,
+};
 use kedge_iso20022::status::Header;
 use kedge_trust::Time;
 use tokio::sync::OnceCell;
@@ -31,6 +34,8 @@ const CANCELLATIONS_IN_FLIGHT: usize = 64;
 pub struct Gateway {
     client: Client,
     agents: Agents,
+    rejections: Arc<Rejections>,
+    notes: Gatherer<Rejection, ()>,
     /// The longest that a message waits for the service.
     patience: Duration,
     /// Asked for when it is first needed, so that a gateway can start while the service is away.
@@ -43,8 +48,14 @@ pub struct Gateway {
 
 impl Gateway {
     /// It must be made within a runtime. `patience` is the client's.
-    pub fn new(client: Client, agents: Agents, patience: Duration) -> Self {
-        Self {
+    pub fn new(client: Client, agents: Agents, patience: Duration) -> Result<Self, Error> {
+        let rejections = Arc::new(Rejections::open(&client)?);
+        Ok(Self {
+            notes: Gatherer::new(&rejections, |rejections, all| async move {
+                let each = vec![(); all.len()];
+                rejections.note(all).await.map(|()| each)
+            }),
+            rejections,
             payments: Gatherer::new(&client, |client, mut all| async move {
                 client.pay_by_id(&mut all).await
             }),
@@ -65,7 +76,7 @@ impl Gateway {
             agents,
             // The client's own error says more, so it is given time to come.
             patience: patience + Duration::from_secs(2),
-        }
+        })
     }
 }
 

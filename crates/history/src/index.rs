@@ -70,7 +70,7 @@ pub struct AccountIndex(Arc<Shared>);
 struct Shared {
     /// Keys the buckets' codes.
     secret: [u8; 32],
-    /// The same for the files of release 0.3.0, which serve until they are made again.
+    /// The same for the files of release 0.4.0, which serve until they are made again.
     former_secret: [u8; 32],
     /// Keys the hashes of what is looked for.
     hash_secret: [u8; 192],
@@ -118,7 +118,7 @@ pub(crate) enum Topic {
     Payments,
     /// Opens it, or changes its limit.
     Terms,
-    /// Not of an account: a [`Name`] of a payment, or in a former file its bare reference.
+    /// Not of an account: a [`Name`] of a payment.
     Texts,
 }
 
@@ -126,8 +126,8 @@ pub(crate) enum Topic {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Wanted {
     key: Key,
-    /// What stands for it in a file of release 0.3.0, if anything does.
-    former: Option<Key>,
+    /// Whether a file of release 0.4.0 has it. Those did not compose a reference's letters.
+    is_in_former: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,8 +144,8 @@ impl AccountIndex {
         let mut hasher = blake3::Hasher::new_derive_key("kedge account index 2 keys");
         hasher.update(&secret).finalize_xof().fill(&mut hash_secret);
         Self(Arc::new(Shared {
-            secret: blake3::derive_key("kedge account index 3", &secret),
-            former_secret: blake3::derive_key("kedge account index 2", &secret),
+            secret: blake3::derive_key("kedge account index 4", &secret),
+            former_secret: blake3::derive_key("kedge account index 3", &secret),
             hash_secret,
             roots: Mutex::new(LruCache::new(ROOTS_KEPT)),
             write_failure: Mutex::default(),
@@ -214,14 +214,13 @@ impl AccountIndex {
         let keys = topics.iter().map(|topic| self.0.key(*topic, id.as_bytes()));
         keys.map(|key| Wanted {
             key,
-            former: Some(key),
+            is_in_former: true,
         })
         .collect()
     }
 
     pub(crate) fn reference(&self, text: &str, banks: &[String]) -> Vec<Wanted> {
         let (name, mut bytes) = (Name::Reference(text.as_bytes()), Vec::new());
-        let former = Some(self.0.key(Topic::Texts, text.as_bytes()));
         let key = |bank: &String| {
             self.0
                 .key(Topic::Texts, name.bytes(bank.as_bytes(), &mut bytes))
@@ -229,13 +228,20 @@ impl AccountIndex {
         banks
             .iter()
             .map(key)
-            .map(|key| Wanted { key, former })
+            .map(|key| Wanted {
+                key,
+                is_in_former: true,
+            })
             .collect()
     }
 
     pub(crate) fn sought(&self, sought: &Sought) -> Vec<Wanted> {
         let keys = sought.names.iter().map(|it| self.0.key(Topic::Texts, it));
-        keys.map(|key| Wanted { key, former: None }).collect()
+        keys.map(|key| Wanted {
+            key,
+            is_in_former: sought.is_plain,
+        })
+        .collect()
     }
 }
 

@@ -30,6 +30,8 @@ pub enum Body {
 pub struct Item<T> {
     /// Those of the payment that it makes or speaks of, as far as they could be read.
     pub names: Names,
+    /// Its own element, in the one spelling that every message gives it. `None` if its ids are faulty.
+    pub spelling: Option<String>,
     pub content: Result<T, Fault>,
 }
 
@@ -91,12 +93,14 @@ pub struct Transfer {
     pub single: Single,
 }
 
-impl Transfer {
-    /// Whether it is the same transaction between the same agents, in whatever message.
+impl Item<Transfer> {
+    /// Whether it is the same transaction, in whatever message, and names no other agents.
     pub fn repeats(&self, first: &Self) -> bool {
-        self.single.rest == first.single.rest
-            && self.payer.names == first.payer.names
-            && self.payee.names == first.payee.names
+        let both = self.content.as_ref().ok().zip(first.content.as_ref().ok());
+        self.spelling == first.spelling
+            && both.is_none_or(|(own, first)| {
+                own.payer.names == first.payer.names && own.payee.names == first.payee.names
+            })
     }
 }
 

@@ -175,6 +175,7 @@ impl<'a> Group<'a> {
                     uetr: uetr.clone().ok(),
                     ..message.unwrap_or_default()
                 },
+                spelling: (fault.is_none() && uetr.is_ok()).then(|| spelling(item)),
                 content: fault.map_or(uetr, Err).and_then(|it| content(item, it)),
             }
         };
@@ -265,6 +266,12 @@ impl<'a> Group<'a> {
         let shared = self.root.children().filter(|it| it.name() == name);
         shared.for_each(|it| it.copy(out));
     }
+}
+
+fn spelling(element: Element) -> String {
+    let mut out = Writer::default();
+    element.copy(&mut out);
+    out.take()
 }
 
 fn uetr(element: Element) -> Result<Uetr, Fault> {

@@ -13,12 +13,14 @@
 
 mod lead;
 mod prove;
+mod shortfall;
 
 use kedge_trust::{Anchor, Code, Fingerprint, Halt, Lineage, Seqno};
 use kedge_wire::SignedCheckpoint;
 
 pub use self::lead::{Lead, trace};
 pub use self::prove::{Proved, Seen};
+pub use self::shortfall::Shortfall;
 
 /// Whoever is at a node's address.
 pub trait Node: Sync {

@@ -41,7 +41,7 @@ pub struct Proved {
 }
 
 /// A node's answer about one checkpoint.
-enum Answer {
+pub(crate) enum Answer {
     Holds(Checkpoint, SignedCheckpoint),
     Lacks(Halt),
     Unread,
@@ -122,7 +122,7 @@ impl Lead {
     }
 
     /// A caller that `waits` for a proof which cannot be read asks again later.
-    async fn ask<N: Node>(
+    pub(crate) async fn ask<N: Node>(
         &self,
         node: &N,
         seen: &Checkpoint,

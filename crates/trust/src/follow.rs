@@ -120,10 +120,7 @@ impl Provisional {
 
     /// The seqno after which the first loss on the way was accepted.
     pub fn lost_after(&self) -> Option<Seqno> {
-        match self.halt {
-            Halt::LossAccepted { after, .. } => Some(after),
-            _ => None,
-        }
+        self.halt.lost_after()
     }
 
     /// What a bank stops with if it does not know its newest checkpoint, or chooses always to stop.

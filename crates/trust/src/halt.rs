@@ -6,7 +6,7 @@ use crate::{Code, Completeness, Epoch, Fingerprint, Link, Seqno};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum Halt {
     #[error(
-        "identity {identity} (epoch {epoch}) says that transactions after seqno {after} may be lost"
+        "identity {identity} (epoch {epoch}) admits a loss, so transactions after seqno {after} may be lost"
     )]
     LossAccepted {
         epoch: Epoch,
@@ -38,6 +38,14 @@ impl Halt {
             Self::SuccessionInvalid(_) => Code::SuccessionInvalid,
             Self::HistoryDiverged(_) => Code::HistoryDiverged,
             Self::HistoryUnread(_) => Code::HistoryUnread,
+        }
+    }
+
+    /// The seqno after which a loss was accepted.
+    pub fn lost_after(&self) -> Option<Seqno> {
+        match self {
+            Self::LossAccepted { after, .. } => Some(*after),
+            _ => None,
         }
     }
 

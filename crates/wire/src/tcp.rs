@@ -16,6 +16,12 @@ pub use self::names::look_up;
 /// How long an address has before the next is tried beside it: the least that RFC 8305 advises.
 const HEAD_START: Duration = Duration::from_millis(100);
 
+/// How long so many bytes may take. What is slower counts as silent, so a trickle holds nobody for ever.
+pub fn time_to_cross(bytes: usize) -> Duration {
+    const LEAST_BYTES_A_SECOND: f64 = 4096.0;
+    Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_A_SECOND)
+}
+
 /// Connects to the first address of `host` that answers. A dark one says nothing for minutes, so
 /// trying them strictly in turn would never reach the next.
 pub async fn connect(host: &str, port: u16) -> io::Result<TcpStream> {

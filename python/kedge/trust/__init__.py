@@ -150,17 +150,33 @@ class Trust:
                 is_proved = now.checkpoints <= held.checkpoints and self.newest() == identity
             if not is_proved or not held.ticket.is_for(now.ticket):
                 return None
-            state = folder.state.entering(identity)
+            state = folder.replacing(folder.state.entering(identity))
             state = replace(state, **followed.pins, began_after=followed.began_after)
             # The way back from an older certificate leads to the identity that has ended.
             if followed.halt or identity.fingerprint not in folder.state.earlier:
                 state = replace(state, halted=None)
             if followed.halt:
-                crossed = (state.crossed or {"loss": loss, "why": ""}) | {"claimed": state.identity}
+                crossed = {"claimed": state.identity, "loss": self.dated(loss), "why": ""}
                 state = replace(state, crossed=crossed, checkpoint=newest(*now.given))
                 logging.getLogger("kedge").warning(GOES_ON, followed.halt.message, state.identity)
             folder.change_to(state)
             return None if folder.stop() else folder.era
+
+    def dated(self, loss: Json | None) -> Json | None:
+        """Moves a loss back to where the held identity began, if the recovery went behind that.
+
+        A bank follows onto the spares, and pays. The operators then go back to an old disk that has
+        more than the spares had. The loss that they name lies beyond the bank's payment.
+
+        An earlier loss that nobody has accepted takes its place, since one acceptance ends both.
+        """
+        state = self.folder.state
+        is_behind = loss and loss.get("after") and loss["epoch"] <= (state.anchor.epoch or 0)
+        if loss and is_behind and state.began_after:
+            loss = loss | {"after": min(loss["after"], state.began_after)}
+        both = (state.crossed or {}).get("loss"), loss
+        dated = [it for it in both if it and it.get("after") is not None]
+        return min(dated, key=lambda it: it["after"]) if dated else loss
 
     def _onward(self) -> "Followed | None":
         lead = self._lead

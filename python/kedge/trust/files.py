@@ -43,6 +43,7 @@ class Files:
         names = [state] if state else self._names_beside()
         self.state = next((name for name in names if name.exists()), names[0]).resolve()
         self.record = Path(f"{self.state}.seen")
+        self.past = Path(f"{self.state}.past")
         self._folder = self.state.parent
         if not state and certificate.is_symlink():
             for name in names[0 if self.state.exists() else 1 :]:
@@ -54,7 +55,10 @@ class Files:
         if mark := UNACCEPTED.search(text):
             crossed = shapes.read(mark[1].encode(), shapes.STOP)
             return Certificate(identity_in(text[mark.end() :]), crossed)
-        return Certificate(identity_in(text), None)
+        identity, published = identity_in(text), ""
+        with suppress(OSError):
+            published = Path(f"{self.certificate}.published").read_text("latin-1")
+        return Certificate(identity, None, not self.is_apart and identity.fingerprint in published)
 
     def read_state(self) -> State | None:
         try:

@@ -4,7 +4,7 @@
   other process has moved on.
 - A checkpoint is dropped only by proof, or by a person's decision.
 - A client goes past a possible loss only on its own memory. Files can object, but not vouch.
-- Memory is right even if the files cannot be written.
+- Memory is right even if the files cannot be written, but then no money is moved.
 
 The folder's lock is taken before `lock`.
 """
@@ -18,6 +18,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from kedge.model import Checkpoint, Json
+from kedge.trust import past
 from kedge.trust.files import LOCK_TIMEOUT, Files, sync
 from kedge.trust.record import Record
 from kedge.trust.state import Certificate, State, newest
@@ -57,11 +58,12 @@ class Folder:
         self._in_file = files.read_certificate()
         self._stored = files.read_state() if self._can_verify else None
         new = State(self._in_file.identity.fingerprint, crossed=self._in_file.crossed)
-        state = (self._stored or new).meeting(self._in_file, files.is_apart)
+        state = (self._stored or new).meeting(self._in_file)
         self.state = replace(state, follow=follow or state.follow)
         # The bank's choice, until the state's file has it. Another's older one must not win.
         self._choice = follow
         self._record: Record | None = None
+        self._unstored: OSError | None = None
         self.era = 0
         self.own: Checkpoint | None = None
         self.recorded: Checkpoint | None = None
@@ -144,6 +146,31 @@ class Folder:
             self.own = newest(self.own, checkpoint)
             self.is_answered |= is_replica and bool(checkpoint)
 
+    def why_unstored(self) -> str | None:
+        """Why the files still lack the newest checkpoint that this client was given, if they do.
+
+        A clerk who may only read the folder is told `settled`, and every disk is rolled back. His
+        next run knows nothing of that payment, and pays on.
+        """
+        if self._unstored:
+            self.refresh()
+            with self.lock:
+                ticket, own = self.ticket(self.era), self.own
+            if own:
+                self._store(ticket, own)
+        if not (why := self._unstored):
+            return None
+        return (
+            f"cannot store a checkpoint beside {self.files.state}, so the loss of a payment could "
+            f"go unnoticed: {why}. Make that folder writable, or give the client a `state` path"
+        )
+
+    def replacing(self, state: State) -> State:
+        """Has the certificate replaced unless it is a later one, now that `state`'s serves."""
+        in_file = self._in_file.identity
+        stays = in_file == state.anchor or state.anchor.is_before(in_file)
+        return state if stays else replace(state, replaces=in_file.fingerprint)
+
     def close(self) -> None:
         """Puts the newest checkpoint in the state, which outlasts a crash of the machine. Threads
         that are still running then make no file."""
@@ -177,16 +204,28 @@ class Folder:
                 return False
             record = Record.under(self.state, found)
             self.recorded = newest(record.checkpoint, checkpoint)
-            # On a full disk the record may be the only place that has an unproved checkpoint.
-            stored = self._stored.unproved if self._stored else frozenset()
-            if self.is_closed or not self.state.unproved <= stored:
+            if self.is_closed:
                 return True
             try:
-                replace(record, checkpoint=self.recorded).write(self.files.record, self._is_synced)
+                self._write_record(record, checkpoint)
+                self._unstored = None
             except OSError as error:
+                self._unstored = error.with_traceback(None)
                 self._warn(error)
         self._flush_soon()
         return True
+
+    def _write_record(self, left: Record, checkpoint: Checkpoint) -> None:
+        # On a full disk the record may be the only place that has an unproved checkpoint.
+        if not self.state.unproved <= (self._stored.unproved if self._stored else frozenset()):
+            raise OSError("the state is out of date")
+        replace(left, checkpoint=self.recorded).write(self.files.record, self._is_synced)
+        is_new = not (self.state.decisions or self.state.checkpoint or self.own)
+        with suppress(OSError):
+            past.note(self.files.past, left.checkpoint, checkpoint, is_new)
+        # A record with no state beside it is taken for one that a person has given up.
+        if not self._stored:
+            self.files.state.stat()
 
     def _flush_soon(self) -> None:
         """Syncs the record in the background, so that a rollback is noticed even after a crash."""
@@ -215,9 +254,9 @@ class Folder:
             in_file = self.files.read_certificate()
         stored = self.files.read_state() if in_file.identity.can_verify else None
         if stored and stored != self._stored:
-            state = state.merging(stored.meeting(in_file, self.files.is_apart), self._stored)
+            state = state.merging(stored.meeting(in_file), self._stored)
         if in_file != self._in_file:
-            state = state.meeting(in_file, self.files.is_apart)
+            state = state.meeting(in_file)
         self.change_to(replace(state, follow=self._choice or state.follow))
         self._in_file, self._stored, self._record = in_file, stored, None
         # Otherwise a person has deleted the state, to make the client forget.
@@ -229,13 +268,18 @@ class Folder:
     def _is_certificate_due(self) -> bool:
         """Past a possible loss the file is left as it is. A bank's own stack may read it, and have
         been told of a payment that was lost."""
-        is_written = self._in_file == Certificate(self.state.anchor, None)
-        return not (is_written or self.files.is_apart or self.state.crossed)
+        is_written = self._in_file[:2] == (self.state.anchor, None)
+        return self._is_left() and not (is_written or self.files.is_apart or self.state.crossed)
+
+    def _is_left(self) -> bool:
+        """A certificate that was never held may be the only copy of the next."""
+        found = self._in_file.identity.fingerprint
+        return self.state.has_held(found) or found == self.state.replaces
 
     def _save(self) -> None:
         """A failure deletes nothing."""
         anchor, record = self.state.anchor, Record.under(self.state, self._record)
-        if anchor != self._in_file.identity:
+        if anchor != self._in_file.identity and self._is_left():
             self.state = replace(self.state, replaces=self._in_file.identity.fingerprint)
         try:
             if record != self._record:

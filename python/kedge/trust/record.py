@@ -35,8 +35,7 @@ class Record:
 
     def is_beyond(self, state: State) -> bool:
         """Whether another process has gone on from `state`."""
-        is_known = self.identity == state.identity or self.identity in state.earlier
-        return (self.decisions, not is_known) > (state.decisions, False)
+        return (self.decisions, not state.has_held(self.identity)) > (state.decisions, False)
 
     @classmethod
     def read(cls, path: Path) -> Self | None:

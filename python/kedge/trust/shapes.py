@@ -8,7 +8,8 @@ import json
 from kedge.model import Json
 
 _NODES = [{"name": str, "url": str, "key": str}]
-_CHECKPOINT = ({"seqno": int, "root": str}, None)
+CHECKPOINT = {"seqno": int, "root": str}
+_CHECKPOINT = (CHECKPOINT, None)
 _LISTING = {"ledger": str, "identity": str, "version": int, "previous": (str, None)}
 _ROSTER = {**_LISTING, "replicas": _NODES}
 _POLICY = {
@@ -34,7 +35,7 @@ STATE = {
     "parent": (_PARENT, None),
     "keepers": ({**_LISTING, "keepers": _NODES}, None),
     "checkpoint": _CHECKPOINT,
-    "unproved": ([_CHECKPOINT[0]], None),
+    "unproved": ([CHECKPOINT], None),
     "owed": _CHECKPOINT,
     "decisions": int,
     "earlier": ([str], None),

@@ -21,6 +21,8 @@ class Certificate(NamedTuple):
     identity: Identity
     crossed: Json | None
     """The loss on the way to it that no person has accepted."""
+    is_published: bool = False
+    """Whether a person made it in this very folder, with `kedge recover`."""
 
 
 @dataclass(frozen=True)
@@ -77,36 +79,32 @@ class State:
     def anchor(self) -> Identity:
         return identity_in(self.certificate or "")
 
-    def meeting(self, certificate: Certificate, is_apart: bool) -> Self:
-        """With the certificate that its file holds taken in. An older one is nobody's decision, nor
-        is one that a program has followed to. A state that `is_apart` finds its own way."""
-        in_file, crossed = certificate
+    def has_held(self, identity: str) -> bool:
+        return identity == self.identity or identity in self.earlier
+
+    def meeting(self, certificate: Certificate) -> Self:
+        """With the certificate that its file holds taken in. A deployment may have copied it there,
+        so it is nobody's decision. A client that can follow finds its own way to a new one."""
+        in_file, crossed, is_published = certificate
         found = in_file.fingerprint
-        was_left = found in (self.replaces, self.supplied)
-        if self.certificate:
-            if was_left or (
-                is_apart and self.anchor.names_roster and self.anchor.is_before(in_file)
-            ):
-                return self
-            if found == self.identity:
-                return self if crossed or is_apart else replace(self, crossed=None)
+        is_met = found in (self.identity, self.replaces, self.supplied)
+        is_new = not is_met and found not in self.earlier
         met = replace(self.entering(in_file), supplied=found, decided_epoch=in_file.epoch)
-        if found == self.identity or was_left or found in self.earlier:
-            return met
-        minted, ledger = in_file.minted_for, self.roster and self.roster["ledger"]
-        is_same_ledger = minted and minted[0] == ledger
-        if in_file.is_before(self.anchor) if self.certificate else is_same_ledger:
-            return met
-        if crossed:
-            return replace(met, crossed=crossed)
-        forgotten = replace(met, checkpoint=None, unproved=frozenset(), halted=None, crossed=None)
-        decided = replace(forgotten, decisions=self.decisions + 1)
-        return decided if is_same_ledger else replace(decided, **NO_PINS)
+        if is_new and is_published and not crossed:
+            met = replace(met, checkpoint=None, unproved=frozenset(), halted=None, crossed=None)
+            return replace(met, decisions=self.decisions + 1)
+        if self.certificate:
+            can_follow = self.anchor.names_roster and _ledger(self.anchor) == _ledger(in_file)
+            if is_met or (is_new and can_follow):
+                return self
+        return replace(met, crossed=self.crossed or crossed) if is_new else met
 
     def entering(self, anchor: Identity) -> Self:
         is_new = self.identity not in (anchor.fingerprint, *self.earlier)
         earlier = [self.identity, *self.earlier][:MOST_EARLIER] if is_new else self.earlier
         entered = replace(self, identity=anchor.fingerprint, certificate=anchor.pem)
+        if not self.roster or self.roster["ledger"] != _ledger(anchor):
+            entered = replace(entered, **NO_PINS)
         # An older certificate had led away from it, and the checkpoints have stayed.
         if self.halted and self.halted["claimed"] == anchor.fingerprint in self.earlier:
             entered = replace(entered, halted=None)
@@ -144,6 +142,10 @@ class State:
         ]
         pinned = replace(self, **pins) if rank(pins) > rank(self.pins) else self
         return replace(pinned, keepers=max(lists, key=itemgetter("version"), default=None))
+
+
+def _ledger(identity: Identity) -> str | None:
+    return identity.minted_for[0] if identity.minted_for else None
 
 
 def newest(*checkpoints: Checkpoint | None) -> Checkpoint | None:

@@ -33,7 +33,7 @@ impl Trust {
     /// takes them, and leaves them out of what an approved successor must hold.
     fn stay(&self, held: &Held, proved: &Proved) -> Option<Era> {
         let era = {
-            let mut belief = self.belief.lock();
+            let (in_files, mut belief) = (self.in_files.lock(), self.belief.lock());
             if belief.era != held.ticket.era || belief.successor.is_some() {
                 return None;
             }
@@ -41,6 +41,7 @@ impl Trust {
             *unproved = &(&*unproved - &held.checkpoints) | &proved.owed;
             if self.own_stack.is_some() {
                 belief.state.checkpoint = belief.state.checkpoint.max(proved.newest);
+                in_files.give_way(&held.anchor, &mut belief.state);
             }
             belief.era
         };
@@ -75,11 +76,13 @@ impl Trust {
             state.halted = None;
         }
         state.enter(followed.anchor());
+        in_files.give_way(followed.anchor(), &mut state);
         state.pins = followed.pins();
         state.began_after = (state.pins.parent.as_ref()).and_then(|it| lead.kept_of(it.identity()));
         if let Some(halt) = lead.admits() {
-            let crossed = Stop::new(halt, state.identity, String::new());
-            state.crossed.get_or_insert(crossed).claimed = state.identity;
+            let mut halt = halt.clone();
+            now.date(&mut halt);
+            state.crossed = Some(Stop::new(&halt, state.identity, String::new()));
             state.checkpoint = now.given.last().copied();
             tracing::warn!(
                 "{halt}. This program lost nothing and goes on, but one that starts on these files \
@@ -120,6 +123,8 @@ impl Trust {
             let mut belief = self.belief.lock();
             let mut state = belief.state.clone();
             state.decide(anchor);
+            let in_file = in_files.certificate.anchor.fingerprint();
+            state.replaces = Some(in_file).filter(|it| *it != state.identity);
             if let Some(followed) = followed {
                 state.pins = followed.pins();
             }

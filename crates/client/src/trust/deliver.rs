@@ -5,6 +5,7 @@
 //! So both hold the folder's lock, and whichever comes second sees what the first did.
 
 use std::fs::File;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use kedge_trust::{Checkpoint, Fingerprint};
 
 use super::files::LOCK_TIMEOUT;
 use super::record::{self, Record};
-use super::{Belief, Era, Rank, Trust};
+use super::{Belief, Era, Rank, Trust, past};
 
 /// How long a checkpoint that is not synced may take to reach the disk.
 const FLUSH_GAP: Duration = Duration::from_millis(250);
@@ -81,6 +82,33 @@ impl Trust {
         Ok(())
     }
 
+    /// Fails while the files lack the newest checkpoint that this process was given.
+    ///
+    /// A clerk who may only read the folder is told `settled`, and every disk is rolled back. His next
+    /// command knows nothing of that payment, and pays on.
+    pub(crate) async fn check_stored(self: &Arc<Self>) -> Result<(), String> {
+        if self.belief.lock().unstored.is_none() {
+            return Ok(());
+        }
+        let store_again = |trust: &Self| {
+            trust.refresh();
+            let belief = trust.belief.lock();
+            let (ticket, own) = (belief.ticket(), belief.own);
+            drop(belief);
+            own.map(|own| trust.store(ticket, own))
+        };
+        let _turn = self.storing.lock().await;
+        self.blocking(store_again).await;
+        self.flush_soon();
+        self.belief.lock().unstored.as_ref().map_or(Ok(()), |why| {
+            Err(format!(
+                "cannot store a checkpoint beside {}, so the loss of a payment could go unnoticed: \
+                 {why}. Make that folder writable, or give the state a path of its own with --state",
+                self.files.state.display()
+            ))
+        })
+    }
+
     /// A replica's checkpoint covers all that anybody was told before it was asked for. A mirror's
     /// may be stale.
     pub(crate) fn note_answer(&self, ticket: Ticket, checkpoint: Option<Checkpoint>, from: Rank) {
@@ -126,27 +154,40 @@ impl Trust {
             return Err(Withheld);
         }
         let mut record = Record::under(&belief.state, found);
-        record.checkpoint = record.checkpoint.max(Some(checkpoint));
+        let left = record.checkpoint;
+        record.checkpoint = left.max(Some(checkpoint));
+        let is_new =
+            belief.state.decisions == 0 && belief.state.checkpoint.or(belief.own).is_none();
         // On a full disk the record may be the only place that has an unproved checkpoint.
         let may_replace = in_files.has_unproved_of(&belief.state);
         drop(belief);
-        if may_replace {
-            let sync = |file: File| {
-                if self.is_synced {
-                    file.sync_data()
-                } else {
-                    Ok(())
-                }
-            };
-            if let Err(error) = record::write(&self.record_path, &record).and_then(sync) {
-                self.warn(&mut in_files, &error);
+        let write = || {
+            if !may_replace {
+                return Err(io::Error::other("the state is out of date"));
             }
-        }
+            let file = record::write(&self.record_path, &record)?;
+            if self.is_synced {
+                file.sync_data()?;
+            }
+            let _only_a_hint = past::note(
+                &self.beside_state(past::EXTENSION),
+                left,
+                checkpoint,
+                is_new,
+            );
+            // A record with no state beside it is taken for one that a person has given up.
+            match in_files.has_state() {
+                true => Ok(()),
+                false => self.files.state.metadata().map(drop),
+            }
+        };
+        let stored = write().inspect_err(|error| self.warn(&mut in_files, error));
         let mut belief = self.belief.lock();
         if belief.era != ticket.era {
             return Err(Withheld);
         }
         (belief.own, belief.recorded) = (belief.own.max(Some(checkpoint)), record.checkpoint);
+        belief.unstored = stored.err().map(|error| error.to_string());
         Ok(())
     }
 

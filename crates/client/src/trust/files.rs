@@ -32,6 +32,8 @@ pub(super) struct Certificate {
     pub(super) anchor: Anchor,
     /// The loss on the way to it that no person has accepted. It goes wherever the file is copied.
     pub(super) crossed: Option<Stop>,
+    /// Whether a person made it in this very folder, with `kedge recover`.
+    pub(super) is_published: bool,
 }
 
 pub(super) struct Files {
@@ -72,8 +74,11 @@ impl Files {
             .and_then(|(_, it)| it.split_once('\n'));
         let pem = marked.map_or(&bytes[..], |(_, pem)| pem.as_bytes());
         let crossed = marked.map(|(stop, _)| serde_json::from_str(stop));
+        let anchor = Anchor::from_pem(pem).map_err(unusable(path))?;
+        let published = std::fs::read_to_string(published_beside(path)).unwrap_or_default();
         Ok(Certificate {
-            anchor: Anchor::from_pem(pem).map_err(unusable(path))?,
+            is_published: !self.is_apart && published.contains(&anchor.fingerprint().to_string()),
+            anchor,
             crossed: crossed.transpose().map_err(unusable(path))?,
         })
     }
@@ -114,6 +119,11 @@ impl Files {
         } + new.anchor.pem();
         files::replace(&target, text.as_bytes(), Readers::Anyone)
     }
+}
+
+/// The file in which `kedge recover` lists each identity before it puts that in `certificate`.
+pub fn published_beside(certificate: &Path) -> PathBuf {
+    certificate.with_added_extension("published")
 }
 
 fn names_beside(certificate: &Path) -> Vec<PathBuf> {

@@ -28,6 +28,8 @@ pub(crate) struct Held {
     /// The checkpoint that a person has supplied for one recovery.
     stated: Option<Checkpoint>,
     began_after: Option<Seqno>,
+    /// A possible loss that some client here has followed, and no person has accepted.
+    crossed: Option<Halt>,
     /// Why no node passes under `anchor`.
     pub(crate) stop: Option<Stop>,
     /// A signed one, that has yet to prove that it holds the checkpoints.
@@ -39,12 +41,19 @@ impl Held {
     ///
     /// A bank follows onto the spares, and pays. The operators then go back to an old disk that has
     /// more than the spares had. The loss that they name lies beyond the bank's payment.
+    ///
+    /// An earlier loss that nobody has accepted takes its place, since one acceptance ends both.
     pub(crate) fn date(&self, halt: &mut Halt) {
         if let Halt::LossAccepted { epoch, after, .. } = halt
             && let Some(((_, held), began)) = self.anchor.minted_for().zip(self.began_after)
             && *epoch <= held
         {
             *after = began.min(*after);
+        }
+        if let Some(crossed @ Halt::LossAccepted { after, .. }) = &self.crossed
+            && halt.lost_after().is_none_or(|later| *after <= later)
+        {
+            *halt = crossed.clone();
         }
     }
 
@@ -107,6 +116,7 @@ impl Trust {
             is_answered: belief.first_answer.is_some(),
             stated,
             began_after: state.began_after,
+            crossed: state.crossed.as_ref().map(Stop::halt),
         }
     }
 }

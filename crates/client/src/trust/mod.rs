@@ -7,7 +7,7 @@
 //! - A checkpoint is dropped only by proof, or by a person's decision.
 //! - A process goes past a possible loss only on its own memory. Files can object, but not vouch.
 //! - Once a call has halted on a listed node's word of a successor, no node passes under the parent.
-//! - Memory is right even if the files cannot be written.
+//! - Memory is right even if the files cannot be written, but then no money is moved.
 //!
 //! Locks are taken in this order: the folder's, `in_files`, `belief`.
 
@@ -15,6 +15,7 @@ mod adopt;
 mod deliver;
 mod files;
 mod held;
+mod past;
 mod record;
 mod save;
 mod state;
@@ -31,7 +32,9 @@ use tokio::task::spawn_blocking;
 
 pub(crate) use self::deliver::Ticket;
 use self::files::Files;
+pub use self::files::published_beside;
 pub(crate) use self::held::Held;
+use self::past::Past;
 use self::save::InFiles;
 use self::state::State;
 pub(crate) use self::state::is_before;
@@ -76,6 +79,8 @@ struct Belief {
     /// The checkpoint from the bank's own stack that a person wrote off.
     spent: Option<Checkpoint>,
     has_flusher: bool,
+    /// Why the files lack `own`, if they do.
+    unstored: Option<String>,
     /// Whether the last reply could not get the folder's lock, so that the next does not wait for it.
     is_lock_stuck: bool,
     /// Whether this process may go on past the state's `crossed`, as far as its checkpoints hold.
@@ -108,7 +113,7 @@ impl Trust {
         // The certificate is read first, since it is written last.
         let (in_file, stored) = (files.read_certificate()?, files.read_state());
         let mut state = stored.clone().unwrap_or_else(|| State::new(&in_file));
-        state.meet(&in_file, files.is_apart);
+        state.meet(&in_file);
         state.follow = settings.follow.or(state.follow);
         let belief = Belief {
             era: Era::default(),
@@ -128,6 +133,7 @@ impl Trust {
             waiting: None,
             spent: None,
             has_flusher: false,
+            unstored: None,
             is_lock_stuck: false,
             listing: 0,
         };
@@ -155,6 +161,16 @@ impl Trust {
     /// The state's path, unless it is the one that goes with the certificate's.
     pub(crate) fn path_apart(&self) -> Option<&Path> {
         self.files.is_apart.then_some(&self.files.state)
+    }
+
+    /// The path of a file that goes with the state.
+    pub(crate) fn beside_state(&self, extension: &str) -> PathBuf {
+        self.files.state.with_added_extension(extension)
+    }
+
+    pub(crate) async fn past(self: &Arc<Self>) -> Past {
+        self.blocking(|trust| Past::read(&trust.beside_state(past::EXTENSION)))
+            .await
     }
 
     pub(crate) fn era(&self) -> Era {
@@ -192,8 +208,7 @@ impl Trust {
 
     /// Whether `identity` is the one that is held, or one that was.
     pub(crate) fn has_held(&self, identity: Fingerprint) -> bool {
-        let state = &self.belief.lock().state;
-        state.identity == identity || state.earlier.contains(&identity)
+        self.belief.lock().state.has_held(identity)
     }
 
     /// The replicas of the newest roster that has verified.

@@ -38,8 +38,7 @@ impl Record {
 
     /// Whether another process has gone on from `state`.
     pub(super) fn is_beyond(&self, state: &State) -> bool {
-        let is_known = self.identity == state.identity || state.earlier.contains(&self.identity);
-        (self.decisions, !is_known) > (state.decisions, false)
+        (self.decisions, !state.has_held(self.identity)) > (state.decisions, false)
     }
 }
 

@@ -2,16 +2,16 @@
 
 use std::io;
 
-use kedge_trust::BanksFollow;
+use kedge_trust::{Anchor, BanksFollow};
 
 use super::files::{Certificate, Lock};
 use super::record::{self, Record};
-use super::state::State;
+use super::state::{State, is_before};
 use super::{Belief, Trust};
 
 /// What the files held when they were last read or written.
 pub(super) struct InFiles {
-    certificate: Certificate,
+    pub(super) certificate: Certificate,
     state: Option<State>,
     record: Option<Record>,
     /// Whether this process has found the record in order, or written it.
@@ -35,6 +35,24 @@ impl InFiles {
             has_warned: false,
             choice,
         }
+    }
+
+    /// Whether the certificate may be replaced. One that was never held may be the only copy of the next.
+    fn is_left_by(&self, state: &State) -> bool {
+        let found = self.certificate.anchor.fingerprint();
+        state.has_held(found) || state.replaces == Some(found)
+    }
+
+    /// Has the certificate replaced unless it is a later one, now that `anchor` is known to serve.
+    pub(super) fn give_way(&self, anchor: &Anchor, state: &mut State) {
+        let in_file = &self.certificate.anchor;
+        if in_file != anchor && !is_before(anchor, in_file) {
+            state.replaces = Some(in_file.fingerprint());
+        }
+    }
+
+    pub(super) fn has_state(&self) -> bool {
+        self.state.is_some()
     }
 
     /// Whether the state's file has every checkpoint that is unproved in `state`.
@@ -83,9 +101,11 @@ impl Trust {
         let due = Certificate {
             anchor: belief.anchor.clone(),
             crossed: belief.state.crossed.clone(),
+            ..in_files.certificate
         };
         let may_write = due.crossed.is_none() || self.own_stack.is_some() && belief.has_crossed;
-        (may_write && !self.files.is_apart && due != in_files.certificate).then_some(due)
+        let is_outdated = in_files.is_left_by(&belief.state) && due != in_files.certificate;
+        (may_write && !self.files.is_apart && is_outdated).then_some(due)
     }
 
     /// Saves, for a caller that otherwise goes on in memory.
@@ -117,11 +137,11 @@ impl Trust {
         let mut belief = self.belief.lock();
         let mut state = belief.state.clone();
         if let Some(mut theirs) = stored.clone().filter(|_| stored != in_files.state) {
-            theirs.meet(&certificate, self.files.is_apart);
+            theirs.meet(&certificate);
             state.merge(theirs, in_files.state.as_ref());
         }
         if certificate != in_files.certificate {
-            state.meet(&certificate, self.files.is_apart);
+            state.meet(&certificate);
         }
         state.follow = in_files.choice.or(state.follow);
         if state != belief.state {
@@ -137,7 +157,7 @@ impl Trust {
     pub(super) fn write(&self, in_files: &mut InFiles, lock: &Lock) -> io::Result<()> {
         let (state, certificate) = {
             let mut belief = self.belief.lock();
-            if in_files.certificate.anchor != belief.anchor {
+            if in_files.certificate.anchor != belief.anchor && in_files.is_left_by(&belief.state) {
                 belief.state.replaces = Some(in_files.certificate.anchor.fingerprint());
             }
             (

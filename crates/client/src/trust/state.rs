@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, Pins, Seqno};
+use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, LedgerId, Pins, Seqno};
 use serde::{Deserialize, Serialize};
 
 use super::Stop;
@@ -17,9 +17,9 @@ pub(super) struct State {
     pub(super) identity: Fingerprint,
     /// `None` only as release 0.2.0 writes the file, which drops every field that it does not know.
     pub(super) certificate: Option<String>,
-    /// What the certificate's file held when this was written, if that was another identity.
+    /// What the certificate's file held when this was written, if that is to be replaced.
     pub(super) replaces: Option<Fingerprint>,
-    /// The last certificate that a person put in that file.
+    /// The last certificate that was taken from that file.
     pub(super) supplied: Option<Fingerprint>,
     /// An earlier identity's are kept for their addresses, until this one's are known.
     #[serde(flatten)]
@@ -48,7 +48,11 @@ pub(super) struct State {
 }
 
 impl State {
-    pub(super) fn new(Certificate { anchor, crossed }: &Certificate) -> Self {
+    pub(super) fn new(
+        Certificate {
+            anchor, crossed, ..
+        }: &Certificate,
+    ) -> Self {
         Self {
             identity: anchor.fingerprint(),
             certificate: Some(anchor.pem().into()),
@@ -84,46 +88,34 @@ impl State {
     /// A bank follows a recovery and pays. Its deployment then puts the first certificate back, and
     /// every disk is rolled back. Taken for a person's decision, that would erase the checkpoint.
     ///
-    /// A program with a state of its own is told of a payment that a recovery loses. Somebody else
-    /// replaces the file. So a state that `is_apart` finds its own way to a later identity.
-    pub(super) fn meet(&mut self, certificate: &Certificate, is_apart: bool) {
-        let (in_file, is_by_hand) = (&certificate.anchor, certificate.crossed.is_none());
-        let (found, held) = (in_file.fingerprint(), self.anchor());
-        let was_left = [self.replaces, self.supplied].contains(&Some(found));
-        if was_left && held.is_some() {
-            return;
-        }
-        let is_decision = match (&held, in_file.minted_for()) {
-            _ if found == self.identity || was_left || self.earlier.contains(&found) => false,
-            (Some(held), _) => !is_before(in_file, held),
-            (None, minted) => (minted.zip(self.pins.roster.as_ref()))
-                .is_none_or(|((ledger, _), roster)| ledger != roster.ledger),
-        };
-        let is_on_its_way = |held: &Anchor| held.roster().is_some() && is_before(held, in_file);
-        if is_apart && held.as_ref().is_some_and(is_on_its_way) {
-            return;
-        }
-        if found == self.identity && is_by_hand && !is_apart {
-            self.crossed = None;
-        }
-        if found != self.identity || held.is_none() {
-            (self.supplied, self.decided_epoch) = (Some(found), epoch(in_file));
-            self.enter(in_file);
-        }
-        if is_decision && is_by_hand {
+    /// A bank is told of a payment that a recovery loses, and a deployment copies the new certificate
+    /// in. That is no decision either, so the bank finds its own way there, or halts.
+    pub(super) fn meet(&mut self, certificate: &Certificate) {
+        let (in_file, held) = (&certificate.anchor, self.anchor());
+        let found = in_file.fingerprint();
+        let is_met = [Some(self.identity), self.replaces, self.supplied].contains(&Some(found));
+        let is_new = !is_met && !self.earlier.contains(&found);
+        let can_follow = |held: &Anchor| held.roster().is_some() && ledger(held) == ledger(in_file);
+        if is_new && certificate.is_published && certificate.crossed.is_none() {
             self.decide(in_file);
-        } else if is_decision {
+        } else if held.is_some_and(|held| is_met || is_new && can_follow(&held)) {
+            return;
+        }
+        (self.supplied, self.decided_epoch) = (Some(found), epoch(in_file));
+        self.enter(in_file);
+        if is_new && self.crossed.is_none() {
             self.crossed.clone_from(&certificate.crossed);
         }
+    }
+
+    /// Whether `identity` is the one that is held, or one that was.
+    pub(super) fn has_held(&self, identity: Fingerprint) -> bool {
+        self.identity == identity || self.earlier.contains(&identity)
     }
 
     /// A person's decision: `anchor` is the service, whatever it has lost.
     pub(super) fn decide(&mut self, anchor: &Anchor) {
         self.enter(anchor);
-        let ledger = anchor.minted_for().map(|(ledger, _)| ledger);
-        if self.pins.roster.as_ref().map(|roster| roster.ledger) != ledger {
-            self.pins = Pins::default();
-        }
         (self.checkpoint, self.decided_epoch) = (None, epoch(anchor));
         self.unproved.clear();
         (self.halted, self.crossed) = (None, None);
@@ -131,6 +123,9 @@ impl State {
     }
 
     pub(super) fn enter(&mut self, anchor: &Anchor) {
+        if self.pins.roster.as_ref().map(|roster| roster.ledger) != ledger(anchor) {
+            self.pins = Pins::default();
+        }
         let left = std::mem::replace(&mut self.identity, anchor.fingerprint());
         // An older certificate had led away from it, and the checkpoints have stayed.
         (self.halted)
@@ -183,6 +178,10 @@ impl State {
         }
         self.pins.keepers = keepers;
     }
+}
+
+fn ledger(anchor: &Anchor) -> Option<LedgerId> {
+    anchor.minted_for().map(|(ledger, _)| ledger)
 }
 
 fn epoch(anchor: &Anchor) -> Option<Epoch> {

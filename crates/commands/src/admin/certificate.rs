@@ -8,6 +8,7 @@ use anyhow::Context;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Member, Plan};
+use kedge_client::published_beside;
 use kedge_node::replica::files_over;
 use kedge_peer::Network;
 use kedge_protocol::Connection;
@@ -108,7 +109,15 @@ impl Published {
     }
 
     pub fn remove(&self) -> std::io::Result<()> {
+        super::drill::unless_gone(std::fs::remove_file(published_beside(self.path())))?;
         super::drill::unless_gone(std::fs::remove_file(self.path()))
+    }
+
+    /// Has the clients in this folder take `successor` as the operator's own decision.
+    fn list(&self, successor: &Anchor) -> anyhow::Result<()> {
+        let path = published_beside(self.path());
+        let listed = std::fs::read_to_string(&path).unwrap_or_default();
+        folder::replace(&path, format!("{listed}{}\n", successor.fingerprint()))
     }
 
     pub fn path(&self) -> &Path {
@@ -351,13 +360,13 @@ impl AnchorFile for Published {
     }
 
     fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {
-        let save = |path: &Path, anchor: &Anchor| {
-            folder::replace(path, anchor.pem())
-                .map_err(|error| Refusal::new(Code::IoError, format!("{error:#}")))
-        };
+        let unsaved = |error| Refusal::new(Code::IoError, format!("{error:#}"));
+        let save =
+            |path: &Path, anchor: &Anchor| folder::replace(path, anchor.pem()).map_err(unsaved);
         let mut line = self.line.lock();
         let parent = line[line.len() - 1].clone();
         line.push(successor.clone());
+        self.list(successor).map_err(unsaved)?;
         if self.is_drill {
             return save(self.path(), successor);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use kedge_client::wire::checkpoint_from_header;
-use kedge_client::{Client, Current, Error, Halt, Halted, OwnStack, Supplied};
+use kedge_client::{Client, Current, Error, Halt, Halted, OwnStack, Rejections, Supplied};
 use kedge_trust::{Checkpoint, Code, Fingerprint};
 use kedge_wire::files::{self, Readers};
 use serde_json::json;
@@ -18,6 +18,8 @@ use crate::runtime::interruption;
 /// A machine that loses power closes no connection, so the nodes are also asked this often.
 const LOOK_EVERY: Duration = Duration::from_millis(700);
 const LONGEST_URLS_FILE: usize = 1 << 20;
+const UNRESTORED: &str = "the identity is accepted, but some payments that were rejected could still \
+    settle. Run this again before you pay";
 
 #[derive(clap::Args)]
 pub struct Follow {
@@ -101,6 +103,13 @@ impl Follow {
                         }
                     }
                     self.list(&now.urls)?;
+                    if self.accept.is_some() && current.is_none() {
+                        let rejections = Rejections::open(client)?;
+                        rejections
+                            .restore(rejections.ids())
+                            .await
+                            .context(UNRESTORED)?;
+                    }
                     if !self.once && current.as_ref() != Some(&now) {
                         out.say(format_args!(
                             "Following identity {} at {}",
@@ -187,12 +196,14 @@ fn checkpoint(text: &str) -> Result<Checkpoint, &'static str> {
 fn report(halted: &Halted, out: Output) -> anyhow::Result<()> {
     let mut claims = json!({"url": halted.url, "fingerprint": halted.claimed});
     match halted.halt {
-        Halt::LossAccepted { epoch, after, .. } => {
-            (claims["epoch"], claims["after"]) = (json!(epoch), json!(after))
+        Halt::LossAccepted { epoch, .. } | Halt::DisksAttested { epoch, .. } => {
+            claims["epoch"] = json!(epoch)
         }
-        Halt::DisksAttested { epoch, .. } => claims["epoch"] = json!(epoch),
         Halt::HistoryDiverged(seen) | Halt::HistoryUnread(seen) => claims["seen"] = json!(seen),
         Halt::SuccessionInvalid(_) => {}
+    }
+    if let Some(after) = halted.after {
+        claims["after"] = json!(after);
     }
     let error = Refusal::new(halted.halt.code(), halted.to_string());
     let text = format!("error ({}): {error}", error.code);

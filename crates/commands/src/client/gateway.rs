@@ -47,7 +47,7 @@ impl Gateway {
         let agents = messages::agents(&self.agents)?;
         let settings = self.connection.settings()?;
         let patience = settings.patience;
-        let gateway = kedge_gateway::Gateway::new(Client::new(settings)?, agents, patience);
+        let gateway = kedge_gateway::Gateway::new(Client::new(settings)?, agents, patience)?;
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         let interruption = crate::interruption()?;

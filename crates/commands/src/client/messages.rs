@@ -63,7 +63,7 @@ pub fn orders(path: &Path, agents: &Agents) -> anyhow::Result<Vec<Numbered<Order
     let Body::Transfers(transfers) = message.body.with_context(unusable)? else {
         bail!("{}: only a pacs.008, pacs.009 or pacs.004 pays", unusable());
     };
-    let order = |(line, Item { names, content }): (usize, Item<Transfer>)| {
+    let order = |(line, Item { names, content, .. }): (usize, Item<Transfer>)| {
         let payment = content.and_then(|it| check_due(&it).and(agents.payment(&names, &it)));
         let mut payment = payment.with_context(|| format!("{}: transaction {line}", unusable()))?;
         let id = payment.id.take().map(Into::into);

@@ -109,7 +109,7 @@ impl<'a> NodeFile<'a> {
         })
     }
 
-    /// The same file, if release 0.3.0 wrote it.
+    /// The same file, if release 0.4.0 wrote it.
     pub fn former(self) -> Self {
         let secret = &self.shared.former_secret;
         Self { secret, ..self }

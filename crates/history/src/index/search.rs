@@ -8,7 +8,7 @@ use kedge_books::TILE;
 use kedge_trust::Seqno;
 
 use super::file::NodeFile;
-use super::{AccountIndex, Key, LEVELS, Node, Posting, Shared, Wanted, seqnos_of, tile_of};
+use super::{AccountIndex, LEVELS, Node, Posting, Shared, Wanted, seqnos_of, tile_of};
 use crate::History;
 use crate::budget::give_way;
 
@@ -164,13 +164,12 @@ impl<'a> Search<'a> {
         let wanted = self.wanted_in(node);
         let mut failed = wanted.first().map_or(0, |it| it.key.bucket());
         if let Some(file) = NodeFile::open(shared, history, node) {
-            match self.read_file(&file, wanted.iter().map(|it| (it.key, *it))) {
+            match self.read_file(&file, &wanted) {
                 Ok(children) => return Some(children),
                 Err(bucket) => failed = bucket,
             }
-            let keys = wanted.iter().map(|it| Some((it.former?, *it)));
-            if let Some(keys) = keys.collect::<Option<Vec<_>>>()
-                && let Ok(children) = self.read_file(&file.former(), keys.into_iter())
+            if wanted.iter().all(|it| it.is_in_former)
+                && let Ok(children) = self.read_file(&file.former(), &wanted)
             {
                 return Some(children);
             }
@@ -193,17 +192,13 @@ impl<'a> Search<'a> {
     }
 
     /// Fails with a bucket that does not verify.
-    fn read_file(
-        &self,
-        file: &NodeFile,
-        keys: impl Iterator<Item = (Key, Wanted)>,
-    ) -> Result<Vec<(u16, Wanted)>, usize> {
-        let (keys, mut children) = (Vec::from_iter(keys), Vec::new());
-        for keys in keys.chunk_by(|one, next| one.0.bucket() == next.0.bucket()) {
-            let bucket = keys[0].0.bucket();
+    fn read_file(&self, file: &NodeFile, wanted: &[Wanted]) -> Result<Vec<(u16, Wanted)>, usize> {
+        let mut children = Vec::new();
+        for wanted in wanted.chunk_by(|one, next| one.key.bucket() == next.key.bucket()) {
+            let bucket = wanted[0].key.bucket();
             let postings = file.postings(bucket);
             let postings = postings.ok_or(bucket)?;
-            for (key, wanted) in keys {
+            for wanted @ Wanted { key, .. } in wanted {
                 let later = &postings[postings.partition_point(|it| it.0 < *key)..];
                 let own = later.iter().take_while(|it| it.0 == *key);
                 children.extend(own.map(|(_, child)| (*child, *wanted)));

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 
+use icu_normalizer::ComposingNormalizer;
 use kedge_books::{Mention, Payment, mention, parties};
 
 /// Only requests on the channels of files are indexed, since a gateway's may be one for each payment.
@@ -13,6 +14,8 @@ pub const FILE_CHANNELS: &str = "file-";
 pub struct Sought {
     pub(super) bank: String,
     pub(super) names: HashSet<Vec<u8>>,
+    /// Whether no reference among the payments can be composed in another way.
+    pub(super) is_plain: bool,
 }
 
 /// A way in which one bank knows a payment.
@@ -30,6 +33,7 @@ impl Sought {
         references: &[String],
         request: Option<(&str, u64)>,
     ) -> Self {
+        let is_plain = payments.iter().all(|it| has_one_form(&it.reference));
         let payments = payments.iter().map(|it| {
             let texts = [&it.from, &it.to, &it.currency].map(|text| text.as_bytes());
             Name::Values(texts, it.amount, it.reference.as_bytes())
@@ -40,6 +44,7 @@ impl Sought {
         Self {
             bank: bank.into(),
             names: Name::all_bytes(bank, names),
+            is_plain,
         }
     }
 
@@ -114,10 +119,19 @@ impl<'a> Name<'a> {
 }
 
 /// A reference as it counts when payments are compared. Saving a file may change the line ends in
-/// one, and the spaces around it.
+/// one, the spaces around it, and whether an `ü` is one character or a `u` and its dots.
 pub fn compared(reference: &str) -> Cow<'_, str> {
-    match reference.trim() {
-        text if text.contains('\r') => text.replace("\r\n", "\n").replace('\r', "\n").into(),
-        text => text.into(),
+    let text = match reference.trim() {
+        text if text.is_ascii() => text.into(),
+        text => ComposingNormalizer::new_nfc().normalize(text),
+    };
+    match text.contains('\r') {
+        true => text.replace("\r\n", "\n").replace('\r', "\n").into(),
+        false => text,
     }
+}
+
+/// The Kelvin sign and two Greek marks are composed into ASCII.
+fn has_one_form(reference: &str) -> bool {
+    reference.is_ascii() && !reference.contains(['K', ';', '`'])
 }

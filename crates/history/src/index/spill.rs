@@ -30,9 +30,9 @@ pub(super) struct Limits {
 }
 
 impl Shared {
-    /// Each node has a folder of its own there.
+    /// Each node has a folder of its own there, which is the one that it had in release 0.4.0.
     fn archived_name(&self, node: Node) -> String {
-        let owner = blake3::keyed_hash(&self.secret, b"folder").to_hex();
+        let owner = blake3::keyed_hash(&self.former_secret, b"folder").to_hex();
         format!(
             "index/{}/{}-{}.accounts",
             &owner[..16],

@@ -3,14 +3,13 @@
 //! Releases up to 0.4.0 sent rows with no id, and a batch's name gives them other ids. A clerk runs
 //! such a file again, none of its ids is used, and it would be paid twice.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 
-use icu_normalizer::{ComposingNormalizer, DecomposingNormalizer};
 use kedge_books::limits::MAX_CHANNELS;
 use kedge_client::wire::{
     MAX_PAGE, NamedChannel, PaymentResult, PaymentStatus, PaymentsRequest, SearchRequest, Unread,
 };
-use kedge_client::{Client, Payment, Transaction};
+use kedge_client::{Client, Transaction};
 use kedge_history::FILE_CHANNELS;
 use kedge_trust::Hash;
 
@@ -80,10 +79,11 @@ async fn search(
     all.retain(|_, it| has_such_files || it.rows.iter().any(|&at| rows[at].result.is_none()));
     let is_any_due = (all.values().flat_map(|it| &it.rows))
         .any(|&at| rows[at].result.is_none_or(tries::has_failed));
-    let (sought, mut unread) = (Vec::from_iter(all.keys().copied()), None);
-    for part in requests(&sought, |it| all[it].spellings(rows)) {
+    let sought = Vec::from_iter(all.values().map(|it| &rows[it.rows[0]].payment));
+    let mut unread = None;
+    for part in requests(&sought, |&it| std::slice::from_ref(it)) {
         let mut which = SearchRequest {
-            payments: part.iter().flat_map(|it| all[it].spellings(rows)).collect(),
+            payments: part.iter().copied().cloned().collect(),
             limit: Some(MAX_PAGE),
             ..SearchRequest::default()
         };
@@ -105,21 +105,6 @@ async fn search(
 }
 
 impl Equals {
-    /// The payment in each way that it may have been sent. The service compares bytes, and saving a
-    /// file may turn an `ü` into a `u` and its dots, or back.
-    fn spellings(&self, rows: &[Row]) -> Vec<Payment> {
-        let first = &rows[self.rows[0]].payment;
-        let composed = ComposingNormalizer::new_nfc().normalize(&first.reference);
-        let decomposed = DecomposingNormalizer::new_nfd().normalize(&first.reference);
-        let written = self.rows.iter().map(|&at| &*rows[at].payment.reference);
-        let all = written.chain([&*composed, &*decomposed]);
-        let distinct = BTreeSet::from_iter(all.map(kedge_history::compared));
-        Vec::from_iter(distinct.into_iter().map(|it| Payment {
-            reference: it.into_owned(),
-            ..first.clone()
-        }))
-    }
-
     /// March's wages were paid, and April's equal ones were cut short. Or of two equal rows one
     /// settled, and the other was saved. Taking the settled ones for these would leave rows unpaid.
     fn is_unclear(&self, rows: &[Row]) -> bool {

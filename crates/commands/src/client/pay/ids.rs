@@ -5,7 +5,6 @@
 use std::collections::HashMap;
 
 use anyhow::bail;
-use icu_normalizer::ComposingNormalizer;
 use kedge_client::{Payment, PaymentId};
 use kedge_trust::Hash;
 use serde_json::json;
@@ -18,8 +17,7 @@ const DERIVED_IN_BATCH: &str = "batch-row-";
 
 /// Equal for payments that differ only in their ids, or in how their files were saved.
 pub fn values(it: &Payment) -> Hash {
-    let reference = ComposingNormalizer::new_nfc().normalize(&it.reference);
-    let reference = kedge_history::compared(&reference);
+    let reference = kedge_history::compared(&it.reference);
     let values = json!([it.from, it.to, it.amount, it.currency, reference]);
     Hash::sha256(values.to_string().as_bytes())
 }

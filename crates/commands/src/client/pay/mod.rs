@@ -1,7 +1,7 @@
 //! `kedge pay`: one payment, or a file of any length, exactly once.
 //!
-//! Every row has an [id](ids), and the service makes one payment for each id. So this command stores
-//! nothing, and any desk can finish what another began.
+//! Every row has an [id](ids), and the service makes one payment for each id. So any desk can finish
+//! what another began.
 
 mod equals;
 mod ids;
@@ -11,10 +11,11 @@ mod sent;
 mod terms;
 pub(super) mod tries;
 
+use std::iter::successors;
 use std::path::PathBuf;
 
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Client, Payment, new_id};
+use kedge_client::{Client, Payment, Rejection, Rejections, new_id};
 
 use self::report::Rejects;
 use self::send::Job;
@@ -154,6 +155,19 @@ impl Row {
         }
     }
 
+    /// Those of the tries before the one to send, which must hold for that to keep its id.
+    fn earlier_rejections(&self) -> impl Iterator<Item = Rejection> {
+        successors(self.tried.previous(), |it| it.previous()).map(|earlier| Rejection {
+            id: earlier.id(),
+            stand_in: Some(Box::new(Payment {
+                id: Some(earlier.id()),
+                not_after: Some(tries::long_ago()),
+                attachment: None,
+                ..self.payment.clone()
+            })),
+        })
+    }
+
     fn is(&self, status: PaymentStatus) -> bool {
         self.result.is_some_and(|it| it.status == status)
     }
@@ -192,8 +206,10 @@ impl Pay {
         if let Some(rejected) = &self.rejected {
             report::check_path(rejected, self.file.as_deref())?;
         }
+        let client = Client::new(self.connection.settings()?)?;
         let mut job = Job {
-            client: Client::new(self.connection.settings()?)?,
+            rejections: Rejections::open(&client)?,
+            client,
             rows,
             is_atomic: self.atomic,
             retries_group: false,

@@ -1,12 +1,13 @@
 //! Looks for the rows in the ledger, sends those that are due, and follows rejected ones' retries.
 
 use std::collections::HashMap;
+use std::iter::successors;
 
 use kedge_books::Group;
 use kedge_client::wire::{
     MAX_BODY_BYTES, MAX_ITEMS, PaymentResult, PaymentStatus, PaymentsRequest, Unread,
 };
-use kedge_client::{Client, Error, Payment};
+use kedge_client::{Client, Error, Payment, Rejections};
 use serde_json::json;
 
 use super::sent::{self, Sent};
@@ -19,6 +20,7 @@ const ENVELOPE_BYTES: usize = 1024;
 
 pub struct Job {
     pub client: Client,
+    pub rejections: Rejections,
     pub rows: Vec<Row>,
     pub is_atomic: bool,
     /// Whether some row that is due last failed as a member of a group.
@@ -67,6 +69,13 @@ impl Job {
         }
         // A service that is away, or knows no ids, fails this before any payment is in doubt.
         self.client.payment(self.rows[0].asked.id()).await?;
+        let asked = self
+            .rows
+            .iter()
+            .flat_map(|row| successors(Some(row.asked), |it| it.previous()));
+        self.rejections
+            .restore(asked.map(Try::id).collect())
+            .await?;
         (self.look_up(|row| row.source == IdSource::Derived || row.asked.previous().is_some()))
             .await?;
         if !is_batch {
@@ -123,6 +132,12 @@ impl Job {
             let mut request = PaymentsRequest::by_id(&payments, self.is_atomic && !are_stand_ins);
             if is_first_batch && number == 1 {
                 equals::mark_first_batch(&mut request);
+            }
+            if !are_stand_ins {
+                let earlier = part
+                    .iter()
+                    .flat_map(|&at| self.rows[at].earlier_rejections());
+                self.rejections.note(earlier.collect()).await?;
             }
             let (results, lost_after) = self.client.pay_telling_doubt(&request).await?;
             let senders = match self.rows[0].source {

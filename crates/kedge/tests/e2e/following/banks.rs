@@ -178,8 +178,8 @@ fn a_possible_loss_waits_for_a_person_however_many_sound_recoveries_come_after_i
     fs::copy(cluster.identity(), &by_hand.identity).unwrap();
     recover(&cluster, "");
     bank.pay(&all).ok();
-    by_hand.pay(&all).ok();
-    assert_eq!(paid(&witness), 3);
+    assert_eq!(by_hand.pay(&all).refused().code, "loss_accepted");
+    assert_eq!(paid(&witness), 2);
 }
 
 #[test]

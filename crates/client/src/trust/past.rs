@@ -1,0 +1,73 @@
+//! Some earlier checkpoints, by which a halt finds out how much of the history is still there.
+//!
+//! When the record moves on, its checkpoint goes to the slot of the highest bit that changes in the
+//! seqno. So each slot reaches about twice as far back as the one before. None is believed without
+//! a proof, so damage only makes a halt name an earlier seqno.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use kedge_trust::{Checkpoint, Seqno};
+
+pub(super) const EXTENSION: &str = "past";
+const SLOT: usize = 128;
+/// The slot of the first checkpoint that this folder was ever given.
+const FIRST: u32 = 0;
+
+pub(crate) struct Past {
+    pub(crate) checkpoints: Vec<Checkpoint>,
+    /// No payment up to here was made from this folder.
+    pub(crate) began_after: Seqno,
+}
+
+impl Past {
+    pub(super) fn read(path: &Path) -> Self {
+        let file = File::open(path).ok();
+        let read = |slot| read(file.as_ref()?, slot);
+        Self {
+            checkpoints: (FIRST..=u64::BITS).filter_map(read).collect(),
+            began_after: read(FIRST).map_or(Seqno(0), |first| first.seqno),
+        }
+    }
+}
+
+/// Notes that the record has gone from `left` to `newest`, in a folder that `is_new` or not.
+pub(super) fn note(
+    path: &Path,
+    left: Option<Checkpoint>,
+    newest: Checkpoint,
+    is_new: bool,
+) -> io::Result<()> {
+    let mut options = OpenOptions::new();
+    let file = (options.read(true).write(true).create(true).truncate(false)).open(path)?;
+    match left {
+        Some(left) if left.seqno >= newest.seqno => Ok(()),
+        Some(left) => write(
+            &file,
+            (left.seqno.0 ^ newest.seqno.0).ilog2() + 1,
+            Some(left),
+        ),
+        None if is_new && file.metadata()?.len() == 0 => write(&file, FIRST, Some(newest)),
+        // These are of a history that was given up. If that came back, they would hide what was paid since.
+        None => (FIRST..=u64::BITS)
+            .filter(|&slot| read(&file, slot).is_some_and(|it| it.seqno > newest.seqno))
+            .try_for_each(|slot| write(&file, slot, None)),
+    }
+}
+
+fn read(file: &File, slot: u32) -> Option<Checkpoint> {
+    let mut line = [0; SLOT];
+    file.read_exact_at(&mut line, offset(slot)).ok()?;
+    serde_json::from_slice(&line).ok()
+}
+
+fn write(file: &File, slot: u32, checkpoint: Option<Checkpoint>) -> io::Result<()> {
+    let line = format!("{:1$}\n", serde_json::to_string(&checkpoint)?, SLOT - 1);
+    file.write_all_at(line.as_bytes(), offset(slot))
+}
+
+fn offset(slot: u32) -> u64 {
+    u64::from(slot) * SLOT as u64
+}

@@ -1,0 +1,82 @@
+//! How much of what a caller has seen a history is proved to hold, once the caller must halt.
+//!
+//! Every disk is rolled back past a bank's payment, and the ledger grows again. A recovery then
+//! accepts a loss after a later seqno. Reconciling from there, the bank would keep that payment.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use kedge_trust::{Checkpoint, Halt, Seqno};
+
+use crate::prove::Answer;
+use crate::{Lead, Node, Stop, is_for_good};
+
+pub struct Shortfall {
+    /// The first checkpoint that was not proved.
+    unproved: Seqno,
+    is_refuted: bool,
+    /// The last one before it that was.
+    pub kept: Option<Seqno>,
+}
+
+impl Lead {
+    /// `None` if this history holds all that was `seen`. Otherwise `earlier` checkpoints are tried.
+    pub async fn shortfall<N: Node>(
+        &self,
+        node: &N,
+        seen: &BTreeSet<Checkpoint>,
+        earlier: &[Checkpoint],
+    ) -> Result<Option<Shortfall>, N::Error> {
+        for unproved in seen {
+            let answer = self.answer(node, unproved).await?;
+            if !matches!(answer, Answer::Holds(..)) {
+                let mut before = Vec::from_iter(seen.iter().chain(earlier).copied());
+                before.retain(|it| it.seqno < unproved.seqno);
+                before.sort_unstable();
+                return Ok(Some(Shortfall {
+                    unproved: unproved.seqno,
+                    is_refuted: matches!(answer, Answer::Lacks(_)),
+                    kept: self.last_held(node, &before).await?,
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn last_held<N: Node>(
+        &self,
+        node: &N,
+        mut sorted: &[Checkpoint],
+    ) -> Result<Option<Seqno>, N::Error> {
+        let mut kept = None;
+        while let (before, [middle, after @ ..]) = sorted.split_at(sorted.len() / 2) {
+            match self.answer(node, middle).await? {
+                Answer::Holds(..) => (kept, sorted) = (Some(middle.seqno), after),
+                Answer::Unread => sorted = after,
+                Answer::Lacks(_) => sorted = before,
+            }
+        }
+        Ok(kept)
+    }
+
+    /// Fails only if the node may yet answer.
+    async fn answer<N: Node>(&self, node: &N, seen: &Checkpoint) -> Result<Answer, N::Error> {
+        match self.ask(node, seen, false).await {
+            Err(Stop::Later(refusal)) if !is_for_good(&refusal) => Err(refusal),
+            answer => Ok(answer.unwrap_or(Answer::Unread)),
+        }
+    }
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seqno = self.unproved;
+        match self.is_refuted {
+            true => Halt::HistoryDiverged(seqno).fmt(out),
+            false => write!(
+                out,
+                "the node has not shown that it holds seqno {seqno} as this caller saw it"
+            ),
+        }
+    }
+}
