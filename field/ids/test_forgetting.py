@@ -12,6 +12,16 @@ def test_a_forgotten_uuid7_is_refused_and_any_other_forgotten_id_is_new(site):
     service = site.service(snapshot_every=5, names=("replica1",))
     old = [uuid7(), "text"]
     first = send(service, old)
+
+    def on_channel(name, ids):
+        row = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
+        rows = [row | {"id": id} if id else row for id in ids]
+        request = {"channel": name, "sequence": 1, "payments": rows}
+        reply = service.ask("/v1/payments", request)[1]
+        return [(it["status"], it.get("seqno")) for it in reply["results"]]
+
+    quiet = "quiet", ["early", None, uuid7()]
+    told = on_channel(*quiet)
     service.stop()
     with clocks_off_by("+0 x100000"):
         service.start()
@@ -25,11 +35,16 @@ def test_a_forgotten_uuid7_is_refused_and_any_other_forgotten_id_is_new(site):
     assert send(service, old) == [result | {"repeated": True} for result in first]
 
     service.operate("policy", "--forget-ids-after", 1)
-    assert within(LONG, lambda: seal_one() and service.ask("/v1/payments/text")[0] == 404)
+    assert within(LONG, lambda: seal_one() and service.ask("/v1/payments/early")[0] == 404)
     service.operate("policy", "--forget-ids-after", "off")
     now = datetime.fromisoformat(seal_one()["time"]).timestamp()
     refused, again, fresh = send(service, [*old, uuid7(ahead=now - time.time())])
     assert (refused["status"], refused["reason"]) == ("refused", "id_too_old")
     assert again["seqno"] > first[1]["seqno"] and fresh["status"] == "settled"
+
+    # A channel's last request still gets its first results, and never a conflict.
+    assert on_channel(*quiet) == told
+    mixed, repeated = (on_channel("mixed", [old[0], None, "new"]) for _ in range(2))
+    assert mixed == repeated and [it[0] for it in mixed] == ["refused", "settled", "settled"]
     service.stop()
     assert service.offline("audit", service.data("replica1")).ok

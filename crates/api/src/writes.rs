@@ -346,6 +346,13 @@ pub(super) fn respond(
             error.0.expected = Some(expected);
             Err(error)
         }
+        Reply::Forgotten(first) => {
+            let message = format!(
+                "this request was applied, but its ids have been forgotten since. Do not pay again; \
+                 read its results from seqno {first} on"
+            );
+            Err(ApiError::new(Code::OutcomeUnknown, message))
+        }
         Reply::TurnedBack(why) => Err(why.into()),
         Reply::TooManyChannels => {
             let message = format!("a bank may have {MAX_CHANNELS} channels; use one that exists");

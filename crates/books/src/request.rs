@@ -217,4 +217,7 @@ pub enum Reply {
     /// Nothing was done, since it might be rejected for a hold that is overdue. It never leaves the
     /// leader either.
     AfterExpiries,
+    /// It is a faithful repeat of the request that was applied from this seqno on, but its ids have
+    /// been forgotten, and with them which result is whose.
+    Forgotten(Seqno),
 }

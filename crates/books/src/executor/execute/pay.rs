@@ -232,28 +232,43 @@ impl Draft<'_> {
                 expires: None,
             });
         let mut leaves = leaves.peekable();
-        let fates = members.map(|(order, claims)| {
+        let members = Vec::from_iter(members);
+        let seqnos = last.first..Seqno(last.first.0 + last.outcomes.len() as u64);
+        let (mut unclaimed, mut old_ids) = (last.outcomes.len(), 0);
+        for (_, claims) in &members {
+            match claims.own.map(|claim| (claim, self.use_of(claim))) {
+                Some((_, Some(used))) if !seqnos.contains(&used.placed.seqno) => {}
+                Some((claim, None)) if claim.is_too_old || claim.date.is_none() => old_ids += 1,
+                Some((_, None)) => {}
+                _ => unclaimed = unclaimed.saturating_sub(1),
+            }
+        }
+        let fates = members.into_iter().map(|(order, claims)| {
             let Some(claim) = claims.own else {
                 return leaves.next().map(Fate::New);
             };
-            // An id that is still unused was refused for its date or its group, and this turn is over.
-            // If it may have been forgotten instead, which leaf is whose can no longer be told.
+            // An unused id was refused for its date or its group, or else it has been forgotten. The
+            // leaves that no other member has tell which, if the same holds for all such ids.
             let Some(used) = self.use_of(claim) else {
-                let was_early = claim.date > last.time && !claim.is_too_old;
-                let has_failed = order.parts.group().is_some() && last.outcomes.is_empty();
-                return match has_failed {
-                    true => (claim.judge(None, last.time.unwrap_or_default()))
-                        .or(Some(Fate::Refused(Reason::GroupFailed))),
-                    false => was_early.then_some(Fate::Refused(Reason::IdFromTheFuture)),
+                return if order.parts.group().is_some() && last.outcomes.is_empty() {
+                    (claim.judge(None, last.time.unwrap_or_default()))
+                        .or(Some(Fate::Refused(Reason::GroupFailed)))
+                } else if claim.date.is_some() && !claim.is_too_old {
+                    (claim.date > last.time).then_some(Fate::Refused(Reason::IdFromTheFuture))
+                } else if unclaimed == 0 {
+                    claim.is_too_old.then_some(Fate::Refused(Reason::IdTooOld))
+                } else {
+                    let is_final = |leaf: &Placed| leaf.outcome != Some(Outcome::Held);
+                    (leaves.next_if(|leaf| unclaimed == old_ids && is_final(leaf)))
+                        .map(Fate::Repeated)
                 };
             };
             leaves.next_if(|leaf| leaf.seqno == used.placed.seqno);
+            // One that was forgotten and used again may own any of the unclaimed leaves.
             self.judge(&claims)
+                .filter(|_| unclaimed == 0 || used.placed.seqno < seqnos.end)
         });
-        let conflict = Reply::SequenceConflict {
-            expected: last.sequence + 1,
-        };
-        Option::from_iter(fates).map_or(conflict, Reply::Fates)
+        Option::from_iter(fates).map_or(Reply::Forgotten(last.first), Reply::Fates)
     }
 
     fn cancel(&mut self, cancel: &Cancel, bank: BankNumber) -> Result<Reply, Reply> {
