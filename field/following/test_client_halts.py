@@ -193,9 +193,10 @@ def test_a_halt_at_a_loss_says_that_an_earlier_payment_is_gone(site, is_rolled_b
     go_back_to(service, image_of(service, site.dir / "backup"))
     with desks["python"].client() as bank, pytest.raises(Halted) as halt:
         bank.account("B")
-    for text in (str(desks["command"].run("accounts").json), str(halt.value)):
+    texts = str(desks["command"].run("accounts").json), str(halt.value)
+    for paid, text in enumerate(texts, before + 1):
         assert "loss_accepted" in text
-        assert (int(re.search(r"after seqno (\d+)", text)[1]) <= before) == is_rolled_back, text
+        assert (int(re.search(r"after seqno (\d+)", text)[1]) < paid) == is_rolled_back, text
         assert ("has not shown" in text) == is_rolled_back, text
         assert ("does not hold seqno" in text) == is_rolled_back, text
 
