@@ -90,6 +90,8 @@ class Books:
         reasons = list(map(self._objection, group))
         if not any(reasons):
             reasons = [self._shortfall(leg, spent[leg["from"]], gained[leg["to"]]) for leg in group]
+        if "insufficient_funds" in reasons:
+            reasons = [None if reason == "overflow" else reason for reason in reasons]
         for blamed, reason in enumerate(reasons):
             if reason:
                 return [reason if at == blamed else "group_failed" for at in range(len(group))]

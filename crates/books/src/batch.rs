@@ -89,7 +89,7 @@ impl Batch {
         turn: Option<(&str, u64)>,
         payments: impl ExactSizeIterator<Item = PaymentRef<'a>> + Clone,
     ) -> Result<Self, Invalid> {
-        Self::encode(bank, turn, payments, None)
+        Self::encode(bank, turn, payments, false)
     }
 
     /// [`Batch::on`] for payments that settle all together, or not at all.
@@ -98,19 +98,25 @@ impl Batch {
         turn: Option<(&str, u64)>,
         payments: impl ExactSizeIterator<Item = PaymentRef<'a>> + Clone,
     ) -> Result<Self, Invalid> {
-        let group = group_of(payments.clone().map(|payment| payment.id))?;
-        Self::encode(bank, turn, payments, Some(group))
+        check_group(payments.clone().map(|payment| payment.id))?;
+        Self::encode(bank, turn, payments, true)
     }
 
     fn encode<'a>(
         bank: &str,
         turn: Option<(&str, u64)>,
         payments: impl ExactSizeIterator<Item = PaymentRef<'a>> + Clone,
-        group: Option<Group>,
+        is_atomic: bool,
     ) -> Result<Self, Invalid> {
         let count = payments.len();
         limits::check_items(count)?;
         limits::check_name("bank", bank)?;
+        let group = |index: usize| {
+            is_atomic.then_some(Group {
+                size: count as u16,
+                position: index as u16,
+            })
+        };
         let mut origin = RequestOrigin::of_bank(bank.as_bytes());
         if let Some((channel, sequence)) = turn {
             limits::check_name("channel", channel)?;
@@ -124,7 +130,7 @@ impl Batch {
                 _ => payment.check(),
             };
             checked.map_err(|invalid| invalid.within("payments", index))?;
-            let parts = Parts::of(&payment, group).encode(&mut scratch);
+            let parts = Parts::of(&payment, group(index)).encode(&mut scratch);
             size += Order::from(&payment).encoded_len() + parts.bytes.len();
             layout = layout.max(match payment.id {
                 _ if !parts.is_empty() => Layout::Parts,
@@ -135,14 +141,14 @@ impl Batch {
         let mut bytes = Vec::with_capacity(size);
         bytes.extend_from_slice(layout.mark());
         origin.put(&mut bytes);
-        for payment in payments {
+        for (index, payment) in payments.enumerate() {
             let order = Order::from(&payment);
             if layout >= Layout::Ids {
                 bytes.put_short(order.id);
             }
             order.put(&mut bytes);
             if layout == Layout::Parts {
-                let parts = Parts::of(&payment, group).encode(&mut scratch);
+                let parts = Parts::of(&payment, group(index)).encode(&mut scratch);
                 bytes.push(parts.flags);
                 bytes.extend_from_slice(parts.bytes);
             }
@@ -222,13 +228,13 @@ impl Batch {
     }
 }
 
-/// The group of payments with these ids.
+/// Checks the ids of a group's payments.
 ///
 /// All have one, or none has. Otherwise a bank sends its group again on a later turn; the members
 /// with ids are repeats; and the others are paid a second time, alone.
-fn group_of(ids: impl ExactSizeIterator<Item = Option<PaymentId>>) -> Result<Group, Invalid> {
-    let (size, mut listed, mut seen) = (ids.len(), Vec::new(), HashSet::new());
-    limits::check_items(size)?;
+fn check_group(ids: impl ExactSizeIterator<Item = Option<PaymentId>>) -> Result<(), Invalid> {
+    let mut seen = HashSet::new();
+    limits::check_items(ids.len())?;
     for (index, id) in ids.enumerate() {
         if id.is_some_and(|id| !seen.insert(id)) {
             return Err(Invalid::twice_in_group().within("payments", index));
@@ -237,10 +243,8 @@ fn group_of(ids: impl ExactSizeIterator<Item = Option<PaymentId>>) -> Result<Gro
             let problem = "must be given to every payment of an atomic request, or to none";
             return Err(Invalid::field("id", problem.into()).within("payments", index));
         }
-        listed.put_short(id.as_ref().map_or(&[], PaymentId::as_bytes));
     }
-    let (size, digest) = (size as u16, wire::short_hash(&listed));
-    Ok(Group { size, digest })
+    Ok(())
 }
 
 impl From<Batch> for Bytes {

@@ -54,10 +54,8 @@ pub struct PaymentName {
 pub struct Group {
     /// How many payments it had.
     pub size: u16,
-    /// A hash of their ids, in hex.
-    #[serde(with = "hex")]
-    #[schema(value_type = String)]
-    pub digest: [u8; 16],
+    /// How many of them came before this one.
+    pub position: u16,
 }
 
 impl Payment {

@@ -26,7 +26,7 @@ REASONS = (
 )
 HOLD_STATUSES = {64: "held", 65: "released", 66: "expired"}
 STATUSES = {0: "settled"} | HOLD_STATUSES
-TIME_BYTES, SALT_BYTES, DIGEST_BYTES, GROUP_BYTES = 6, 16, 32, 16
+TIME_BYTES, SALT_BYTES, DIGEST_BYTES = 6, 16, 32
 HAS_ID, HAS_CHANNEL, HAS_REQUEST_DIGEST, HAS_HOLD = 1, 2, 4, 8
 HAS_DEADLINE, IS_RETURN, HAS_ATTACHMENT, IS_IN_GROUP = 16, 32, 64, 128
 HOLD_ENDING = MARK + 11
@@ -99,7 +99,7 @@ def _optional_parts(body: Body) -> Json:
     if flags & HAS_ATTACHMENT:
         found["attachment"] = base64.b64encode(body.sized(2)).decode()
     if flags & IS_IN_GROUP:
-        found["group"] = {"size": number(2), "digest": body.read(GROUP_BYTES).hex()}
+        found["group"] = {"size": number(2), "position": number(2)}
     return found
 
 

@@ -19,6 +19,7 @@ use crate::cache::stream;
 use crate::directory::BankNumber;
 use crate::effects::Effects;
 use crate::outcome::{Outcome, Reason};
+use crate::payment::Group;
 use crate::record::{
     self, AccountRecord, BankId, ChangeRecord, EmptyRequestRecord, PaymentRecord,
     RecordedAccountChange,
@@ -411,7 +412,9 @@ impl<'a> Prepared<'a> {
         let group_of = |payment: usize| self.payments[payment].order.parts.group();
         let group = group_of(payments.start);
         let own = payments.start..payments.start + group.map_or(1, |it| it.size.into());
-        if own.end > payments.end || own.clone().any(|payment| group_of(payment) != group) {
+        let is_in_place =
+            |(payment, position)| group_of(payment) == group.map(|it| Group { position, ..it });
+        if own.end > payments.end || !own.clone().zip(0..).all(is_in_place) {
             return Err(Divergence::at(first, "a group is not whole"));
         }
         let bad_return = own.clone().enumerate().find_map(|(member, payment)| {

@@ -167,6 +167,10 @@ impl IndexedState {
             if net.spent > 0 && !reserved.can_pay(balance, net.spent, net.floor) {
                 return Err((member, Reason::InsufficientFunds));
             }
+        }
+        // Only what is covered may overflow. Otherwise a bank offers another's account sums that it does
+        // not have, and the reasons spell out that account's balance.
+        for (member, (transfer, _)) in admitted.iter().enumerate() {
             let (net, reserved, balance) = of(transfer.to);
             if !reserved.has_room(balance, net.gained) {
                 return Err((member, Reason::Overflow));

@@ -129,12 +129,12 @@ impl<'a> Parts<'a> {
             parts.attachment = Some(reader.medium()?);
         }
         if flags & GROUP != 0 {
-            let (size, digest) = (reader.u16()?, *reader.array()?);
-            parts.group = Some(Group { size, digest });
+            let (size, position) = (reader.u16()?, reader.u16()?);
+            parts.group = Some(Group { size, position });
         }
         let is_sound = (parts.hold).is_none_or(|it| (1..=MAX_HOLD_MILLIS).contains(&it.ms))
             && (parts.attachment).is_none_or(|it| it.len() <= MAX_ATTACHMENT_BYTES)
-            && parts.group.is_none_or(|it| it.size > 0);
+            && parts.group.is_none_or(|it| it.position < it.size);
         (is_sound.then_some(parts)).ok_or(Malformed("a part of a payment is out of range"))
     }
 
@@ -162,7 +162,7 @@ impl<'a> Parts<'a> {
         if let Some(group) = self.group {
             flags |= GROUP;
             out.extend_from_slice(&group.size.to_le_bytes());
-            out.extend_from_slice(&group.digest);
+            out.extend_from_slice(&group.position.to_le_bytes());
         }
         PartBytes { flags, bytes: out }
     }

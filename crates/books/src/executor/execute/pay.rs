@@ -60,13 +60,50 @@ impl Draft<'_> {
         let planned = Planned { payments, plans };
         for (request, bank, own) in requests {
             let (Ok(reply) | Err(reply)) = match (bank, request) {
-                (Some(bank), Request::Payments(batch)) => self.pay(batch, bank, &planned, own),
+                (Some(bank), Request::Payments(batch)) => self.pay_once(batch, bank, &planned, own),
                 (Some(bank), Request::Cancel(cancel)) => self.cancel(cancel, bank),
                 (Some(bank), Request::Decisions(decisions)) => self.decide(decisions, bank),
                 _ => Err(Reply::UnknownBank),
             };
             replies.push(reply);
         }
+    }
+
+    /// [`Self::pay`], where a group's member is a repeat only in the company that it had.
+    fn pay_once(
+        &mut self,
+        batch: &Batch,
+        bank: BankNumber,
+        planned: &Planned<'_>,
+        own: Range<usize>,
+    ) -> Result<Reply, Reply> {
+        let is_regrouped = batch.is_atomic() && {
+            let claims = self.claims(&batch.check)?;
+            self.is_regrouped(&planned.payments[own.clone()], claims)
+        };
+        let mut reply = self.pay(batch, bank, planned, own)?;
+        if is_regrouped && let Reply::Fates(fates) = &mut reply {
+            let is_payment =
+                |it: &&mut Fate| matches!(it, Fate::Repeated(first) if first.outcome.is_some());
+            (fates.iter_mut().filter(is_payment))
+                .for_each(|it| *it = Fate::Refused(Reason::IdConflict));
+        }
+        Ok(reply)
+    }
+
+    /// Whether some of these ids are used, and not all by consecutive transactions.
+    ///
+    /// A hash of the ids in each leaf would tell the same, and let one payee guess the other payments.
+    fn is_regrouped(&self, payments: &[Sent<'_>], claims: &[IdClaim]) -> bool {
+        let start = |(position, (_, claims)): (u64, (_, PaymentClaims<'_>))| {
+            let own = claims.own?;
+            let start = (self.use_of(own)).map(|it| it.placed.seqno.0.wrapping_sub(position));
+            (start.is_some() || !own.is_too_old).then_some(start)
+        };
+        let mut starts = (0..).zip(with_claims(payments, claims)).filter_map(start);
+        starts
+            .next()
+            .is_some_and(|first| starts.any(|it| it != first))
     }
 
     /// Executes one batch, whose payments are those of `planned` in `own`.

@@ -133,12 +133,14 @@ impl Model {
                 expires: self.now + payment.hold.as_ref().map_or(0, |it| u64::from(it.ms)),
             });
         }
-        for (at, Payment { from, to, .. }) in payments.iter().enumerate() {
+        for (at, Payment { from, .. }) in payments.iter().enumerate() {
             let [was, is] = [&before, &*self].map(|it| it.balance(from) - it.held(from));
             let limit = self.accounts.get(from).map_or(0, |it| it.limit);
             if is < was && is < -i128::from(limit) {
                 faults.push((at, InsufficientFunds));
             }
+        }
+        for (at, Payment { to, .. }) in payments.iter().enumerate() {
             if self.balance(to) + self.sum(Held, |it| it.to == *to) > i64::MAX.into() {
                 faults.push((at, Overflow));
             }

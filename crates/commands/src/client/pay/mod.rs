@@ -112,7 +112,7 @@ struct Row {
     /// Whether it may have been paid under another id or none, for all that a search has shown.
     is_unsearched: bool,
     /// The group in which it was last rejected, if it is to be tried again.
-    rejected_in: Option<kedge_books::Group>,
+    rejected_in: Option<send::Group>,
 }
 
 #[derive(Clone, Copy, PartialEq)]

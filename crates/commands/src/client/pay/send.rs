@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::iter::successors;
 
-use kedge_books::Group;
 use kedge_client::wire::{
     MAX_BODY_BYTES, MAX_ITEMS, PaymentResult, PaymentStatus, PaymentsRequest, Unread,
 };
@@ -191,6 +190,10 @@ impl Job {
                     continue;
                 };
                 let group = last.transaction.payment().and_then(|it| it.group);
+                let group = group.map(|it| Group {
+                    first: last.transaction.seqno.0.saturating_sub(it.position.into()),
+                    size: it.size,
+                });
                 self.retries_group |= group.is_some_and(|it| it.size > 1);
                 let status = last.result.status;
                 self.has_cancelled_row |=
@@ -245,6 +248,13 @@ impl Row {
             status => status == PaymentStatus::Held,
         }
     }
+}
+
+/// An atomic request, as the ledger has it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Group {
+    first: u64,
+    pub size: u16,
 }
 
 /// The first rejected group that some of these rows retry, and that has other payments too.
