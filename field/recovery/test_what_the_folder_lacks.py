@@ -72,20 +72,85 @@ def test_no_loss_is_offered_while_no_machine_is_set_to_read_the_archive(site):
     assert service.recover_as_advised("--onto", "spare1", "--without-archive").ok
 
 
-@known_issue("only the operator's files say where the archive is")
-def test_an_archive_that_moved_without_the_operators_files_is_not_read_in_its_old_place(site):
-    service = archiving(site)
+def restart_with_archive(service, place):
+    service.stop()
+    set_archive(service.node("replica1") / "node.toml", place)
+    service.start()
+
+
+def move_archive(service, old, new):
     await_archive(service)
     service.stop()
-    moved = shutil.copytree(site.dir / "store", site.dir / "moved")
-    set_archive(service.node("replica1") / "node.toml", moved)
+    shutil.copytree(old, new, dirs_exist_ok=True)
+    set_archive(service.node("replica1") / "node.toml", new)
+
+
+def await_note(place):
+    expect(within(LONG, (place / "kedge-archive-moved").exists), "a note in the old place", "none")
+
+
+@pytest.mark.parametrize("old_place", ["at hand", "away at first"])
+def test_an_archive_that_moved_without_the_operators_files_is_not_read_in_its_old_place(
+    site, old_place
+):
+    service, store, moved = archiving(site), site.dir / "store", site.dir / "moved"
+    move_archive(service, store, moved)
+    if old_place == "away at first":
+        away = store.rename(site.dir / "away")
+        service.start()
+        service.pay(1)
+        await_archive(service)
+        service.stop()
+        away.rename(store)
     service.start()
+    await_note(store)
+    pay_and_lose_all(service)
+    new = new_machine(site, service, "spare1")
+    new.start()
+    refusal = service.recover_as_advised("--onto", "spare1")
+    expect(code(refusal) == "archive_unread" and refusal.names(moved), "the new place", refusal)
+    new.stop()
+    set_archive(new.node("spare1") / "node.toml", moved)
+    new.start()
+    require((recovery := service.recover_as_advised("--onto", "spare1")).ok, recovery)
+    expect(kept(new) == service.paid, "every archived payment", kept(new))
+
+
+@pytest.mark.parametrize("how", ["moved back", "under another name"])
+def test_an_archive_that_is_where_the_operators_files_say_is_not_doubted(site, how):
+    service, store, other = archiving(site), site.dir / "store", site.dir / "other"
+    if how == "moved back":
+        move_archive(service, store, other)
+        service.start()
+        await_note(store)
+        move_archive(service, other, store)
+        service.start()
+    else:
+        await_archive(service)
+        other.symlink_to(store)
+        restart_with_archive(service, other)
+        await_note(store)
     pay_and_lose_all(service)
     new = new_machine(site, service, "spare1")
     new.start()
     recovery = service.recover_as_advised("--onto", "spare1")
-    holds = kept(new) == service.paid if recovery.ok else recovery.names(moved)
-    expect(holds, "every archived payment, or word of the new place", recovery)
+    expect(recovery.ok and kept(new) == service.paid, "every archived payment", recovery)
+
+
+@known_issue("nothing that outlasts the nodes names an archive that was first set on them alone")
+def test_an_archive_that_was_first_set_without_the_operators_files_is_missed(site):
+    service, store = backed_up(site), site.dir / "store"
+    store.mkdir()
+    require(kedge("archive", "init", "--archive", store, "--identity", service.identity).ok, "init")
+    settings = service.node("replica1") / "node.toml"
+    settings.write_text(f'archive = ""\n{settings.read_text()}')
+    restart_with_archive(service, store)
+    pay_and_lose_all(service)
+    new = new_machine(site, service, "spare1")
+    new.start()
+    recovery = service.recover_as_advised("--onto", "spare1")
+    holds = kept(new) == service.paid if recovery.ok else code(recovery) == "archive_unread"
+    expect(holds, "every archived payment, or a refusal", recovery)
 
 
 def test_a_mirror_shows_the_keepers_that_the_backup_and_the_folder_lack(site):

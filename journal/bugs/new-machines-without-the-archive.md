@@ -6,7 +6,14 @@
 
 **Fix.** `operator.toml` names the archive, and every new machine inherits it. While either file names one and no machine has any, a recovery offers no loss without `--without-archive`.
 
-**What is left.** The ledger does not record the archive. One that was moved, or first set, on the nodes alone is still missed. The manual now has the operator change his
-files too, which is no fix. That needs a mark that the nodes leave in the old place, and was not attempted.
+**A move that only the nodes knew of** had the same effect: the new machines read the old place, which looked whole. Now each node remembers the places that it has
+left, and keeps a note there that names the new one. A search that finds the note counts the archive as unread. The note is unsigned, so no machine follows it.
 
-**Cost.** Release 0.4.0 cannot read an `operator.toml` with the new setting. **Test.** `field/recovery/test_what_the_folder_lacks.py`, which also shows what is left.
+**Tried and dropped.** A note that holds for ever would let a clone with an archive of its own block the real service's recovery. So a later upload to the old place voids it,
+and the nodes that left write it again within 5 s.
+
+**What is left.** An archive that was first set on the nodes alone leaves no trace outside them, and neither does a move from a place that they cannot write to. Asking for
+`--without-archive` whenever only new machines answer would close the first. It changes every such recovery of a service with no archive, and was not attempted.
+
+**Cost.** Release 0.4.0 cannot read an `operator.toml` with the new setting. A search reads one more note. A node that has moved its archive makes five small requests every 5 s.
+**Test.** `field/recovery/test_what_the_folder_lacks.py`, which also shows what is left.

@@ -26,6 +26,7 @@ mod closed;
 mod derived;
 mod disk;
 mod former;
+mod forwarding;
 mod inventory;
 mod ranges;
 mod recognise;
@@ -149,6 +150,9 @@ impl Maintenance {
             workers.push(Box::new(former::Inquirer(self.clone())));
         }
         workers.push(Box::new(ranges::RangeCopier::new(self)));
+        if let Some(archive) = &self.archive {
+            workers.push(Box::new(forwarding::Forwarder::new(self, archive)));
+        }
         workers
     }
 

@@ -186,7 +186,9 @@ fn verifies(version: &Version, name: &str, anchor: &Anchor) -> kedge_store::Resu
         } else if name == Marker::FILE {
             let is_ours = |marker: Marker| minted.is_none_or(|(ledger, _)| ledger == marker.ledger);
             read_note(version, name)?.is_some_and(is_ours)
-        } else if name == Conflict::FILE || name.starts_with(RANGES) {
+        } else if [Conflict::FILE, kedge_store::Moved::FILE].contains(&name)
+            || name.starts_with(RANGES)
+        {
             check_note(version, name)?
         } else {
             return Ok(None);

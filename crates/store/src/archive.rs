@@ -9,6 +9,7 @@ mod failure;
 mod gateway;
 mod listing;
 mod marker;
+mod moved;
 mod s3;
 mod settings;
 mod versions;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 pub use credentials::Credentials;
 pub(crate) use failure::IN_COLD_STORAGE;
 pub use marker::{Conflict, Disowned, Dispute, Marker};
+pub use moved::Moved;
 pub use settings::S3Settings;
 pub use versions::{Changed, Version};
 

@@ -38,7 +38,7 @@ mod zeros;
 
 pub use ancestry::{Ancestry, block_ends};
 pub use archive::{
-    Archive, Changed, Conflict, Credentials, Disowned, Dispute, Marker, S3Settings, Version,
+    Archive, Changed, Conflict, Credentials, Disowned, Dispute, Marker, Moved, S3Settings, Version,
 };
 pub use cut::Cut;
 #[cfg(feature = "faults")]

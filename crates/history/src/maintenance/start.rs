@@ -1,6 +1,6 @@
 //! Reads the note at a start, and believes as much of it as a few reads bear out.
 
-use kedge_store::{Archive, read_note};
+use kedge_store::{Archive, FileSource, read_note};
 use kedge_trust::Seqno;
 
 use super::inventory::{Arrival, Inventory, NOTE};
@@ -20,7 +20,11 @@ impl Maintenance {
         let is_newcomer = note.is_none() && !(settings.counts && settings.is_first_epoch);
         let inventory = recall(history, note, fresh, settings);
         if !history.chain().is_drill() {
-            self.state.lock().former_archive = former::recall(&**history.disk());
+            let former = former::recall(&**history.disk());
+            if let Some(archive) = history.archive() {
+                self.note_move(former.clone(), &archive.label());
+            }
+            self.state.lock().former_archive = former;
             if is_newcomer && history.archive().is_some() {
                 self.remember_archive(inventory.archive.place.clone());
             }

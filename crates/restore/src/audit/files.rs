@@ -23,9 +23,11 @@ use crate::{Error, Warning};
 const NOTES: &[&str] = &[
     HighWaterMark::FILE,
     Marker::FILE,
+    kedge_store::Moved::FILE,
     kedge_store::SYNCED,
     "archive-at",
     "archive-was",
+    "archives-left",
     "compared",
     "contacts",
     "contents",

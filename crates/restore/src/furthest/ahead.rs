@@ -55,6 +55,7 @@ impl Default for Expected {
         Self(vec![
             note(Marker::FILE),
             note(Conflict::FILE),
+            note(kedge_store::Moved::FILE),
             note(HighWaterMark::FILE),
             Request::List(SNAPSHOTS.into()),
             Request::Page(UNSEALED.into(), String::new(), FIRST_PAGE),

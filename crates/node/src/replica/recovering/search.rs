@@ -22,7 +22,7 @@ use kedge_restore::{
     verify_blocks,
 };
 use kedge_store::{
-    Conflict, Entry, FileSource, Head, LostLogs, ReplicaId, SegmentName, Tail, write_atomic,
+    Conflict, Entry, FileSource, Head, LostLogs, Moved, ReplicaId, SegmentName, Tail, write_atomic,
 };
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
@@ -164,6 +164,18 @@ fn beginning(log: &Tail, count: usize) -> Hash {
     Hash::sha256(&bytes)
 }
 
+/// Why `place` may be only what the archive once was.
+fn left_behind(place: &dyn FileSource) -> Option<String> {
+    let (label, note) = (place.label(), Moved::FILE);
+    Some(match Moved::read(place).transpose()? {
+        Ok(Moved { to, .. }) => format!(
+            "{label} has a note that the archive has moved to {to:?}. Set that as `archive` in each \
+             machine's node.toml, and restart it. If the service never used that place, delete {note}"
+        ),
+        Err(why) => format!("{label} may have a note that the archive has moved ({why})"),
+    })
+}
+
 impl Replica {
     /// Opens the other nodes' files that `step` names.
     pub(crate) fn sources_of(&self, step: &Search) -> Merged {
@@ -275,6 +287,7 @@ impl Replica {
                 .and_then(|it| Unread::of(it, anchor.minted_for().map(|(ledger, _)| ledger)))
                 .map(|it| it.error().to_string()),
         };
+        let unread = unread.or_else(|| left_behind(&**archive.as_ref()?));
         let unread = unread.or_else(|| {
             let (archive, why) = archive.as_ref().zip(watch.failure())?;
             Some(format!("{} could not be read ({why})", archive.label()))
