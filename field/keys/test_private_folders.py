@@ -27,6 +27,13 @@ def test_the_opening_that_a_recovery_keeps(site):
     expect_private(service.office / "service.opening")
 
 
+def test_an_opening_that_was_readable_by_all(service):
+    (opening := service.office / "service.opening").mkdir(0o705)
+    service.pay(1)
+    require(service.recover().ok, "the recovery failed")
+    expect_private(opening)
+
+
 def test_the_archive_of_a_cluster_that_opens_from_a_history(site):
     history, office = site.dir / "history", site.dir / "office"
     shape = ("--size", "300KB", "--accounts", 50, "--snapshot-every", 500)

@@ -5,7 +5,7 @@ import subprocess
 import tomllib
 
 from rigs.operators import APPROVALS, CLEAN, add_clean_machines, await_archive, change, copy_office
-from rigs.service import LONG, expect, free_port, kedge, known_issue, program, require
+from rigs.service import LONG, expect, free_port, kedge, program, require
 
 
 def test_adding_a_node_again_from_an_older_folder_does_not_move_it_back(site):
@@ -40,7 +40,6 @@ def test_a_killed_init_can_be_repeated(site):
             assert (folder / "service.pem").exists() and not (folder / "unfinished").exists()
 
 
-@known_issue("new machines take the operators' keys from the folder, revoked or not")
 def test_new_machines_do_not_let_a_revoked_operator_end_a_drill(site):
     (site.dir / "store").mkdir()
     service = site.service(names=["replica1"], archive=site.dir / "store", **APPROVALS)
@@ -55,3 +54,11 @@ def test_new_machines_do_not_let_a_revoked_operator_end_a_drill(site):
         shutil.copy(f"{revoked}.{kind}", his / f"operator.{kind}")
     ended = kedge("recover", "--config", his / "operator.toml", "--end-drill").json.get("ended")
     expect(not ended, "the drill to go on", ended)
+    assert service.recover("--end-drill").json["ended"]
+
+
+def test_a_folder_whose_name_is_not_utf_8_is_prepared(site):
+    site.machines(site.dir / "office", ["replica1"]).init()
+    odd = site.dir / "\udcff"
+    made = kedge("init", "--config", site.dir / "office.toml", "--dir", odd)
+    expect(made.ok and kedge("key", "new", odd / "bank").ok, "no crash", made)

@@ -302,7 +302,10 @@ impl Published {
         let mut failure = "no replica answered".to_owned();
         while let Some(answer) = answers.next().await {
             let Ok(files) = answer else { continue };
-            if let Err(error) = folder::create_private(&path) {
+            // Release 0.3.0 made it readable by all.
+            if let Err(error) =
+                folder::create_private(&path).and_then(|()| folder::shut_others_out(&path))
+            {
                 failure = error.to_string();
                 break;
             }

@@ -250,6 +250,16 @@ pub fn create_private(path: &Path) -> io::Result<()> {
     (fs::DirBuilder::new().recursive(true).mode(0o700)).create(path)
 }
 
+/// Takes away the rights of all but the owner and the group. Only the owner can.
+pub fn shut_others_out(path: &Path) -> io::Result<()> {
+    use std::os::unix::fs::PermissionsExt;
+    let mode = fs::metadata(path)?.permissions().mode();
+    match fs::set_permissions(path, fs::Permissions::from_mode(mode & !0o007)) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        done => done,
+    }
+}
+
 /// Makes the file's folder first, and names the file in any error.
 fn write(path: &Path, write: impl FnOnce(&Path) -> io::Result<()>) -> anyhow::Result<()> {
     let folder = path.parent().map_or(Ok(()), fs::create_dir_all);

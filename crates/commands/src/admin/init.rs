@@ -54,7 +54,7 @@ impl Arguments {
         let is_new = |known: &Member| nodes.contains(known);
         if !self.add || operator.nodes().any(|known| lists(known) && !is_new(known)) {
             let path = fs::canonicalize(&self.config).ok();
-            operator.description = path.filter(|path| path.is_file());
+            operator.description = path.filter(|path| path.is_file() && path.to_str().is_some());
             operator.archive = cluster.archive.clone().or(operator.archive);
         }
         write_operator_config(&folder.config(), operator)?;
@@ -78,7 +78,7 @@ impl Arguments {
                      has that folder can approve alone.\n";
         }
         out.print(
-            &json!({"dir": folder.path(), "fingerprint": fingerprint, "nodes": nodes}),
+            &json!({"dir": folder.path().to_string_lossy(), "fingerprint": fingerprint, "nodes": nodes}),
             text + next,
         )
     }

@@ -216,7 +216,7 @@ fn generate(path: &Path, out: Output) -> anyhow::Result<()> {
         certificate.display()
     );
     out.print(
-        &json!({ "certificate": certificate, "key": key, "fingerprint": fingerprint }),
+        &json!({ "certificate": certificate.to_string_lossy(), "key": key.to_string_lossy(), "fingerprint": fingerprint }),
         text,
     )
 }

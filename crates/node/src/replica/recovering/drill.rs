@@ -28,6 +28,7 @@ use tokio::time::sleep;
 
 use crate::host::{DrillFolder, DrillRole, Setup};
 use crate::replica::Replica;
+use crate::replica::job::Runner;
 
 /// How often a drill looks whether the service needs its machine.
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -79,7 +80,17 @@ impl Replica {
     }
 
     /// Ends any drill, and removes all its files. Says whether there was one.
-    pub(crate) async fn end_drill(&self) -> Result<bool, Refusal> {
+    ///
+    /// A machine that has never served knows only the keys that it was prepared with, revoked or not.
+    /// So the drill's ledger must list the caller too, or else the real service.
+    pub(crate) async fn end_drill(&self, runner: Runner) -> Result<bool, Refusal> {
+        if let (Runner::Operator(key), Some(guest)) = (runner, self.drill.guest.load_full())
+            && self.host.operators.noted().is_none()
+            && !guest.replica.may_recover(&key)
+            && self.really_lists(&guest, &key, &Principal::Operator).await != Some(true)
+        {
+            return Err(self.stranger(&key));
+        }
         let _no_other_change = self.drill.streams.lock().await;
         self.evict().await
     }

@@ -91,7 +91,7 @@ impl Replica {
                 async move { AwaitLineage::reply(replica.until_vouched_for(from).await) }.boxed()
             }
             RecoveryStep::EndDrill(_) => {
-                async move { EndDrill::reply(replica.end_drill().await) }.boxed()
+                async move { EndDrill::reply(replica.end_drill(runner).await) }.boxed()
             }
             RecoveryStep::Prefetch(step) => done(Prefetch::reply(replica.prefetch(step))),
             RecoveryStep::Stage(step) => {
