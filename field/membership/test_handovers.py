@@ -3,6 +3,8 @@
 import os
 import subprocess
 
+import pytest
+
 from rigs.operators import await_evidence
 from rigs.service import (
     LONG,
@@ -99,11 +101,17 @@ def test_a_silent_replica_of_0_1_0_is_not_removed_with_the_only_copy_of_some_his
         expect(removal.ok and are_whole, "history_incomplete", removal)
 
 
-@known_issue("under a certificate from 0.1.0, a removed replica keeps its keys", always=False)
-def test_a_removed_replica_of_0_1_0_erases_the_service_key(site):
+@pytest.mark.parametrize("is_down", [False, True], ids=["running", "down"])
+def test_a_removed_replica_of_0_1_0_erases_the_service_key(site, is_down):
     service = upgraded_from_0_1_0(site)
     add_replica(service, "replica2")
+    if is_down:
+        add_replica(service, "replica3")
+        require(within(LONG, lambda: any(service.node("replica2").glob("service-*.key"))), "no key")
+        service.stop("replica2")
     service.operate("replica", "remove", "replica2", "--force", "--timeout", LONG)
+    if is_down:
+        service.start("replica2")
     is_erased = within(10, lambda: not any(service.node("replica2").glob("service-*.key")))
     expect(is_erased, "no service key", "one")
 

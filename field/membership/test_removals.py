@@ -21,7 +21,6 @@ from rigs.service import (
     expect,
     free_port,
     kedge,
-    known_issue,
     program,
     release,
     require,
@@ -497,16 +496,15 @@ def test_a_replica_that_restarts_as_it_is_removed_erases_its_keys(site, past):
     service.pay(1)
 
 
-@known_issue("a removed replica that returns with no ledger or an earlier certificate keeps keys")
-@pytest.mark.parametrize("has", ["an empty disk", "an earlier certificate"])
+@pytest.mark.parametrize("has", ["an empty disk", "an earlier certificate", "both"])
 def test_a_removed_replica_erases_its_keys_whatever_it_returns_with(site, has):
     service = site.service(names=replicas(4))
     old = leader_first(service)[-1]
     lose(service, old)
     service.operate("replica", "remove", old, "--timeout", LONG)
-    if has == "an empty disk":
+    if has != "an earlier certificate":
         empty(service.data(old))
-    else:
+    if has != "an empty disk":
         require(within(LONG, lambda: service.recover().ok), "no recovery")
     service.start(old)
     has_left = within(WATCH, lambda: not service.is_running(old))

@@ -6,6 +6,6 @@
 
 **Fix.** Where they cannot know, it waits until a majority has `history_complete`, or fails with `history_incomplete`. So does a removal that is repeated after a recovery.
 
-**What is left.** For the same cause, nobody tells such a replica to erase its keys.
+For the same cause, [such a replica kept its keys](removed-replicas-kept-their-keys.md).
 
 **Cost.** If the history has a hole that nothing can fill, such a command fails after 30 s although the replica is removed. **Test.** `field/membership/test_handovers.py`.

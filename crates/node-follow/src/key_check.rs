@@ -9,7 +9,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Member, Principal};
 use kedge_peer::Network;
-use kedge_trust::{DrillPass, Fingerprint, Signed};
+use kedge_successor::Node as _;
+use kedge_trust::{DrillPass, Fingerprint, Roster, Signed};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -64,6 +65,21 @@ impl KeyCheck {
         rounds.answers.insert(question, (began, answer));
         answer
     }
+}
+
+/// The first roster that `verify` finds in the lineage which one of `nodes` shows for `identity`.
+pub async fn roster_without(
+    network: &Arc<dyn Network>,
+    nodes: Vec<Member>,
+    identity: Fingerprint,
+    verify: impl Fn(&[Signed<Roster>]) -> Option<Roster>,
+) -> Option<Roster> {
+    let ask = async |node| {
+        let inquiry = Inquiry::of_anyone_at(network.clone(), node);
+        verify(&inquiry.lineage(identity).await.ok()?.rosters)
+    };
+    let asked = FuturesUnordered::from_iter(nodes.into_iter().map(ask));
+    pin!(asked.filter_map(std::future::ready)).next().await
 }
 
 /// Whether this node is a replica or a spare, by one of `nodes` that has caught up since this call.

@@ -10,7 +10,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_store::{EntryId, ReplicaId};
-use kedge_trust::{Completeness, Fingerprint, Hash, Roster, RosterEntry, Seqno, Term, majority};
+use kedge_trust::{
+    Anchor, Completeness, Fingerprint, Hash, LineageRecords, Roster, RosterEntry, Seqno, Signed,
+    Statement, Term, majority,
+};
 use serde::{Deserialize, Serialize};
 
 use super::choice;
@@ -259,6 +262,42 @@ pub fn departed<'a>(rosters: &[&'a Roster], listed: &[RosterEntry]) -> Vec<&'a R
     newest_first
         .filter(|entry| seen.insert(entry.key))
         .collect()
+}
+
+/// The replicas that an identity before `current` removed, and that neither a later roster nor the
+/// directory names. Those that a recovery left out are not among them: they may be added again.
+pub fn departed_earlier<'a>(
+    rosters: &'a [Signed<Roster>],
+    current: &Fingerprint,
+    listed: &[RosterEntry],
+) -> Vec<&'a RosterEntry> {
+    let mut seen = BTreeSet::from_iter(listed.iter().map(|entry| entry.key));
+    let (mut departed, mut later) = (Vec::new(), None);
+    for roster in rosters.iter().rev().map(|it| &it.statement) {
+        let were_removed = later == Some(roster.identity) && roster.identity != *current;
+        departed.extend((roster.replicas.iter()).filter(|it| seen.insert(it.key) && were_removed));
+        later = Some(roster.identity);
+    }
+    departed
+}
+
+/// The last of `rosters` that follow from the anchor's own, if they have dropped the replica `key`.
+pub fn last_roster_without(
+    anchor: &Anchor,
+    rosters: &[Signed<Roster>],
+    key: &Fingerprint,
+) -> Option<Roster> {
+    let (identity, first) = (anchor.fingerprint(), anchor.roster()?);
+    let mut records = LineageRecords::default();
+    let own = rosters
+        .iter()
+        .filter(|it| it.statement.identity == identity);
+    for roster in own.skip_while(|it| it.statement.hash() != first) {
+        let _unfit = records.add_roster(roster);
+    }
+    let departed = departed(&records.rosters_of(&identity), &[]);
+    let is_dropped = departed.iter().any(|entry| entry.key == *key);
+    records.last_roster().filter(|_| is_dropped).cloned()
 }
 
 /// How many of the certificate's replicas, or keepers, have left, if one more would make a majority.

@@ -162,9 +162,21 @@ impl Engine {
         departed.into_iter().map(|member| member.name).collect()
     }
 
-    /// Those of them that no majority can need any more.
+    /// Those that earlier identities removed. They may have been down ever since.
+    fn departed_earlier(&self) -> Vec<Member> {
+        let directory = self.core.directory.load();
+        let listed = Vec::from_iter(directory.log_holders().map(RosterEntry::from));
+        let rosters = directory.lineage().rosters();
+        let departed = succession::departed_earlier(rosters, &self.core.identity, &listed);
+        departed.into_iter().map(Member::from).collect()
+    }
+
+    /// All that have left, and that no majority can need any more.
     fn dismissible(&self) -> Vec<Member> {
         let (mut departed, applied) = (self.departed(), self.core.applied.borrow().entry);
+        if !self.core.chain.is_drill() {
+            departed.extend(self.departed_earlier());
+        }
         departed.retain(|member| !self.is_member(&member.key));
         let is_change = |entry: &Entry| matches!(entry.payload, Payload::Members(_));
         if departed.is_empty() || self.entries_after(applied).iter().any(is_change) {

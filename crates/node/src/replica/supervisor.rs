@@ -68,11 +68,14 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
         let following = job.cancelled.run_until_cancelled(replica.follow(&anchor));
         let pulsing = (job.cancelled).run_until_cancelled(replica.keep_pulse(anchor.fingerprint()));
         let telling = (job.cancelled).run_until_cancelled(loss::spread_hidden(&replica));
+        let leaving =
+            (job.cancelled).run_until_cancelled(replica.leave_if_emptied_and_removed(&anchor));
         tokio::join!(
             pulsing,
             telling,
             serving,
             following,
+            leaving,
             replica.watch_anchor(&anchor, &job, &mut recovery)
         );
     }

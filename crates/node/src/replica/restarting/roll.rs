@@ -142,23 +142,23 @@ impl Replica {
     ///
     /// A replica is paused and removed, and the word to erase its keys waits in its socket. It is
     /// taken back, wakes, and reads that word. The only one that it reaches lags, and turns it away.
-    pub(crate) async fn is_still_out(&self, identity: Fingerprint) -> bool {
-        self.is_turned_away(identity).await
-            && kedge_node_follow::is_listed(&self.host.setup.network, self.contacts()).await
+    pub(crate) async fn is_still_out(&self, identity: Fingerprint, others: &[Member]) -> bool {
+        self.is_turned_away(identity, others).await
+            && kedge_node_follow::is_listed(&self.host.setup.network, others.to_vec()).await
                 == Some(false)
     }
 
-    /// Whether another turns this replica away now, and no leader knows it.
+    /// Whether one of `others` turns this replica away now, and no leader knows it.
     ///
     /// A stranger is told why only in answer to a connection's first call. The search for a leader
     /// keeps taking that on the shared connections, so these are new.
-    pub(crate) async fn is_turned_away(&self, identity: Fingerprint) -> bool {
+    pub(crate) async fn is_turned_away(&self, identity: Fingerprint, others: &[Member]) -> bool {
         let call = &CallRoll.under(identity);
         let ask = async |member| {
             let connection = Connection::new(self.host.setup.network.clone(), member);
             connection.ask(call, HANDSHAKE_TIMEOUT).await
         };
-        let answers = futures::future::join_all(self.contacts().into_iter().map(ask)).await;
+        let answers = futures::future::join_all(others.iter().cloned().map(ask)).await;
         let mut answers = answers.iter();
         answers
             .clone()

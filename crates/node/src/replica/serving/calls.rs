@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_history::Maintenance;
+use kedge_node_follow::members;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::FetchFound;
 use kedge_protocol::{
@@ -45,6 +46,14 @@ impl Replica {
     /// Takes one call, in the order of its connection, and returns the rest of the work.
     pub(crate) async fn accept(self: &Arc<Self>, caller: Fingerprint, call: Call) -> Work {
         let work = match call {
+            Call::Service(identity, ServiceCall::Dismiss(_))
+                if identity != self.anchor.load().fingerprint() =>
+            {
+                let roster = self.successors_roster();
+                let replica = self.clone();
+                (roster.filter(|it| it.identity == identity && it.keys().contains(&caller)))
+                    .map(|it| async move { replica.leave(identity, &members(&it)).await }.boxed())
+            }
             Call::Service(identity, call) => match self.peer(caller) {
                 Some(peer) => Some(self.accept_for_service(peer, identity, call).await),
                 None => self.serve_keeper(caller, identity, call).map(done),
@@ -312,15 +321,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::SignOpened(SignOpened(word)) => {
             SignOpened::reply(engine.sign_opened(&word).await)
         }
-        ServiceCall::Dismiss(Dismiss(rosters)) => {
-            if engine.is_dropped_by(&rosters) {
-                if !replica.is_still_out(engine.core.identity).await {
-                    return Err(Refusal::catching_up("it is not sure that it is out"));
-                }
-                replica.dismissed.cancel();
-            }
-            Dismiss::reply(Ok(()))
-        }
+        ServiceCall::Dismiss(Dismiss(rosters)) => replica.hear_dismissal(engine, &rosters).await,
         ServiceCall::Certify(Certify(spki)) => Certify::reply(engine.certify(&spki, &peer.key())),
         ServiceCall::SignEvidence(inclusion) => Inclusion::reply(engine.sign_evidence(inclusion)),
         ServiceCall::Ping(_) => Ping::reply(engine.ping()),

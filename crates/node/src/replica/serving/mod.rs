@@ -3,6 +3,7 @@
 pub(super) mod access;
 mod announcing;
 pub(super) mod calls;
+mod dismissal;
 pub(super) mod files;
 pub(super) mod front;
 pub(super) mod keyless;

@@ -1,0 +1,84 @@
+//! When a replica that was removed erases its keys, and ends.
+//!
+//! Invariants: signed rosters must show that it was dropped, or the thief of one key could have every
+//! other erased. It must still be out. And if it has a ledger, one that stayed must say that its
+//! history is handed over.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_node_follow::{members, roster_without};
+use kedge_protocol::{Dismiss, Refusal, Reply, Request as _};
+use kedge_rules::succession::last_roster_without;
+use kedge_store::{InFile, LEDGER, if_present};
+use kedge_tasks::offload;
+use kedge_trust::{Anchor, Fingerprint, Roster, Signed};
+use tokio::time::sleep;
+
+use crate::engine::Engine;
+use crate::replica::Replica;
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+impl Replica {
+    /// Answers a [`Dismiss`] under the identity that it serves.
+    pub(super) async fn hear_dismissal(
+        &self,
+        engine: &Engine,
+        rosters: &[Signed<Roster>],
+    ) -> Reply {
+        match engine.is_dropped_by(rosters) {
+            true => self.leave(engine.core.identity, &self.contacts()).await,
+            false => Dismiss::reply(Ok(())),
+        }
+    }
+
+    /// The newest roster that it has verified, if its own identity dropped it and has since ended.
+    pub(super) fn successors_roster(&self) -> Option<Roster> {
+        let (anchor, setup) = (self.anchor.load(), &self.host.setup);
+        let (identity, noted) = (anchor.fingerprint(), self.host.durable_state.get());
+        let rosters = &noted.onward(&identity, &setup.key)?.rosters;
+        // It may have gone on as a spare, or been taken back in a part that was lost. Its disk could
+        // then hold the last payments.
+        setup.vault.get(&identity)?;
+        let own = (noted.lineages.get(&identity)).and_then(|it| it.rosters.last());
+        let is_kept = |own: &Signed<Roster>| rosters.iter().any(|it| it.statement == own.statement);
+        last_roster_without(&anchor, rosters, &setup.key).filter(|_| own.is_none_or(is_kept))?;
+        Some(rosters.last()?.statement.clone())
+    }
+
+    /// A replica that has lost its disk knows no peer, and takes no call. So it asks.
+    pub(crate) async fn leave_if_emptied_and_removed(self: &Arc<Self>, anchor: &Anchor) {
+        let (setup, identity) = (&self.host.setup, anchor.fingerprint());
+        loop {
+            sleep(ASK_EVERY).await;
+            let (disk, vault) = (setup.disk.clone(), setup.vault.clone());
+            let has_only_keys = move || {
+                let files = if_present(disk.list(LEDGER).in_file(LEDGER));
+                files.is_ok_and(|it| it.unwrap_or_default().is_empty())
+                    && vault.get(&identity).is_some()
+            };
+            if self.is_held() || self.running().is_some() || !offload(has_only_keys).await {
+                return;
+            }
+            let drops = |rosters: &[_]| last_roster_without(anchor, rosters, &setup.key);
+            let newest = match self.successors_roster() {
+                None => roster_without(&setup.network, self.contacts(), identity, drops).await,
+                known => known,
+            };
+            if let Some(newest) = newest {
+                let _asked_again = self.leave(newest.identity, &members(&newest)).await;
+            }
+        }
+    }
+
+    /// Ends this replica, if `replicas` of `identity` say that it is still out.
+    pub(super) async fn leave(&self, identity: Fingerprint, replicas: &[Member]) -> Reply {
+        if !self.is_still_out(identity, replicas).await {
+            return Err(Refusal::catching_up("it is not sure that it is out"));
+        }
+        self.dismissed.cancel();
+        Dismiss::reply(Ok(()))
+    }
+}

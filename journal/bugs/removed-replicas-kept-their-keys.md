@@ -1,0 +1,18 @@
+# Removed replicas kept their keys
+
+**Found by** models, testing removals and the operator's tools.
+
+**Cause.** Only a running ledger of the current identity could hear a dismissal, and the others sent one only by that identity's rosters.
+
+| it came back with | fix |
+| --- | --- |
+| an empty disk | It asks for the rosters, and verifies them from its certificate. It has no history to hand over |
+| an earlier certificate | The replicas also dismiss those that earlier identities removed, once a majority has all history. It believes the successor's replicas that it has verified |
+| a certificate from 0.1.0 | It erases the service key once the voters of its own log turn it away, and one says that it is unlisted |
+
+**What is left.** A node's own key cannot be sent again, so it erases that only if signed rosters dropped it. None did under a certificate from 0.1.0, or if a recovery
+came while it still voted. It is then like any replica that a recovery left out, and may be added again.
+
+**Cost.** Every replica calls each removed one every 5 s, after recoveries too. A removed replica whose data disk is not mounted erases its keys as an emptied one does.
+
+**Tests.** `test_a_removed_replica_erases_its_keys_whatever_it_returns_with`, `test_a_removed_replica_of_0_1_0_erases_the_service_key`.
