@@ -13,3 +13,9 @@ The first two have tests that are expected to fail, in `field/keys/test_keys_out
 
 Two suspicions were no bugs. After a recovery with a hole, `unarchived` stays at the hole's size, which is true: the archive lacks those transactions, and an alarm names them.
 The advice for `not_archived` now goes by `opening_archived`. And nothing clears a mirror's `set-aside/forked`, because it describes the files beside it, and goes when the operator deletes those.
+
+## A thief between two plans
+
+Two of three means that A and C can recover while B is away, and B and C while A is. Let both happen, on machines that cannot reach each other. Each side then has
+the same bytes as if the other did not exist, and so must open. Only C could know, and C's key is the thief's. With `k` of `n`, two plans share an honest signer only if
+`2k - n` is at least 2. Keepers sign one successor, so at least one of the two plans must go without them.

@@ -10,8 +10,8 @@ so hold all history.
 **Fix.** What it has left to the archive, and knows to be absent from its disk, does not count as still to be verified there. What those
 that stay must have is unchanged.
 
-**Limits.** A leaver that is dead, or has a segment that the others have dropped, still waits for the archive. The command does not name
-the archive as the cause.
+**Limits.** A leaver that is dead, or has a segment that the others have dropped, still waits for the archive. The command then says
+that the archive is failing, which `field/membership/test_waits.py` shows.
 
 **Cost.** None known.
 

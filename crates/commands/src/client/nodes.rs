@@ -14,7 +14,7 @@ use serde_json::json;
 
 use super::changes::Changer;
 use super::rows;
-use super::waits::{wait_for_history, wait_for_leader};
+use super::waits::{naming_the_archive, wait_for_history, wait_for_leader, watch};
 use crate::admin::node_lists::List;
 use crate::output::{Output, Refusal};
 
@@ -116,7 +116,7 @@ impl Replica {
         if let Some(name) = &new {
             let prepared = connection.prepared()?;
             let member = connection.prepared_node(name)?;
-            newcomer = Some(member.url.clone());
+            newcomer = Some(member.clone());
             if listed.contains(&member) {
                 adding.push(Change::AddReplica(member));
             } else {
@@ -141,16 +141,20 @@ impl Replica {
         }
         // The replica that leaves may be the only one that the client knows.
         let mut settings = connection.settings()?;
-        let newcomer = newcomer.filter(|url| !settings.urls.contains(url));
-        settings.urls.extend(newcomer);
-        let client = Client::new(settings)?;
+        let unknown = newcomer
+            .clone()
+            .filter(|it| !settings.urls.contains(&it.url));
+        settings.urls.extend(unknown.map(|it| it.url));
+        let (patience, client) = (settings.patience, Client::new(settings)?);
         let mut voters = Vec::new();
-        if let Some(name) = &new {
+        if let Some(newcomer @ Member { name, .. }) = &newcomer {
             out.say(format_args!(
                 "Waiting for {name} to catch up; it must be running."
             ));
-            let leader = wait_for_leader(&client, |it| it.voters.contains(name)).await?;
-            voters = leader.voters;
+            tokio::select! {
+                leader = wait_for_leader(&client, |it| it.voters.contains(name)) => voters = leader?.voters,
+                silent = watch(&client, newcomer, patience, |_| false) => silent?,
+            }
             connection
                 .refile(std::slice::from_ref(name), List::Replicas, out)
                 .await;
@@ -166,7 +170,8 @@ impl Replica {
                 }
             };
             out.say(format_args!("Waiting until {name} no longer votes.{first}"));
-            let leader = wait_for_leader(&client, |it| !it.voters.contains(name)).await?;
+            let unseated = wait_for_leader(&client, |it| !it.voters.contains(name));
+            let leader = naming_the_archive(&client, out, unseated).await?;
             connection
                 .refile(std::slice::from_ref(name), List::Removed, out)
                 .await;
@@ -176,7 +181,8 @@ impl Replica {
                 // 0.1.0 has none, and a removal that is repeated may be an earlier identity's.
                 let epoch = began_under.roster().and(began_under.minted_for()).unzip().1;
                 let known_in = epoch.filter(|epoch| is_listed(name) || epoch.0 == 0);
-                wait_for_history(&client, &old, &leader, known_in).await?;
+                let handed_over = wait_for_history(&client, &old, &leader, known_in);
+                naming_the_archive(&client, out, handed_over).await?;
             }
             voters = leader.voters;
         }

@@ -10,9 +10,10 @@ use kedge_client::{Client, Member};
 use kedge_trust::{Code, Epoch, majority};
 use tokio::time::{Instant, sleep};
 
-use crate::output::Refusal;
+use crate::output::{Output, Refusal};
 
 pub const POLL_GAP: Duration = Duration::from_millis(100);
+const ARCHIVE_GAP: Duration = Duration::from_secs(2);
 /// A removed replica that may hold history which the others lack is waited for this long.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
@@ -103,6 +104,54 @@ pub async fn wait_for_history(
          start it, and {advice}. If its disk is lost, nothing is left to do"
     );
     Err(Refusal::new(Code::HistoryIncomplete, message).into())
+}
+
+/// Ends once the node's status is as wanted, or it has given none for as long as `patience`.
+pub async fn watch(
+    client: &Client,
+    node: &Member,
+    patience: Duration,
+    wanted: impl Fn(&Status) -> bool,
+) -> Result<(), Refusal> {
+    let mut heard = Instant::now();
+    while heard.elapsed() <= patience {
+        match client.status(&node.url).await {
+            Ok(status) if wanted(&status) => return Ok(()),
+            Ok(_) => heard = Instant::now(),
+            Err(_) => {}
+        }
+        sleep(POLL_GAP).await;
+    }
+    let message = format!(
+        "the change is recorded, but {} does not answer. The service goes on with it \
+         once that node runs. Stop no old node before this command, repeated, succeeds",
+        node.name
+    );
+    Err(Refusal::new(Code::CatchingUp, message))
+}
+
+/// Runs `wait`, and says once if it may be the archive that holds it up.
+pub async fn naming_the_archive<T>(
+    client: &Client,
+    out: Output,
+    wait: impl Future<Output = T>,
+) -> T {
+    let naming = async {
+        let fails = |all: Vec<Status>| all.iter().any(|status| status.archive_failing);
+        sleep(ARCHIVE_GAP).await;
+        while !statuses(client).await.is_ok_and(fails) {
+            sleep(ARCHIVE_GAP).await;
+        }
+        out.say(
+            "The archive is failing, as `kedge status` shows. Under a disk budget, history is not \
+             handed over until it is back.",
+        );
+        std::future::pending().await
+    };
+    tokio::select! {
+        ended = wait => ended,
+        never = naming => never,
+    }
 }
 
 /// Waits until the names on the keepers' signed list are as wanted. Until then the old keepers count,

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 use self::differences::{Difference, Goal, removed_by};
 use super::changes::Changer;
+use super::waits::naming_the_archive;
 use crate::admin::approve::{self, Notes, PlanFile};
 use crate::admin::node_lists;
 use crate::output::{Output, Refusal};
@@ -80,9 +81,10 @@ impl Apply {
                 while_it_matches(&goal, &client).await?;
             }
         };
+        let settled = settling::until_settled(&goal, connection, out);
         // The replicas that leave may be the only ones that serve until then, so they stay on file.
         let absent = tokio::select! {
-            absent = settling::until_settled(&goal, connection, out) => absent,
+            absent = naming_the_archive(&client, out, settled) => absent,
             error = overtaken => error,
         }?;
         let mut removed = now.removed_nodes;

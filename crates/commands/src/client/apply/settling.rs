@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::differences::Goal;
 use crate::client::connection::Connection;
 use crate::client::verdict::names;
-use crate::client::waits::{POLL_GAP, wait_for_history, wait_for_keepers, wait_for_leader};
+use crate::client::waits::{POLL_GAP, wait_for_history, wait_for_keepers, wait_for_leader, watch};
 use crate::output::{Output, Refusal};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -133,28 +133,4 @@ pub async fn until_settled<'a>(
 
 fn are(names: &[String], nodes: &[&Member]) -> bool {
     BTreeSet::from_iter(names) == nodes.iter().map(|it| &it.name).collect()
-}
-
-/// Ends once the node's status is as wanted, or it has given none for as long as `patience`.
-async fn watch(
-    client: &Client,
-    node: &Member,
-    patience: Duration,
-    wanted: impl Fn(&Status) -> bool,
-) -> Result<(), Refusal> {
-    let mut heard = Instant::now();
-    while heard.elapsed() <= patience {
-        match client.status(&node.url).await {
-            Ok(status) if wanted(&status) => return Ok(()),
-            Ok(_) => heard = Instant::now(),
-            Err(_) => {}
-        }
-        sleep(POLL_GAP).await;
-    }
-    let message = format!(
-        "the directory matches cluster.toml, but {} does not answer. The service goes on with the \
-         change once it does. Stop no old node before this command, repeated, succeeds",
-        node.name
-    );
-    Err(Refusal::new(Code::CatchingUp, message))
 }
