@@ -1,32 +1,95 @@
 """Keepers that know their logs to be damaged do not vouch for each other."""
 
-from rigs.disasters import kept_service, lose_everything
-from rigs.gaps import expect_kept
+import os
+import shutil
+
+import pytest
+
+from rigs.disasters import expect_nothing_lost, kept_service, lose_everything
 from rigs.images import flip
-from rigs.keepers import counts, holders
-from rigs.outages import WATCH
-from rigs.service import KEEPERS, LONG, known_issue, open_segment, require, within
+from rigs.keepers import counts, holders, says
+from rigs.operators import code
+from rigs.service import KEEPERS, LONG, empty, expect, open_segment, require, within
 
 
-@known_issue("two damaged keepers count again after copying from two that lag", always=False)
-def test_two_damaged_keepers_do_not_call_a_short_log_whole(site):
-    service = kept_service(site)
+def spoil(service, name, fault, images):
+    log = open_segment(service.data(name))
+    match fault:
+        case "damaged":
+            flip(log, log.read_bytes().index(b"early"))
+        case "torn":
+            flip(log, log.read_bytes().rindex(b"latest"))
+        case "cut":
+            os.truncate(log, log.read_bytes().index(b"latest"))
+        case "emptied":
+            empty(service.data(name))
+        case "reinstalled":
+            empty(service.data(name))
+            for pledge in service.node(name).rglob("pledge"):
+                pledge.unlink()
+        case "old_disk" | "old_machine":
+            folder = service.data(name) if fault == "old_disk" else service.node(name)
+            shutil.rmtree(folder)
+            shutil.copytree(images / name / folder.relative_to(service.node(name)), folder)
+
+
+def all_count(service):
+    return within(LONG, lambda: all(counts(service, it) for it in KEEPERS))
+
+
+def lose_the_replicas_and_spoil(site, faults):
+    """Only the first three keepers have the last payments. Every keeper is left stopped."""
+    service, images = kept_service(site), site.dir / "images"
     service.pay(5, "early")
-    require(within(LONG, lambda: all(counts(service, it) for it in KEEPERS)), "one does not count")
+    require(all_count(service), "one does not count")
     require(within(LONG, lambda: holders(service, "early") == set(KEEPERS)), "a keeper lags")
-    damaged, lagging = KEEPERS[:2], KEEPERS[3:]
-    service.kill(*lagging)
-    service.pay(100)
-    service.kill(*damaged, "keeper3")
+    service.kill(*KEEPERS[:3])
+    for name in KEEPERS[:3]:
+        shutil.copytree(service.node(name), images / name)
+    service.start(*KEEPERS[:3])
+    require(all_count(service), "one does not count")
+    service.kill(*KEEPERS[3:])
+    service.pay(1, "latest")
+    service.kill(*KEEPERS[:3])
     lose_everything(service)
-    for name in damaged:
-        log = open_segment(service.data(name))
-        flip(log, log.read_bytes().index(b"early"))
+    for name, fault in zip(KEEPERS, faults.split("+"), strict=False):
+        spoil(service, name, fault, images)
+    return service
 
-    service.start(*damaged, *lagging)
-    within(WATCH, lambda: all(counts(service, it) for it in damaged + lagging))
-    if not (recovery := service.recover()).ok:
-        service.start("keeper3")
-        within(WATCH, lambda: all(counts(service, it) for it in KEEPERS))
-        recovery = service.recover()
-    expect_kept(service, recovery, service.paid)
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        "damaged+damaged",
+        "torn+cut",
+        "old_disk+old_disk",
+        "reinstalled+reinstalled",
+        "emptied+old_machine",
+    ],
+)
+def test_two_damaged_keepers_do_not_call_a_short_log_whole(site, faults):
+    def has_decided(name):
+        """An emptied keeper has no certificate with which to show its status."""
+        log = service.log(name)
+        return "this keeper counts, from" in log or "links to them: keeper3\n" in log
+
+    service, four = lose_the_replicas_and_spoil(site, faults), KEEPERS[:2] + KEEPERS[3:]
+    service.start(*four)
+    require(within(LONG, lambda: all(map(has_decided, four))), "a keeper is still loading")
+    recovery = service.recover()
+    expect(code(recovery) == "too_few_keepers", "a call for keeper3", recovery)
+    service.start("keeper3")
+    wake = within(LONG, lambda: all("counts, from" in service.log(it) for it in KEEPERS))
+    expect(wake, "five keepers that count", "fewer")
+    expect_nothing_lost(service, service.recover())
+
+
+def test_a_recovery_from_three_damaged_keepers_records_a_possible_loss(site):
+    service = lose_the_replicas_and_spoil(site, "damaged+cut+emptied")
+    service.start(*KEEPERS)
+    names = "keeper1, keeper2, keeper3"
+    expect(says(service, "keeper4", f"vouch for nothing: {names}"), "a wait", "none")
+    refusal = service.recover("--disks-intact")
+    expect(code(refusal) == "too_few_keepers" and refusal.names(names), "a refusal", refusal)
+    recovery = service.recover_as_advised("--without-keepers")
+    expect("loss_accepted" in recovery.json.get("completeness", {}), "a possible loss", recovery)

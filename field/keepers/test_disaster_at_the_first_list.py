@@ -4,10 +4,9 @@ import time
 from subprocess import DEVNULL, Popen
 
 from rigs.outages import WATCH, leader_first
-from rigs.service import KEEPERS, SAMPLE, expect, known_issue, open_segment, program
+from rigs.service import KEEPERS, SAMPLE, expect, open_segment, program
 
 
-@known_issue("a list that no keeper got makes a recovery miss keepers that run", always=False)
 def test_a_recovery_does_not_ask_for_more_keepers_while_all_run(site):
     def is_listed():
         url = f"127.0.0.1:{service.ports['keeper5']}".encode()
@@ -28,3 +27,7 @@ def test_a_recovery_does_not_ask_for_more_keepers_while_all_run(site):
 
     recovery = service.recover_as_advised()
     expect(not recovery.names("Bring more of them back"), "advice that can be taken", recovery)
+    if recovery.names("--without-keepers"):
+        recovery = service.recover_as_advised("--without-keepers")
+        is_said = recovery.names("sites_needed falls from 3") or recovery.names("nothing is lost")
+        expect(is_said, "word of the sites", recovery)

@@ -16,6 +16,7 @@ from rigs.disasters import (
     machine_images,
 )
 from rigs.gateways import Bank, ledger
+from rigs.keepers import paying
 from rigs.operators import (
     APPROVALS,
     CLEAN,
@@ -31,6 +32,26 @@ from rigs.service import KEEPERS, THREE, empty, expect, require
 OWN = (*THREE, "spare1")
 
 
+def paying_banks(site, service):
+    banks = []
+    for account in ("G1", "G2", "G3"):
+        service.operate(
+            "open-accounts", "--bank=bank", "--currency=EUR", f"--credit-limit={10**9}", account
+        )
+        banks.append(
+            site.enter_context(closing(Bank(service, site.dir / account, "banks/bank", account)))
+        )
+    return banks
+
+
+def expect_as_told(service, banks):
+    """Gives the seqnos of each reference in the ledger."""
+    told = {reference: [seqno] for bank in banks for reference, seqno in dict(bank.told).items()}
+    found = ledger(service)
+    assert {reference: found.get(reference) for reference in told} == told
+    return found
+
+
 def pay_on(banks):
     for bank in banks:
         expect(bank.pays_or_halts() and not bank.halt, "payments", bank.halt or bank.last_error)
@@ -44,14 +65,7 @@ def test_the_runbook_reopens_on_empty_machines_with_nothing_lost(site, besides):
     service = kept_service(site, OWN, archive=archive, **APPROVALS)
     service.pay(2500)
     workers = {by: Desk(service, site.dir / by, THREE) for by in ("command", "python")}
-    banks = []
-    for account in ("G1", "G2", "G3"):
-        service.operate(
-            "open-accounts", "--bank=bank", "--currency=EUR", f"--credit-limit={10**9}", account
-        )
-        banks.append(
-            site.enter_context(closing(Bank(service, site.dir / account, "banks/bank", account)))
-        )
+    banks = paying_banks(site, service)
     if besides == "a keeper rolled back":
         put_back = machine_images(service, "keeper1")
         settle(service, *KEEPERS)
@@ -73,22 +87,33 @@ def test_the_runbook_reopens_on_empty_machines_with_nothing_lost(site, besides):
 
     pay_on(banks)
     assert [desk.pay(by) for by, desk in workers.items()] == ["settled"] * 2
-    told = {reference: [seqno] for bank in banks for reference, seqno in dict(bank.told).items()}
-    found = ledger(service)
-    assert {reference: found.get(reference) for reference in told} == told
-    assert len(found[""]) == 2502
+    assert len(expect_as_told(service, banks)[""]) == 2502
 
 
-def test_empty_machines_reopen_from_the_oldest_snapshot(site):
-    service = kept_service(site)
-    service.pay(1500)
+def test_under_load_empty_machines_reopen_from_the_oldest_snapshot_and_no_bank_halts(site):
+    service = kept_service(site, OWN, snapshot_every=250, **APPROVALS)
+    service.pay(300)
     await_evidence(service, "replica1")
-    backup = service.back_up(site.dir / "backup")
-    service.pay(3000)
-    lose_everything(service)
-    recovery = service.recover("--snapshot", min(backup.glob("snapshots/*.snapshot")))
-    expect_nothing_lost(service, recovery)
-    assert recovery.json["snapshot"]["seqno"] <= 1500 and not recovery.json["rejected"]
+    oldest = min(service.back_up(site.dir / "backup").glob("snapshots/*.snapshot"))
+    early, banks = service.seqno, paying_banks(site, service)
+    with paying(service) as go_on:
+        go_on(1500)
+        pay_on(banks)
+        lose_everything(service)
+        recovery = service.recover(*approval_of(service), "--snapshot", oldest)
+        said = [recovery.json.get(field) for field in ("completeness", "following")]
+        expect(said == ["keepers", "keepers"], "the keepers' word", recovery.text[-900:])
+        assert recovery.json["snapshot"]["seqno"] <= early and not recovery.json["rejected"]
+        go_on()
+        pay_on(banks)
+    for bank in banks:
+        bank.close()
+        assert not bank.halt
+
+    found = expect_as_told(service, banks)
+    load = [seqnos for name, seqnos in found.items() if name and name.startswith("load-")]
+    assert len(found[""]) == 300 and len(load) == service.paid - 300
+    assert all(len(seqnos) == 1 for reference, seqnos in found.items() if reference)
 
 
 def test_keepers_that_missed_one_recovery_serve_the_next(site):

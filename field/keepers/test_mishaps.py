@@ -5,8 +5,24 @@ import shutil
 import pytest
 
 from rigs.disasters import expect_nothing_lost, kept_service, lose_everything
-from rigs.keepers import paying
+from rigs.disks import hang_disks, library, mend_disks, use_faulty_disks
+from rigs.keepers import counts, paying
 from rigs.service import KEEPERS, LONG, require, within
+from rigs.unattended import has_alarm
+
+# An open segment cannot be opened while the file that $FAULT names is there.
+UNREADABLE = r"""
+#include <errno.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int open64(const char *path, int flags, int mode) {
+    if (strstr(path, "-open-") && access(getenv("FAULT"), F_OK) == 0) return errno = EIO, -1;
+    return syscall(SYS_openat, -100, path, flags, mode);
+}
+"""
 
 
 @pytest.mark.parametrize("part", ["", "ledger", "snapshots", "keeper"], ids=lambda it: it or "all")
@@ -31,3 +47,26 @@ def test_a_keeper_returns_after_its_files_were_deleted_under_it(site, part):
     service.pay(1)
     lose_everything(service)
     expect_nothing_lost(service, service.recover())
+
+
+def test_a_keeper_that_cannot_read_its_log_raises_an_alarm_until_it_can(site):
+    service, fault = kept_service(site), site.dir / "fault"
+    service.kill("keeper1")
+    fault.touch()
+    preloaded = library(site, "unreadable", UNREADABLE)
+    service.environments["keeper1"] = {"LD_PRELOAD": str(preloaded), "FAULT": str(fault)}
+    service.start("keeper1")
+    assert within(LONG, lambda: has_alarm(service, "cannot load its ledger"))
+    fault.unlink()
+    assert within(LONG, lambda: counts(service, "keeper1"))
+    assert not has_alarm(service, "cannot load its ledger")
+
+
+def test_a_keeper_whose_disk_hangs_raises_an_alarm_until_it_is_mended(site):
+    use_faulty_disks(site)
+    service = kept_service(site)
+    hang_disks(service, "keeper1")
+    service.pay(1)
+    assert within(LONG, lambda: has_alarm(service, "keeper's disk hangs"))
+    mend_disks(service, "keeper1")
+    assert within(LONG, lambda: not has_alarm(service, "keeper's disk hangs"))

@@ -3,10 +3,9 @@
 from rigs.disasters import kept_service
 from rigs.operators import settle
 from rigs.outages import WATCH
-from rigs.service import KEEPERS, LONG, THREE, expect, known_issue, require, sealed_ends, within
+from rigs.service import KEEPERS, LONG, THREE, expect, require, sealed_ends, within
 
 
-@known_issue("keepers from before the dropped history need the archive to count", always=False)
 def test_keepers_that_were_long_away_wake_with_the_rest_after_a_power_cut(site):
     def has_dropped(name):
         return min(sealed_ends(service.data(name)), default=0) > 1500

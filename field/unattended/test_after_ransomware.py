@@ -1,12 +1,14 @@
 """The operators recover from ransomware after the service has reopened by itself."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from rigs.disasters import approval_of
+from rigs.disks import mend_disks, slow_disks, use_faulty_disks
 from rigs.operators import APPROVALS, CLEAN
-from rigs.service import THREE, expect, require
+from rigs.service import LONG, THREE, expect, require, within
 from rigs.unattended import pay_as_bank, roles, standing_by
 
 
@@ -18,9 +20,6 @@ def test_a_recovery_by_hand_removes_the_replicas_that_were_lost_before(site, ont
     flags = ()
     if onto:
         service.prepare(*onto)
-        # One with the earlier certificate may take up the new one just as it is to mint.
-        for name in onto:
-            shutil.copy(service.identity, service.node(name) / "service.pem")
         service.start(*onto)
         flags = "--onto", ",".join(onto)
     require((recovery := service.recover(*approval_of(service, *flags))).ok, recovery)
@@ -28,3 +27,22 @@ def test_a_recovery_by_hand_removes_the_replicas_that_were_lost_before(site, ont
     listed = set.union(*roles(service))
     expect(listed.isdisjoint(THREE), "none of the lost replicas", listed)
     assert set(THREE) <= set(recovery.json["lost"]) and service.balance() == service.paid
+
+
+def test_a_machine_may_take_up_the_ended_identity_in_the_middle_of_its_recovery(site):
+    service, machine = standing_by(site), CLEAN[0]
+    service.prepare(*CLEAN)
+    service.kill(*THREE)
+    pay_as_bank(service)
+    use_faulty_disks(site)
+    service.start(*CLEAN, flags=["--hold"])  # So they follow nobody by themselves.
+    slow_disks(service, 400, CLEAN[2])
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(service.recover, "--onto", ",".join(CLEAN))
+        within(LONG, lambda: running.done() or "restored seqno" in service.log(machine))
+        draft = shutil.copy(service.identity, service.node(machine) / "draft")
+        shutil.move(draft, service.node(machine) / "service.pem")
+        within(LONG, lambda: running.done() or "anchor file now holds" in service.log(machine))
+        mend_disks(service, CLEAN[2])
+    expect(running.result().ok, "a recovery", running.result())
+    pay_as_bank(service)

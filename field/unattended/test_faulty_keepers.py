@@ -5,7 +5,7 @@ import pytest
 from rigs.disks import hang_disks, slow_disks, use_faulty_disks, use_freezing_disks
 from rigs.keepers import counts
 from rigs.outages import WATCH, leader_first
-from rigs.service import KEEPERS, LONG, THREE, expect, kedge, known_issue, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require, within
 from rigs.unattended import RECOVER_AFTER, SPARES
 
 
@@ -33,7 +33,6 @@ def pay_and_wait_for(service, *names):
     within(WATCH, lambda: all(map(service.is_current, names)))
 
 
-@known_issue("a keeper whose writes hang holds up an unattended recovery", always=False)
 def test_two_keepers_whose_disks_hang_hold_up_no_recovery(isolated_site):
     use_freezing_disks(isolated_site)
     service, _ = recovering_after(isolated_site, RECOVER_AFTER)
@@ -45,7 +44,6 @@ def test_two_keepers_whose_disks_hang_hold_up_no_recovery(isolated_site):
     expect(within(WATCH, lambda: has_recovered(service)), "a recovery", "none")
 
 
-@known_issue("a short recover_after ends a healthy service's identity", always=False)
 @pytest.mark.parametrize("fault", ["slow_keepers", "leader_cut_from_keepers"])
 def test_no_recovery_starts_while_the_replicas_can_commit_or_elect(isolated_site, fault):
     def pay_and_look():

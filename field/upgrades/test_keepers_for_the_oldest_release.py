@@ -1,11 +1,12 @@
 """A service from 0.1.0 is upgraded, and then given keepers."""
 
+import shutil
+
 from rigs.outages import WATCH
-from rigs.service import KEEPERS, LONG, expect, kedge, known_issue, release, require, within
+from rigs.service import KEEPERS, LONG, expect, kedge, release, require, within
 
 
-@known_issue("under a certificate from 0.1.0, keepers are never listed", always=False)
-def test_keepers_are_listed_or_the_refusal_says_to_recover(site):
+def test_keepers_are_refused_until_the_recovery_that_the_refusal_asks_for(site):
     with release("0.1.0"):
         service = site.service()
         service.pay(10)
@@ -16,4 +17,10 @@ def test_keepers_are_listed_or_the_refusal_says_to_recover(site):
     service.prepare(*KEEPERS)
     service.start(*KEEPERS)
     added = kedge("keeper", "add", *KEEPERS, "--dir", service.office, "--timeout", WATCH)
-    expect(added.ok or added.names("recover"), "keepers, or the way to them", added)
+    expect(not added.ok and added.names("kedge recover"), "the way to keepers", added)
+
+    require((recovery := service.recover()).ok, recovery)
+    for name in KEEPERS:
+        shutil.copy(service.office / "service.pem", service.node(name) / "service.pem")
+    service.operate("keeper", "add", *KEEPERS, "--timeout", LONG)
+    service.pay(1)

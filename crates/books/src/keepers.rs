@@ -91,6 +91,13 @@ impl Directory {
                 fewest - count
             ));
         }
+        if count > before.keepers.len() && self.lineage().last_roster().is_none() {
+            return Err(
+                "a certificate from release 0.1.0 names no replicas who could sign a list of keepers. \
+                 Run `kedge recover`, give the keepers the new service.pem, and add them then"
+                    .into(),
+            );
+        }
         if count == 0 && self.recover_after_ms.is_some() {
             return Err(
                 "recover_after needs keepers, which alone prove a recovery lossless".into(),

@@ -30,6 +30,11 @@ impl Default for Placement {
     }
 }
 
+/// With three of four sites, any one may fail, and any two that remain hold every payment.
+pub fn default_sites_needed(named_sites: usize) -> u32 {
+    if named_sites >= 4 { 3 } else { 1 }
+}
+
 /// Refuses a number of sites that could never acknowledge a payment.
 pub fn check_sites_needed(needed: u32, sites: usize) -> Result<(), String> {
     let is_possible = needed as usize <= sites.max(1);

@@ -41,7 +41,6 @@ pub async fn stage(preview: &Preview, network: Arc<dyn Network>) -> Staged {
     let unlisted = step.restorers.iter().filter(is_unlisted);
     let look = KeeperLook {
         succession: None,
-        readers: Vec::new(),
         visitors: unlisted.map(|one| one.key).collect(),
         points: BTreeSet::new(),
     };

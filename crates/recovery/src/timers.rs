@@ -47,6 +47,8 @@ pub enum Timer {
     SlowFences,
     /// With enough keepers, for the others: before the fence, or behind it.
     SlowKeepers(bool),
+    /// The same, for those that have reported, and are to compare their logs with others.
+    SlowComparisons(bool),
     /// Before an unattended run gives a seat to another node: for its fence, or once it has restored.
     SlowSeats(bool),
     /// With the record final, for the signatures that banks need.
@@ -71,6 +73,7 @@ impl Timer {
     pub fn length(self, run: Duration) -> Duration {
         match self {
             Self::Disks => millis(30),
+            Self::SlowComparisons(_) => millis(1000),
             Self::Unheard => (run / 2).min(millis(250)),
             Self::SlowLooks | Self::SlowFences | Self::SlowKeepers(_) | Self::Aftermath => {
                 millis(250)

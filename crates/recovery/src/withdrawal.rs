@@ -30,7 +30,6 @@ pub async fn withdraw(plan: Plan, network: Arc<dyn Network>) -> Result<Withdrawa
     let identity = plan.anchor.fingerprint();
     let look = &KeeperLook {
         succession: plan.succession,
-        readers: Vec::new(),
         visitors: Vec::new(),
         points: Default::default(),
     }

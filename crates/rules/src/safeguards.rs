@@ -38,7 +38,11 @@ pub enum Safeguard {
     StartsAreNumbered,
     /// A waking keeper is not one of the majority that it must hear.
     WakingHearsAMajorityOfOthers,
-    /// It syncs the ends that they show.
+    /// Nor is one that knows that it may have held more.
+    DamagedKeepersWakeNobody,
+    /// Such a keeper needs a majority that counts, or one more, or else hears all the others.
+    DamagedKeepersAllowForARollback,
+    /// A waking keeper syncs the ends that the others show.
     WakingCopiesLogs,
     /// It takes their highest fence.
     WakingCopiesFences,

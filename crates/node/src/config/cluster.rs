@@ -7,7 +7,7 @@ use std::path::Path;
 
 use bytesize::ByteSize;
 use kedge_books::limits::check_name;
-use kedge_books::{Change, check_sites_needed};
+use kedge_books::{Change, check_sites_needed, default_sites_needed};
 use kedge_trust::{BanksFollow, KeeperList};
 use serde::{Deserialize, Serialize};
 
@@ -70,11 +70,6 @@ pub struct Machine {
     /// Other host names or addresses by which banks reach this replica.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub aliases: Vec<String>,
-}
-
-/// With three of four sites, any one may fail, and any two that remain hold every payment.
-fn default_sites_needed(named_sites: usize) -> u32 {
-    if named_sites >= 4 { 3 } else { 1 }
 }
 
 impl ClusterConfig {

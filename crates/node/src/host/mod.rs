@@ -36,6 +36,7 @@ pub use marks::MarksNote;
 pub use operators::OperatorsNote;
 pub(crate) use peers::StoredPeers;
 pub use pledge::PledgeNote;
+pub(crate) use pledge::Pledged;
 pub use setup::{DrillFolder, DrillRole, Setup};
 pub use vault::{KeyFolder, NO_IDENTITY, Vault};
 
@@ -44,7 +45,6 @@ pub use durable_state::DurableStateFile;
 use marks::Marks;
 use operators::Operators;
 use peers::Peers;
-use pledge::Pledged;
 use time_floor::TimeFloor;
 
 pub(crate) struct Host {

@@ -26,6 +26,7 @@ pub struct Pledged {
     vault: Arc<dyn Vault>,
     known: Mutex<Option<(Fingerprint, Pledge)>>,
     writing: Mutex<()>,
+    syncs: bool,
 }
 
 impl Pledged {
@@ -45,7 +46,20 @@ impl Pledged {
             vault,
             known: Mutex::new(known),
             writing: Mutex::new(()),
+            syncs: true,
         })
+    }
+
+    /// A keeper's, which a power loss may set back.
+    pub fn unsynced(self) -> Self {
+        Self {
+            syncs: false,
+            ..self
+        }
+    }
+
+    pub fn identity(&self) -> Option<Fingerprint> {
+        self.known.lock().map(|(identity, _)| identity)
     }
 
     pub fn under(&self, identity: &Fingerprint) -> Pledge {
@@ -64,7 +78,8 @@ impl Pledged {
         change(&mut pledge);
         let numbers = [pledge.term.0, pledge.last.term.0, pledge.last.index.0];
         let numbers = numbers.map(u64::to_be_bytes);
-        self.vault.put_pledge(&PledgeNote { identity, numbers })?;
+        self.vault
+            .put_pledge(&PledgeNote { identity, numbers }, self.syncs)?;
         *self.known.lock() = Some((identity, pledge));
         Ok(())
     }

@@ -1,7 +1,6 @@
 //! Answers replicas, spares, the other keepers and the operator's recovery command, and nobody else.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
@@ -98,7 +97,7 @@ impl Keeper {
             }
             KeeperCall::HasHistory(HasHistory) => {
                 let held = self.held_for_replica(&identity, &caller)?;
-                HasHistory::reply(Ok(held.has_history.load(Relaxed)))
+                HasHistory::reply(self.prepare_for_listing(&held).await)
             }
             KeeperCall::Greet(greet) if self.is_fellow(&caller) => {
                 Greet::reply(self.be_greeted(caller, greet).await)

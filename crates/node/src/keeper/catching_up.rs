@@ -107,29 +107,39 @@ impl Keeper {
                 .find(|it| Some(it.key) == stranded_by);
             return leader.map(LogSource::Instead);
         }
-        let (mut rivals, mut donor) = (Vec::new(), None);
+        let (mut rivals, mut donors) = (Vec::new(), Vec::new());
         for (fellow, greeted) in round.values() {
             let is_here = greeted.answer.identity == held.log.ledger.identity;
             let Some(theirs) = greeted.answer.end.filter(|_| is_here) else {
                 continue;
             };
             let agrees = match theirs.seqno < end.seqno {
-                true => held.holds(theirs.checkpoint()).await,
+                true => held.holds_at_hand(theirs.checkpoint()).await,
                 false => greeted.holds,
             };
             rivals.extend((agrees == Some(false)).then_some(theirs));
-            if agrees == Some(true) && greeted.sealed > end.seqno {
-                donor = Some((fellow, greeted.released));
+            if agrees != Some(false) && greeted.sealed > end.seqno {
+                donors.push((agrees.is_some(), fellow, greeted.released.unwrap_or(theirs)));
             }
         }
         if let Some(rival) = rivals.into_iter().min()
             && let Some(holder) = self.give_way_to(held, rival).await
         {
+            self.host.alarm(format!(
+                "this keeper held a branch up to seqno {} that was never acknowledged, and has moved \
+                 it to set-aside/. Replicas were cloned or rolled back: find them, and stop them",
+                end.seqno
+            ));
             return Some(LogSource::Instead(holder));
         }
-        let (donor, released) = donor?;
-        self.fetch(held, donor, released?).await;
-        (held.log.end() == end).then(|| LogSource::Beyond(donor.clone(), end))
+        let (holds_it, donor, released) = donors.into_iter().max_by_key(|it| it.0)?;
+        self.fetch(held, donor, released).await;
+        (held.log.end() == end).then_some(())?;
+        match holds_it {
+            true => Some(LogSource::Beyond(donor.clone(), end)),
+            // The others have dropped that part, so this log goes only as a branch would.
+            false => (self.give_way_to(held, released).await).map(LogSource::Instead),
+        }
     }
 
     /// Sets the log aside if a majority holds `rival` instead, and gives one of those.
@@ -142,11 +152,6 @@ impl Keeper {
             waking.set_aside(&mut note.standing, &lists, (rival.checkpoint(), &holders))
         });
         decided.await.ok()?.then_some(())?;
-        self.host.alarm(format!(
-            "this keeper held a branch up to seqno {} that was never acknowledged, and has moved it \
-             to set-aside/. Replicas were cloned or rolled back: find them, and stop them",
-            held.log.end().seqno
-        ));
         round.into_values().next().map(|(holder, _)| holder)
     }
 }

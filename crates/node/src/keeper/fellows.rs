@@ -12,7 +12,7 @@ use kedge_books::Member;
 use kedge_protocol::keeper::{Greet, Greeted};
 use kedge_protocol::steps::KeptSuccessor;
 use kedge_protocol::{Refusal, Request};
-use kedge_rules::keepers::{Disk, Heard};
+use kedge_rules::keepers::{Disk, End, Heard};
 use kedge_store::ReplicaId;
 use kedge_tasks::gather;
 use kedge_trust::{Checkpoint, Fingerprint};
@@ -53,7 +53,7 @@ impl Keeper {
             released: held.log.released_end(),
             sealed,
             lull: self.lull(&held),
-            holds: held.holds(greet.point).await,
+            holds: held.holds_at_hand(greet.point).await,
         })
     }
 
@@ -143,14 +143,23 @@ impl Keeper {
             if let Some((fellow, _)) = round.get(&id).filter(|_| is_listed) {
                 self.fetch(held, fellow, end).await;
             }
-            let is_held = held.holds(end.checkpoint()).await == Some(true);
+            let is_held = held.holds_at_hand(end.checkpoint()).await == Some(true);
             synced.extend(is_held.then(|| end.checkpoint()));
             if let Disk::Owes(rival) = stance.note.standing.disk {
                 synced.extend((held.holds(rival).await == Some(true)).then_some(rival));
             }
             if !is_held {
-                let _failure_stops_the_node =
-                    self.change_note(move |_, waking| waking.forget(&id)).await;
+                let is_void = self
+                    .is_void(held, round.get(&id).map(|it| &it.0), end)
+                    .await;
+                let noting = self.change_note(move |note, waking| {
+                    // A log that was copied has only its donor's word for what is released.
+                    match is_void == Some(true) && note.standing.disk == Disk::Whole {
+                        true => waking.pass_over(&id, end),
+                        false => waking.forget(&id),
+                    }
+                });
+                let _failure_stops_the_node = noting.await;
             }
             if self.wake(held, synced.clone()).await {
                 return;
@@ -162,10 +171,25 @@ impl Keeper {
         }
     }
 
+    /// Whether the `end` of `fellow` comes before, or parts from, what was released as this log was loaded.
+    async fn is_void(&self, held: &Held, fellow: Option<&Member>, end: End) -> Option<bool> {
+        let (start, point) = (self.stance().note.standing.start(), held.released_before?);
+        if end.seqno <= point.seqno {
+            return Some(true);
+        }
+        let call = Greet { start, point }.under(held.log.ledger.identity);
+        let greeted = self.host.connection(fellow?).ask(&call, CALL_TIMEOUT).await;
+        greeted
+            .ok()
+            .map(|it| (it.answer.end, it.holds) == (Some(end), Some(false)))
+    }
+
     async fn wake(&self, held: &Held, synced: BTreeSet<Checkpoint>) -> bool {
-        let lists = held.lists();
+        let (lists, are_founders) = (held.lists(), held.has_kept_nothing());
         let woken = self.change_note(move |note, waking| {
-            waking.wake(&mut note.standing, &lists, |it| synced.contains(it))
+            waking.wake(&mut note.standing, (&lists, are_founders), |it| {
+                synced.contains(it)
+            })
         });
         let counts = woken.await == Ok(true);
         if counts {
@@ -184,11 +208,28 @@ impl Keeper {
                 .into();
         }
         silent.retain(|it| !round.contains_key(&ReplicaId::of(&it.key)));
-        let waits = "this keeper counts once it has heard a majority of the others, and holds all \
-                     that they hold";
-        match Vec::from_iter(silent.into_iter().map(|it| it.name)).join(", ") {
-            names if names.is_empty() => waits.into(),
-            names => format!("{waits}. Start these, or mend the links to them: {names}"),
+        let mut why =
+            "this keeper counts once it has heard a majority of the others, and holds all \
+                       that they hold"
+                .to_owned();
+        let is_unsure = |disk: Disk| !disk.vouches(held.has_kept_nothing());
+        let unsure = round.values().filter(|(_, it)| is_unsure(it.answer.disk));
+        let mut unsure = Vec::from_iter(unsure.map(|(fellow, _)| fellow.name.as_str()));
+        if is_unsure(self.stance().note.standing.disk) {
+            unsure.push(&self.host.setup.name);
         }
+        if !unsure.is_empty() {
+            unsure.sort_unstable();
+            let names = unsure.join(", ");
+            why += &format!(". These may have lost what they held, and vouch for nothing: {names}");
+            if silent.is_empty() {
+                why += ". If this lasts, run a recovery";
+            }
+        }
+        if !silent.is_empty() {
+            let names = Vec::from_iter(silent.into_iter().map(|it| it.name)).join(", ");
+            why += &format!(". Start these, or mend the links to them: {names}");
+        }
+        why
     }
 }

@@ -49,7 +49,8 @@ impl Keeper {
             let identity = anchor.fingerprint();
             let is_unlisted = || {
                 let standing = &self.stance().note.standing;
-                (standing.identity, standing.disk) == (identity, Disk::Emptied)
+                standing.identity == identity
+                    && matches!(standing.disk, Disk::New | Disk::Emptied)
                     && anchor.keepers().is_none()
                     && (self.directory()).is_none_or(|it| it.keeper_list(&identity).is_none())
             };

@@ -19,7 +19,7 @@ use kedge_trust::{Fingerprint, Lineage, Seqno, links_between};
 use kedge_wire::KeeperStanding;
 use tokio::time::{Instant, sleep};
 
-use super::{Held, Keeper};
+use super::{HUNG_DISK, Held, Keeper};
 
 /// Room and time for an introduction, or for the first steps of a recovery.
 const STRANGERS: peer::Limits = peer::Limits {
@@ -116,6 +116,17 @@ impl Service for Keeper {
         };
         let paused = (held.as_ref()).and_then(|held| self.why_it_reports_nothing(held));
         let life = self.life.lock();
+        status.alarms.extend(life.unloadable.iter().map(|why| {
+            format!(
+                "this keeper cannot load its ledger, and does not count: {why}. Mend its disk, or \
+                 start it on an empty one"
+            )
+        }));
+        let waits = held.iter().map(|held| held.log.ledger.writer.waited());
+        if waits.chain([self.note.waited()]).any(|it| it >= HUNG_DISK) {
+            let why = "this keeper's disk hangs, so it helps no payment and no recovery. Mend it";
+            status.alarms.push(why.into());
+        }
         if standing.fenced {
             let advice = match stance.note.standing.fenced() {
                 Fenced::Automatically => "It started by itself. If this lasts, run a recovery",

@@ -1,13 +1,14 @@
 //! The signed lists of keepers, as the rules' sets and back, and a keeper's signature on the next.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use kedge_books::Directory;
 use kedge_protocol::Refusal;
-use kedge_rules::keepers::{List, in_force, may_change};
+use kedge_rules::keepers::{Disk, List, in_force, may_change};
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Head, ReplicaId};
-use kedge_trust::{KeeperList, RosterEntry, Seqno, Signature};
+use kedge_trust::{KeeperList, RosterEntry, Seqno, Signature, Term};
 
 use super::{Held, Keeper};
 
@@ -56,7 +57,20 @@ impl Held {
         self.lists_at(self.log.end().seqno)
     }
 
-    /// The same, had it ended at `seqno`.
+    /// Whether this log has nothing that these keepers are known to have released. A leader sends nothing
+    /// beyond an opening until a majority of that opening's list counts.
+    pub(super) fn has_kept_nothing(&self) -> bool {
+        let (reach, identity) = (self.log.reach.borrow(), &self.log.ledger.identity);
+        let lists = reach.newest_directory().lineage().keeper_lists();
+        match reach.synced.entry.term {
+            Term(0) => {
+                !matches!(lists, [.., old, new] if old.statement.keepers == new.statement.keepers)
+            }
+            _ => reach.released_directory().keeper_list(identity).is_none(),
+        }
+    }
+
+    /// The lists that would bind this log, had it ended at `seqno`.
     pub(super) fn lists_at(&self, seqno: Seqno) -> Quorum {
         let (reach, identity) = (self.log.reach.borrow(), &self.log.ledger.identity);
         let mut lists = reach
@@ -72,6 +86,23 @@ impl Held {
 }
 
 impl Keeper {
+    /// Says whether the keeper has the history, which a leader asks just before it lists a keeper.
+    ///
+    /// Before a first list, that leader has found no list on any of its keepers. So none has vouched for
+    /// anything, whatever it has lost. If they did not take that in, too few might ever wake.
+    pub(super) async fn prepare_for_listing(&self, held: &Held) -> Result<bool, Refusal> {
+        if held.lists().voters().is_empty() {
+            let lost = (held.log.ledger.identity, Disk::Emptied);
+            let renewing = self.change_note(move |note, _| {
+                if (note.standing.identity, note.standing.disk) == lost {
+                    note.standing.disk = Disk::New;
+                }
+            });
+            renewing.await?;
+        }
+        Ok(held.has_history.load(Relaxed))
+    }
+
     pub(super) fn sign_list(
         &self,
         held: &Arc<Held>,

@@ -5,20 +5,19 @@
 
 use std::sync::Arc;
 
-use kedge_books::{Directory, Member};
-use kedge_local::{AppendOnly, Loaded, Owner, Supply};
+use kedge_books::Member;
+use kedge_local::{AppendOnly, Loaded, Supply};
 use kedge_protocol::Refusal;
 use kedge_reader::Error::Storage;
 use kedge_restore::{Error, Options, intact_log, verify_blocks};
 use kedge_rules::discard;
-use kedge_rules::keepers::{Disk, End, Waking};
-use kedge_store::{EntryId, FileSource, Log, Tail};
+use kedge_rules::keepers::{Disk, End};
+use kedge_store::{FileSource, Log, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Chain, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Seqno};
 
 use super::Keeper;
 use super::supervisor::Job;
-use crate::host::Host;
 
 pub enum LogSource {
     Own,
@@ -36,6 +35,7 @@ impl Keeper {
         job: &Job,
     ) -> Result<Loaded, Refusal> {
         let own = self.own_log(anchor).await?;
+        self.note_any_loss(anchor, &own).await?;
         let mut contacts = self.contacts();
         let mut put_first = |donor: &Member| {
             contacts.retain(|other| other.key != donor.key);
@@ -49,16 +49,13 @@ impl Keeper {
             }
             (Ok(_), LogSource::Instead(donor)) => (None, put_first(donor), Seqno(0)),
             (Ok(own), _) => (Some(own), 0, Seqno(0)),
-            (Err(why), _) => {
-                self.note_missing_log(&why).await?;
-                (None, contacts.len(), Seqno(0))
-            }
+            (Err(_), _) => (None, contacts.len(), Seqno(0)),
         };
         // A log that starts the ledger is all of it, and a search for snapshots could wait for long.
         if own.as_ref().is_some_and(|own| own.head().start.size() == 0) {
             contacts.clear();
         }
-        let (host, anchor) = (self.host.clone(), anchor.clone());
+        let (host, pledger, anchor) = (self.host.clone(), self.pledger.clone(), anchor.clone());
         let files_of = |peer| self.files_of(peer, &job.cancelled);
         let mut peers = Vec::from_iter(contacts.iter().map(files_of));
         let is_copy = own.is_none();
@@ -78,9 +75,12 @@ impl Keeper {
             ..Options::default()
         };
         offload(move || {
-            let restored = supply.restore(&*owner(&host), &anchor, &tail, &options)?;
+            let restored = supply.restore(&*pledger, &anchor, &tail, &options)?;
             if is_copy {
                 Log::replace(host.setup.disk.clone(), &tail)?;
+            }
+            if let Some(last) = tail.last_id() {
+                pledger.note(anchor.fingerprint(), last);
             }
             Ok(Loaded::restored(restored, tail, &host.own_sources()))
         })
@@ -119,22 +119,30 @@ impl Keeper {
         .await
     }
 
-    async fn note_missing_log(&self, why: &Error) -> Result<(), Refusal> {
-        // A keeper that has only just left the parent has said nothing under this identity.
-        if self.life.lock().has_just_followed {
-            return Ok(());
-        }
-        if !matches!(why, Error::NoLog { .. } | Error::UnknownIdentity { .. }) {
-            (self.host).alarm_of_loss(format!("this keeper's log is damaged: {why}"));
-        }
-        let random = self.host.setup.start;
-        self.change_note(move |note, waking| {
-            if note.standing.disk == Disk::Whole {
-                note.standing.disk = Disk::Emptied;
-                *waking = Waking::start(&mut note.standing, random);
+    /// Stops counting if the disk's `own` log is less than the keeper once held.
+    async fn note_any_loss(
+        &self,
+        anchor: &Anchor,
+        own: &Result<Tail, Error>,
+    ) -> Result<(), Refusal> {
+        let pledged = self.pledger.under(&anchor.fingerprint());
+        match own {
+            Ok(own) if own.last_id() >= pledged => return Ok(()),
+            Ok(own) => self.host.alarm_of_loss(format!(
+                "this keeper's log ends at seqno {}, and once held more: it was cut or rolled back",
+                own.last_seqno()
+            )),
+            Err(Error::NoLog { .. } | Error::UnknownIdentity { .. }) => {
+                // A keeper that has only just left the parent has said nothing under this identity.
+                let has_said_nothing = self.life.lock().has_just_followed
+                    || self.stance().note.standing.disk == Disk::New;
+                if has_said_nothing && pledged.is_none() {
+                    return Ok(());
+                }
             }
-        })
-        .await
+            Err(why) => (self.host).alarm_of_loss(format!("this keeper's log is damaged: {why}")),
+        }
+        (self.change_note(|note, waking| waking.note_loss(&mut note.standing))).await
     }
 }
 
@@ -160,34 +168,4 @@ fn first_copy(
             anchor.fingerprint()
         ))
     })
-}
-
-/// A keeper's process, as its ledger sees it. A replica marks its progress beside its key, to notice
-/// a rollback. A keeper learns of one from the others, and saves that second sync.
-struct Unmarked(Arc<Host>);
-
-pub fn owner(host: &Arc<Host>) -> Arc<dyn Owner> {
-    Arc::new(Unmarked(host.clone()))
-}
-
-impl Owner for Unmarked {
-    fn alarm(&self, what: String) {
-        self.0.alarm(what);
-    }
-
-    fn fail(&self, cause: Refusal) {
-        self.0.fail(cause);
-    }
-
-    fn note_directory(&self, _: Fingerprint, _: Seqno, _: &Directory) -> Result<(), Refusal> {
-        Ok(())
-    }
-
-    fn note_synced(&self, _: Fingerprint, _: EntryId) -> Result<(), Refusal> {
-        Ok(())
-    }
-
-    fn check_descent(&self, _: &Chain) -> Result<(), Refusal> {
-        Ok(())
-    }
 }

@@ -20,6 +20,7 @@ mod front;
 pub(crate) mod listing;
 mod load;
 mod note;
+mod pledging;
 mod recovering;
 mod served;
 mod silence;
@@ -28,6 +29,7 @@ mod tending;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use kedge_books::Directory;
@@ -38,14 +40,19 @@ use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, KeeperList};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::access::keepers_in;
 use self::note::NoteFile;
+use self::pledging::Pledger;
 use self::supervisor::{Job, Order};
 use crate::host::{Host, Setup};
+
+/// A disk that keeps a write waiting for this long is of no help to a payment or a recovery.
+const HUNG_DISK: Duration = Duration::from_secs(5);
+const AT_HAND: Duration = Duration::from_secs(1);
 
 pub struct Keeper {
     this: Weak<Self>,
@@ -53,6 +60,7 @@ pub struct Keeper {
     anchor: ArcSwap<Anchor>,
     /// Its fence, its record and the start numbers.
     note: Arc<NoteFile>,
+    pledger: Arc<Pledger>,
     ledger: LocalLedger,
     /// The anchor's ledger, once it is loaded. It stays while the keeper [rests](Self::rest).
     held: ArcSwapOption<Held>,
@@ -79,6 +87,8 @@ struct Life {
     has_just_followed: bool,
     /// What it waits for, while it holds no ledger or does not count.
     waiting: Option<String>,
+    /// Why the last load failed, unless that was for want of other nodes.
+    unloadable: Option<String>,
     /// A verified list that its log has yet to reach.
     later_list: Option<KeeperList>,
     /// Why it has not followed a recovery that it has heard of.
@@ -98,6 +108,8 @@ struct Held {
     log: AppendOnly,
     upkeep: Upkeep,
     loaded: Instant,
+    /// How far the log showed itself to be released as it was loaded.
+    released_before: Option<Checkpoint>,
     /// Whether it has verified all the sealed history and its ids, or all that the others have.
     has_history: AtomicBool,
     /// For the other keepers.
@@ -122,6 +134,11 @@ impl Held {
         let history = self.upkeep.history();
         offload(move || history.has_passed(theirs).ok()).await
     }
+
+    /// The same, for a keeper's rounds, which an archive that hangs must not hold up.
+    async fn holds_at_hand(&self, theirs: Checkpoint) -> Option<bool> {
+        timeout(AT_HAND, self.holds(theirs)).await.ok()?
+    }
 }
 
 impl Keeper {
@@ -129,12 +146,14 @@ impl Keeper {
     pub fn start(setup: Setup) -> Result<Arc<Self>, Refusal> {
         let (orders, queue) = mpsc::channel(16);
         let (supplied, host) = (setup.anchor.read()?, Arc::new(Host::new(setup)?));
-        let (note, anchor) = NoteFile::read(&host, supplied)?;
+        let pledger = Arc::new(Pledger::read(host.clone())?);
+        let (note, anchor) = NoteFile::read(&host, &pledger, supplied)?;
         let keeper = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             anchor: ArcSwap::from_pointee(anchor),
             note: Arc::new(note),
-            ledger: LocalLedger::new(host.setup.disk.clone(), load::owner(&host)),
+            ledger: LocalLedger::new(host.setup.disk.clone(), pledger.clone()),
+            pledger,
             held: ArcSwapOption::empty(),
             last_directory: ArcSwapOption::empty(),
             life: Mutex::default(),

@@ -5,18 +5,21 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use kedge_protocol::Refusal;
 use kedge_protocol::keeper::Standing;
-use kedge_rules::keepers::{Answer, End, Waking};
+use kedge_rules::keepers::{self, Answer, End, Waking};
 use kedge_store::{Disk, Miss, read_note, write_note};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Epoch, Fingerprint, Lineage};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::Keeper;
+use super::pledging::Pledger;
 use crate::host::Host;
 
 const FILE: &str = "keeper";
@@ -82,11 +85,16 @@ pub struct NoteFile {
     current: ArcSwap<Stance>,
     /// What the disk holds. The lock is held while that changes.
     stored: Mutex<Option<Note>>,
+    writing_since: Mutex<Option<Instant>>,
 }
 
 impl NoteFile {
     /// Begins a new start, and gives the identity to serve. The first change stores that start.
-    pub fn read(host: &Host, supplied: Anchor) -> Result<(Self, Anchor), Refusal> {
+    pub fn read(
+        host: &Host,
+        pledger: &Pledger,
+        supplied: Anchor,
+    ) -> Result<(Self, Anchor), Refusal> {
         let disk = host.setup.disk.clone();
         let stored = match read_note::<Note>(&*disk, FILE) {
             Err(damage) if damage.miss() == Miss::Damaged => {
@@ -112,12 +120,27 @@ impl NoteFile {
         let anchor = note.successor_of(&supplied).unwrap_or(supplied);
         let mut waking = Waking::start(&mut note.standing, host.setup.start);
         note.move_to(&mut waking, &anchor);
+        let is_own = (stored.as_ref()).is_some_and(|it| it.standing.keeper == host.id);
+        // A note that has never heard of the identity last held is from before a recovery.
+        let has_forgotten = |held: Fingerprint| match held == anchor.fingerprint() {
+            true => !is_own,
+            false => note.standing.disk == keepers::Disk::Whole && !note.ended.contains(&held),
+        };
+        if pledger.identity().is_some_and(has_forgotten) {
+            waking.note_loss(&mut note.standing);
+        }
         let file = Self {
             disk,
             current: ArcSwap::from_pointee(Stance { note, waking }),
             stored: Mutex::new(stored),
+            writing_since: Mutex::default(),
         };
         Ok((file, anchor))
+    }
+
+    /// For how long the write that is under way has lasted.
+    pub fn waited(&self) -> Duration {
+        (self.writing_since.lock()).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Blocks.
@@ -136,7 +159,9 @@ impl NoteFile {
         let result = change(&mut stance.note, &mut stance.waking);
         // A keeper's rounds come here twice a second, so a note that was deleted is soon back.
         if stored.as_ref() != Some(&stance.note) || self.disk.length(FILE).is_err() {
+            *self.writing_since.lock() = Some(Instant::now());
             write_note(&*self.disk, FILE, &stance.note)?;
+            *self.writing_since.lock() = None;
             *stored = Some(stance.note.clone());
         }
         self.current.store(Arc::new(stance));

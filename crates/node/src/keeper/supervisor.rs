@@ -245,6 +245,7 @@ impl Keeper {
                 Err(_) if job.cancelled.is_cancelled() => return,
                 Err(why) => {
                     let was_cheap = why.is(Code::CatchingUp);
+                    self.life.lock().unloadable = (!was_cheap).then(|| why.message.clone());
                     self.wait_because(why.message);
                     let wait = sleep(if was_cheap { INTERVAL } else { LONGEST_WAIT });
                     job.cancelled.run_until_cancelled(wait).await;
@@ -257,7 +258,9 @@ impl Keeper {
         // The first answer shows this start, which must be stored by then.
         self.change_note(|_, _| ()).await?;
         let ledger = self.ledger.open(loaded).await?;
+        let released = ledger.window.read().signed_commit();
         let held = Arc::new(Held {
+            released_before: ledger.checkpoint_at(released),
             upkeep: self.upkeep_of(&ledger),
             loaded: Instant::now(),
             has_history: false.into(),
@@ -265,6 +268,7 @@ impl Keeper {
             log: offload(|| AppendOnly::new(ledger)).await,
         });
         self.life.lock().has_just_followed = false;
+        self.life.lock().unloadable = None;
         self.held.store(Some(held.clone()));
         self.changed.notify_waiters();
         Ok(held)

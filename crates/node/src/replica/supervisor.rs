@@ -98,8 +98,8 @@ impl Replica {
                     "the anchor file now holds identity {}",
                     supplied.fingerprint()
                 );
+                recovery.end_unless_of(supplied.fingerprint());
                 self.set_anchor(supplied);
-                *recovery = Attempt::default();
                 job.cancel();
             }
         }

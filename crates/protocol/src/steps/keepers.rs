@@ -110,9 +110,7 @@ impl From<&KeptSuccessor> for Successor {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct KeeperLook {
     pub succession: Option<Lineage>,
-    /// The machines that may read the keeper's ledger from now on, as the operator may.
-    pub readers: Vec<Fingerprint>,
-    /// Those that may for an hour.
+    /// The machines that may read the keeper's ledger for an hour, while the operator may.
     pub visitors: Vec<Fingerprint>,
     /// The other keepers' ends, of which it is to say whether it holds them.
     pub points: BTreeSet<Checkpoint>,

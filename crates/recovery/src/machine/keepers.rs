@@ -11,7 +11,7 @@ mod steps;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kedge_books::Member;
+use kedge_books::{Member, default_sites_needed};
 use kedge_protocol::steps::{KeeperLook, KeeperReport, Stage};
 use kedge_protocol::{Call, RecoveryStep, Refusal, Successor};
 use kedge_rules::disks::LogSummary;
@@ -63,6 +63,18 @@ impl Machine {
     pub(super) fn abandons_keepers(&self) -> bool {
         let may_have = self.has_keepers || (self.heeds_keepers() && !self.plan.keepers.is_empty());
         may_have && self.plan.without_keepers
+    }
+
+    /// The first list of keepers set `sites_needed` to 1. A successor without them would otherwise
+    /// acknowledge payments that one site holds alone.
+    pub(super) fn sites_in_place_of_keepers(&self) -> u32 {
+        if !(self.has_keepers && self.plan.without_keepers) {
+            return 0;
+        }
+        let sites = self.settings().sites.into_iter();
+        let named =
+            sites.filter(|(id, site)| self.plan.machine(id).is_none_or(|it| it.name != *site));
+        default_sites_needed(BTreeSet::from_iter(named.map(|(_, site)| site)).len())
     }
 
     pub(super) fn keeper_reports(&self, is_fenced: bool) -> &Round<KeeperReport> {
@@ -171,10 +183,9 @@ impl Machine {
     fn keeper_look(&self, points: BTreeSet<Checkpoint>) -> KeeperLook {
         KeeperLook {
             succession: self.plan.succession.clone(),
-            readers: (self.plan.machines().map(|machine| machine.key))
+            visitors: (self.plan.machines().map(|machine| machine.key))
                 .filter(|_| self.plan.without_keepers)
                 .collect(),
-            visitors: Vec::new(),
             points,
         }
     }
@@ -308,9 +319,16 @@ impl Machine {
         is_fenced: bool,
         is_attested: bool,
     ) -> Step<Result<Kept, PossibleLoss>> {
-        self.compare_keepers(is_fenced)?;
-        let identity = self.plan.anchor.fingerprint();
-        let chosen = keepers::choose(identity, &self.keepers_words(is_fenced), is_attested);
+        let comparing = self.compare_keepers(is_fenced);
+        let (identity, mut words) = (
+            self.plan.anchor.fingerprint(),
+            self.keepers_words(is_fenced),
+        );
+        // A keeper's disk may hang between its report and the comparison.
+        words.retain(|id, _| !comparing.contains(id));
+        let chosen = keepers::choose(identity, &words, is_attested);
+        require(chosen.is_ok() || comparing.is_empty())?;
+        self.linger(Timer::SlowComparisons(is_fenced), !comparing.is_empty())?;
         let (round, looks) = (self.keeper_reports(is_fenced), &self.rounds.keeper_looks);
         let is_coming = |id: &ReplicaId| match self.health_of(id) {
             _ if is_fenced && !looks.answers.contains_key(id) => false,
@@ -325,7 +343,8 @@ impl Machine {
             );
             self.linger(timer, is_coming)?;
         }
-        let reports = self.keeper_reports(is_fenced).answers.clone();
+        let mut reports = self.keeper_reports(is_fenced).answers.clone();
+        reports.retain(|id, _| !comparing.contains(id));
         Ok(chosen.map(|choice| Kept { choice, reports }))
     }
 
@@ -364,8 +383,8 @@ impl Machine {
     }
 
     /// Has each keeper say which of the shorter logs it holds. After a disaster no log grows, so the
-    /// fence has asked that already.
-    fn compare_keepers(&mut self, is_fenced: bool) -> Step<()> {
+    /// fence has asked that already. Gives those whose answers are still to come.
+    fn compare_keepers(&mut self, is_fenced: bool) -> Ids {
         let (topic, round) = match is_fenced {
             true => (Topic::KeeperFence, &self.rounds.keeper_fences),
             false => (Topic::KeeperCompare, &self.rounds.keeper_comparisons),
@@ -382,8 +401,8 @@ impl Machine {
         let reports = self.keeper_reports(is_fenced).answers.iter();
         let due = Ids::from_iter(reports.filter(is_due).map(|(id, _)| *id));
         let asked_again = &round.pending & &self.keeper_reports(is_fenced).answered();
-        let is_coming = |id| matches!(self.health_of(id), Health::Unheard | Health::Live);
-        let is_awaited = asked_again.iter().chain(&due).any(is_coming);
+        let mut awaited = &asked_again | &due;
+        awaited.retain(|id| matches!(self.health_of(id), Health::Unheard | Health::Live));
         match is_fenced {
             true => self.fence_keepers(due),
             false => {
@@ -391,7 +410,7 @@ impl Machine {
                 self.ask_keepers(topic, due, self.keeper_look(points));
             }
         }
-        require(!is_awaited)
+        awaited
     }
 }
 

@@ -40,12 +40,14 @@ impl Machine {
             return self.plan.sites_needed;
         }
         let left = self.sites_running(members);
-        (left < self.sites_needed_before()).then_some(left)
+        let before = self.sites_needed_before();
+        (left < before || self.sites_in_place_of_keepers() > 1).then_some(left.min(before))
     }
 
     pub(super) fn sites_needed_before(&self) -> u32 {
         let restored = self.rounds.restores.answers.values();
-        (restored.map(|one| one.sites_needed).max()).unwrap_or(self.settings().sites_needed)
+        let recorded = restored.map(|one| one.sites_needed).max();
+        (recorded.unwrap_or(self.settings().sites_needed)).max(self.sites_in_place_of_keepers())
     }
 
     /// The number that the opening has set. A minter of release 0.4.0 counts no spare's site.

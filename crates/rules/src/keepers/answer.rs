@@ -8,6 +8,7 @@ use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Checkpoint, Epoch, Fingerprint, Hash, Seqno};
 use serde::{Deserialize, Serialize};
 
+use super::standing::Disk;
 use crate::fence::Ballot;
 use crate::quorum::Quorum;
 use crate::safeguards::Safeguard::{
@@ -68,8 +69,7 @@ pub struct Answer {
     pub starts: Starts,
     /// Whether it has woken since it started.
     pub counts: bool,
-    /// False if it knows that it may have held more than it does.
-    pub is_whole: bool,
+    pub disk: Disk,
     pub is_fenced: bool,
     /// `None` while it holds nothing of this identity.
     pub end: Option<End>,
@@ -78,6 +78,11 @@ pub struct Answer {
 impl Answer {
     pub fn start(&self) -> Start {
         self.starts.of(&self.keeper)
+    }
+
+    /// False if it knows that it may have held more than it does.
+    pub fn is_whole(&self) -> bool {
+        self.disk == Disk::Whole
     }
 
     /// Whether a log that `holds` these ends has all that this keeper has.

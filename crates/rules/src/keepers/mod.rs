@@ -1,8 +1,9 @@
 //! The decisions by which keepers know where the ledger ends, and whether an identity is over.
 //!
 //! A keeper is a node that somebody else administers. It only appends, and nothing is released
-//! until a majority of keepers has it. Keepers may crash or fall silent, and one at a time may be
-//! rolled back or emptied. They do not understate what they hold.
+//! until a majority of keepers has it. Keepers may crash or fall silent. Any number may lose what
+//! they held and know it, or one at a time without knowing, while a majority loses nothing. They do
+//! not understate what they hold.
 //!
 //! Invariant: what a majority of keepers that count has once held, be it an entry, a fence or a
 //! record, some member of every later such majority holds.
@@ -28,4 +29,4 @@ pub use lists::{List, ListRefusal, in_force, may_change, next_list};
 pub use recovery::{Choice, Grounds, PossibleLoss, Report, Reports, choose};
 pub use release::Kept;
 pub use standing::{Append, Disk, Standing};
-pub use waking::{Heard, Waking};
+pub use waking::{Heard, Waking, Witness};

@@ -58,7 +58,7 @@ impl Grounds {
         among: impl Fn(&ReplicaId) -> bool,
         is_attested: bool,
     ) -> Option<Self> {
-        let is_whole = |id: &_| among(id) && tally.current(id).is_some_and(|it| it.is_whole);
+        let is_whole = |id: &_| among(id) && tally.current(id).is_some_and(Answer::is_whole);
         if keepers.outlasts_a_rollback(is_whole) {
             Some(Self::Margin)
         } else if keepers.may_elect(|id| is_whole(id) && tally.counting(id).is_some()) {
@@ -102,7 +102,7 @@ pub fn choose(
     is_attested: bool,
 ) -> Result<Choice, PossibleLoss> {
     let tally = Tally::of(identity, reports.values().map(|it| it.answer.clone()));
-    let usable = |id: &ReplicaId| tally.current(id).filter(|answer| answer.is_whole);
+    let usable = |id: &ReplicaId| tally.current(id).filter(|answer| answer.is_whole());
     let logs = reports.values().filter(|it| it.answer.identity == identity);
     let mut logs = Vec::from_iter(logs.filter_map(|report| Some((report.answer.end?, report))));
     // Of equal logs, one that knows a removal to be released goes first. Such keepers no longer heed

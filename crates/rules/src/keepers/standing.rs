@@ -12,14 +12,23 @@ use super::ending::{Authority, Ending, Fenced, NotFenced};
 use super::recovery::Reports;
 use crate::fence::Ballot;
 
-/// What a keeper knows of its own disk. It cannot know of a rollback.
+/// What a keeper knows of its own disk. It cannot know that its whole machine was rolled back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Disk {
     Whole,
-    /// It began empty, or lost some of its log, and has not woken since.
+    /// It lost its note or some of its log, and has not woken since.
     Emptied,
     /// It set its log aside for the history with this checkpoint, and has not woken since.
     Owes(Checkpoint),
+    /// It has never woken, for all it knows. A machine that was installed afresh believes that too.
+    New,
+}
+
+impl Disk {
+    /// Whether its keeper's word can wake another. See [`Waking::wake`](super::Waking::wake).
+    pub fn vouches(self, is_founder: bool) -> bool {
+        self == Self::Whole || self == Self::New && is_founder
+    }
 }
 
 /// What a keeper does with entries that a replica sends.
@@ -56,7 +65,7 @@ impl<S: Clone + PartialEq, A: Authority> Standing<S, A> {
             identity,
             epoch,
             starts: Starts::default(),
-            disk: Disk::Emptied,
+            disk: Disk::New,
             ending: None,
         }
     }
@@ -158,7 +167,7 @@ impl<S: Clone + PartialEq, A: Authority> Standing<S, A> {
         if epoch > self.epoch {
             (self.identity, self.epoch, self.ending) = (identity, epoch, None);
             // The opening holds all that was released, which need not be all that it owed.
-            if self.disk != Disk::Whole {
+            if let Disk::Owes(_) = self.disk {
                 self.disk = Disk::Emptied;
             }
         }

@@ -109,7 +109,7 @@ fn the_first_listing_needs_the_old_sites_and_a_majority_of_keepers() {
         epoch: Epoch(0),
         starts: Starts::default(),
         counts: true,
-        is_whole: true,
+        disk: Disk::Whole,
         is_fenced: false,
         end: Some(End {
             seqno: Seqno(1),

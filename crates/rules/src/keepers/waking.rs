@@ -3,8 +3,9 @@
 //! A keeper cannot tell a restart from a rollback. Whatever it helped a majority to hold, the rest of
 //! that majority still has, and a majority of the others includes one of them.
 //!
-//! Invariant: a keeper counts only once a majority of the others have stored its start, and it has
-//! synced all that each of them held on doing so. None of this outlives the process.
+//! Invariant: a keeper counts only once a majority of the others, who know of no loss of their own,
+//! have stored its start, and it has synced all that each of them held on doing so. None of this
+//! outlives the process.
 
 use std::collections::BTreeMap;
 
@@ -17,8 +18,9 @@ use super::recovery::{Choice, Grounds, Reports};
 use super::standing::{Disk, Standing};
 use crate::quorum::Quorum;
 use crate::safeguards::Safeguard::{
-    AttestedKeepersCount, OnlyAMajorityDisplacesABranch, OnlyAttestedKeepersSkipWaking,
-    WakingCopiesFences, WakingCopiesLogs, WakingFollowsSuccessors, WakingHearsAMajorityOfOthers,
+    AttestedKeepersCount, DamagedKeepersAllowForARollback, DamagedKeepersWakeNobody,
+    OnlyAMajorityDisplacesABranch, OnlyAttestedKeepersSkipWaking, WakingCopiesFences,
+    WakingCopiesLogs, WakingFollowsSuccessors, WakingHearsAMajorityOfOthers,
 };
 
 /// What a keeper does about another's answer to its greeting.
@@ -33,12 +35,21 @@ pub enum Heard {
     Elsewhere,
 }
 
+/// How another keeper stood, having stored this one's start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Witness {
+    start: Start,
+    disk: Disk,
+    /// Noted only by a keeper that is not whole, since no other asks.
+    counts: bool,
+    end: Option<End>,
+}
+
 /// One process's progress towards counting.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Waking {
     counts: bool,
-    /// The end that each other keeper first showed, having stored this start.
-    heard: BTreeMap<ReplicaId, Option<End>>,
+    heard: BTreeMap<ReplicaId, Witness>,
     /// The ends of keepers whose record it cannot take until it has their log.
     recorders: BTreeMap<ReplicaId, Option<End>>,
 }
@@ -55,20 +66,27 @@ impl Waking {
         }
     }
 
+    /// Takes in that the keeper may have held more than it does.
+    pub fn note_loss<S, A>(&mut self, standing: &mut Standing<S, A>) {
+        if matches!(standing.disk, Disk::Whole | Disk::New) {
+            standing.disk = Disk::Emptied;
+            *self = Self::start(standing, standing.starts.of(&standing.keeper).attempt);
+        }
+    }
+
     pub fn counts(&self) -> bool {
         self.counts
     }
 
     /// What the keeper says of itself, while its synced log has this `end`.
     pub fn answer<S, A>(&self, standing: &Standing<S, A>, end: Option<End>) -> Answer {
-        let is_whole = standing.disk == Disk::Whole;
         Answer {
             keeper: standing.keeper,
             identity: standing.identity,
             epoch: standing.epoch,
             starts: standing.starts.clone(),
-            counts: self.counts && is_whole,
-            is_whole,
+            counts: self.counts && standing.disk == Disk::Whole,
+            disk: standing.disk,
             is_fenced: standing.ending.is_some(),
             end,
         }
@@ -114,21 +132,42 @@ impl Waking {
         }
         // Any end since the greeting will do. The first is kept, so that a busy log can be caught.
         let end = answer.end.filter(|_| is_here);
-        self.heard.entry(answer.keeper).or_insert(end);
+        let latest = Witness {
+            start: answer.start(),
+            disk: answer.disk,
+            counts: answer.counts && standing.disk != Disk::Whole,
+            end,
+        };
+        let first = self.heard.entry(answer.keeper).or_insert(latest);
+        if (Witness { end, ..*first }) != latest {
+            *first = latest;
+        }
         Heard::Noted
     }
 
-    /// Whether `keeper` has stored this start, and shown its end.
-    pub fn has_heard(&self, keeper: &ReplicaId) -> bool {
-        self.heard.contains_key(keeper)
+    /// What `keeper` has shown, if it has stored this start.
+    pub fn heard(&self, keeper: &ReplicaId) -> Option<&Witness> {
+        self.heard.get(keeper)
     }
 
     /// The ends to sync, with a keeper that showed each. A fence does not stop that.
     pub fn ends(&self) -> impl Iterator<Item = (ReplicaId, End)> {
         self.heard
             .iter()
+            .map(|(keeper, it)| (keeper, &it.end))
             .chain(&self.recorders)
             .filter_map(|(keeper, end)| Some((*keeper, (*end)?)))
+    }
+
+    /// Takes in that the `end` of `keeper` has nothing released that this log lacks: it comes before, or
+    /// parts from, what this keeper's own disk showed to be released when it started.
+    ///
+    /// Two keepers hold a dead branch, or an end too old to compare, and all five restart. None could
+    /// hold the ends of three others, so none would ever count.
+    pub fn pass_over(&mut self, keeper: &ReplicaId, end: End) {
+        if self.heard(keeper).is_some_and(|it| it.end == Some(end)) {
+            self.heard.entry(*keeper).and_modify(|it| it.end = None);
+        }
     }
 
     /// Forgets an end that cannot be fetched, so that this keeper's next answer takes its place.
@@ -139,25 +178,45 @@ impl Waking {
 
     /// Counts from now on if it may, and says whether it does. `keepers` are the lists
     /// [in force](super::in_force) in its log as that now is, and `holds` asks that synced log.
+    /// They `are_founders` while that log shows nothing that keepers have released, and then new ones
+    /// wake each other.
     ///
     /// Three keepers hold a payment. One is rolled back, hears the others, and counts without fetching
     /// it. With the two that never had it, it lets a recovery end the ledger before the payment.
     pub fn wake<S, A>(
         &mut self,
         standing: &mut Standing<S, A>,
-        keepers: &Quorum,
+        (keepers, are_founders): (&Quorum, bool),
         holds: impl Fn(&Checkpoint) -> bool,
     ) -> bool {
         let me = standing.keeper;
         let has = |end: End| holds(&end.checkpoint()) || !WakingCopiesLogs.is_kept();
-        let is_synced = |id: &ReplicaId| self.heard.get(id).is_some_and(|end| end.is_none_or(has));
-        let has_heard_enough = if WakingHearsAMajorityOfOthers.is_kept() {
-            keepers.without(&me).may_elect(is_synced)
-        } else {
-            keepers.may_elect(|id| *id == me || is_synced(id))
+        // A witness that has started again may have forgotten this keeper's start.
+        let synced = |id: &ReplicaId| {
+            (self.heard(id))
+                .filter(|it| it.start == standing.starts.of(id) && it.end.is_none_or(has))
         };
+        let is_sound = |disk: Disk| disk.vouches(are_founders);
+        // Three keepers hold a payment. Two lose their logs, and copy those of the two that never had
+        // it. Each would be the other's third witness, and all four would count without the payment.
+        let vouches = |id: &ReplicaId| {
+            synced(id).is_some_and(|it| is_sound(it.disk) || !DamagedKeepersWakeNobody.is_kept())
+        };
+        let others = keepers.without(&me);
+        let has_heard_enough = if WakingHearsAMajorityOfOthers.is_kept() {
+            others.may_elect(vouches)
+        } else {
+            keepers.may_elect(|id| *id == me || vouches(id))
+        };
+        // Three keepers hold a payment. One loses its log, and another is rolled back without knowing.
+        // The first would wake on the word of that one and the two that lag, and then wake it in turn.
+        let outlasts_a_rollback = is_sound(standing.disk)
+            || others.may_elect(|id| synced(id).is_some_and(|it| it.counts))
+            || others.outlasts_a_rollback(vouches)
+            || others.voters().iter().all(|id| synced(id).is_some())
+            || !DamagedKeepersAllowForARollback.is_kept();
         let owes = matches!(standing.disk, Disk::Owes(rival) if !holds(&rival));
-        if keepers.contains(&me) && has_heard_enough && !owes {
+        if keepers.contains(&me) && has_heard_enough && outlasts_a_rollback && !owes {
             standing.disk = Disk::Whole;
             self.count();
         }
@@ -171,7 +230,7 @@ impl Waking {
     /// rolled back. A slow rival run has it record the same successor, and it counts without the payment.
     pub fn attest<S, A>(&mut self, standing: &Standing<S, A>, choice: &Choice, reports: &Reports) {
         let me = &standing.keeper;
-        let is_this_start = |own: &Answer| own.is_whole && own.start() == standing.starts.of(me);
+        let is_this_start = |own: &Answer| own.is_whole() && own.start() == standing.starts.of(me);
         if (choice.grounds == Grounds::Attested || !OnlyAttestedKeepersSkipWaking.is_kept())
             && reports
                 .get(me)

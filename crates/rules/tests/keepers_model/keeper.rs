@@ -29,12 +29,13 @@ pub fn awake(keeper: usize) -> Keeper {
     other.greet(standing.keeper, standing.start());
     waking.hear(&mut standing, &waking.answer(&other, None), None, |_| true);
     let both = Quorum::new([[standing.keeper, other.keeper].into()]);
-    assert!(waking.wake(&mut standing, &both, |_| true));
+    assert!(waking.wake(&mut standing, (&both, true), |_| true));
     standing.starts = Starts::default();
     Keeper {
         standing,
         waking,
         log,
+        released_before: Log::EMPTY,
         is_restored: false,
         silence: None,
     }
@@ -68,10 +69,26 @@ impl World {
         self.start(at);
     }
 
+    /// The keeper finds its log damaged or cut, and with `is_emptied` its note gone too.
+    pub fn damage(&mut self, at: usize, is_emptied: bool) {
+        self.damages_left -= 1;
+        let keeper = self.keeper(at);
+        keeper.log = keeper.log.opening();
+        if is_emptied {
+            keeper.standing = standing_at(at, keeper.log);
+        }
+        self.start(at);
+        let keeper = self.keeper(at);
+        keeper.waking.note_loss(&mut keeper.standing);
+    }
+
     /// Each start draws a lower random number than the last, which is the unlucky order.
     fn start(&mut self, keeper: usize) {
-        let random = u64::from(self.restarts_left + self.rollbacks_left);
+        let random = u64::from(self.restarts_left + self.rollbacks_left + self.damages_left);
+        let is_released = |part: &Log| self.released().any(|it| it.holds(*part));
+        let released = self.keepers[keeper].log.prefixes().find(is_released);
         let keeper = self.keeper(keeper);
+        keeper.released_before = released.unwrap_or(Log::EMPTY);
         keeper.waking = Waking::start(&mut keeper.standing, random);
     }
 
@@ -131,6 +148,9 @@ impl Scenario {
                 steps.push(Step::SetAside { keeper, other });
             }
         }
+        if self.damaged[..world.damages_left.into()].last() == Some(&keeper) {
+            steps.extend([false, true].map(|is_emptied| Step::Damage { keeper, is_emptied }));
+        }
         if !self.victims.contains(&keeper) {
             return;
         }
@@ -158,6 +178,7 @@ impl Scenario {
             standing,
             waking,
             log,
+            released_before,
             ..
         } = world.keeper(at);
         if fetches && answer.identity == standing.identity && other.log.holds(*log) {
@@ -165,13 +186,21 @@ impl Scenario {
         }
         let log = *log;
         waking.hear(standing, &answer, ending, |it| log.holds(it.before_last()));
+        if let Some(end) = answer
+            .end
+            .filter(|_| !other.log.agrees_with(*released_before))
+        {
+            waking.pass_over(&answer.keeper, end);
+        }
         let keepers = self.in_force(world, log);
         let keeper = world.keeper(at);
         if keeper
             .waking
-            .wake(&mut keeper.standing, &keepers, |it| log.has_root(it.root))
+            .wake(&mut keeper.standing, (&keepers, false), |it| {
+                log.has_root(it.root)
+            })
         {
-            keeper.is_restored = false;
+            (keeper.is_restored, keeper.released_before) = (false, Log::EMPTY);
         }
     }
 

@@ -223,6 +223,24 @@ fn keepers_that_all_restart_wake_each_other() {
 }
 
 #[test]
+fn a_keeper_wakes_beside_a_branch_that_parts_from_what_it_knew_to_be_released() {
+    let scenario = Scenario {
+        victims: &[0, 1],
+        restarts: 1,
+        goal: |world| {
+            let has = |at: usize, block| world.keepers[at].log.last() == block;
+            let has_woken_beside_it = |at: usize| {
+                let it = &world.keepers[at];
+                it.standing.start().round > 0 && has(at, PAYMENT)
+            };
+            has_paid(world) && has(2, BRANCH) && (0..2).all(has_woken_beside_it)
+        },
+        ..clones(3)
+    };
+    check(&scenario, &[]);
+}
+
+#[test]
 fn keepers_may_be_rolled_back_one_after_another() {
     check(
         &Scenario {
@@ -240,6 +258,31 @@ fn keepers_may_be_rolled_back_one_after_another() {
         },
         &[],
     );
+}
+
+fn damage(keepers: usize, damaged: &'static [usize]) -> Scenario {
+    Scenario {
+        writes: [&[PAYMENT], &[], &[]],
+        damaged,
+        goal: has_paid,
+        ..Scenario::quiet(keepers)
+    }
+}
+
+#[test]
+fn keepers_that_are_damaged_at_once_do_not_vouch_for_each_other() {
+    let needed = [(DamagedKeepersWakeNobody, STILL_KEPT)];
+    check(&damage(3, &[0, 1, 2]), &needed);
+    check(&damage(5, &[0, 1]), &[]);
+}
+
+#[test]
+fn a_keeper_may_be_damaged_while_another_is_rolled_back() {
+    let scenario = Scenario {
+        rollbacks: 1,
+        ..damage(5, &[1])
+    };
+    check(&scenario, &[(DamagedKeepersAllowForARollback, STILL_KEPT)]);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::log::{Block, Log};
 use crate::world::{Attempt, LEADERS, Leader, World, id};
 
 pub const NOTHING_LOST: &str = "a successor holds all that its parent released";
+pub const STILL_KEPT: &str = "no majority counts without all that was released";
 pub const ONE_HISTORY: &str = "no rival entries are released";
 pub const FRESH_READS: &str = "a read shows all that was released before it arrived";
 pub const ONE_SUCCESSOR: &str = "an identity has one successor";
@@ -68,6 +69,8 @@ pub struct Scenario {
     pub restarts: u8,
     /// A disk goes back to any image, or is emptied.
     pub rollbacks: u8,
+    /// These lose their logs and know it, the last first, whatever else is going on.
+    pub damaged: &'static [usize],
     /// Whether a waking keeper may hear of an end and fail to fetch it.
     pub fetches_fail: bool,
     /// How often a keeper may give up a branch.
@@ -100,6 +103,7 @@ impl Scenario {
             victims: &[0],
             restarts: 0,
             rollbacks: 0,
+            damaged: &[],
             fetches_fail: false,
             set_asides: 0,
             goal: |_| false,
@@ -165,6 +169,10 @@ pub enum Step {
         keeper: usize,
         to: Image,
     },
+    Damage {
+        keeper: usize,
+        is_emptied: bool,
+    },
     Greet {
         keeper: usize,
         other: usize,
@@ -196,6 +204,7 @@ impl Model for Scenario {
             words: Default::default(),
             restarts_left: self.restarts,
             rollbacks_left: self.rollbacks,
+            damages_left: self.damaged.len() as u8,
             set_asides_left: self.set_asides,
             has_read_stale: false,
             was_fenced_rightly: None,
@@ -247,6 +256,7 @@ impl Model for Scenario {
             Step::Follow { keeper } => world.follow(keeper)?,
             Step::Restart { keeper } => world.restart(keeper),
             Step::RollBack { keeper, to } => world.roll_back(keeper, to),
+            Step::Damage { keeper, is_emptied } => world.damage(keeper, is_emptied),
             Step::Greet {
                 keeper,
                 other,
@@ -262,6 +272,16 @@ impl Model for Scenario {
             Property::always(NOTHING_LOST, |_, world: &World| {
                 all_pairs(world.published(), world.released(), |successor, log| {
                     successor.holds(log) || log.holds(successor)
+                })
+            }),
+            Property::always(STILL_KEPT, |scenario: &Self, world: &World| {
+                world.released().all(|log| {
+                    !scenario.in_force(world, log).may_elect(|id| {
+                        let it = &world.keepers[id.0 as usize];
+                        it.answer().counts
+                            && it.log.opening() == log.opening()
+                            && !it.log.holds(log)
+                    })
                 })
             }),
             Property::always(ONE_HISTORY, |_, world: &World| {
@@ -288,7 +308,8 @@ impl Model for Scenario {
                 !scenario.must_finish || scenario.can_be_finished(world)
             }),
             Property::sometimes(GOAL, |scenario: &Self, world: &World| {
-                world.restarts_left + world.rollbacks_left == 0 && (scenario.goal)(world)
+                world.restarts_left + world.rollbacks_left + world.damages_left == 0
+                    && (scenario.goal)(world)
             }),
         ]
     }

@@ -38,6 +38,8 @@ pub struct Keeper {
     pub standing: Standing<Log, By>,
     pub waking: Waking,
     pub log: Log,
+    /// As much of its log as was released when it started, until it counts.
+    pub released_before: Log,
     /// It was rolled back or emptied, and has not woken since. No rule sees this.
     pub is_restored: bool,
     pub silence: Option<Silence>,
@@ -118,6 +120,7 @@ pub struct World {
     pub words: [Words; LEADERS + MOST_RUNS],
     pub restarts_left: u8,
     pub rollbacks_left: u8,
+    pub damages_left: u8,
     pub set_asides_left: u8,
     pub has_read_stale: bool,
     /// Whether the very first fence was the operators', or followed a majority's silence.
@@ -147,7 +150,7 @@ impl World {
     /// Everything about one keeper, with its name only if it differs from the others by more than that.
     fn hash_keeper(&self, at: usize) -> u64 {
         let hash_answer = |answer: &Answer, hasher: &mut _| {
-            let flags = [answer.counts, answer.is_whole, answer.is_fenced];
+            let flags = (answer.counts, answer.disk, answer.is_fenced);
             let log = answer.end.map(|end| Log::with_root(end.root));
             (answer.identity, &answer.starts, flags, log).hash(hasher);
         };
@@ -165,15 +168,15 @@ impl World {
             .hash(&mut hasher);
         (
             keeper.log,
+            keeper.released_before,
             keeper.waking.counts(),
             keeper.is_restored,
             keeper.silence,
         )
             .hash(&mut hasher);
         for (hearer, other) in self.keepers.iter().enumerate() {
-            if other.waking.has_heard(&id(at)) {
-                let end = other.waking.ends().find(|(shower, _)| *shower == id(at));
-                (hearer, end.map(|(_, end)| end.root)).hash(&mut hasher);
+            if let Some(witness) = other.waking.heard(&id(at)) {
+                (hearer, witness).hash(&mut hasher);
             }
         }
         for word in self.words.iter().map(|words| words.of(at)) {
@@ -204,6 +207,7 @@ impl Hash for World {
         let left = (
             self.restarts_left,
             self.rollbacks_left,
+            self.damages_left,
             self.set_asides_left,
         );
         (

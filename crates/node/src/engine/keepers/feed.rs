@@ -98,12 +98,18 @@ impl Feed<'_> {
                 Some(committed) => self.next_delivery(committed).await,
                 None => None,
             };
+            // A keeper whose syncs are slow must not take its own delay for the leader's silence. A
+            // call's timeout bounds the heartbeats that are in flight.
+            let heartbeat = if in_flight.is_empty() {
+                self.heartbeat
+            } else {
+                HEARTBEAT
+            };
             let is_due = last.is_none_or(|(asked, when)| {
-                asked.committed < committed
-                    || asked.turn < question
-                    || in_flight.is_empty() && when.elapsed() >= self.heartbeat
+                has_room && (asked.committed < committed || asked.turn < question)
+                    || when.elapsed() >= heartbeat
             });
-            let sends = delivery.is_some() || has_room && is_due;
+            let sends = delivery.is_some() || is_due;
             if sends {
                 let entries = delivery.as_ref().map_or(&[][..], |it| &it.entries);
                 let asked = Asked {
@@ -123,7 +129,7 @@ impl Feed<'_> {
                 in_flight.push_back(async move { (asked, answer.await) });
                 (last, bytes) = (Some((asked, Instant::now())), bytes + asked.bytes);
             }
-            let next_beat = last.map_or_else(Instant::now, |(_, when)| when + self.heartbeat);
+            let next_beat = last.map_or_else(Instant::now, |(_, when)| when + heartbeat);
             tokio::select! {
                 biased;
                 Some((asked, answer)) = in_flight.next() => {
@@ -133,7 +139,7 @@ impl Feed<'_> {
                 () = std::future::ready(()), if sends => {}
                 _ = commits.changed(), if has_room => {}
                 _ = questions.changed(), if has_room => {}
-                () = sleep_until(next_beat), if in_flight.is_empty() => {}
+                () = sleep_until(next_beat) => {}
             }
         }
     }

@@ -98,12 +98,11 @@ impl Engine {
         (self.leads()).map_or_else(|| self.is_led(LED_WITHIN), |won| self.can_commit(won.term))
     }
 
-    /// This replica's sign of life, if it leads `term` and can commit and release.
+    /// This replica's sign of life, if it leads `term` and can commit, and may hope to release.
     fn pulse(&self, term: Term) -> Option<Pulse> {
         let (release, voters) = (&self.core.log.release, self.core.log.window.read().quorum());
-        let is_able = self.can_commit(term)
-            && !release.lacks_disks(&voters)
-            && release.lack_of_keepers().is_none();
+        let is_able =
+            self.can_commit(term) && !release.lacks_disks(&voters) && release.may_yet_be_kept();
         let acked = self.raft.metrics().borrow_watched().last_quorum_acked;
         let acked = acked.filter(|_| !voters.may_commit(|id| *id == self.core.host.id));
         let mut present = voters.voters();

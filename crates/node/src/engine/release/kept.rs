@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kedge_books::{Directory, Member};
+use kedge_rules::keepers::unattended::REOPENING;
 use kedge_rules::keepers::{Answer, End, Kept, Lead, Tally};
 use kedge_rules::quorum::Quorum;
 use kedge_rules::sites::Sites;
@@ -303,6 +304,14 @@ impl Release {
     /// callers a wait: no answer depends on it.
     pub fn lack_of_keepers(&self) -> Option<String> {
         self.led.lock().lack_of_keepers()
+    }
+
+    /// Whether the keepers are at work for this leader, or may be only slow, which no recovery mends.
+    pub fn may_yet_be_kept(&self) -> bool {
+        let led = self.led.lock();
+        led.lack_of_keepers().is_none()
+            || matches!(led.lead(), Some(Lead::Go | Lead::Wait))
+                && (led.keepers.last_enough).is_some_and(|it| it.elapsed() < REOPENING)
     }
 
     pub fn keepers_heard(&self) -> Option<KeepersHeard> {

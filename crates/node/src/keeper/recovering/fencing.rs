@@ -139,7 +139,7 @@ impl Keeper {
     }
 
     /// Lets these machines read the ledger, if an operator has named them. Listed nodes may anyway.
-    pub(super) fn welcome(&self, runner: Runner, readers: Vec<Fingerprint>) {
+    fn welcome(&self, runner: Runner, readers: Vec<Fingerprint>) {
         if !runner.is_automatic() {
             self.recovering.guests.lock().extend(readers);
         }

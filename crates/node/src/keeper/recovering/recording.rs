@@ -18,7 +18,7 @@ use kedge_trust::{Anchor, Chain, Code, Fingerprint, Lineage, Pins, Route};
 
 use super::judging::{self, Chosen};
 use super::{Runner, refusal_of};
-use crate::keeper::{Held, Keeper, load};
+use crate::keeper::{Held, Keeper};
 
 /// The state at a recovery's chosen end.
 pub struct EndedEpoch {
@@ -277,7 +277,7 @@ impl Keeper {
         let (opening, supply, owner) = (
             successor.opening.clone(),
             self.supply_from(grounds),
-            load::owner(&self.host),
+            self.pledger.clone(),
         );
         offload(move || {
             let logs = SegmentName::list_open(&*supply.keep_on)?;

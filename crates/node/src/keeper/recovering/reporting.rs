@@ -16,10 +16,10 @@ use kedge_rules::strength::full_strength;
 use kedge_store::ReplicaId;
 use kedge_tasks::offload;
 use kedge_trust::{Checkpoint, Code, Fingerprint, Signed};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Runner;
-use crate::keeper::{Held, Keeper};
+use crate::keeper::{HUNG_DISK, Held, Keeper};
 
 /// How long a step waits for a keeper that has just started to verify its ledger.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(100);
@@ -42,21 +42,21 @@ impl Keeper {
             self.until_held(&identity).await?,
             self.host.setup.disk.clone(),
         );
-        self.welcome(runner, step.readers);
         if let Runner::Operator(operator) = runner {
             let visit = (operator, Instant::now());
             let visitors = step.visitors.iter().map(|key| (*key, visit));
             self.recovering.visitors.lock().extend(visitors);
         }
-        let unwritable = |why| {
+        let unwritable = |why: String| {
             Refusal::new(
                 Code::StorageFailed,
                 format!("its disk cannot be written: {why}"),
             )
         };
-        offload(move || kedge_store::check_writable(&*disk))
-            .await
-            .map_err(unwritable)?;
+        let checking = offload(move || kedge_store::check_writable(&*disk));
+        (timeout(HUNG_DISK, checking).await)
+            .map_err(|_| unwritable("it hangs".into()))?
+            .map_err(|why| unwritable(why.to_string()))?;
         self.report(&held, &step.points).await
     }
 
@@ -87,7 +87,7 @@ impl Keeper {
                 held => return held,
             };
             let (answer, _) = self.answer(|| None);
-            if !answer.is_whole || answer.identity != *identity {
+            if !answer.is_whole() || answer.identity != *identity {
                 let message = format!("it holds no ledger of identity {identity}");
                 return Err(Refusal::new(Code::UnknownIdentity, message));
             }

@@ -36,6 +36,8 @@ const CONNECTIONS_AHEAD: usize = 3;
 /// What one run of the recover command has built in this replica's memory so far.
 #[derive(Default)]
 pub struct Attempt {
+    /// The identity that it recovers.
+    identity: Option<Fingerprint>,
     /// The anchor that the replica had when it was fenced.
     anchor_then: Option<Fingerprint>,
     restored: Option<RestoredLog>,
@@ -54,6 +56,14 @@ struct RestoredLog {
 }
 
 impl Attempt {
+    /// The replica has taken up this `anchor`. A machine that was started with an earlier certificate may
+    /// follow the service, in the middle of a recovery, to the very identity that is being recovered.
+    pub fn end_unless_of(&mut self, anchor: Fingerprint) {
+        if self.identity != Some(anchor) {
+            *self = Self::default();
+        }
+    }
+
     pub async fn step(
         &mut self,
         replica: &Arc<Replica>,
@@ -96,6 +106,7 @@ impl Attempt {
     ) -> Result<DiskReport, Refusal> {
         let (anchor, ballot) = (Anchor::from_pem(step.anchor.as_bytes())?, step.ballot);
         *self = Self {
+            identity: Some(identity),
             anchor_then: Some(replica.anchor.load().fingerprint()),
             // A command that begins again without a silent replica need not restore twice.
             restored: (self.restored).take_if(|earlier| earlier.ballot.attempt == ballot.attempt),

@@ -1,9 +1,10 @@
 //! Random faults in a service with keepers.
 //!
 //! The replicas suffer all that they do without keepers, and may also be destroyed or go back to
-//! images all at once. Keepers suffer any fault of a process or a link, and their list changes. One
-//! keeper at a time may forget. In the end a recovery with no flag must be enough.
+//! images all at once. Keepers suffer any fault of a process or a link, and their list changes. A
+//! minority of them may forget at once. In the end a recovery with no flag must be enough.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kedge_api::service::Service;
@@ -56,8 +57,10 @@ const OF_KEEPERS: [Fault; 14] = {
 struct KeptChaos {
     chaos: Chaos,
     backups: Vec<MemoryDisk>,
-    /// The keeper that last forgot, until it counts again.
-    forgetful: Option<usize>,
+    /// The keepers that forgot, until they count again, with whether one cannot know that.
+    forgetful: BTreeMap<usize, bool>,
+    /// Whether five are listed, and that list has never been asked to change.
+    has_five_keepers: bool,
     images: Option<Vec<Machine>>,
     needs_recovery: bool,
     /// Without one, no fault strikes after which a person must recover the service.
@@ -103,8 +106,9 @@ impl KeptChaos {
         let backups = chaos.world.keepers.iter().map(|it| it.disk.backup());
         Self {
             backups: backups.collect(),
+            has_five_keepers: chaos.shape.keepers == 5,
             chaos,
-            forgetful: None,
+            forgetful: BTreeMap::new(),
             images: None,
             needs_recovery: false,
             has_operator: true,
@@ -124,6 +128,7 @@ impl KeptChaos {
     }
 
     fn hire_clerks(&mut self, needs_approvals: bool) {
+        self.has_five_keepers = false;
         let world = &mut self.chaos.world;
         if needs_approvals {
             world.require_approvals();
@@ -177,8 +182,9 @@ impl KeptChaos {
         match blow {
             Blow::Replicas(fault) => self.chaos.strike(fault)?,
             Blow::Keepers(fault) => self.strike_keepers(fault),
-            Blow::ChangeKeepers if world.clerks.is_some() => {}
+            Blow::ChangeKeepers if world.clerks.is_some() || self.forgetful.len() > 1 => {}
             Blow::ChangeKeepers => {
+                self.has_five_keepers = false;
                 let member = world.keepers.choose(random)?.member.clone();
                 let change = match random.random_ratio(2, 3) {
                     true => Change::AddKeeper(member),
@@ -239,8 +245,13 @@ impl KeptChaos {
                 self.backups = world.keepers.iter().map(|it| it.disk.backup()).collect()
             }
             Fault::SpoilLog | Fault::EmptyDisk | Fault::RollBack => {
-                self.forgetful.take_if(|last| world.keeper_counts(*last));
-                let place = *self.forgetful.get_or_insert(victims[0]);
+                self.forgetful.retain(|it, _| !world.keeper_counts(*it));
+                let is_unaware = matches!(fault, Fault::RollBack);
+                let has_room = self.has_five_keepers && self.forgetful.len() < 2;
+                let unaware = (self.forgetful.iter()).find(|(_, too)| is_unaware && **too);
+                let again = unaware.or(self.forgetful.iter().next().filter(|_| !has_room));
+                let place = again.map_or(victims[0], |(place, _)| *place);
+                *self.forgetful.entry(place).or_default() |= is_unaware;
                 tracing::info!("the disk of k{place} forgets");
                 let keeper = &mut world.keepers[place];
                 keeper.kill();

@@ -266,10 +266,19 @@ fn keepers_that_missed_a_record_fetch_its_log_and_wake() {
         world.operator.begin(plan, Some(Record));
         world.expect("the command dies", |world| !world.operator.is_busy());
         world.keepers.iter_mut().for_each(Machine::lose_power);
-        world.keepers[4].empty_disk();
+        let is_emptied = seed % 2 == 0;
+        if is_emptied {
+            world.keepers[4].empty_disk();
+        }
         world.net.heal();
         world.keepers[1..].iter_mut().for_each(Machine::start);
         world.run_for(5 * SECOND);
+        // The emptied keeper, the absent one and a third that was rolled back may have held a payment.
+        if is_emptied {
+            assert_eq!(world.recover(|_| {}).unwrap_err().code, Code::TooFewKeepers);
+            world.keepers[0].start();
+            world.run_for(5 * SECOND);
+        }
         world.recover_and_pay();
         world.audit();
     });

@@ -45,7 +45,6 @@ fn a_dry_runs_machine_reads_only_until_its_operator_is_revoked() {
         for keeper in 0..3 {
             let look = KeeperLook {
                 succession: None,
-                readers: Vec::new(),
                 visitors: vec![visitor],
                 points: Default::default(),
             };

@@ -18,6 +18,8 @@ use crate::outcome::names;
 use crate::round::{Obstacle, Round};
 
 const LAST_RESORT: &str = "add --without-keepers, which records a possible loss";
+const ATTEST: &str = "their administrators, and if none of those disks was restored or damaged, \
+                      attest to that with --disks-intact";
 
 impl Machine {
     /// Why each of these keepers has not done what `round` asks.
@@ -55,8 +57,21 @@ impl Machine {
 
     pub(super) fn too_few_keepers(&self, why: PossibleLoss, is_fenced: bool) -> Refusal {
         let (round, anchor) = (self.keeper_reports(is_fenced), &self.plan.anchor);
-        let reasons = self.reasons_of(round, &self.all_keepers());
-        let attested = keepers::choose(anchor.fingerprint(), &self.keepers_words(is_fenced), true);
+        let words = self.keepers_words(is_fenced);
+        let has_no_list = anchor.keepers().is_none()
+            && 2 * words.len() > self.plan.keepers.len()
+            && words.values().all(|it| it.keepers.voters().is_empty());
+        let unsure = words
+            .iter()
+            .filter(|(id, it)| it.keepers.contains(id) && !it.answer.is_whole());
+        let doubt = "may have lost what it held, so its ledger proves nothing";
+        let reasons = [
+            self.reasons_of(round, &self.all_keepers()),
+            grouped(unsure.map(|(id, _)| (self.plan.name(id), doubt.to_owned()))),
+        ]
+        .join("\n");
+        let reasons = reasons.trim_matches('\n');
+        let attested = keepers::choose(anchor.fingerprint(), &words, true);
         if let Some(refusal) = round.refused(Obstacle::TurnedAway) {
             let message = format!("too few keepers accept this recovery.\n{reasons}");
             return Refusal::new(refusal.code, message);
@@ -67,10 +82,23 @@ impl Machine {
                  [[keepers]] tables",
                 anchor.keeper_urls().join(", ")
             ),
+            _ if has_no_list => format!(
+                "the replicas logged their first list of keepers, and were lost before these keepers \
+                 got it. So the keepers vouch for no payment. Bring the replicas back, or \
+                 {LAST_RESORT}, and then add the keepers again"
+            ),
+            PossibleLoss::Conflict if attested.is_ok() => format!(
+                "the keepers hold rival histories. A majority holds one of them, but has restarted \
+                 since, and cannot prove that it never held the other.\n{reasons}\nAsk {ATTEST}"
+            ),
             _ if attested.is_ok() => format!(
-                "a bare majority of the keepers answers, and not all of those have kept running.\n\
-                 {reasons}\nBring another keeper back. Or ask their administrators, and if none of \
-                 these disks was restored or damaged, attest to that with --disks-intact"
+                "a bare majority of the keepers answers with whole ledgers, and not all of those have \
+                 kept running.\n{reasons}\nBring another keeper back. Or ask {ATTEST}"
+            ),
+            _ if words.len() == self.plan.keepers.len() => format!(
+                "every keeper answers, and too few of them vouch for any one history.\n{reasons}\nIf \
+                 they have only just started, run this again. Otherwise put back their latest disks, \
+                 or {LAST_RESORT}"
             ),
             PossibleLoss::Conflict => format!(
                 "the keepers hold rival histories, either of which may have been acknowledged.\n\
