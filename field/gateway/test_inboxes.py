@@ -45,3 +45,10 @@ def test_no_attachment_spoils_a_page(site, service):
     (*notices, last), _ = Gateway(site, service, "other").inbox("payments")
     assert [text(it, "Ntfctn/Ntry/Amt") for it in notices] == ["0.01"] * len(odd)
     assert text(last, "Note") == "ü"
+
+
+def test_a_payment_to_its_own_unlisted_account_is_shown_to_a_bank(site, service):
+    pay(service, [payment("plain", to="B"), payment("held", to="B", hold={"ms": HOUR})])
+    gateway = Gateway(site, service, "bank")
+    shown = [[it.get("status") for it in gateway.inbox(name)[0]] for name in ("payments", "holds")]
+    assert shown == [["settled"], ["held"]]

@@ -97,6 +97,10 @@ def test_the_payee_decides_a_hold_and_returns_it_once(service, payer, payee):
     assert payer.send(pacs002(taken, "ACCP")) == ["AG01"]
     assert payee.send(pacs002(taken, "ACTC")) == ["NARR"]
     assert payee.send(pacs002(taken, "RJCT", return_id="r1")) == ["AG03"]
+    on_a_recall = pacs002(taken, "ACCP", return_id="r1").replace(
+        "pacs.004.001.10", "camt.056.001.08"
+    )
+    assert payee.send(on_a_recall) == ["AG03"]
     assert funds(service) == (0, 200)
     assert payee.send(pacs002(taken, "ACCP")) == payee.send(pacs002(taken, "RJCT")) == ["ACSC"]
     assert payee.send(pacs002(refused, "RJCT")) == payer.send(messages[1]) == ["RJCT MS03"]

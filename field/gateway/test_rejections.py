@@ -4,8 +4,17 @@ import pytest
 
 from rigs.bank_programs import Desk, go_back_to, image_of
 from rigs.clocks import clocks_off_by, stamp
-from rigs.holds import add_payee, funds, pay, payment, statuses
-from rigs.iso20022 import AGENTS, Gateway, agents_file, new_uetr, pacs008, pacs028, transfer
+from rigs.holds import add_payee, decide, funds, pay, payment, statuses
+from rigs.iso20022 import (
+    AGENTS,
+    OTHER_HELD,
+    Gateway,
+    agents_file,
+    new_uetr,
+    pacs008,
+    pacs028,
+    transfer,
+)
 from rigs.service import LONG, require
 
 NEW = "NEWBFRPP"
@@ -84,3 +93,14 @@ def test_one_stays_rejected_after_a_loss(site, service, is_accepted):
     mended = Gateway(site, service, "bank", agents=f"{AGENTS}{NEW},other,other,EUR,\n")
     assert (mended.send(message), mended.send(due)) == (["RJCT DS02"] * 2, ["ACSC"])
     assert funds(service) == (-100, 0)
+
+
+def test_a_hold_that_only_the_inbox_gave_as_rejected_stays_so_after_a_loss(site, service):
+    backup, gateway = image_of(service, site.dir / "backup"), Gateway(site, service, "bank")
+    message = pacs008(transfer(uetr := new_uetr(), payee=OTHER_HELD))
+    require(gateway.send(message) == ["PDNG"], "the hold")
+    require(statuses(decide(service, [uetr], False)) == ["released"], "the refusal")
+    require([it.get("status") for it in gateway.inbox("holds")[0]] == ["released"], "its ending")
+    go_back_to(service, backup)
+    gateway.replace()
+    assert gateway.send(message) == ["RJCT DS02"]

@@ -109,8 +109,16 @@ def test_a_file_behind_a_link_is_the_one_that_is_replaced(site, desk, file):
 
 
 def test_a_batch_with_mixed_letters_is_known_however_they_are_composed_later(service, desk, file):
-    require(desk.pay(*file(["J\u00f6rg Ja\u0308ger", "5 \u212a"]), "--batch", "March").ok, "March")
-    for saved in "J\u00f6rg J\u00e4ger", "Jo\u0308rg Ja\u0308ger", "Jo\u0308rg J\u00e4ger", "5 K":
+    require(
+        desk.pay(*file(["J\u00f6rg Ja\u0308ger", "5 \u212a \u212b"]), "--batch", "March").ok,
+        "March",
+    )
+    for saved in (
+        "J\u00f6rg J\u00e4ger",
+        "Jo\u0308rg Ja\u0308ger",
+        "Jo\u0308rg J\u00e4ger",
+        "5 K \u00c5",
+    ):
         assert code(desk.pay(*file([saved]))) == "already_sent"
     expect_paid(service, 2)
 

@@ -25,4 +25,4 @@ Giving every batched payment an id would fail against replicas that still run 0.
 
 **Cost.** `Error` has two more variants. Each batch takes one uncontended lock.
 
-**Tests.** `crates/client/tests/calls/advice.rs`, `python/tests/test_ids.py` and `python/tests/test_retry_rules.py`.
+**Tests.** `field/paying/test_advice.py`, `crates/client/tests/calls/advice.rs`, `python/tests/test_ids.py` and `python/tests/test_retry_rules.py`.

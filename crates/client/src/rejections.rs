@@ -65,7 +65,10 @@ impl Rejections {
             return Ok(());
         }
         let bank = self.bank().await?;
-        new.retain(|it| self.find(bank, it.id).is_none());
+        new.retain(|it| {
+            (self.find(bank, it.id))
+                .is_none_or(|old| old.stand_in.is_none() && it.stand_in.is_some())
+        });
         let mut lines = Vec::new();
         for rejection in &new {
             // It comes first, so that a line which a crash has cut short spoils no other.
@@ -117,8 +120,9 @@ impl Rejections {
 
     fn find(&self, bank: &str, id: PaymentId) -> Option<Rejection> {
         let noted = self.noted.lock();
-        let mut noted = noted.get(&id)?.iter();
-        let (_, own) = noted.find(|(name, _)| name == bank || name.is_empty())?;
+        let own = (noted.get(&id)?.iter()).filter(|(name, _)| name == bank || name.is_empty());
+        // A cancellation would bar the retry that has been sent.
+        let (_, own) = own.max_by_key(|(_, it)| it.stand_in.is_some())?;
         Some(own.clone())
     }
 

@@ -126,8 +126,9 @@ impl Gateway {
 
     async fn decide(&self, Item { names, content, .. }: &Item<Verdict>) -> Done {
         let verdict = content.as_ref().map_err(Fault::clone)?;
-        if names.is_return() {
-            let text = "OrgnlMsgNmId names a return, which settles with no decision";
+        // To accept a request to cancel a transfer must not settle that transfer.
+        if !names.may_be_held() {
+            let text = "OrgnlMsgNmId names no transfer that can be held, such as a pacs.008";
             return Err(Fault::new("AG03", text).into());
         }
         let decision = Decision {

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use kedge_books::{Outcome, RecordedPayment};
 use kedge_client::wire::{Kinds, PageParameters, PaymentResult};
-use kedge_client::{Error, Transaction};
+use kedge_client::{Error, Rejection, Transaction};
 use kedge_iso20022::cash::{Account, Entry};
 use kedge_iso20022::{Body, Item, Names, Single, Transfer, Uetr, Writer, status};
 use kedge_trust::Code;
@@ -20,13 +20,22 @@ impl Gateway {
         let bank = self.bank.get_or_try_init(|| self.own_name()).await?;
         let page = self.client.page(which).await?;
         let payments = page.transactions.iter().filter_map(Transaction::payment);
-        let payees = (payments.filter(|it| may_only_decide(bank, it))).map(|it| it.to.as_str());
-        let mut foreign = HashSet::new();
-        for account in HashSet::<&str>::from_iter(payees) {
-            if !self.owns(account).await? {
-                foreign.insert(account);
+        let is_unlisted =
+            |it: &RecordedPayment| it.bank == *bank && self.agents.owner(&it.to).is_none();
+        let unsure = payments
+            .clone()
+            .filter(|it| may_only_decide(bank, it) || is_unlisted(it));
+        let mut own = HashSet::new();
+        for account in HashSet::<&str>::from_iter(unsure.map(|it| it.to.as_str())) {
+            if self.owns(account).await? {
+                own.insert(account);
             }
         }
+        let rejected = payments
+            .filter(|it| it.bank == *bank)
+            .filter_map(ended_in_rejection);
+        let rejected = Vec::from_iter(rejected);
+        self.rejections.note(rejected).await?;
         let mut out = Writer::file();
         let more = page.next.is_some().to_string();
         out.open("Inbox", [("cursor", &*page.cursor), ("more", &*more)]);
@@ -37,10 +46,12 @@ impl Gateway {
             };
             // A bank holds money between two accounts of its own, and names this one as the decider.
             // Told that it has settled, this one would credit a customer with money that it never got.
-            if may_only_decide(bank, payment) && foreign.contains(payment.to.as_str()) {
+            if may_only_decide(bank, payment) && !own.contains(payment.to.as_str()) {
                 continue;
             }
-            let is_incoming = payment.bank != *bank || self.agents.owner(&payment.to) == Some(bank);
+            let is_incoming = payment.bank != *bank
+                || self.agents.owner(&payment.to) == Some(bank)
+                || own.contains(payment.to.as_str());
             let is_shown = match payment.held_at {
                 Some(_) => which.kinds == Some(Kinds::Holds),
                 None => is_incoming && matches!(payment.outcome, Outcome::Settled | Outcome::Held),
@@ -142,4 +153,11 @@ pub(crate) fn attached(payment: &RecordedPayment) -> Option<Item<Transfer>> {
     };
     let [only] = <[_; 1]>::try_from(all).ok()?;
     Some(only)
+}
+
+/// For the ending of a gateway's hold that the inbox gives as RJCT.
+fn ended_in_rejection(payment: &RecordedPayment) -> Option<Rejection> {
+    let id = payment.id.filter(|id| Uetr::new(id.as_str()).is_some())?;
+    let has_failed = payment.held_at.is_some() && payment.outcome != Outcome::Settled;
+    has_failed.then_some(Rejection { id, stand_in: None })
 }

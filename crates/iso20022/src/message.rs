@@ -49,6 +49,25 @@ pub struct Names {
 }
 
 impl Names {
+    /// Whether the message is a transfer, asks or tells of one, or is not named as any of ISO's.
+    pub fn may_be_held(&self) -> bool {
+        let kind = self
+            .kind
+            .as_deref()
+            .unwrap_or_default()
+            .to_ascii_lowercase();
+        let is_a_name = |it: &&[u8]| {
+            it[..4].iter().all(u8::is_ascii_alphabetic)
+                && it[4] == b'.'
+                && it[5..].iter().all(u8::is_ascii_digit)
+        };
+        let name = kind.as_bytes().windows(8).find(is_a_name);
+        matches!(
+            name,
+            None | Some(b"pacs.008" | b"pacs.009" | b"pacs.028" | b"camt.054")
+        )
+    }
+
     /// If so, the UETR is that of the payment which is returned.
     pub fn is_return(&self) -> bool {
         (self.kind.as_ref()).is_some_and(|it| it.starts_with("pacs.004"))
