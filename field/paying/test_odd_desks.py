@@ -16,14 +16,16 @@ from rigs.network import CLONE_NEWNET, call, private_network
 from rigs.service import LONG, expect, kedge, require
 
 
-def test_a_payment_from_a_machine_that_is_read_only(site, service, desk):
+def test_a_machine_that_is_read_only_pays_once_its_state_has_a_place(site, service, desk):
     flags = ["--url", f"https://127.0.0.1:{service.ports['replica1']}"]
     flags += ["--identity", desk.dir / "service.pem"]
     flags += ["--cert", desk.dir / "bank.pem", "--key", desk.dir / "bank.key"]
     desk.dir.chmod(0o555)
     with patch.dict(os.environ, TMPDIR=str(desk.dir)):
-        done = kedge("pay", *ONE, *flags, obey_modes=True)
-    expect(done.ok, "a payment", done)
+        refused = kedge("pay", *ONE, *flags, "--timeout", 2, obey_modes=True)
+        done = kedge("pay", *ONE, *flags, "--state", site.dir / "state", obey_modes=True)
+    expect(code(refused) == "unavailable", "a refusal", refused)
+    expect(done.ok and service.balance() == 1, "one payment", done)
 
 
 class Bridge(Link):
