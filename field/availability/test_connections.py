@@ -5,14 +5,13 @@ import subprocess
 from pathlib import Path
 
 from rigs.outages import WATCH, leader_first
-from rigs.service import LONG, expect, kedge, known_issue, require, within
+from rigs.service import LONG, expect, kedge, require, within
 
 
 def sockets(*words):
     return subprocess.check_output(["ss", "-Htn", *words], text=True).splitlines()
 
 
-@known_issue("a node that starts before its IPv6 name resolves listens on IPv4", always=False)
 def test_a_node_listens_once_its_ipv6_name_resolves(isolated_site):
     def listens():
         if not service.is_running("replica1"):
@@ -36,7 +35,6 @@ def test_a_node_listens_once_its_ipv6_name_resolves(isolated_site):
     expect(within(WATCH, listens), "it to listen on its name's address", sockets("-l"))
 
 
-@known_issue("a replica keeps the connections of a peer that lost power", always=False)
 def test_a_dead_peers_connections_are_closed_or_probed(isolated_site):
     def calls_of(name):
         lines = sockets("-p", "state", "established")

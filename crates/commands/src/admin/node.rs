@@ -24,9 +24,8 @@ use kedge_tasks::cores;
 use kedge_trust::Code;
 use rustix::process::Signal;
 use serde_json::json;
-use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::timeout;
 use tracing::info;
 
 use super::presence::Presence;
@@ -90,7 +89,7 @@ impl Arguments {
         mount::check_mounted(&config.data, &config.key)?;
         // Held until the process ends, since threads may still be writing after `serve` returns.
         std::mem::forget(patiently(|| lock_data(&config.data)).await?);
-        let address = listening_address(config).await;
+        let address = listening_address(config);
         let listener = patiently(|| listen(address)).await?;
         let node = Node::start(self, config, &key)?;
         let presence = self.detach.as_deref().map(Presence::announce).transpose()?;
@@ -312,14 +311,13 @@ fn lock_data(data: &Path) -> Result<File, Refusal> {
     }
 }
 
-/// Every interface includes those of IPv6, if the node's name has such an address and they exist.
-async fn listening_address(config: &NodeConfig) -> SocketAddr {
-    let has_ipv6 = async {
-        let mut found = lookup_host(host_and_port(&config.url).ok()?).await.ok()?;
-        Some(found.any(|address| address.is_ipv6()) && TcpSocket::new_v6().is_ok())
-    };
+/// Every interface includes those of IPv6, if they exist and the node goes by a name. What that
+/// resolves to now says nothing of later.
+fn listening_address(config: &NodeConfig) -> SocketAddr {
+    let is_ipv4 =
+        host_and_port(&config.url).is_ok_and(|(host, _)| host.parse::<Ipv4Addr>().is_ok());
     let is_everywhere = config.listen.ip() == Ipv4Addr::UNSPECIFIED;
-    match is_everywhere && timeout(HANDOVER, has_ipv6).await == Ok(Some(true)) {
+    match is_everywhere && !is_ipv4 && TcpSocket::new_v6().is_ok() {
         true => (Ipv6Addr::UNSPECIFIED, config.listen.port()).into(),
         false => config.listen,
     }

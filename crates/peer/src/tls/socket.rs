@@ -4,8 +4,10 @@ use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::io::poll_read_buf;
@@ -14,6 +16,8 @@ use tokio_util::io::poll_read_buf;
 pub(super) const HANDSHAKE_BYTES: usize = 32 << 10;
 /// rustls asks for a few KiB at a time, which would be dozens of system calls for one block.
 const READ_BYTES: usize = 64 << 10;
+/// A machine that loses power closes nothing, and only the kernel's probes end its idle connections.
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 
 pub struct Socket {
     tcp: TcpStream,
@@ -30,6 +34,9 @@ impl Socket {
     /// A socket whose handshake is about to begin.
     pub(super) fn new(tcp: TcpStream) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
+        sockopt::set_socket_keepalive(&tcp, true)?;
+        sockopt::set_tcp_keepidle(&tcp, PROBE_INTERVAL)?;
+        sockopt::set_tcp_keepintvl(&tcp, PROBE_INTERVAL)?;
         let reading = Reading::Handshake {
             bytes_left: HANDSHAKE_BYTES,
         };
