@@ -1,10 +1,12 @@
 """A replica counts, and says `open`, only for what its disk really holds."""
 
 import shutil
+import time
 
 import pytest
 
 from rigs.disks import preload
+from rigs.outages import takes_payments
 from rigs.service import LONG, expect, open_segment, require, sealed_ends, within
 
 
@@ -53,6 +55,19 @@ def test_a_replica_whose_log_is_overwritten_at_its_own_length_stops_and_then_men
     service.start("replica3")
     assert service.opens(LONG)
     assert b"overwritten" not in log.read_bytes()
+
+
+def test_no_payment_is_acknowledged_behind_an_overwrite_of_a_long_log(site):
+    service = site.service(names=["replica1"], snapshot_every=100_000)
+    for _ in range(100):
+        service.pay(100, "x" * 700)
+    log = open_segment(service.data("replica1"))
+    # An overwrite in the same clock tick as the node's own write waits for its round.
+    require(within(LONG, lambda: time.time() > log.stat().st_ctime + 1), "it keeps writing")
+    with log.open("r+b") as file:
+        file.seek(log.stat().st_size * 9 // 10)
+        file.write(b"overwritten")
+    expect(not takes_payments(service, "replica1"), "no acknowledgement", "a 200")
 
 
 def test_a_missing_bind_mount_is_not_a_new_disk(isolated_site):

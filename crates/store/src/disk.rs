@@ -92,8 +92,13 @@ pub trait DiskFile: Send {
 
     /// Fails if a restart would not find what was written: the file was deleted, replaced or cut
     /// by somebody else. So does [`Self::sync`].
-    fn check_in_place(&self) -> io::Result<()> {
+    fn check_in_place(&mut self) -> io::Result<()> {
         Ok(())
+    }
+
+    /// Whether somebody else was seen to touch the file since the last call.
+    fn was_touched(&mut self) -> bool {
+        false
     }
 }
 

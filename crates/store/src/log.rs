@@ -28,7 +28,8 @@ use crate::{
 
 /// Frames are written once this many bytes wait, which keeps the buffer in the processor's cache.
 const WRITE_AT: usize = 512 << 10;
-/// Each check reads back this much of the last file, or one entry if that is more.
+/// So many checks read back all of the last file, and each at least so many bytes.
+const CHECKS_A_ROUND: u64 = 40;
 const READ_BACK: u64 = 64 << 10;
 
 /// The writer of a node's log.
@@ -174,9 +175,19 @@ impl Log {
     pub fn check_in_place(&mut self) -> Result<()> {
         self.guarded(|log| {
             log.file.check_in_place().in_file(&log.current.name)?;
-            log.read_back = log.current.read_back(&*log.disk, &log.read_back)?;
+            log.read_back_if_touched()?;
+            let bytes = READ_BACK.max(log.current.length() / CHECKS_A_ROUND);
+            log.read_back = log.current.read_back(&*log.disk, &log.read_back, bytes)?;
             Ok(())
         })
+    }
+
+    /// A backup tool may touch a sound file, so only its bytes decide.
+    fn read_back_if_touched(&mut self) -> Result<()> {
+        if self.file.was_touched() {
+            self.read_back = self.current.read_back(&*self.disk, &(0..0), u64::MAX)?;
+        }
+        Ok(())
     }
 
     /// Durably removes the entries after `last`, or all of the epoch's for `None`.
@@ -235,6 +246,7 @@ impl Log {
 
     fn sync_file(&mut self) -> Result<()> {
         self.file.sync().in_file(&self.current.name)?;
+        self.read_back_if_touched()?;
         self.note_zeros()
     }
 
@@ -305,17 +317,17 @@ impl Layout {
         Ok(layout)
     }
 
-    /// Checks the first entries of `round`, or else begins a new one, with the head. Gives what is
-    /// then left of it.
-    fn read_back(&self, disk: &dyn Disk, round: &Range<usize>) -> Result<Range<usize>> {
+    /// Checks the entries in the first `bytes` of `round`, or else begins a new one, with the head.
+    /// Gives what is then left of it.
+    fn read_back(&self, disk: &dyn Disk, round: &Range<usize>, bytes: u64) -> Result<Range<usize>> {
         let (done, until) = match round.end.min(self.marks.len()) {
             until if round.start < until => (round.start, until),
             _ => (0, self.marks.len()),
         };
         let (before, left) = self.marks[..until].split_at(done);
         let start = before.last().map_or(0, |mark| mark.length);
-        let count = left.partition_point(|mark| mark.length <= start + READ_BACK);
-        let due = &left[..count.max(1).min(left.len())];
+        let count = left.partition_point(|mark| mark.length - start < bytes);
+        let due = &left[..(count + 1).min(left.len())];
         let end = due.last().map_or(self.head_length, |mark| mark.length);
         // A node that is short of descriptors must not stop for that. The next check tries again.
         let Ok(mut bytes) = disk.read(&self.name, start..end) else {

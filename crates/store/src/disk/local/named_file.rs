@@ -19,6 +19,13 @@ pub(super) struct NamedFile {
     identity: (u64, u64),
     /// An older copy that is written over the file keeps the inode.
     length: u64,
+    /// Its change time, as this process last left or saw it.
+    changed: (i64, i64),
+    is_touched: bool,
+}
+
+fn change_time(found: &fs::Metadata) -> (i64, i64) {
+    (found.ctime(), found.ctime_nsec())
 }
 
 impl NamedFile {
@@ -30,19 +37,32 @@ impl NamedFile {
             path,
             identity: (found.dev(), found.ino()),
             length: found.len(),
+            changed: change_time(&found),
+            is_touched: false,
         })
+    }
+
+    fn note(&mut self, found: &fs::Metadata) {
+        self.is_touched |= std::mem::replace(&mut self.changed, change_time(found)) != self.changed;
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
+        self.note(&self.file.metadata()?);
+        change(&mut self.file)?;
+        self.changed = change_time(&self.file.metadata()?);
+        Ok(())
     }
 }
 
 impl DiskFile for NamedFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.length += bytes.len() as u64;
-        self.file.append(bytes)
+        self.change(|file| file.append(bytes))
     }
 
     fn truncate(&mut self, length: u64) -> io::Result<()> {
         self.length = length;
-        DiskFile::truncate(&mut self.file, length)
+        self.change(|file| DiskFile::truncate(file, length))
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -50,13 +70,20 @@ impl DiskFile for NamedFile {
         self.check_in_place()
     }
 
-    fn check_in_place(&self) -> io::Result<()> {
+    fn was_touched(&mut self) -> bool {
+        std::mem::take(&mut self.is_touched)
+    }
+
+    fn check_in_place(&mut self) -> io::Result<()> {
         let fate = match fs::metadata(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => "deleted or moved",
             Err(error) => return Err(error),
             Ok(found) if (found.dev(), found.ino()) != self.identity => "replaced",
             Ok(found) if found.len() != self.length => "overwritten",
-            Ok(_) => return Ok(()),
+            Ok(found) => {
+                self.note(&found);
+                return Ok(());
+            }
         };
         Err(io::Error::other(format!(
             "it has been {fate} while this node was writing it"
