@@ -2,7 +2,7 @@
 
 from rigs.operators import FIVE, await_evidence, settle
 from rigs.outages import WATCH, leader_first, lose_disks
-from rigs.service import LONG, expect, known_issue, open_segment, require, within
+from rigs.service import LONG, expect, open_segment, require, within
 
 
 def expect_back(service, name, seconds):
@@ -28,7 +28,6 @@ def test_an_emptied_replica_passes_over_a_damaged_neighbour(site):
     expect_back(service, emptied, LONG)
 
 
-@known_issue("a replica whose log is cut within its opening block stays out", always=False)
 def test_a_replica_whose_opening_block_is_cut_short_catches_up(service):
     service.pay(100)
     require((recovery := service.recover()).ok, recovery)

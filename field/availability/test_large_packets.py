@@ -4,10 +4,9 @@ import os
 
 from rigs.operators import FIVE
 from rigs.outages import WATCH, expect_payments, leader_first, takes_payments
-from rigs.service import expect, kedge, known_issue, within
+from rigs.service import KEEPERS, THREE, expect, kedge, within
 
 
-@known_issue("a leader whose link drops large packets keeps the lead", always=False)
 def test_the_others_go_on_without_a_leader_that_can_send_no_block(isolated_site):
     service = isolated_site.service(names=FIVE)
     leader, *others = leader_first(service)
@@ -16,7 +15,6 @@ def test_the_others_go_on_without_a_leader_that_can_send_no_block(isolated_site)
     expect_payments(service, *others, leader, seconds=WATCH)
 
 
-@known_issue("the status says that payments flow while only heartbeats do", always=False)
 def test_the_status_fails_while_no_block_can_commit(isolated_site):
     def is_truthful():
         return takes_payments(service, leader) or not kedge("status", "--dir", service.office).ok
@@ -26,3 +24,11 @@ def test_the_status_fails_while_no_block_can_commit(isolated_site):
     isolated_site.network.drop_large_packets(service.ports.values())
     takes_payments(service, leader, 100, os.urandom(500).hex())
     expect(within(WATCH, is_truthful), "a payment, or a status that fails", "neither")
+
+
+def test_the_others_go_on_without_a_leader_that_can_send_the_keepers_no_block(isolated_site):
+    service, network = isolated_site.service(names=THREE + KEEPERS[:3]), isolated_site.network
+    leader, *others = leader_first(service)
+    network.drop_large_calls(service.ports[leader], service.ports_of(*KEEPERS[:3]))
+    takes_payments(service, leader, 100, os.urandom(500).hex())
+    expect_payments(service, *others, leader)

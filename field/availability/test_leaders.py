@@ -8,7 +8,7 @@ import pytest
 
 from rigs.disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
 from rigs.outages import WATCH, expect_payments, leader_first, lose, replicas, takes_payments
-from rigs.service import LONG, SAMPLE, expect, known_issue, require, within
+from rigs.service import LONG, SAMPLE, expect, require, within
 
 
 def test_a_leader_that_reaches_a_minority_gives_way(isolated_site):
@@ -74,7 +74,6 @@ def test_a_busy_leader_that_only_its_own_site_can_call_gives_way(isolated_site):
     expect(within(WATCH, pays_outside), "payments outside", "none")
 
 
-@known_issue("a roll call's winner that reaches too few sites never gives way", always=False)
 def test_a_roll_calls_winner_that_reaches_too_few_sites_gives_way(isolated_site):
     service, network = isolated_site.service(names=SAMPLE), isolated_site.network
     service.kill()

@@ -1,7 +1,12 @@
 """Disks that are fast enough for payments are fast enough to reopen the service."""
 
+import tomllib
+
+import pytest
+
 from rigs.disks import slow_disks, use_faulty_disks
-from rigs.service import LONG, THREE, expect, known_issue
+from rigs.operators import settle
+from rigs.service import LONG, THREE, expect
 
 
 def test_the_service_reopens_on_slow_disks_after_a_crash(site):
@@ -14,12 +19,15 @@ def test_the_service_reopens_on_slow_disks_after_a_crash(site):
     expect(service.opens(LONG), "an open service", service.status("replica1"))
 
 
-@known_issue("a roll call gives a far slower disk than its own too little time", always=False)
-def test_the_service_reopens_although_one_needed_disk_is_slow(site):
+@pytest.mark.parametrize("choose", [min, max], ids=["the candidate's", "a voter's"])
+def test_the_service_reopens_although_one_needed_disk_is_slow(site, choose):
     use_faulty_disks(site)
     service = site.service()
     service.pay(1)
+    settle(service)
     service.kill()
-    slow_disks(service, 1000, "replica2")
+    listed = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
+    # The least key wins a tie between equal logs.
+    slow_disks(service, 1000, choose(listed, key=lambda node: node["key"])["name"])
     service.start()
     expect(service.try_to_pay(seconds=40), "a payment", service.status("replica1"))

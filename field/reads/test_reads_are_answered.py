@@ -4,10 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from rigs.disks import hang_disks, use_faulty_disks
 from rigs.outages import WATCH, leader_first
-from rigs.service import expect, known_issue, within
+from rigs.service import expect, within
 
 
-@known_issue("a replica whose disk hangs leaves reads of history unanswered", always=False)
 def test_a_replica_whose_disk_hangs_answers_or_refuses(site):
     def is_unanswered(path):
         return service.call(follower, path, timeout=WATCH)[0] == 0 and service.is_running(follower)

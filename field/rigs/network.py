@@ -68,6 +68,11 @@ class Network:
                 self.rules.append(f"ct mark != 0 {link} meta length > 1450 drop")
         self.block([])
 
+    def drop_large_calls(self, caller, ports):
+        """The same, from one node to these alone."""
+        self.rules += [f"ct mark {caller} tcp dport {it} meta length > 1450 drop" for it in ports]
+        self.block([])
+
     def unreached(self):
         """The ports that the test's own calls do not reach."""
         rules = (re.fullmatch(r"(?:ct mark 0 )?tcp dport (\d+) drop", it) for it in self.rules)

@@ -25,8 +25,8 @@ needed site, even after a clean stop: its site may have been fenced whole, and i
 **Not mended.** Followers call only an idle leader, so one whose own site keeps it busy behind a firewall stays. A model found that too late; its test is expected to fail.
 
 A replica that lacks its links to two sites wins the roll call after a total restart. It releases nothing, so nobody is cleared, and only a cleared
-replica can take over. The others would have to call the roll again and pass it over, but not when the sites are really gone: it must then stay, to take the change of
-`sites_needed`. That changes the roll call, and there was no time to model it. Stopping that replica ends the wait. Its test is expected to fail.
+replica can take over. Such a candidate now waits nine seconds, so that the others pass it over, and so does one that reaches too few keepers. If the sites are
+really gone it then stands, to take the change of `sites_needed`. No rule changes, since a candidate may always be slow. Links that fail between the roll call and the first release still need that replica stopped.
 
 **Cost.** A hand-over takes about ten seconds from the fault.
 

@@ -12,8 +12,10 @@ clock, and its permits never lapse.
 **Not chosen.** To double the limits after each failure would also serve when only another replica's disk is slow. It needs about four
 failed roll calls first, which is most of the minute that a recovery waits.
 
-**Still open.** If the roll call needs a replica whose disk is much slower than the others', it can fail as before.
+**One slow disk.** A replica's own votes say nothing of another's disk, so one needed replica with syncs of a second still kept the service closed. The
+candidate now waits for a promise while that replica answers the roll, and repeats its permits while it stores its own vote. A replica that is
+storing a promise says that a roll call is under way. A repeated permit is only a duplicate message.
 
 **Cost.** A roll call whose candidate dies is repeated later by the same margin: milliseconds on a sound disk.
 
-**Test.** `test_the_service_reopens_on_slow_disks_after_a_crash` stayed closed for 90 s without the fix, and takes 16 s with it.
+**Test.** `test_the_service_reopens_on_slow_disks_after_a_crash` stayed closed for 90 s without the fix, and takes 16 s with it. `test_the_service_reopens_although_one_needed_disk_is_slow` has the one disk.

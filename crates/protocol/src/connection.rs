@@ -73,6 +73,20 @@ impl Connection {
     }
 }
 
+/// Makes `call` with enough padding to need a link's largest packets, as a block does. It has a
+/// connection of its own, since one that loses those carries nothing more.
+pub async fn ask_in_bulk<T: DeserializeOwned>(
+    network: Arc<dyn Network>,
+    peer: &Member,
+    call: &TypedCall<T>,
+    idle_timeout: Duration,
+) -> Result<T, Refusal> {
+    // A node ignores what follows a call in its frame.
+    let padded = (&call.0, bytes::Bytes::from_static(&[0; 64 << 10]));
+    let dialer = Dialer::new(network, peer.clone());
+    open(&peer.name, dialer.call(&padded, idle_timeout).await)
+}
+
 fn received<T>(name: &str, reply: Result<Result<T, Refusal>, CallError>) -> Result<T, Refusal> {
     reply.map_err(|error| {
         let code = if matches!(error, CallError::NotSent(_)) {

@@ -28,7 +28,7 @@ use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
 pub use anchor_file::{AnchorFile, AnchorPath};
-pub use connection::{Connection, Connections};
+pub use connection::{Connection, Connections, ask_in_bulk};
 pub use consensus::{Append, Appended, Reading, Vote, VoteAsked, VoteGiven};
 pub use packing::{Entries, pack};
 pub use refusal::Refusal;

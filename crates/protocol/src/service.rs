@@ -37,8 +37,13 @@ requests! {
         CommitTime(CommitTime) -> std::time::Duration,
         SignFirstList(SignFirstList) -> Signature,
         MayBeVouchedFor(MayBeVouchedFor) -> bool,
+        LogEnd(LogEnd) -> Option<EntryId>,
     }
 }
+
+/// Asks for the last entry in the leader's log, committed or not. From format 4 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LogEnd;
 
 /// Asks whether the replica holds the signatures on its identity's recovery, or is gathering them.
 #[derive(Debug, Serialize, Deserialize)]
@@ -193,6 +198,7 @@ impl ServiceCall {
                 | Self::LeaveToken(_)
                 | Self::Redeem(_)
                 | Self::Confirm(_)
+                | Self::LogEnd(_)
                 | Self::Certify(_)
                 | Self::MayBeVouchedFor(_)
                 | Self::SignEvidence(_)

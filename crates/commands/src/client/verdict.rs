@@ -62,7 +62,10 @@ impl StatusSummary {
             Some(heard) => Some(Some(keeper_health::margin(heard))),
             None => listing.map(|_| sites.failures_survived),
         };
-        let can_commit = nodes.iter().any(|node| node.confirming().is_some());
+        // A mirror confirms only that it is current, which it also is while the leader's blocks wait.
+        let is_overruled =
+            |it: &Status| it.role == Role::Mirror && !with(&[Role::Leader]).is_empty();
+        let can_commit = (nodes.iter().filter_map(Witness::confirming)).any(|it| !is_overruled(it));
         let (words, failures_survived) = match can_commit {
             true => margin(&replicas, by_others),
             false => (stopped(&replicas), None),

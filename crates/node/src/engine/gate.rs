@@ -16,7 +16,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, V
 use tokio::time::Instant;
 
 use super::types::{self, Types};
-use super::{Core, Ending, Engine};
+use super::{Core, Ending, Engine, LONGEST_WAIT_FOR_A_VOTE};
 
 fn suspect() -> Refusal {
     Refusal::catching_up("this replica has restarted, and is not yet cleared")
@@ -24,6 +24,16 @@ fn suspect() -> Refusal {
 
 fn stopped(error: impl std::fmt::Display) -> Refusal {
     Refusal::catching_up(format!("consensus has stopped on this replica: {error}"))
+}
+
+/// Ends the storing of a promise, even if its caller hangs up.
+struct EndOfPromise<'a>(&'a Engine);
+
+impl Drop for EndOfPromise<'_> {
+    fn drop(&mut self) {
+        let mut promised_at = self.0.promised_at.lock();
+        *promised_at = (*promised_at).min(Some(Instant::now()));
+    }
 }
 
 impl Engine {
@@ -166,11 +176,11 @@ impl Engine {
         request.leadership_transfer_from = Some(types::raft_vote(self.core.log.vote()));
         // The new term shows while the vote is still being synced. With no promise beside it, it
         // looks like that of a roll call which has failed, and a rival would void the votes.
-        let earlier = self.promised_at.lock().replace(Instant::now());
+        let stored_by = Instant::now() + LONGEST_WAIT_FOR_A_VOTE;
+        let earlier = self.promised_at.lock().replace(stored_by);
+        let _ended = EndOfPromise(self);
         let granted = self.raft.vote(request).await.map_err(stopped)?.vote_granted;
-        if granted {
-            *self.promised_at.lock() = Some(Instant::now());
-        } else {
+        if !granted {
             *self.promised_at.lock() = earlier;
             host.change_clearance(identity, |_| before);
             self.allow_elections(before == Clearance::Cleared);

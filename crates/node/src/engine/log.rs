@@ -31,7 +31,7 @@ const MESSAGE_BYTES: usize = 4 << 20;
 /// A candidate waits no longer for a vote, so a slower one says nothing of how long elections take.
 const SLOWEST_VOTE: Duration = Duration::from_secs(2);
 /// So that a disk which once hung for an hour holds up no roll call for three.
-const LONGEST_WAIT_FOR_A_VOTE: Duration = Duration::from_secs(20);
+pub const LONGEST_WAIT_FOR_A_VOTE: Duration = Duration::from_secs(20);
 
 /// When a vote was cast, and how long it took to store, once it has been.
 type Cast = (Instant, Option<Duration>);

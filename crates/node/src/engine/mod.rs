@@ -72,6 +72,7 @@ use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 pub use lineage::changes_between;
+pub use log::LONGEST_WAIT_FOR_A_VOTE;
 
 use crate::host::Host;
 
@@ -113,6 +114,8 @@ pub struct Core {
     contact: Mutex<Option<Instant>>,
     stamps: stamps::Stamps,
     dispute: Mutex<Option<Dispute>>,
+    /// Its entries stood still while it led, and its links have not carried a long message since.
+    doubts_links: AtomicBool,
     packer: packer::Packer,
     send_order: watch::Sender<send_order::SendOrder>,
 }
@@ -194,6 +197,7 @@ pub struct Engine {
     raft: Raft,
     guard: guard::Guard,
     may_stand: AtomicBool,
+    /// It lies ahead while a promise is being stored.
     promised_at: Mutex<Option<Instant>>,
     /// When each node last asked this one for a commit point.
     last_asked: Mutex<BTreeMap<ReplicaId, Instant>>,
@@ -209,6 +213,8 @@ pub struct Engine {
     forwarded: mpsc::Sender<forward::Forwarded>,
     pace: Mutex<pace::Pace>,
     commit_points: Batched<EntryId>,
+    /// The leader's last entry, committed or not.
+    pub log_ends: Batched<Option<EntryId>>,
     /// Held from the check of the clearance until Raft has taken the vote.
     voting: tokio::sync::Mutex<()>,
     /// Held from the check of a removal until it is in the log.
@@ -262,6 +268,11 @@ impl Engine {
 
     pub fn promised_ago(&self) -> Option<Duration> {
         self.promised_at.lock().map(|then| then.elapsed())
+    }
+
+    /// Notes that the roll call which has this replica's promise is still under way.
+    pub fn renew_promise(&self) {
+        *self.promised_at.lock() = Some(Instant::now());
     }
 
     /// Has `successor` stand, and returns once the log holds an entry of a later leader.

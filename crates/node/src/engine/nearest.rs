@@ -4,20 +4,23 @@
 //! Each voter times how long a majority, enough sites and the keepers take to answer it. No answer
 //! depends on this, and a hand-over costs a pause, so the gain must be large and must last.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kedge_books::Member;
-use kedge_protocol::{CommitTime, Ping, Refusal, Request as _};
+use kedge_protocol::{CommitTime, Ping, Refusal, Request as _, TypedCall, ask_in_bulk};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use kedge_trust::Format;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use super::Engine;
@@ -32,9 +35,19 @@ const LEAST_GAIN: Duration = Duration::from_millis(2);
 const UNCALLED: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const HUNG_DISK: Duration = Duration::from_secs(5);
+/// A leader whose oldest entry has waited this long finds out whether its links are to blame.
+const STALLED: Duration = Duration::from_secs(3);
+
+/// How long a trial message is. A link with a wrong MTU passes every short one, and no block.
+#[derive(Clone, Copy)]
+pub enum Size {
+    Short,
+    Long,
+}
 
 pub async fn run(engine: Arc<Engine>) {
     let (mut streak, mut seen, mut awaited_since) = (0, None, Instant::now());
+    let mut moved_at = Instant::now();
     loop {
         sleep(INTERVAL).await;
         if !engine.is_leading() {
@@ -47,6 +60,10 @@ pub async fn run(engine: Arc<Engine>) {
             awaited_since = Instant::now();
         }
         let are_due = awaited_since.elapsed() > UNCALLED;
+        if is_busy || !engine.has_majority() || engine.log_summary().last <= applied.entry {
+            moved_at = Instant::now();
+        }
+        (engine.core.doubts_links).fetch_or(moved_at.elapsed() >= STALLED, Relaxed);
         let better = better_voter(&engine, are_due.then(|| shut_out(&engine)).flatten()).await;
         streak = better.map_or(0, |_| streak + 1);
         if let Some((successor, why)) = better.filter(|_| streak >= SURVEYS) {
@@ -86,7 +103,9 @@ async fn better_voter(
         return None;
     }
     let quorum = engine.log_summary().quorum;
+    let is_stalled = core.doubts_links.load(Relaxed);
     let serves = engine.has_majority()
+        && !is_stalled
         && engine.shortfall().is_none()
         && !core.log.release.lacks_disks(&quorum);
     let trouble = (core.log.release.is_stuck().then_some("its disk hangs")).or(shut_out
@@ -117,9 +136,11 @@ async fn better_voter(
         trouble.or(is_cut_off.then_some("it reaches too few replicas, sites or keepers"))
     {
         let is_outside = |id| shut_out.as_ref().is_none_or(|them| them.contains(id));
+        // Nobody votes for a shorter log than its own, and these will not be brought level.
+        let length = |id| core.log.release.synced(id).filter(|_| is_stalled);
         let (_, successor, _) = times()
             .filter(|(_, id, _)| is_current(*id) && is_outside(id))
-            .min()?;
+            .min_by_key(|(time, id, _)| (Reverse(length(*id)), *time, *id))?;
         return Some((*successor, why));
     }
     let best = |here| times().filter(|one| one.2 == here).min();
@@ -158,12 +179,29 @@ impl Engine {
         }
         let (membership, sites) = (self.membership(), Sites::of(&self.core.directory.load()));
         let (quorum, mut fastest) = (Quorum::of(&membership), Duration::MAX);
-        for _ in 0..TRIES {
-            let time = self.time_answers(&membership.members, &quorum, &sites);
-            let (time, keepers) = tokio::join!(time, self.time_keepers());
+        let first = self.core.doubts_links.load(Relaxed).then_some(Size::Long);
+        for size in first.into_iter().chain([Size::Short; TRIES]) {
+            let time = self.time_answers(&membership.members, &quorum, &sites, size);
+            let (time, keepers) = tokio::join!(time, self.time_keepers(size));
             fastest = fastest.min(time.ok_or_else(unfit)? + keepers.ok_or_else(unfit)?);
         }
+        self.core.doubts_links.fetch_and(first.is_none(), Relaxed);
         Ok(fastest)
+    }
+
+    /// Makes a trial call.
+    pub(super) async fn sound<T: DeserializeOwned>(
+        &self,
+        node: &Member,
+        call: &TypedCall<T>,
+        size: Size,
+        limit: Duration,
+    ) -> Result<T, Refusal> {
+        let host = &self.core.host;
+        match size {
+            Size::Short => host.connection(node).ask(call, limit).await,
+            Size::Long => ask_in_bulk(host.setup.network.clone(), node, call, CALL_TIMEOUT).await,
+        }
     }
 
     async fn time_answers(
@@ -171,6 +209,7 @@ impl Engine {
         members: &BTreeMap<ReplicaId, Member>,
         quorum: &Quorum,
         sites: &Sites,
+        size: Size,
     ) -> Option<Duration> {
         let (host, call, began) = (
             &self.core.host,
@@ -179,7 +218,7 @@ impl Engine {
         );
         let others = members.iter().filter(|(id, _)| **id != host.id);
         let mut answers = FuturesUnordered::from_iter(others.map(|(id, member)| async {
-            let answer = host.connection(member).ask(&call, CALL_TIMEOUT).await;
+            let answer = self.sound(member, &call, size, CALL_TIMEOUT).await;
             answer.ok().map(|()| *id)
         }));
         let mut answered = BTreeSet::from([host.id]);

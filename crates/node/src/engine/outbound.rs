@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -311,10 +312,16 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let successor = ReplicaId(*request.to_node_id());
+        // The successor stands only once it has this entry, and the last ones may never reach it.
+        let last = match self.core.doubts_links.load(Relaxed) {
+            true => self.core.log.release.synced(successor),
+            false => request.last_log_id().copied().map(types::entry_id),
+        };
         let call = TakeOver {
             leader: types::vote(*request.from_leader()),
-            successor: ReplicaId(*request.to_node_id()),
-            last: request.last_log_id().copied().map(types::entry_id),
+            successor,
+            last,
         };
         let call = call.under(self.core.identity);
         self.shared.ask(&call, BRIEF).await.map_err(unreachable)?;

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use kedge_protocol::Refusal;
 use kedge_protocol::{
-    self as protocol, Acknowledgement, Confirm, Connection, Removals, ServiceCall, Submit,
+    self as protocol, Acknowledgement, Confirm, Connection, LogEnd, Removals, ServiceCall, Submit,
 };
 
 use crate::host::Host;
 use kedge_books::{Member, Precondition, Reply, Request};
 use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
-use kedge_trust::{Code, Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Format, Seqno};
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{mpsc, oneshot};
@@ -282,6 +282,15 @@ impl Engine {
         }
         let asked = self.ask_leader(Confirm(None), Host::connection, READ_TIMEOUT);
         Ok(asked.await.map_err(|_| Refusal::no_leader())?.0)
+    }
+
+    /// Where the leader's log ends. Release 0.4.0 cannot be asked, so this replica's must do then.
+    pub(super) async fn log_end(self: Arc<Self>) -> Result<Option<EntryId>, Refusal> {
+        if self.is_leading() || self.core.applied.borrow().format < Format::V4 {
+            return Ok(self.log_summary().last);
+        }
+        self.ask_leader(LogEnd, Host::connection, READ_TIMEOUT)
+            .await
     }
 
     /// Gives up as soon as another replica leads, since a paused leader never answers.

@@ -67,6 +67,7 @@ impl Engine {
             stamps: Stamps::new(&host.setup),
             contact: None.into(),
             dispute: None.into(),
+            doubts_links: false.into(),
             packer: Default::default(),
             send_order: Default::default(),
             host,
@@ -104,12 +105,17 @@ impl Engine {
         let mut tasks = tokio::task::JoinSet::new();
         let (forwarded, waiting) = mpsc::channel(forward::WAITING);
         let engine = Arc::new_cyclic(|engine: &Weak<Self>| {
-            let engine = engine.clone();
+            let (engine, asker) = (engine.clone(), engine.clone());
+            let (log_ends, asking) = Batched::new(move || {
+                let engine = asker.upgrade();
+                async { engine.ok_or_else(Refusal::no_leader)?.log_end().await }
+            });
             let (commit_points, confirming) = Batched::new(move || {
                 let engine = engine.upgrade();
                 async { engine.ok_or_else(Refusal::no_leader)?.commit_point().await }
             });
             tasks.spawn(confirming);
+            tasks.spawn(asking);
             Self {
                 seal_progress: core.ledger.seal_progress.clone(),
                 core,
@@ -128,6 +134,7 @@ impl Engine {
                 policy: Default::default(),
                 pace: Default::default(),
                 commit_points,
+                log_ends,
                 forwarded,
                 voting: Default::default(),
                 removing: Default::default(),

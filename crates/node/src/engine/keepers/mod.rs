@@ -27,6 +27,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Engine;
+use super::nearest::Size;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A leader calls its followers several times in this time.
@@ -115,7 +116,7 @@ impl Engine {
     }
 
     /// How long a majority of the keepers takes to answer this replica, if one does.
-    pub(super) async fn time_keepers(&self) -> Option<Duration> {
+    pub(super) async fn time_keepers(&self, size: Size) -> Option<Duration> {
         let (core, directory, began) =
             (&self.core, self.core.directory.load_full(), Instant::now());
         let Some(list) = directory.keeper_list(&core.identity) else {
@@ -123,7 +124,7 @@ impl Engine {
         };
         let call = &Probe.under(core.identity);
         let ask = async |keeper: Member| {
-            let answer = core.host.connection(&keeper).ask(call, CALL_TIMEOUT).await;
+            let answer = self.sound(&keeper, call, size, CALL_TIMEOUT).await;
             answer
                 .is_ok_and(|it| it.counts && !it.is_fenced)
                 .then_some(keeper.key)

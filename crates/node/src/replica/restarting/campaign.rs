@@ -3,23 +3,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kedge_protocol::{Permit, Promise, Request, Roll, TypedCall};
+use kedge_protocol::{CallRoll, Permit, Promise, Request, Roll, TypedCall};
 use kedge_rules::clearance::Candidacy;
 use kedge_rules::marks::Marks;
 use kedge_rules::roll_call;
 use kedge_store::ReplicaId;
 use kedge_tasks::gather;
 use kedge_trust::Term;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::roll::{Rolls, SYNC_TIMEOUT};
-use crate::engine::Engine;
+use crate::engine::{Engine, LONGEST_WAIT_FOR_A_VOTE};
 
 /// Those that are a little slower than the rest get this long, to save them asking for a barrier.
 const GRACE: Duration = Duration::from_millis(25);
+/// While a vote is being stored, candidate and voter hear from each other this often.
+const RENEWAL: Duration = Duration::from_millis(250);
 
 /// A candidate that has begun no roll call for this long is passed over.
-const PATIENCE: Duration = Duration::from_secs(4);
+pub const PATIENCE: Duration = Duration::from_secs(4);
 /// A wait that was not looked at for this long is over.
 const FORGOTTEN: Duration = Duration::from_secs(2);
 
@@ -52,9 +54,20 @@ pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls, marks: &M
         return;
     }
     let own = engine.log_summary();
-    let limit = SYNC_TIMEOUT + engine.time_for_a_vote();
+    // Its disk may be far slower than this one, so it is waited for while it answers the roll.
     let ask = async |id: &ReplicaId, call: TypedCall<()>| {
-        (*id, host.connection(&rolls[id].0).ask(&call, limit).await)
+        let (connection, roll) = (host.connection(&rolls[id].0), CallRoll.under(identity));
+        let falls_silent = async {
+            loop {
+                sleep(RENEWAL).await;
+                connection.ask(&roll, SYNC_TIMEOUT).await?;
+            }
+        };
+        tokio::select! {
+            biased;
+            promised = connection.ask(&call, SYNC_TIMEOUT + LONGEST_WAIT_FOR_A_VOTE) => (*id, promised),
+            silent = falls_silent => (*id, silent),
+        }
     };
     let enough = |others: &BTreeMap<ReplicaId, ()>| {
         let promised = others.keys().copied().chain([host.id]).collect();
@@ -106,4 +119,22 @@ pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls, marks: &M
         engine.note_reopening();
     }
     engine.stand().await;
+    // Votes are asked for only once this one's is stored, and the permits must last until then.
+    let stored = async {
+        while engine.term() == before {
+            sleep(Duration::from_millis(1)).await;
+        }
+        engine.flush().await
+    };
+    let renewing = async {
+        loop {
+            sleep(RENEWAL).await;
+            gather(Vec::from_iter(promised.keys().map(permit)), enough, GRACE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = timeout(RENEWAL + engine.time_for_a_vote(), stored) => {}
+        () = renewing => {}
+    }
 }

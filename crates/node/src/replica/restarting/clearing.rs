@@ -19,6 +19,7 @@ use kedge_tasks::offload;
 use kedge_trust::{Code, Fingerprint, Seqno};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::abstaining::Abstention;
 use super::campaign::Deferred;
 use super::roll::{self, RollWatch, Rolls, SYNC_TIMEOUT};
 use super::{campaign, loss, lost_operators, planned_stop};
@@ -185,6 +186,7 @@ impl Clearing<'_> {
         let (mut seen, mut since) = (self.clearance(), Instant::now());
         let (mut watch, mut leader_checked) = (None, Instant::now());
         let (mut deferred, mut explained) = (Deferred::default(), Instant::now());
+        let mut abstention = Abstention::default();
         while self
             .replica
             .host
@@ -201,7 +203,10 @@ impl Clearing<'_> {
                 Clearance::Permitted(_) => SILENCE + self.engine.time_for_a_vote(),
                 _ => SILENCE,
             };
+            let is_renewed = matches!(clearance, Clearance::Permitted(_))
+                && self.engine.promised_ago().is_some_and(|ago| ago < patience);
             let is_abandoned = since.elapsed() > patience
+                && !is_renewed
                 && (!self.engine.is_led(SILENCE)
                     || self
                         .is_misled(
@@ -211,6 +216,7 @@ impl Clearing<'_> {
                         .await);
             if !is_abandoned && !matches!(clearance, Clearance::Suspect | Clearance::Promised) {
                 (watch, first) = (None, first && clearance != Clearance::Cleared);
+                abstention = Abstention::default();
                 if clearance != Clearance::Cleared && since.max(explained).elapsed() > SILENCE {
                     self.replica.wait_because(self.waiting_for_release().await);
                     explained = Instant::now();
@@ -232,7 +238,11 @@ impl Clearing<'_> {
             looking.next().await;
             let has_heard_all = looking.has_heard_all();
             if self
-                .act_on(&looking.rolls, (has_heard_all, first), &mut deferred)
+                .act_on(
+                    &looking.rolls,
+                    (has_heard_all, first),
+                    (&mut deferred, &mut abstention),
+                )
                 .await
             {
                 watch = None;
@@ -274,7 +284,7 @@ impl Clearing<'_> {
         &self,
         rolls: &Rolls,
         (has_heard_all, first): (bool, bool),
-        deferred: &mut Deferred,
+        (deferred, abstention): (&mut Deferred, &mut Abstention),
     ) -> bool {
         let host = &self.replica.host;
         if let Some(known) = rolls.values().find_map(|(_, roll)| roll.loss.clone()) {
@@ -348,6 +358,19 @@ impl Clearing<'_> {
                 let may_come = (!all_present || is_anothers)
                     && everyone().any(|roll| roll.serving_for < START_SPREAD);
                 let is_due = first || (candidacy.replica == host.id && !may_come && !is_under_way);
+                // Where every voter is needed, nobody can be passed over.
+                let has_rival = || {
+                    self.engine
+                        .log_summary()
+                        .quorum
+                        .outlasts_a_rollback(|id| *id != host.id)
+                };
+                if is_due && !is_new && has_rival() && abstention.lasts(self.engine, rolls).await {
+                    self.replica.wait_because(Refusal::catching_up(
+                        "this replica reaches too few sites or keepers, and lets another lead if one can",
+                    ));
+                    return false;
+                }
                 if is_due && (is_new || self.is_unrecovered().await) {
                     let own = Candidacy {
                         replica: host.id,

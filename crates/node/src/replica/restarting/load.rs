@@ -173,7 +173,7 @@ impl<'a> Loader<'a> {
             let no_segment_in_flight = handed_in.lock();
             host.durable_state.remove_partial_files()?;
             drop(no_segment_in_flight);
-            Ok::<_, Refusal>(own_log(&*host.setup.disk, &own_anchor))
+            Ok::<_, Refusal>(own_log(&*host.setup.disk, &own_anchor).and_then(with_opening))
         });
         let error = match own.await? {
             Ok(tail) => {
@@ -244,6 +244,16 @@ impl<'a> Loader<'a> {
                 .await,
         )
     }
+}
+
+/// A log is made with its opening block, so a cut in that is no unfinished write.
+fn with_opening(log: Tail) -> Result<Tail, Error> {
+    let head = log.head();
+    if head.previous.is_none() && log.entries().all(|entry| entry.block().is_none()) {
+        let problem = "it is cut short within its epoch's opening block";
+        return Err(kedge_reader::Error::damaged(head.open_name(), head.first(), problem).into());
+    }
+    Ok(log)
 }
 
 /// Notes durably that the disk may lack what its replica acknowledged. Blocks.

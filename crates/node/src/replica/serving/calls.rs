@@ -11,9 +11,9 @@ use kedge_protocol::steps::FetchFound;
 use kedge_protocol::{
     Append, AskChecked, AskHoldings, AskLeanedOn, AskOperators, AskReplay, Call, CallRoll, Certify,
     CommitTime, Compare, Confirm, Dismiss, FetchEntries, FetchKey, FileCall, Inclusion, LeaveToken,
-    LogStart, MayBeVouchedFor, OwnEvidence, Permit, Ping, PreVote, Promise, Redeem, ReplicaCall,
-    Reply, ReportLoss, Request, Roll, ServiceCall, SignFirstList, SignOpened, SignPolicy,
-    SignRoster, Submit, TakeOver, VoteAsked, Vouch,
+    LogEnd, LogStart, MayBeVouchedFor, OwnEvidence, Permit, Ping, PreVote, Promise, Redeem,
+    ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignFirstList, SignOpened,
+    SignPolicy, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
@@ -283,6 +283,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
                 .change_clearance(engine.core.identity, |clearance| {
                     clearance.permit(candidacy)
                 });
+            engine.renew_promise();
             Permit::reply(Ok(()))
         }
         ServiceCall::Vouch(_) => {
@@ -324,6 +325,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::Dismiss(Dismiss(rosters)) => replica.hear_dismissal(engine, &rosters).await,
         ServiceCall::Certify(Certify(spki)) => Certify::reply(engine.certify(&spki, &peer.key())),
         ServiceCall::SignEvidence(inclusion) => Inclusion::reply(engine.sign_evidence(inclusion)),
+        ServiceCall::LogEnd(_) => LogEnd::reply(Ok(engine.log_summary().last)),
         ServiceCall::Ping(_) => Ping::reply(engine.ping()),
         ServiceCall::CommitTime(_) => CommitTime::reply(engine.commit_time().await),
         ServiceCall::Confirm(Confirm(time)) => {

@@ -1,6 +1,7 @@
 //! A replica as its callers see it. It answers only while it is open: verified, and cleared.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use kedge_api::query::{self, Answer, Query};
@@ -11,10 +12,13 @@ use kedge_peer::{self as peer, Stream};
 use kedge_protocol::{Refusal, Reply};
 use kedge_restore::Phase;
 use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
+use tokio::time::timeout;
 
 use super::maintenance::describe_archive;
 use crate::engine::Engine;
 use crate::replica::{Replica, Running, restarting::loss};
+
+const DISK_CHECK_GAP: Duration = Duration::from_secs(1);
 
 impl query::ReadState for Engine {
     async fn read<T: Send>(&self, read: impl FnOnce(&View) -> T + Send) -> T {
@@ -32,23 +36,42 @@ impl Running {
         match query {
             Query::State(query) => query::from_state(&*self.engine, &caller, query).await,
             Query::History(query) => {
-                let core = &self.engine.core;
-                let read = |view: &View| query::Committed::read(view, &caller, &query);
-                let committed = self.engine.view(read).await?;
-                let ledger = query::Ledger {
-                    history: self
-                        .maintenance
-                        .history_to(committed.seqno, query.is_feed())
-                        .await?,
-                    index: self.maintenance.index(),
-                    ids: core.ledger.ids.clone(),
-                    signer: core.signer().ok_or_else(Refusal::no_leader)?.clone(),
-                    chain: core.chain.clone(),
-                    horizon,
-                    far_reads: core.host.far_reads.clone(),
-                    committed,
-                };
-                ledger.answer(caller, query).await
+                self.unless_disk_hangs(async {
+                    let core = &self.engine.core;
+                    let read = |view: &View| query::Committed::read(view, &caller, &query);
+                    let committed = self.engine.view(read).await?;
+                    let ledger = query::Ledger {
+                        history: self
+                            .maintenance
+                            .history_to(committed.seqno, query.is_feed())
+                            .await?,
+                        index: self.maintenance.index(),
+                        ids: core.ledger.ids.clone(),
+                        signer: core.signer().ok_or_else(Refusal::no_leader)?.clone(),
+                        chain: core.chain.clone(),
+                        horizon,
+                        far_reads: core.host.far_reads.clone(),
+                        committed,
+                    };
+                    ledger.answer(caller, query).await
+                })
+                .await
+            }
+        }
+    }
+
+    /// Gives `read` up once the disk hangs, so that its caller tries another node.
+    async fn unless_disk_hangs<T>(
+        &self,
+        read: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let mut read = Box::pin(read);
+        loop {
+            if let Some(why) = self.hung_disk() {
+                return Err(Refusal::catching_up(why));
+            }
+            if let Ok(answer) = timeout(DISK_CHECK_GAP, &mut read).await {
+                return answer;
             }
         }
     }
@@ -299,7 +322,7 @@ impl Service for Replica {
     }
 
     /// Followers can answer a leader's heartbeats and yet store none of its entries, so what is in
-    /// the log must be seen to commit too.
+    /// the leader's log must be seen to commit too.
     async fn confirm_commits(&self) -> Result<(), Refusal> {
         let running = self.open()?;
         if let Some(why) = running.hung_disk() {
@@ -307,9 +330,8 @@ impl Service for Replica {
         }
         let engine = &running.engine;
         // Not by seqno: a change of the voters has none, and holds up every payment until it commits.
-        let logged = engine.log_summary().last;
+        let (logged, _) = tokio::try_join!(biased; engine.log_ends.call(), engine.catch_up())?;
         let mut applied = engine.core.applied.subscribe();
-        engine.catch_up().await?;
         let reached = applied.wait_for(|applied| applied.entry >= logged).await;
         reached.map(drop).map_err(|_| Refusal::no_leader())
     }
