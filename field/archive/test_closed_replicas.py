@@ -1,10 +1,14 @@
 """Replicas that cannot open say what the archive lacks, and upload it."""
 
+import threading
+
 import pytest
 
 from rigs.archives import archived_service, pay_into_archive, runs
-from rigs.operators import settle
-from rigs.service import KEEPERS, LONG, THREE, expect, known_issue, require, within
+from rigs.bucket import Bucket
+from rigs.operators import FIVE, settle
+from rigs.outages import leader_first, lose_disks, pay_while_pausing
+from rigs.service import KEEPERS, LONG, THREE, expect, open_segment, require, within
 
 
 @pytest.mark.parametrize("flags", [(), ("--hold",)])
@@ -31,7 +35,6 @@ def test_a_replica_that_restarts_alone_counts_and_uploads_its_last_payments(site
     expect(is_level and drill.json["seqno"] >= acknowledged, "them in the archive", drill)
 
 
-@known_issue("with keepers, a replica that cannot reopen uploads nothing", always=False)
 def test_a_replica_that_restarts_alone_beside_keepers_uploads_its_last_payments(site):
     service, archive = archived_service(site, names=THREE + KEEPERS[:3])
     require(within(LONG, lambda: service.status("replica1").get("opening_archived")), "no archive")
@@ -45,3 +48,78 @@ def test_a_replica_that_restarts_alone_beside_keepers_uploads_its_last_payments(
         return any(b"before the crash" in run.read_bytes() for run in runs(archive))
 
     expect(within(20, is_uploaded), "the payment in the archive", runs(archive))
+
+
+def has_uploaded(service, *names):
+    return within(LONG, lambda: all(service.status(it).get("unarchived") == 0 for it in names))
+
+
+# With 1,000 the last request fills a segment.
+@pytest.mark.parametrize("count", [1, 1000])
+def test_the_payment_just_before_a_power_cut_outlasts_every_disk(site, count):
+    service, archive = archived_service(site)
+    pay_into_archive(service, 100)
+    leader, balance = service.leader(), service.balance()
+    service.pay(count)
+    service.kill()
+    service.start(leader)
+    expect(has_uploaded(service, leader), "its whole log in the archive", service.status(leader))
+    expect((audit := service.offline("audit", archive)).ok, "a sound archive", audit)
+    lose_disks(service, *THREE)
+    require((recovery := service.recover_as_advised()).ok, recovery)
+    expect(abs(service.balance() - balance) == count, "the last payments", recovery)
+
+
+def test_replicas_that_elect_a_leader_and_lack_their_keepers_upload_every_payment(site):
+    service, archive = archived_service(site, names=THREE + KEEPERS[:3])
+    require(within(LONG, lambda: service.status("replica1").get("opening_archived")), "no archive")
+    service.pay(1)
+    service.kill()
+    service.start(*THREE)
+    expect(has_uploaded(service, *THREE), "their logs in the archive", service.status("replica1"))
+    drill = service.offline("rehearse", archive)
+    expect(drill.ok and drill.json["seqno"] >= service.seqno, f"seqno {service.seqno}", drill)
+
+
+def test_an_end_that_never_committed_is_uploaded_and_is_no_witness_of_a_loss(site):
+    service, archive = archived_service(site, names=FIVE)
+    pay_into_archive(service, 10)
+    payment = {"from": "A", "to": "B", "amount": 1, "currency": "EUR", "reference": "in vain"}
+
+    def strand_a_block():
+        require(service.opens(LONG), "closed")
+        leader, *others = leader_first(service)
+        pay_while_pausing(service, leader, others, [payment] * 50)
+        service.kill(*others)
+        if b"in vain" in open_segment(service.data(leader)).read_bytes():
+            return leader, others
+        service.start(*others)
+        return None
+
+    require(stranded := within(LONG, strand_a_block), "no leader took the request")
+    leader, others = stranded
+
+    def is_uploaded():
+        return any(
+            b"in vain" in end.read_bytes()
+            for end in archive.glob("unconfirmed/*.entries." + "?" * 16)
+        )
+
+    expect(within(LONG, is_uploaded), "the open leader's end", service.status(leader))
+    service.kill(leader)
+    service.start(*others, flags=("--hold",))
+    recovery = service.recover()
+    expect(recovery.ok and "quorum" in recovery.json["completeness"], "no loss", recovery)
+
+
+def test_a_closed_replica_whose_upload_hangs_raises_the_alarm(site, bucket, monkeypatch):
+    service = site.service(archive="s3://b/ledger")
+    pay_into_archive(service, 10)
+    site.callback((ends := threading.Event()).set)
+    monkeypatch.setattr(Bucket, "do_PUT", lambda _: ends.wait())
+    leader = service.leader()
+    service.pay(10)
+    service.kill()
+    service.start(leader)
+    is_raised = within(LONG, lambda: service.status(leader).get("archive_failing"))
+    expect(is_raised, "the alarm", service.status(leader))

@@ -3,6 +3,8 @@
 import threading
 import time
 
+import pytest
+
 from rigs.archives import archived_service, pay_into_archive, runs
 from rigs.bucket import Bucket
 from rigs.service import LONG, expect, require, within
@@ -45,3 +47,45 @@ def test_replicas_that_keep_crashing_still_upload(site):
         require(service.opens(LONG), "it did not reopen")
         within(4, is_uploaded)
     expect(is_uploaded(), "the payment in the archive", runs(archive))
+
+
+def test_a_restart_does_not_begin_the_alarms_count_again(site, bucket, monkeypatch):
+    service = site.service(archive="s3://b/ledger", names=["replica1"])
+    pay_into_archive(service, 10)
+    site.callback((ends := threading.Event()).set)
+    monkeypatch.setattr(Bucket, "do_PUT", lambda _: ends.wait())
+    service.pay(10)
+
+    def is_raised_in_a_short_run():
+        service.kill()
+        service.start()
+        return within(10, lambda: service.status("replica1").get("archive_failing"))
+
+    expect(within(LONG, is_raised_in_a_short_run), "the alarm", service.alarms())
+
+
+@pytest.mark.parametrize("count", [1, 100], ids=["runs", "segments"])
+def test_an_archive_that_takes_a_second_to_answer_trails_by_15_s_at_most(
+    site, bucket, monkeypatch, count
+):
+    service = site.service(archive="s3://b/ledger")
+    pay_into_archive(service, 10)
+    reply, uploads, paid = Bucket.reply, [], {}
+
+    def reply_slowly(request, *words, **headers):
+        if request.command == "PUT":
+            uploads.append((time.monotonic(), bucket.objects[request.path[3:]]))
+        time.sleep(1)
+        reply(request, *words, **headers)
+
+    def lag(reference):
+        stored = (when for when, body in uploads if reference.encode() in body)
+        return min(stored, default=time.monotonic() + LONG) - paid[reference]
+
+    monkeypatch.setattr(Bucket, "reply", reply_slowly)
+    for number in range(60):
+        service.pay(count, reference := f"<{number} of the slow ones>")
+        paid[reference] = time.monotonic()
+        time.sleep(0.5)
+    within(LONG, lambda: lag(reference) < LONG)
+    expect(max(map(lag, paid)) <= 15, "15 s at most", [round(lag(it)) for it in paid])

@@ -11,9 +11,13 @@ alarm came after five minutes. Replicas that crashed every 6 s kept payments out
 `archive_failing`, whatever the cause. That age makes an upload due, sooner if uploads are slow. What the log held at the start is due at
 once. `KedgeArchiveLags` fires on any such alarm in the last ten minutes; it had needed 1.8 million transactions.
 
-**Limits.** An upload is about eight requests in a row, so an archive that takes 1 s for each is still late at times, and says so. The
-age is in memory: after a restart the alarm takes 15 s again.
+The alarm alone left the archive late. An upload was about nine requests in a row, behind seven more for the look at the marker. That look
+now has a worker of its own, and requests that do not depend on each other run at once. A run takes three round trips. Sealed segments take four
+more, and one each, since they must appear in order. What the log held at a start is aged by its own time, unless a listing shows it.
 
-**Cost.** The alarm is on while a new archive is filled with a long history. A restart may cost a few more small uploads.
+**The bound.** No design gets a payment there sooner than the archive can take it, short of making payments wait for the archive. This one
+can be late once a request takes well over a second, or if segments are sealed faster than one at a time can be stored. The alarm then says so.
+
+**Cost.** The alarm is on while a new archive is filled with a long history. A restart may cost a few more small uploads. The marker is read once more for each segment.
 
 **Tests.** `field/archive/test_late_archive.py`, those in `arrears.rs`, and `deploy/alerts.test.yml`.

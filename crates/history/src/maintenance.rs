@@ -3,6 +3,7 @@
 //! | worker | job |
 //! | --- | --- |
 //! | [`disk`] | verifies, fetches, repairs and scrubs the disk's copies |
+//! | [`lookout`] | recognises the archive, and other histories in it |
 //! | [`upload`] | keeps the archive level with the committed log |
 //! | [`archive`] | fills, verifies, repairs and scrubs the rest of the archive, and drops local copies |
 //! | [`ranges`] | copies the Merkle ranges out of the segments |
@@ -25,9 +26,11 @@ mod check;
 mod closed;
 mod derived;
 mod disk;
+mod footing;
 mod former;
 mod forwarding;
 mod inventory;
+mod lookout;
 mod ranges;
 mod recognise;
 mod released;
@@ -44,11 +47,12 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_store::{Archive, FileSource, ReplicaId, write_note};
+use kedge_store::{Archive, Entry, FileSource, ReplicaId, write_note};
 use kedge_trust::{Evidence, Seqno, Time};
 use parking_lot::Mutex;
 
 pub use self::derived::ArchiveTurn;
+pub use arrears::PROMISED;
 pub(crate) use backlog::{Wanted, with_evidence};
 pub use closed::{ClosedStatus, ClosedUpload};
 pub use former::FORMER_ARCHIVE;
@@ -143,6 +147,7 @@ impl Maintenance {
         if let Some(archive) = history.archive() {
             let guarded = recognise::GuardedArchive::new(self, archive);
             if !history.chain().is_drill() {
+                workers.push(Box::new(lookout::Lookout::new(guarded.clone())));
                 workers.push(Box::new(upload::Uploader::new(guarded.clone())));
             }
             workers.push(Box::new(archive::ArchiveWorker::new(guarded)));
@@ -214,9 +219,9 @@ impl Maintenance {
         self.state.lock().is_newcomer = is_newcomer;
     }
 
-    /// Notes where the log ended at the start. That much may have waited long, so it waits no more.
-    pub fn note_inherited(&self, end: Seqno) {
-        self.state.lock().inherited = end;
+    /// Notes the log as it was at the start. That much may have waited long, so it waits no more.
+    pub fn note_inherited<'a>(&self, log: impl Iterator<Item = &'a Entry>) {
+        self.state.lock().inherited = arrears::Inherited::of(log);
     }
 
     /// Counts the time for which transactions up to `committed` wait for the archive. It must be

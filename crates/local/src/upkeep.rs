@@ -15,7 +15,7 @@ use kedge_history::{
 use kedge_protocol::Refusal;
 use kedge_restore::{Progress, Sources, own_log, write_sidecars};
 use kedge_rules::history::may_say_open;
-use kedge_store::{Archive, FileSource, ReplicaId};
+use kedge_store::{Archive, FileSource, Index, ReplicaId};
 use kedge_tasks::{in_background, offload};
 use kedge_trust::{Anchor, Chain, Seqno, Time};
 use parking_lot::Mutex;
@@ -54,7 +54,9 @@ impl Upkeep {
         let chain = Chain::clone(&ledger.chain);
         let history = History::new(ledger.disk.clone(), archive.clone(), chain, open, vetted);
         let maintenance = Maintenance::new(&history, settings);
-        maintenance.note_inherited(ledger.window.read().last_seqno());
+        let window = ledger.window.read();
+        maintenance.note_inherited(window.range(Index::after(window.base()).0..u64::MAX));
+        drop(window);
         Self {
             maintenance,
             ledger,

@@ -8,7 +8,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use kedge_rules::rights::FileReader;
 use kedge_store::{
-    COMMIT, FileSource, HighWaterMark, LEDGER, PIECES, RANGES, SNAPSHOTS, SYNCED, UNSEALED,
+    COMMIT, FileSource, HighWaterMark, LEDGER, PIECES, RANGES, SNAPSHOTS, SYNCED, UNCONFIRMED,
+    UNSEALED,
 };
 use kedge_trust::Code;
 
@@ -29,6 +30,7 @@ fn check_folder(folder: &str) -> Result<(), Refusal> {
         SNAPSHOTS,
         PIECES,
         UNSEALED,
+        UNCONFIRMED,
         RANGES,
         kedge_store::ids::IDS,
     ]

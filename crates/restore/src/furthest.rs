@@ -18,6 +18,7 @@ mod mirror_snapshot;
 mod refuted;
 mod runs;
 mod scan;
+mod unconfirmed;
 mod unread;
 
 use std::sync::{Arc, mpsc};
@@ -58,7 +59,8 @@ pub struct Furthest {
     pub signed: SignedEnd,
     /// The source that it came from.
     pub place: String,
-    /// How far each source leads, if it holds anything of the anchor's.
+    /// How far each source leads, if it holds anything of the anchor's. An archive's unconfirmed end
+    /// is left out.
     pub ends: Vec<(String, Seqno)>,
     /// The sources that may hold more. Mirrors are never among them.
     pub unread: Vec<Unread>,
@@ -277,13 +279,15 @@ pub fn drill(
     finished.report.reads += meter.reads().saturating_sub(end.tail.segments.len() as u64);
     finished.report.warnings.splice(..0, end.warnings);
     (finished.report.warnings).extend(unlinked_history(sources, &end.tail));
-    // A leader that is cut off goes on writing what nobody else takes. An archive holds no such end.
+    // A leader that is cut off goes on writing what nobody else takes. An archive keeps such ends apart.
     let SignedEnd {
         end: last,
         committed,
         ..
     } = end.signed;
-    if committed.seqno < last.seqno && data.is_some_and(|data| data.label() == end.place) {
+    let is_unsure = data.is_some_and(|data| data.label() == end.place)
+        || !end.ends.contains(&(end.place, last.seqno));
+    if committed.seqno < last.seqno && is_unsure {
         let message = format!(
             "nothing here shows that seqnos {} to {} were committed, so the service may never have \
              had this state; a recovery from these files would keep them",

@@ -14,8 +14,8 @@ use kedge_store::bounds::longest_length;
 use kedge_store::snapshot::{PieceFile, SnapshotFile};
 use kedge_store::{
     Archive, Changed, Conflict, FileSource, Head, InFile, LEDGER, LONGEST_RUN, Marker, PIECES,
-    RANGES, SET_ASIDE, SNAPSHOTS, Sealed, SegmentName, Terms, UNSEALED, Unsealed, UnsealedName,
-    Version, block_ends, check_note, if_sound, read_note,
+    RANGES, SET_ASIDE, SNAPSHOTS, Sealed, SegmentName, Terms, UNCONFIRMED, UNSEALED, Unsealed,
+    UnsealedName, Version, block_ends, check_note, if_sound, read_note,
 };
 use kedge_trust::{Anchor, Checkpoint, Code, Sidecar};
 use serde::Serialize;
@@ -69,7 +69,16 @@ pub fn put_back(archive: &Archive, anchor: &Anchor) -> Result<PutBack, Error> {
         )
     };
     // The marker comes last, so that nobody takes a part of the archive for all of it.
-    for folder in [PIECES, SNAPSHOTS, RANGES, LEDGER, SET_ASIDE, UNSEALED, ""] {
+    for folder in [
+        PIECES,
+        SNAPSHOTS,
+        RANGES,
+        LEDGER,
+        SET_ASIDE,
+        UNSEALED,
+        UNCONFIRMED,
+        "",
+    ] {
         restore_in(folder).map_err(|error| Error::storage(archive, error))?;
     }
     Ok(done)
@@ -91,10 +100,15 @@ pub(crate) fn probe(archive: &Archive, anchor: &Anchor) -> Probe {
             error.to_string()
         ))
     };
-    let folders = [(LEDGER, usize::MAX), (UNSEALED, PROBED), ("", PROBED)];
+    let folders = [
+        (LEDGER, usize::MAX),
+        (UNSEALED, PROBED),
+        (UNCONFIRMED, PROBED),
+        ("", PROBED),
+    ];
     let listed = read_all(&folders, |(folder, limit)| archive.changed(folder, *limit));
-    let [segments, runs, top] = match listed.into_iter().collect::<Result<Vec<_>, _>>() {
-        Ok(listed) => <[_; 3]>::try_from(listed)
+    let [segments, runs, ends, top] = match listed.into_iter().collect::<Result<Vec<_>, _>>() {
+        Ok(listed) => <[_; 4]>::try_from(listed)
             .ok()
             .expect("one for each folder"),
         Err(error)
@@ -115,7 +129,7 @@ pub(crate) fn probe(archive: &Archive, anchor: &Anchor) -> Probe {
     };
     let marker = top.iter().filter(|file| file.name == Marker::FILE);
     let newest = (runs.iter().take(PROBED)).chain(segments.iter().rev().take(PROBED));
-    for file in marker.chain(newest) {
+    for file in marker.chain(newest).chain(ends.iter().take(PROBED)) {
         match newest_sound(file, anchor) {
             Ok(Some(version)) if !version.is_current() => {
                 return Probe::Problem(format!(

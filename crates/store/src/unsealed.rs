@@ -3,11 +3,14 @@
 //! A file is one *run*: the segment's head, then some consecutive entries of it. Runs may overlap,
 //! and a name always stands for the same bytes. Names count down, so the first page of a listing
 //! shows the newest identity and how far it got.
+//!
+//! An *unconfirmed end* has a run's form, and lies in a folder of its own: its entries may never
+//! have been committed, and may go on past the segment's end.
 
 use std::{fmt, ops::Range};
 
 use bytes::Bytes;
-use kedge_trust::{Epoch, Seqno};
+use kedge_trust::{Epoch, Hash, Seqno};
 
 use crate::{
     entry::{Entry, Index},
@@ -21,6 +24,8 @@ use crate::{
 
 /// The archive's folder of runs.
 pub const UNSEALED: &str = "unsealed";
+/// The archive's folder of unconfirmed ends.
+pub const UNCONFIRMED: &str = "unconfirmed";
 /// No segment is left open until it is this long, so no more of a run is read at once.
 pub const LONGEST_RUN: u64 = 1 << 30;
 
@@ -56,6 +61,12 @@ impl Unsealed {
         name.to_string()
     }
 
+    /// Its name as an unconfirmed end. Two logs may differ at the same indexes, so it has a hash.
+    pub fn unconfirmed_name(&self) -> String {
+        let name = self.name().replacen(UNSEALED, UNCONFIRMED, 1);
+        format!("{name}.{}", Prefix::from(&Hash::sha256(&self.encode())))
+    }
+
     pub fn encode(&self) -> Bytes {
         let mut bytes = self.head.encode();
         for entry in &self.entries {
@@ -66,7 +77,11 @@ impl Unsealed {
 
     /// Reads a run, and checks its checksums and its name.
     pub fn read(source: &dyn FileSource, name: &UnsealedName) -> Result<Self> {
-        let name = name.to_string();
+        Self::read_from(source, name.to_string(), name)
+    }
+
+    /// The same for the file `name`, which `claims` to hold a run.
+    pub fn read_from(source: &dyn FileSource, name: String, claims: &UnsealedName) -> Result<Self> {
         let mut bytes = source.read(&name, 0..LONGEST_RUN).in_file(&name)?;
         let length = bytes.len() as u64;
         let head = Head::take(&mut bytes).in_file(&name)?;
@@ -78,7 +93,7 @@ impl Unsealed {
             Allowance::new(LONGEST_RUN + swelling()).read(source, &name, start..u64::MAX)?
         };
         let run = Self { head, entries };
-        if run.name() != name {
+        if run.name() != claims.to_string() {
             return Err(Error::damaged(&name, "it does not hold what its name says"));
         }
         Ok(run)
@@ -99,6 +114,12 @@ impl UnsealedName {
             indexes: next()?..!end,
         };
         (parsed.to_string() == name).then_some(parsed)
+    }
+
+    /// What the name of an unconfirmed end claims.
+    pub fn parse_unconfirmed(name: &str) -> Option<Self> {
+        let (file, _hash) = name.strip_prefix(UNCONFIRMED)?.rsplit_once('.')?;
+        Self::parse(&format!("{UNSEALED}{file}"))
     }
 
     /// A text that sorts just before every run of an identity.

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use kedge_reader::{Reader, Window, prefetch};
-use kedge_store::{Disk, InFile, LEDGER, SegmentName, snapshot};
+use kedge_store::{Disk, InFile, LEDGER, SegmentName};
 use kedge_trust::Seqno;
 
 use super::backlog::{Backlog, Batch, Wanted};
 use super::census::Census;
 use super::check::{Found, examine_own};
+use super::footing::Footing;
 use super::recognise::GuardedArchive;
 use super::scrub::{self, Scrub};
 use super::snapshots::Snapshots;
@@ -22,7 +23,7 @@ const BATCH: Batch = Batch {
     bytes: 1 << 30,
 };
 /// Four usual segments: enough to keep a core busy, and few for a statement's reads to queue behind.
-const WINDOW: Window = Window::new(8, 256 << 20);
+pub(super) const WINDOW: Window = Window::new(8, 256 << 20);
 /// After the archive itself has failed, it is left alone for this long.
 const REST: Duration = Duration::from_secs(2);
 
@@ -55,6 +56,7 @@ pub(super) struct ArchiveWorker {
     backlogs: [Backlog; JOBS.len()],
     scrub: Scrub,
     snapshots: Snapshots,
+    footing: Footing,
     census: Census,
     /// The archive's last failure, while it rests or keeps failing.
     failure: Option<(String, Duration)>,
@@ -116,6 +118,7 @@ impl ArchiveWorker {
             backlogs: Default::default(),
             scrub: Scrub::new(),
             snapshots: Snapshots::default(),
+            footing: Footing::default(),
             census: Census::default(),
             failure: None,
         }
@@ -192,14 +195,7 @@ impl ArchiveWorker {
                 let local =
                     (archived & &derived & &state.inventory.disk.verified) - &state.archive().cold;
                 drop(guard);
-                // The segment that ends at the newest snapshot's cut stays, with all after it.
-                let snapshots = snapshot::list(&**history.disk()).unwrap_or_default();
-                let newest = snapshots.last().map_or(0, |newest| newest.seqno.0);
-                let reader = history.reader().over(vec![history.disk().clone()]);
-                let kept = reader.segment(&history.sealed_top(), Seqno(newest));
-                kept.map_or(Seqnos::default(), |kept| {
-                    local & &Seqnos::up_to(kept.start().seqno())
-                })
+                self.footing.spares(local, history)
             }
             Job::Drop => Seqnos::default(),
             Job::Fill => {
@@ -251,7 +247,8 @@ impl ArchiveWorker {
             }
         }
         let is_cold = matches!(found, Found::Cold);
-        let mended = self.archive.mend(history, reader, wanted, found);
+        let put = |name: &str, bytes| self.archive.put(name, bytes);
+        let mended = self.archive.mend(history, reader, wanted, found, put);
         let mut state = self.archive.state();
         if !matches!(mended, Err(Error::Storage { .. })) {
             state.archive().work.doubted.remove(wanted.seqnos());

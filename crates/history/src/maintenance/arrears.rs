@@ -6,17 +6,38 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kedge_trust::Seqno;
+use kedge_store::{Entry, Index};
+use kedge_trust::{Seqno, Time};
 
 use crate::seqnos::Seqnos;
 
 /// The archive is promised to trail by no more.
-pub(super) const PROMISED: Duration = Duration::from_secs(15);
+pub const PROMISED: Duration = Duration::from_secs(15);
 /// Transactions that begin to wait within this time are counted together.
 const GRAIN: Duration = Duration::from_millis(250);
 /// No more of the time between two notes counts. A process that was paused has yet to hear what
 /// its peers have uploaded meanwhile.
 const LONGEST_STEP: Duration = Duration::from_secs(2);
+/// After a start, a sound archive shows what it has, or gets the rest, within this time.
+const FIRST_UPLOAD: Duration = Duration::from_secs(3);
+
+/// The blocks with transactions that the log held at the start: each one's index, last seqno and time.
+#[derive(Default)]
+pub(super) struct Inherited(Vec<(Index, Seqno, Option<Time>)>);
+
+impl Inherited {
+    pub fn of<'a>(log: impl Iterator<Item = &'a Entry>) -> Self {
+        Self(Vec::from_iter(log.filter_map(|entry| {
+            let block = entry.block().filter(|it| it.count > 0)?;
+            let time = block.stamp.and_then(|it| it.time.known());
+            Some((entry.id.index, block.last(), time))
+        })))
+    }
+
+    pub fn end(&self) -> Seqno {
+        self.0.last().map_or(Seqno(0), |(_, last, _)| *last)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Arrears {
@@ -59,6 +80,30 @@ impl Arrears {
     pub fn overdue(&self) -> Option<(u64, Duration)> {
         let (seqnos, waited) = self.waiting.front()?;
         (*waited > PROMISED).then(|| (seqnos.count(), *waited))
+    }
+
+    /// The same by the ledger's times, for what is `inherited` and lies beyond both the last known
+    /// upload and the archive's listing.
+    ///
+    /// Uploads hang, and the replicas restart every ten seconds. None ever counts to fifteen.
+    pub fn overdue_from_before(
+        &self,
+        inherited: &Inherited,
+        (uploaded, listed_end): (Seqno, Option<Index>),
+        clock: Time,
+    ) -> Option<(u64, Duration)> {
+        let is_shown =
+            |(index, last, _): &(Index, Seqno, _)| *last <= uploaded || Some(*index) < listed_end;
+        let (shown, rest) = inherited.0.split_at(inherited.0.partition_point(is_shown));
+        let age = |time: Option<Time>| {
+            Duration::from_millis(time.map_or(0, |it| clock.millis().saturating_sub(it.millis())))
+        };
+        let late = &rest[..rest.partition_point(|(.., time)| age(*time) > PROMISED)];
+        let ((.., oldest), (_, last, _)) = (late.first()?, late.last()?);
+        let before = Seqnos::up_to(shown.last().map_or(uploaded, |(_, last, _)| *last));
+        let (owed, waited) = self.waiting.front()?;
+        let count = ((Seqnos::up_to(*last) - &before) & owed).count();
+        (count > 0 && *waited > FIRST_UPLOAD).then(|| (count, age(*oldest)))
     }
 }
 

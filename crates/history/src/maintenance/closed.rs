@@ -2,9 +2,13 @@
 //!
 //! The power fails, and too few replicas return to reopen. Their last payments are in no archive,
 //! and nothing says so. The operator gives up those disks.
+//!
+//! Only a later block shows that one was committed. So the log's last payments go apart, as an
+//! unconfirmed end, which no reader takes for committed.
 
 use std::time::Duration;
 
+use kedge_books::Block;
 use kedge_store::{Entry, FileSource, Miss, Prefix, Tail, UNSEALED, Unsealed, UnsealedName};
 use kedge_trust::Seqno;
 
@@ -22,6 +26,8 @@ pub struct ClosedUpload {
     history: History,
     /// The committed entries that have yet to be seen in the archive, by segment, oldest first.
     runs: Vec<Unsealed>,
+    /// The rest, as far as the last transaction.
+    unconfirmed: Option<Unsealed>,
     /// Where the disk's log ends. A majority may have had it that far.
     end: Seqno,
     uploaded: Seqnos,
@@ -45,17 +51,15 @@ impl ClosedUpload {
         let maintenance = Maintenance::new(&history, settings);
         maintenance.release_disk();
         maintenance.start(&history);
-        let is_committed = |entry: &Entry| {
-            entry
-                .block()
-                .is_some_and(|it| it.count > 0 && it.last() <= committed)
+        let entry_with = |seqno: Seqno| {
+            let is_within = |it: &Block| it.count > 0 && it.last() <= seqno;
+            let last = log.entries().rfind(|it| it.block().is_some_and(is_within));
+            last.map(|it| it.id.index)
         };
         // An empty block may close a segment, and no later run is of use without it.
-        let end = log
-            .entries()
-            .filter(|it| is_committed(it))
-            .map(|it| it.id.index)
-            .max();
+        let (end, last) = (entry_with(committed), entry_with(log.last_seqno()));
+        let is_unconfirmed = |it: &&Entry| end < Some(it.id.index) && Some(it.id.index) <= last;
+        let entries = Vec::from_iter(log.entries().filter(is_unconfirmed).cloned());
         let runs = log.segments.iter().map_while(|segment| {
             let last = (segment.entries.iter()).rposition(|it| Some(it.id.index) <= end)?;
             let (head, entries) = (segment.head.clone(), segment.entries[..=last].to_vec());
@@ -67,7 +71,12 @@ impl ClosedUpload {
             let (head, entries) = (log.head().clone(), Vec::new());
             runs.push(Unsealed { head, entries });
         }
+        let head = runs
+            .last()
+            .filter(|_| !entries.is_empty())
+            .map(|run| run.head.clone());
         Some(Self {
+            unconfirmed: head.map(|head| Unsealed { head, entries }),
             archive: GuardedArchive::new(&maintenance, archive),
             runs,
             end: log.last_seqno(),
@@ -87,7 +96,6 @@ impl ClosedUpload {
                         ..ClosedStatus::default()
                     };
                 }
-                Ok(false) if !self.archive.may_write() => Ok(true),
                 Ok(false) => self.upload(),
                 Err(error) => Err(error),
             };
@@ -157,13 +165,18 @@ impl ClosedUpload {
         while let Some(run) = self.runs.first() {
             let (name, bytes) = (run.name(), run.encode());
             if self.archive.read(&name, bytes.len())?.as_ref() != Some(&bytes) {
-                runs::keep_rival(&self.archive, &name, &bytes)?;
-                self.archive.put(&name, bytes)?;
+                runs::make_way(&self.archive, &name, &bytes)?;
+                self.archive.put_confirmed(&name, bytes)?;
             }
             if let Some(last) = run.entries.last().and_then(Entry::block) {
                 self.uploaded.insert(run.head.first()..=last.last());
             }
             self.runs.remove(0);
+        }
+        if let Some(end) = &self.unconfirmed {
+            self.archive.put(&end.unconfirmed_name(), end.encode())?;
+            self.uploaded.insert(end.head.first()..=self.end);
+            self.unconfirmed = None;
         }
         Ok(lacking.is_empty())
     }

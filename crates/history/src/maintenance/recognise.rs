@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_reader::Reader;
+use kedge_reader::{Reader, read_all};
 use kedge_store::{Archive, FileSource, InFile, LEDGER, Marker, SegmentName};
 use kedge_trust::{Seqno, Time};
 use parking_lot::MutexGuard;
@@ -90,7 +90,10 @@ impl GuardedArchive {
             (inventory.owner.0, inventory.archive.known.clone())
         };
         let mut is_cold = false;
-        let mut marker = match Marker::read(&self.archive) {
+        let newest = known.as_ref().and_then(|known| known.newest.as_ref());
+        let has_newest = || Ok(newest.map_or(Ok(true), |newest| self.has(&newest.run)));
+        let (marker, has_newest) = both(|| Ok(Marker::read(&self.archive)), has_newest)?;
+        let mut marker = match marker {
             // The newest uploads then show whose it is, and it is written afresh.
             Err(error)
                 if error.is_cold()
@@ -135,7 +138,8 @@ impl GuardedArchive {
             Some(Known {
                 newest: Some(newest),
                 ..
-            }) if !self.has(&newest.run)? => {
+            }) if !matches!(has_newest, Ok(true)) => {
+                has_newest?;
                 if let Some(segment) = &newest.segment
                     && !self.has(segment)?
                 {
@@ -252,10 +256,18 @@ impl GuardedArchive {
 
     /// [`Self::put`] for one of many files, just after [`Self::confirm`].
     pub fn put_confirmed(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.archive
-            .put(name, bytes.clone())
-            .map_err(|error| self.failed(name, error))?;
-        if self.read(name, bytes.len())? != Some(bytes) {
+        self.store(name, &bytes)?;
+        self.read_back(name, &bytes)
+    }
+
+    /// The first half of [`Self::put_confirmed`].
+    pub fn store(&self, name: &str, bytes: &Bytes) -> Result<(), Error> {
+        (self.archive.put(name, bytes.clone())).map_err(|error| self.failed(name, error))
+    }
+
+    /// The second half.
+    pub fn read_back(&self, name: &str, bytes: &Bytes) -> Result<(), Error> {
+        if self.read(name, bytes.len())?.as_ref() != Some(bytes) {
             return Err(self.failed(name, io::Error::other("it does not keep what is stored")));
         }
         Ok(())
@@ -274,6 +286,7 @@ impl GuardedArchive {
         reader: &Reader,
         wanted: &Wanted,
         found: Found,
+        put: impl FnOnce(&str, Bytes) -> Result<(), Error>,
     ) -> Result<bool, Error> {
         let (seqnos, name) = (wanted.seqnos(), wanted.segment.name());
         // Uploading a cold copy again would only fight the rule that moved it.
@@ -300,7 +313,7 @@ impl GuardedArchive {
                 let why = io::Error::other("it is missing or damaged, and a drill repairs nothing");
                 return Err(self.failed(&name.to_string(), why));
             }
-            self.put(&name.to_string(), bytes)?;
+            put(&name.to_string(), bytes)?;
             reader.forget(name);
             if is_repair {
                 tracing::info!(%name, "repaired a segment in the archive");
@@ -378,6 +391,18 @@ fn holds_the_beginning(history: &History) -> bool {
             .over(vec![disk])
             .segment(&top, Seqno(1))
             .is_ok()
+}
+
+/// Makes two requests at once. On a slow archive, each one in a row adds to how far it trails.
+pub(super) fn both<A: Send, B: Send>(
+    one: impl Fn() -> Result<A, Error> + Sync,
+    other: impl Fn() -> Result<B, Error> + Sync,
+) -> Result<(A, B), Error> {
+    let ask = |is_first: &bool| (is_first.then(&one), (!is_first).then(&other));
+    match <[_; 2]>::try_from(read_all(&[true, false], ask)) {
+        Ok([(Some(one), _), (_, Some(other))]) => Ok((one?, other?)),
+        _ => unreachable!("each was asked once"),
+    }
 }
 
 /// What went wrong, without the advice.

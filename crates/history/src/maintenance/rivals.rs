@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_store::{
-    Conflict, Entry, FileSource, Prefix, UNSEALED, Unsealed, UnsealedName, encode_note, read_note,
+    Conflict, Entry, FileSource, Index, Prefix, UNSEALED, Unsealed, UnsealedName, encode_note,
+    read_note,
 };
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Checkpoint, Seqno};
 
-use super::recognise::GuardedArchive;
+use super::recognise::{GuardedArchive, both};
 use crate::{Error, History};
 
 const NOTE: &str = Conflict::FILE;
@@ -29,7 +30,8 @@ struct Suspect {
     start: Frontier,
     /// Its last transaction, if it has any.
     last: Option<(Seqno, Bytes)>,
-    seen_at: Duration,
+    /// When the step that read it began, and then when the next did. It may be newer than the first.
+    seen_at: (Duration, Option<Duration>),
 }
 
 #[derive(Default)]
@@ -46,14 +48,15 @@ impl Rivals {
         history: &History,
         now: Duration,
     ) -> Result<(), Error> {
-        let conflict = read_conflict(archive)?;
+        let (conflict, newest) = both(|| read_conflict(archive), || newest_runs(archive, history))?;
+        let own = newest.iter().find(|it| it.identity == identity_of(history));
+        archive.state().archive().listed_end = own.map(|it| Index(it.indexes.end));
         let generation = archive.state().inventory.archive.generation();
         archive.state().archive().has_rival =
             !conflict.runs.is_empty() && Some(conflict.generation) >= generation;
         if !self.suspects.is_empty() {
             return Ok(());
         }
-        let newest = newest_runs(archive, history)?;
         for name in newest.iter().filter(|name| !self.examined.contains(name)) {
             if conflict.runs.contains(&name.to_string()) {
                 continue;
@@ -68,11 +71,24 @@ impl Rivals {
     }
 
     /// Settles the suspects that `history` can by now, and asks for a confirmation if any is left.
-    pub fn judge(&mut self, archive: &GuardedArchive, history: &History) -> Result<(), Error> {
+    pub fn judge(
+        &mut self,
+        archive: &GuardedArchive,
+        history: &History,
+        now: Duration,
+    ) -> Result<(), Error> {
+        for Suspect {
+            seen_at: (began, ended),
+            ..
+        } in &mut self.suspects
+        {
+            *ended = ended.or((now > *began).then_some(now));
+        }
         while let Some(suspect) = self.suspects.last() {
             let confirmed = archive.state().confirmed;
             let is_current = confirmed.is_some_and(|(asked_at, seqno)| {
-                asked_at > suspect.seen_at && seqno <= history.seqno()
+                suspect.seen_at.1.is_some_and(|seen_at| asked_at >= seen_at)
+                    && seqno <= history.seqno()
             });
             let Some(is_rival) = suspect.is_rival(history, is_current) else {
                 break;
@@ -95,7 +111,7 @@ impl Suspect {
             name: name.clone(),
             start: run.head.start,
             last: last.map(|(seqno, leaf)| (seqno, Bytes::copy_from_slice(&leaf))),
-            seen_at,
+            seen_at: (seen_at, None),
         }
     }
 

@@ -7,12 +7,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kedge_reader::read_all;
 use kedge_store::{
     FileSource, InFile, Index, OpenPart, Prefix, SET_ASIDE, UNSEALED, Unsealed, UnsealedName,
 };
 use kedge_trust::Hash;
 
-use super::recognise::GuardedArchive;
+use super::recognise::{GuardedArchive, both};
 use crate::Error;
 
 /// Every look sees that each run is there, at its length. Its bytes are read again at this rate.
@@ -32,6 +33,7 @@ pub(super) struct Runs {
 }
 
 /// A run that was read from the archive, and found right.
+#[derive(Clone)]
 struct CheckedRun {
     name: String,
     indexes: Range<u64>,
@@ -63,38 +65,44 @@ impl Runs {
         let before = base.as_deref().unwrap_or(&self.own[..kept]).last();
         let (run, bytes) =
             CheckedRun::of(open, before.map_or(start, |it| it.indexes.end)..end.0, now);
-        keep_rival(archive, &run.name, &bytes)?;
-        archive.put(&run.name, bytes)?;
-        archive.confirm()?;
         let name = run.name.clone();
-        self.own.truncate(kept);
-        self.own.push(run);
-        self.count += 1;
-        if let Some(base) = base {
-            self.base = base;
-        }
-        Ok(self.are_whole(archive, open, now)?.then_some(name))
+        make_way(archive, &name, &bytes)?;
+        archive.store(&name, &bytes)?;
+        let mut next = Self {
+            count: self.count + 1,
+            base: base.unwrap_or_else(|| self.base.clone()),
+            own: self.own[..kept].to_vec(),
+        };
+        let is_kept = || both(|| archive.confirm(), || archive.read_back(&name, &bytes)).map(drop);
+        let are_whole = next.are_whole(archive, open, now, is_kept)?;
+        next.own.push(run);
+        *self = next;
+        Ok(are_whole.then_some(name))
     }
 
-    /// Whether the archive still has every run.
+    /// Whether the archive still has every run. All are asked for at once, and `meanwhile` runs.
     pub fn are_whole(
         &mut self,
         archive: &GuardedArchive,
         open: &OpenPart,
         now: Duration,
+        meanwhile: impl Fn() -> Result<(), Error> + Sync,
     ) -> Result<bool, Error> {
-        for run in self.base.iter_mut().chain(&mut self.own) {
+        let check = |run: &&CheckedRun| {
             let rest = Duration::from_secs(1 + run.length / REREAD_BYTES_A_SECOND);
-            if now < run.read_at + rest {
-                if !run.is_there(archive)? {
-                    return Ok(false);
-                }
-            } else if let Some(again) = CheckedRun::read(archive, open, run.indexes.clone(), now)? {
-                *run = again;
-            } else {
-                return Ok(false);
+            match now < run.read_at + rest {
+                true => Ok(run.is_there(archive)?.then(|| CheckedRun::clone(run))),
+                false => CheckedRun::read(archive, open, run.indexes.clone(), now),
             }
-        }
+        };
+        let runs = Vec::from_iter(self.base.iter().chain(&self.own));
+        let check_all = || read_all(&runs, check).into_iter().collect();
+        let ((), checked): ((), Option<Vec<_>>) = both(meanwhile, check_all)?;
+        let Some(mut checked) = checked else {
+            return Ok(false);
+        };
+        self.own = checked.split_off(self.base.len());
+        self.base = checked;
         Ok(true)
     }
 }
@@ -138,21 +146,22 @@ impl CheckedRun {
     }
 }
 
-/// Copies a sound run that `bytes` are about to replace to the archive's `set-aside/`.
+/// Confirms the archive, and copies a sound run that `bytes` are about to replace to its `set-aside/`.
 ///
 /// Every disk is rolled back, and the archive alone has the last payments. The service pays on under
 /// the same identity, and its runs get the same names.
-pub(super) fn keep_rival(archive: &GuardedArchive, name: &str, bytes: &Bytes) -> Result<(), Error> {
+pub(super) fn make_way(archive: &GuardedArchive, name: &str, bytes: &Bytes) -> Result<(), Error> {
     let parsed = UnsealedName::parse(name).expect("it is a run's own name");
-    let held = match Unsealed::read(&*archive.archive, &parsed) {
-        Ok(held) => held.encode(),
-        Err(kedge_store::Error::Damaged { .. }) => return Ok(()),
-        Err(error) if error.is_not_found() || error.is_cold() => return Ok(()),
-        Err(error) => return Err(Error::storage(&*archive.archive, error)),
+    let read = || match Unsealed::read(&*archive.archive, &parsed) {
+        Ok(held) => Ok(Some(held.encode())),
+        Err(kedge_store::Error::Damaged { .. }) => Ok(None),
+        Err(error) if error.is_not_found() || error.is_cold() => Ok(None),
+        Err(error) => Err(Error::storage(&*archive.archive, error)),
     };
-    if held == bytes {
+    let ((), held) = both(|| archive.confirm(), read)?;
+    let Some(held) = held.filter(|held| held != bytes) else {
         return Ok(());
-    }
+    };
     let (file, hash) = (&name[UNSEALED.len() + 1..], Hash::sha256(&held));
     archive.put(&format!("{SET_ASIDE}/{file}.{}", Prefix::from(&hash)), held)
 }

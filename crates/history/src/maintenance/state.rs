@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use kedge_store::{FileSource, ReplicaId, SegmentName};
+use kedge_store::{FileSource, Index, ReplicaId, SegmentName};
 use kedge_trust::{Evidence, Seqno, Time};
 
-use super::arrears::Arrears;
+use super::arrears::{Arrears, Inherited};
 use super::inventory::{
     ArchiveHoldings, ArchiveInventory, Arrival, Holdings, Inventory, Known, Reach,
 };
@@ -36,8 +36,7 @@ pub(super) struct State {
     /// had time to tell of the earlier.
     pub recent_tops: [Seqno; 2],
     noted_at: Duration,
-    /// Where the log ended at the start.
-    pub inherited: Seqno,
+    pub inherited: Inherited,
     pub snapshot: Option<Evidence>,
     /// What this node is not meant to hold.
     pub forgone: Seqnos,
@@ -101,6 +100,8 @@ pub(super) struct ArchiveState {
     /// Whether another history has been written there.
     pub has_rival: bool,
     pub reach: Option<Reach>,
+    /// Where this identity's newest run ends, by its name alone.
+    pub listed_end: Option<Index>,
     /// What was sealed before the start, and no listing has shown to be absent. On new machines it
     /// takes hours to verify, and is not late for that.
     pub presumed: Seqnos,
@@ -178,7 +179,7 @@ impl State {
             leader: None,
             recent_tops: [head.start.seqno(); 2],
             noted_at: Duration::ZERO,
-            inherited: Seqno(0),
+            inherited: Inherited::default(),
             snapshot: None,
             forgone: Seqnos::default(),
             is_newcomer: false,

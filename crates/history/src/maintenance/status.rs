@@ -224,7 +224,13 @@ impl State {
             .find_map(Clone::clone),
         };
         let Some(failure) = failure else {
-            let (count, waited) = archive.arrears.overdue()?;
+            let newest = (self.inventory.archive.known.iter()).find_map(|it| it.newest.as_ref());
+            let shown = (
+                newest.map_or(Seqno(0), |it| it.reach.seqno),
+                archive.listed_end,
+            );
+            let earlier = (archive.arrears).overdue_from_before(&self.inherited, shown, self.clock);
+            let (count, waited) = archive.arrears.overdue().or(earlier)?;
             return Some(format!(
                 "the archive is late: {count} transactions have waited over {} s to reach {place}, the \
                  oldest for {} s. Give up no disk. Unless a new archive is being filled, look for \

@@ -5,16 +5,19 @@
 //! the others steps in, in turn, once the archive has not moved for a while.
 
 use std::io;
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use kedge_reader::{ProvenSegment, Reader};
+use bytes::Bytes;
+use kedge_reader::{ProvenSegment, Reader, prefetch, read_all};
 use kedge_store::{Index, UNSEALED};
 
+use super::archive::WINDOW;
 use super::arrears::PROMISED;
 use super::backlog::with_evidence;
 use super::inventory::{Known, Reach, Upload};
-use super::recognise::{GuardedArchive, cause};
-use super::rivals::Rivals;
+use super::lookout::{LOOK_INTERVAL, RETRY_INTERVAL};
+use super::recognise::{GuardedArchive, both, cause};
 use super::runs::Runs;
 use super::state::{Recognition, State};
 use super::{Pace, Worker};
@@ -24,8 +27,6 @@ use crate::{Error, History};
 const UNSEALED_WAIT: Duration = Duration::from_secs(8);
 /// Each replica waits this much longer than the one before, which is time to hear of its upload.
 const TURN: Duration = Duration::from_secs(2);
-const LOOK_INTERVAL: Duration = Duration::from_secs(5);
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Older segments that the archive lacks are left to the other worker, so that the newest are prompt.
 const MOST_SEGMENTS: usize = 16;
 
@@ -41,39 +42,21 @@ pub(super) struct Uploader {
     /// How far the archive reaches, how much it holds, and since when, while it lacks a segment.
     stalled: Option<((Option<Reach>, u64), Duration)>,
     runs: Runs,
-    rivals: Rivals,
 }
 
 impl Worker for Uploader {
     fn step(&mut self, history: &History, now: Duration) -> Pace {
-        if !self.archive.state().has_started {
+        if !self.archive.may_write() || !self.archive.state().has_started {
             return Pace::Idle;
         }
         if let Some(began) = self.uploaded_at.take() {
             self.took = now.saturating_sub(began);
         }
-        let (mut looked, writes) = (Ok(()), self.archive.may_write());
-        if now >= self.next_look {
-            let recognition = self.archive.look(history, now);
-            if recognition == Recognition::Recognised && writes {
-                self.watch_runs(history, now);
-                looked = self.rivals.look(&self.archive, history, now);
-            }
-            self.next_look = now
-                + match recognition {
-                    Recognition::Recognised => LOOK_INTERVAL,
-                    Recognition::Refused(_) | Recognition::Failing(_) => RETRY_INTERVAL,
-                    // It waits to hear from its peers.
-                    Recognition::Unknown => RETRY_INTERVAL.min(now / 2),
-                };
-        }
-        if !writes {
-            return Pace::Idle;
-        }
-        if let Err(error) = looked.and(self.rivals.judge(&self.archive, history)) {
-            tracing::debug!("the archive was not searched for another history: {error}");
-        }
         let Some(with_entries) = self.due(history, now).filter(|_| now >= self.retry_at) else {
+            if now >= self.next_look {
+                self.next_look = now + LOOK_INTERVAL;
+                self.watch_runs(history, now);
+            }
             return Pace::Idle;
         };
         let failure = self.upload(history, with_entries, now).err();
@@ -101,7 +84,6 @@ impl Uploader {
             waiting: None,
             stalled: None,
             runs: Runs::default(),
-            rivals: Rivals::default(),
         }
     }
 
@@ -128,7 +110,7 @@ impl Uploader {
         let turn = TURN * state.turn().0 as u32;
         let reached = reach.map_or(end.sealed, |reach| reach.seqno);
         // Otherwise replicas that restart every few seconds would never upload.
-        let wait = match reached < state.inherited.min(end.seqno) {
+        let wait = match reached < state.inherited.end().min(end.seqno) {
             true => Duration::ZERO,
             false => UNSEALED_WAIT.min(PROMISED.saturating_sub(2 * self.took)),
         };
@@ -144,11 +126,15 @@ impl Uploader {
     /// The entries are then due again.
     fn watch_runs(&mut self, history: &History, now: Duration) {
         let (own, open) = (self.archive.state().archive().reach, history.open());
-        if own.is_none_or(|own| own.sealed != open.head().start.seqno()) {
+        if own.is_none_or(|own| own.sealed != open.head().start.seqno())
+            || self.archive.state().archive().recognition != Recognition::Recognised
+        {
             return;
         }
-        match self.runs.are_whole(&self.archive, open, now) {
+        match self.runs.are_whole(&self.archive, open, now, || Ok(())) {
             Ok(true) => {}
+            // It is the whole archive that is away.
+            Ok(false) if self.archive.confirm().is_err() => {}
             Ok(false) => {
                 tracing::warn!(
                     "the archive has lost some of the newest entries; they go there again"
@@ -217,9 +203,12 @@ impl Uploader {
                 break;
             }
             tree = segment.start().clone();
-            let is_there = self.archive.has(&segment.name().to_string())?;
             lacking.push(segment);
-            if is_there {
+        }
+        let are_there = read_all(&lacking, |it| self.archive.has(&it.name().to_string()));
+        for (place, is_there) in are_there.into_iter().enumerate() {
+            if is_there? {
+                lacking.truncate(place + 1);
                 break;
             }
         }
@@ -230,6 +219,7 @@ impl Uploader {
 
 impl GuardedArchive {
     /// Verifies the archive's copies of `segments`, given newest first, and uploads what it lacks.
+    /// They appear there in order, so that it has no gap. All other requests run at once.
     pub fn see_to(
         &self,
         history: &History,
@@ -237,15 +227,35 @@ impl GuardedArchive {
         mut segments: Vec<ProvenSegment>,
     ) -> Result<(), Error> {
         segments.reverse();
-        for segment in with_evidence(history, reader, segments, []) {
-            let found = self.examine(history, &segment)?;
-            // An old segment with no good copy must not keep new payments out of the archive.
-            if let Err(error @ Error::Storage { .. }) = self.mend(history, reader, &segment, found)
-            {
-                return Err(error);
+        let segments = with_evidence(history, reader, segments, []);
+        let may_follow = Vec::from_iter(segments.iter().map(|_| OnceLock::new()));
+        let is_turn = |place: usize| may_follow[..place].iter().all(|it| *it.wait());
+        let see_to = |place: usize| {
+            let put = |name: &str, bytes: Bytes| {
+                self.confirm()?;
+                if !is_turn(place) {
+                    return Err(self.failed(name, io::Error::other("an earlier upload failed")));
+                }
+                self.store(name, &bytes)?;
+                let _ = may_follow[place].set(true);
+                both(|| self.read_back(name, &bytes), || self.confirm()).map(drop)
+            };
+            let found = self.examine(history, &segments[place])?;
+            match self.mend(history, reader, &segments[place], found, put) {
+                Err(error @ Error::Storage { .. }) => Err(error),
+                // An old segment with no good copy must not keep new payments out of the archive.
+                _ => Ok(()),
             }
-        }
-        Ok(())
+        };
+        let work = |place: &usize| {
+            let done = see_to(*place);
+            let _ = may_follow[*place].set(done.is_ok());
+            done
+        };
+        let (places, weight) = (Vec::from_iter(0..segments.len()), |place: &usize| {
+            segments[*place].segment.length()
+        });
+        prefetch(&places, WINDOW, weight, work, |results| results.collect())
     }
 }
 

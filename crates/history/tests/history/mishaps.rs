@@ -63,6 +63,17 @@ fn an_older_copy_of_the_archive_is_refused_after_a_kill_at_any_drop() {
 }
 
 #[test]
+fn nothing_is_dropped_on_the_name_of_a_snapshot_that_has_rotted() {
+    let (disk, archive) = disk_and_its_archive();
+    has_snapshot_at(&disk, 10);
+    for (piece, _) in kedge_store::FileSource::list(&*disk, kedge_store::PIECES).unwrap() {
+        kedge_store::write_atomic(&*disk, &piece, b"rot").unwrap();
+    }
+    Rig::new(&disk, Some(&archive), Some(1)).settle();
+    assert!(disk.files() == LEDGER.files);
+}
+
+#[test]
 fn segments_that_were_dropped_just_before_a_kill_are_not_taken_for_damage() {
     let (disk, archive) = disk_and_its_archive();
     has_snapshot_at(&disk, 10);

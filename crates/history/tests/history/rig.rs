@@ -6,7 +6,7 @@ use std::time::Duration;
 use kedge_history::{
     Coverage, History, Maintenance, MaintenanceStatus, Pace, Peer, Settings, Worker,
 };
-use kedge_store::{ReplicaId, snapshot, write_atomic};
+use kedge_store::{LocalDisk, ReplicaId, snapshot, write_atomic};
 
 use crate::fixture::{LEDGER, Probe};
 
@@ -163,6 +163,24 @@ pub fn run_together(rigs: &mut [Rig], span: Duration) {
     panic!("a worker never comes to rest");
 }
 
+/// Maintenance restores nothing, so any whole snapshot will do.
 pub fn has_snapshot_at(disk: &Probe, segment: usize) {
-    write_atomic(disk, &snapshot::name(LEDGER.sealed(segment).last()), b"").unwrap();
+    let sample = LocalDisk::new(concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../node/tests/released/r1"
+    ));
+    let file =
+        snapshot::SnapshotFile::read(&sample, &snapshot::list(&sample).unwrap()[0].name).unwrap();
+    for piece in file
+        .packing
+        .files(&file.packing.read_outline(&[&sample]).unwrap())
+    {
+        write_atomic(disk, &piece.name(), &piece.read(&sample).unwrap()).unwrap();
+    }
+    write_atomic(
+        disk,
+        &snapshot::name(LEDGER.sealed(segment).last()),
+        &file.encode(),
+    )
+    .unwrap();
 }

@@ -128,12 +128,17 @@ impl Machine {
         (self.archive_searches()).filter_map(|it| it.found.as_ref().ok())
     }
 
-    /// Only what is committed is uploaded.
+    /// All that is uploaded was committed, but for an unconfirmed end.
     pub(super) fn archived_ends(&self) -> impl Iterator<Item = Checkpoint> {
-        let reports = || self.rounds.looks.answers.values();
-        let is_archived =
-            move |found: &&Found| reports().any(|it| it.archive.as_ref() == Some(&found.place));
-        (self.archived().filter(is_archived)).map(|found| found.signed.end)
+        self.archive_searches().filter_map(|searched| {
+            let Found { place, signed, .. } = searched.found.as_ref().ok()?;
+            let mut reports = self.rounds.looks.answers.values();
+            reports.find(|it| it.archive.as_ref() == Some(place))?;
+            Some(match searched.archived {
+                Some(Ok(confirmed)) if confirmed < signed.end.seqno => signed.committed,
+                _ => signed.end,
+            })
+        })
     }
 
     pub(super) fn has_archived_fork(&self) -> bool {

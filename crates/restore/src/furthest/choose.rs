@@ -46,7 +46,12 @@ pub(super) fn choose(
     let mut ranked = grounded(scans, reader, anchor);
     let mut ends: Vec<(String, Seqno)> = Vec::new();
     for same in ranked.chunk_by(|a, b| a.scan == b.scan) {
-        let last = same.iter().map(|it| it.signed.end.seqno).max();
+        let is_sure = |it: &&Ranked| !matches!(it.offer.origin, Origin::Unconfirmed(_));
+        let last = same
+            .iter()
+            .filter(is_sure)
+            .map(|it| it.signed.end.seqno)
+            .max();
         ends.extend(last.map(|last| (scans[same[0].scan].source.label(), last)));
     }
     loop {
@@ -214,9 +219,12 @@ fn ground(
     {
         offer.origin = Origin::Open(log.clone());
     }
-    let is_archived = matches!(offer.origin, Origin::Runs(_));
+    let is_archived = matches!(offer.origin, Origin::Runs(_) | Origin::Unconfirmed(_));
     let log = match &mut offer.origin {
-        Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => log,
+        Origin::Open(log)
+        | Origin::Runs(log)
+        | Origin::Unconfirmed(log)
+        | Origin::OnSnapshot(log) => log,
         Origin::Sealed(_, last) => return Ok(*last),
     };
     loop {

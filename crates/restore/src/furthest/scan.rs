@@ -14,7 +14,7 @@ use super::choose::headers;
 use super::known::Known;
 use super::mirror::Mirrored;
 use super::runs::{self, Runs};
-use super::{Cure, Fault};
+use super::{Cure, Fault, unconfirmed};
 use crate::branches::Trunk;
 use crate::history::History;
 use crate::identities::{Identity, names_on, open_names};
@@ -39,6 +39,8 @@ pub(super) enum Origin {
     Open(Tail),
     /// Runs of unsealed entries, verified.
     Runs(Tail),
+    /// The same, and then entries that may never have been committed.
+    Unconfirmed(Tail),
     /// A mirror's open segments, verified, which follow only a snapshot there. That is yet to be read.
     OnSnapshot(Tail),
     /// Only the header in its summary is verified.
@@ -167,6 +169,19 @@ impl<'a> Scan<'a> {
         }
         if source.is_archive() || source.is_object_store() {
             self.rival_runs(anchor);
+        }
+        self.unconfirmed_end(known)
+    }
+
+    /// Offers what closed replicas have added to the newest runs, whose end is then a commit point.
+    fn unconfirmed_end(&mut self, known: &Known) -> Result<(), Error> {
+        let newest = (self.offers.iter()).find(|offer| matches!(offer.origin, Origin::Runs(_)));
+        if let Some(runs) = newest.and_then(Offer::log)
+            && let Some(offer) = unconfirmed::beyond(self.source, known, runs, &mut self.faults)?
+        {
+            let end = block_ends(runs.head(), runs.entries()).pop();
+            (self.committed).push(end.unwrap_or_else(|| Checkpoint::of(&runs.head().start)));
+            self.offers.push(offer);
         }
         Ok(())
     }
@@ -378,7 +393,10 @@ impl<'a> Scan<'a> {
 impl Offer {
     pub fn log(&self) -> Option<&Tail> {
         match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => Some(log),
+            Origin::Open(log)
+            | Origin::Runs(log)
+            | Origin::Unconfirmed(log)
+            | Origin::OnSnapshot(log) => Some(log),
             Origin::Sealed(..) => None,
         }
     }
@@ -389,23 +407,30 @@ impl Offer {
 
     pub fn history<'a>(&'a self, reader: &'a Reader) -> History<'a> {
         match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => {
-                History::of_log(reader, log)
-            }
+            Origin::Open(log)
+            | Origin::Runs(log)
+            | Origin::Unconfirmed(log)
+            | Origin::OnSnapshot(log) => History::of_log(reader, log),
             Origin::Sealed(sealed, _) => History::of_sealed(reader, Tree::after(sealed)),
         }
     }
 
     fn last(&self) -> Seqno {
         match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => log.last_seqno(),
+            Origin::Open(log)
+            | Origin::Runs(log)
+            | Origin::Unconfirmed(log)
+            | Origin::OnSnapshot(log) => log.last_seqno(),
             Origin::Sealed(sealed, _) => sealed.last(),
         }
     }
 
     pub fn head(&self) -> &Head {
         match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => log.head(),
+            Origin::Open(log)
+            | Origin::Runs(log)
+            | Origin::Unconfirmed(log)
+            | Origin::OnSnapshot(log) => log.head(),
             Origin::Sealed(sealed, _) => sealed.head(),
         }
     }
@@ -414,7 +439,10 @@ impl Offer {
     /// log's head stands for it, as the archive's next run will.
     pub fn read(&self, source: &dyn FileSource, known: &Known) -> Result<Tail, Error> {
         let (sealed, last) = match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => {
+            Origin::Open(log)
+            | Origin::Runs(log)
+            | Origin::Unconfirmed(log)
+            | Origin::OnSnapshot(log) => {
                 return Ok(log.clone());
             }
             Origin::Sealed(sealed, last) => (sealed, *last),

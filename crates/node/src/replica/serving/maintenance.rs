@@ -108,9 +108,13 @@ impl MaintenanceHandle {
         } = &*self.shared;
         status.index_complete = index.is_complete();
         upkeep.describe(status);
-        let is_closed = |it: &Arc<Replica>| it.host.setup.archive.is_some() && it.open().is_err();
-        if let Some(closed) = self.replica.upgrade().filter(is_closed) {
-            describe_archive(closed.last_maintenance.lock().clone(), status);
+        if let Some(replica) = (self.replica.upgrade()).filter(|it| it.host.setup.archive.is_some())
+        {
+            let at_a_standstill = replica.last_maintenance.lock().clone();
+            match replica.open() {
+                Ok(running) => closed::add_unapplied(&running.engine, at_a_standstill, status),
+                Err(_) => describe_archive(at_a_standstill, status),
+            }
         }
         (status.alarms).extend(time_alarm.lock().clone().into_iter().chain(index.alarm()));
     }
