@@ -1,9 +1,10 @@
-"""Today's command recovers a service at any step of its upgrade from 0.4.0."""
+"""Today's command recovers a service at any step of its upgrade."""
 
 import pytest
 
 from rigs.mirrors import await_mirror, await_saved, lose_replicas, mirrored
-from rigs.service import LONG, THREE, expect, release, require
+from rigs.operators import kept, killed_recovery
+from rigs.service import LONG, THREE, expect, release, require, within
 
 
 @pytest.mark.parametrize("upgraded", [0, 1, 2, 3])
@@ -38,3 +39,22 @@ def test_a_service_is_recovered_with_some_of_its_nodes_upgraded(site, source, up
     kept = service.ask("/v1/accounts/B", seconds=LONG)[1].get("balance")
     expect(kept == service.paid, f"{service.paid} payments", (kept, recovery.text))
     service.pay(1)
+
+
+@pytest.mark.parametrize("step", ["fence", "publish"])
+def test_a_recovery_that_died_under_0_1_0_reads_its_unmarked_archive(site, step):
+    (archive := site.dir / "archive").mkdir()
+    with release("0.1.0"):
+        service = site.service(snapshot_every=200, archive=archive)
+        service.pay(1000)
+        require(within(LONG, lambda: any(archive.glob("ledger/*.segment"))), "no upload")
+        killed_recovery(service, step)
+        service.kill()
+    away = (archive / "ledger").rename(site.dir / "away")
+    service.start()
+    unread = service.recover()
+    expect(not unread.ok and unread.names("has no marker"), "an empty place to be refused", unread)
+    away.rename(archive / "ledger")
+    recovery = service.recover()
+    expect(recovery.ok and "quorum" in recovery.json["completeness"], "no loss", recovery)
+    assert kept(service) == service.paid

@@ -197,7 +197,8 @@ pub fn furthest_with(
             faults.push((error, !cure.is_met_by(&chosen.tail)));
         }
     }
-    let unread = watched.unsearched(anchor, Some(chosen.tail.head().ledger), &mut warnings);
+    let mut unread = watched.unsearched(anchor, Some(chosen.tail.head().ledger), &mut warnings);
+    unread.retain(|it| !watched.predates_markers(it, chosen.tail.head()));
     warnings.extend(unread.iter().filter_map(Unread::warning));
     if chosen.snapshot.is_some() {
         warnings.extend(missing_history(sources, chosen.tail.head()));

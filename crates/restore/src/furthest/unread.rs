@@ -5,13 +5,16 @@
 
 use std::sync::Arc;
 
-use kedge_reader::Meter;
-use kedge_store::{FileSource, LEDGER, Marker, Miss, UNSEALED, read_note};
-use kedge_trust::{Anchor, Code, LedgerId};
+use kedge_reader::{Meter, Reader};
+use kedge_store::{FileSource, Head, LEDGER, Marker, Miss, SegmentName, UNSEALED, read_note};
+use kedge_trust::{Anchor, Code, Format, LedgerId};
 use serde::{Deserialize, Serialize};
 
 use crate::hidden::{Probe, probe};
 use crate::{Error, Sources, Warning};
+
+/// How many of an unmarked archive's first segments may be damaged before it is not recognised.
+const TRIED_SEGMENTS: usize = 16;
 
 /// A source that may hold more than was found on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +75,25 @@ impl Watched {
             }
         }
         unread
+    }
+
+    /// Whether `unread` is an archive that release 0.1.0 has filled with the ledger that ends after
+    /// `head`. Only an open replica of a later release marks one, and its first block ends format 1.
+    pub fn predates_markers(&self, unread: &Unread, head: &Head) -> bool {
+        let holds_ledger = |source: &Arc<dyn FileSource>| {
+            let reader = Reader::new(vec![source.clone()]);
+            let names = source
+                .list_after(LEDGER, "", TRIED_SEGMENTS)
+                .unwrap_or_default();
+            (names.iter().filter_map(|name| SegmentName::parse(name)))
+                .any(|name| reader.head(name).is_ok_and(|it| it.ledger == head.ledger))
+        };
+        let mut named = self
+            .sources
+            .sources
+            .iter()
+            .filter(|it| it.label() == unread.place);
+        unread.is_only_unmarked && head.format == Format::V1 && named.any(holds_ledger)
     }
 
     /// An archive must bear the marker of `ledger` both before and after the search.
