@@ -8,7 +8,7 @@ import pytest
 from rigs.disasters import approval_of
 from rigs.disks import mend_disks, slow_disks, use_faulty_disks
 from rigs.operators import APPROVALS, CLEAN
-from rigs.service import LONG, THREE, expect, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, require, within
 from rigs.unattended import pay_as_bank, roles, standing_by
 
 
@@ -46,3 +46,14 @@ def test_a_machine_may_take_up_the_ended_identity_in_the_middle_of_its_recovery(
         mend_disks(service, CLEAN[2])
     expect(running.result().ok, "a recovery", running.result())
     pay_as_bank(service)
+
+
+def test_a_recovery_without_keepers_removes_the_lost_replicas(site):
+    service = standing_by(site)
+    service.kill(*THREE)
+    pay_as_bank(service)
+    require(roles(service)[1] == set(THREE), "the lost replicas are no spares")
+    service.kill(*KEEPERS)
+    require((recovery := service.recover_as_advised("--without-keepers")).ok, recovery)
+    listed = set.union(*roles(service))
+    expect(listed.isdisjoint(THREE), "none of the lost replicas", listed)

@@ -331,7 +331,7 @@ pub struct Mint {
     /// `None` keeps the number, or lowers it to the sites that the replicas are in.
     pub sites_needed: Option<u32>,
     pub changes: Vec<Change>,
-    /// The opening block revokes every older operator and bank key.
+    /// The opening block revokes every older key, and removes every older node.
     pub replace_keys: bool,
     /// What the fenced replicas have noted, which the ledger may lack.
     pub lineages: Vec<Lineage>,

@@ -108,8 +108,8 @@ pub struct Plan {
     pub plans_made: BTreeMap<Fingerprint, RecoveryPlan>,
     /// Make a practice copy on `replicas`, and call no other node.
     pub drill: bool,
-    /// Recover the one-member history that the replicas were given with `--from`. Its operator and
-    /// bank keys are revoked, and these changes take their place.
+    /// Recover the one-member history that the replicas were given with `--from`. All its keys
+    /// and nodes go, and these changes take their place.
     pub import: Option<Vec<Change>>,
     /// Set if a listed replica or spare runs it, and no operator.
     pub unattended: Option<Unattended>,

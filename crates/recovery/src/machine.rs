@@ -237,6 +237,8 @@ pub struct Machine {
     abandons: BTreeSet<Fingerprint>,
     /// Whether any source has shown a list of the identity's keepers.
     has_keepers: bool,
+    /// Each address that a source has shown for a keeper, and whether it has been given up.
+    keeper_addresses: BTreeMap<Member, bool>,
     /// What each keeper was last asked to compare its log with, before the fence and behind it.
     compared_points: BTreeMap<(ReplicaId, bool), BTreeSet<Checkpoint>>,
     /// Whether machines that the others cannot reach are taken for dark at once.
@@ -317,6 +319,7 @@ impl Machine {
             setbacks: 0,
             distrusts_logs: false,
             has_keepers: false,
+            keeper_addresses: BTreeMap::new(),
             compared_points: BTreeMap::new(),
             heeds_hearsay: true,
             has_countersigned: false,
@@ -382,6 +385,7 @@ impl Machine {
             gap: self.gap,
             passed_over: std::mem::take(&mut self.passed_over),
             has_keepers: self.has_keepers,
+            keeper_addresses: std::mem::take(&mut self.keeper_addresses),
             misplaced: std::mem::take(&mut self.misplaced),
             unreported: self.unreported.take(),
             distrusts_logs: self.distrusts_logs,

@@ -36,6 +36,9 @@ pub struct Outcome {
     pub sites: BTreeMap<String, String>,
     /// The parent's replicas that did not answer and are not among those, and the spares that go too.
     pub lost: Vec<String>,
+    /// Those of `onto` that the ledger did not list before.
+    #[serde(skip)]
+    pub joined: Vec<String>,
     /// Whether an archive or the keepers hold the opening.
     #[serde(skip)]
     pub is_archived: bool,

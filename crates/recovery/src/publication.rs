@@ -73,6 +73,9 @@ pub struct Unreported {
     pub is_stranded: bool,
     /// The names of the nodes that were dropped.
     pub lost: Vec<String>,
+    /// And of those that were seated although the ledger did not list them.
+    #[serde(default)]
+    pub joined: BTreeSet<String>,
     pub sites_needed: u32,
     /// What its searches found amiss with the history. A rerun has no need to search.
     #[serde(default)]

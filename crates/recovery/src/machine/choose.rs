@@ -77,12 +77,6 @@ impl Choice {
         matches!(self.completeness, LossAccepted { .. } | Drill { .. })
     }
 
-    /// Whether a recovery that started by itself made the identity. It has listed the replicas that
-    /// were lost then as spares, since only operators may remove a node.
-    pub fn follows_unattended(&self) -> bool {
-        (self.kept.as_ref()).is_some_and(|it| !it.holder().continued.is_empty())
-    }
-
     /// Its grounds are left for the caller to fill in.
     pub fn of_found(holder: ReplicaId, found: Found) -> Self {
         Self {

@@ -170,9 +170,37 @@ impl Machine {
     pub(super) fn note_keepers(&mut self, listed: Vec<Member>) {
         for keeper in listed {
             self.has_keepers = true;
+            self.keeper_addresses.entry(keeper.clone()).or_default();
             if self.plan.keeper(&id_of(&keeper)).is_none() {
                 Arc::make_mut(&mut self.plan).keepers.push(keeper);
             }
+        }
+    }
+
+    /// Begins again if a source has shown another address for a silent keeper. Its key proves it at any.
+    ///
+    /// Three keepers move, and the operator's folder is put back from before. He is told that they are
+    /// gone, and records a loss while all five run.
+    fn try_other_addresses(&mut self) -> Step<()> {
+        let (looks, mut has_moved) = (&self.rounds.keeper_looks, false);
+        for keeper in &mut Arc::make_mut(&mut self.plan).keepers {
+            let id = id_of(keeper);
+            let is_silent = !looks.answers.contains_key(&id)
+                && (looks.refusals.get(&id)).is_none_or(|why| Obstacle::Silent.is(why));
+            let untried = (self.keeper_addresses.iter()).find(|(other, is_given_up)| {
+                other.key == keeper.key && other.url != keeper.url && !**is_given_up
+            });
+            if let Some((other, _)) = untried.filter(|_| is_silent) {
+                let silent = std::mem::replace(keeper, other.clone());
+                self.keeper_addresses.insert(silent, true);
+                has_moved = true;
+            }
+        }
+        let message =
+            "keepers do not answer at their URLs in operator.toml, and are listed with others";
+        match has_moved {
+            true => Err(Stop::Again(Refusal::new(Code::TooFewKeepers, message))),
+            false => Ok(()),
         }
     }
 
@@ -199,10 +227,14 @@ impl Machine {
     }
 
     /// A real run refuses only once every call to a dark keeper has failed.
-    fn await_all_keepers(&self, is_fenced: bool) -> Step<()> {
+    fn await_all_keepers(&mut self, is_fenced: bool) -> Step<()> {
         let round = self.keeper_reports(is_fenced);
         self.hear_out(round)?;
-        require(self.is_dry_run || round.pending.is_empty())
+        require(self.is_dry_run || round.pending.is_empty())?;
+        match is_fenced || self.is_unattended() {
+            true => Ok(()),
+            false => self.try_other_addresses(),
+        }
     }
 
     /// The log that holds all that was released, or why the keepers cannot show one.

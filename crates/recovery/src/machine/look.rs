@@ -121,7 +121,7 @@ impl Machine {
                 || (is_removed && self.plan.machine(&id_of(one)).is_none())
         };
         let mut gone = choice.replicas.iter().filter(is_gone);
-        let is_disaster = choice.follows_unattended()
+        let is_disaster = self.may_list_lost_replicas(&choice)
             || gone.any(|old| members.iter().all(|one| one.key != old.key));
         // A plan places every spare that its dry run kept.
         let is_planned =
@@ -173,6 +173,18 @@ impl Machine {
         Ok(Phase::Check)
     }
 
+    /// Whether a recovery that started by itself may have made the identity. It lists the lost replicas
+    /// as spares, since only operators may remove a node. Only the keepers are sure to know of it.
+    fn may_list_lost_replicas(&self, choice: &Choice) -> bool {
+        let kept = choice.kept.as_ref();
+        kept.map_or(self.has_keepers, |it| !it.holder().continued.is_empty())
+            && self
+                .plan
+                .anchor
+                .minted_for()
+                .is_none_or(|(_, epoch)| epoch.0 > 0)
+    }
+
     /// The silent ones of the nodes that have joined since the operator's file was copied. Unasked, a lost
     /// one would keep its seat or its listing, and get the new key or the new payments.
     fn unfiled_dead(&mut self, choice: &Choice) -> Step<Ids> {
@@ -207,7 +219,7 @@ impl Machine {
         let has_reported = |one: &&Member| looks.answers.contains_key(&id_of(one));
         let sites = self.count_sites(members.iter().chain(spares).filter(has_reported));
         let loses_seat = |old: &Member| members.iter().all(|one| one.key != old.key);
-        let may_lose_spares = (choice.follows_unattended()
+        let may_lose_spares = (self.may_list_lost_replicas(choice)
             || choice.replicas.iter().any(loses_seat))
             && !spares.iter().all(|one| has_reported(&one));
         let is_unheard = |id| self.health_of(id) == Health::Unheard;

@@ -45,6 +45,9 @@ impl Machine {
     }
 
     pub(super) fn sites_needed_before(&self) -> u32 {
+        if self.plan.import.is_some() {
+            return 1;
+        }
         let restored = self.rounds.restores.answers.values();
         let recorded = restored.map(|one| one.sites_needed).max();
         (recorded.unwrap_or(self.settings().sites_needed)).max(self.sites_in_place_of_keepers())
@@ -55,6 +58,7 @@ impl Machine {
         let opening = &self.rounds.mints.answers.values().next()?.opening;
         changes_in(&opening.entries)
             .into_iter()
+            .rev()
             .find_map(|(_, change)| match change {
                 Change::SitesNeeded(needed) => Some(needed),
                 _ => None,
@@ -102,7 +106,11 @@ impl Machine {
     }
 
     /// The spares that the history lists. Where that is not known, the operator's file stands in.
+    /// An import keeps none.
     pub(super) fn listed_spares(&self) -> Vec<Member> {
+        if self.plan.import.is_some() {
+            return Vec::new();
+        }
         let listed = BTreeMap::from_iter(self.settings().sites);
         let is_listed = |one: &&Member| listed.is_empty() || listed.contains_key(&id_of(one));
         let in_file = || self.plan.spares.iter().filter(is_listed).cloned().collect();
@@ -483,11 +491,13 @@ impl Machine {
         // The real service keeps the spares that a drill's copy drops.
         let dismissed = dismissed.into_iter().filter(|_| !self.plan.drill);
         let keepers = self.plan.keepers.iter().filter(|_| self.abandons_keepers());
-        let lost = replicas
+        // Another service's node may have the name of one of the importer's own.
+        let lost = (replicas
             .iter()
             .filter(is_silent)
             .chain(dismissed)
-            .chain(keepers);
+            .chain(keepers))
+        .filter(|_| self.plan.import.is_none());
         let mut done = self.unreported.clone().unwrap_or_else(|| Unreported {
             origin: self.held.pem().into(),
             version: self.plan.approval.as_ref().map(|it| it.version),
@@ -498,6 +508,7 @@ impl Machine {
             is_stranded: false,
             warnings: Vec::new(),
             lost: Vec::new(),
+            joined: BTreeSet::new(),
             sites_needed: self.sites_needed_before(),
         });
         // The note may be an old one, from a run that was killed once its identity had opened.
@@ -506,6 +517,9 @@ impl Machine {
         let lost = Vec::from_iter(lost.map(|one| one.name.clone()).filter(is_new));
         done.lost.extend(lost);
         (done.lost).retain(|name| members.iter().all(|one| one.name != *name));
+        let is_unlisted =
+            |new: &&Member| replicas.iter().chain(&spares).all(|it| it.key != new.key);
+        (done.joined).extend(members.iter().filter(is_unlisted).map(|it| it.name.clone()));
         done.is_stranded = self.strands_banks();
         let own = self
             .plan
@@ -645,6 +659,7 @@ impl Machine {
                 .filter(|(name, site)| name != site)
                 .collect(),
             lost: (self.unreported.iter().flat_map(|it| it.lost.clone())).collect(),
+            joined: (self.unreported.iter().flat_map(|it| it.joined.clone())).collect(),
             steps: Vec::new(),
         }
     }

@@ -73,15 +73,16 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
         .keys()
         .filter(|(key, role)| gives_way(key, role) && !is_renewed(key));
     let revoked = Vec::from_iter(revoked.map(|(key, _)| Change::RevokeKey { key: *key }));
-    // A drill must not hand the real service's mirrors to anyone who reads its directory.
-    let mirrors = old.mirrors().filter(|_| step.completeness.is_drill());
+    // The mirrors of the service that a drill or an import has copied must not read the copy.
+    let is_copy = step.completeness.is_drill() || step.replace_keys;
+    let mirrors = old.mirrors().filter(|_| is_copy);
     let dismissed = mirrors.map(|mirror| Change::RemoveMirror {
         name: mirror.name.clone(),
     });
     // A drill or an import must not feed the real service's keepers. And keepers follow no loss, so a
     // successor that listed them could never acknowledge a payment.
     let is_loss = matches!(step.completeness, Completeness::LossAccepted { .. });
-    let leaves_keepers = is_loss || step.completeness.is_drill() || step.replace_keys;
+    let leaves_keepers = is_loss || is_copy;
     let dismissed = dismissed.chain(old.keepers().filter(|_| leaves_keepers).map(|keeper| {
         Change::RemoveKeeper {
             name: keeper.name.clone(),
@@ -101,6 +102,7 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
         .chain(lowered)
         .chain(freed)
         .chain(dismissed)
+        .chain(uninherited(old, &step.changes).filter(|_| step.replace_keys))
         .chain(added)
         .chain(own)
         .chain(revoked)
@@ -108,8 +110,34 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
     .collect()
 }
 
+/// What else an import takes away before its `own` changes: the other service's spares, and the settings
+/// that its operators chose. Stops on banks stay, and so do caps unless it has its own.
+fn uninherited(old: &Directory, own: &[Change]) -> impl Iterator<Item = Change> {
+    let spares = old.spares().map(|spare| Change::RemoveSpare {
+        name: spare.name.clone(),
+    });
+    let has_caps = own.iter().any(|it| matches!(it, Change::CreditCap { .. }));
+    let caps = old.credit_caps().filter(move |_| has_caps);
+    let caps = caps.map(|(currency, bank, _)| Change::CreditCap {
+        bank: bank.map(Into::into),
+        currency: currency.into(),
+        amount: None,
+    });
+    let defaults = [
+        Change::SitesNeeded(1),
+        Change::BanksFollow(BanksFollow::default()),
+        Change::ForgetIdsAfter(None),
+    ];
+    let alters = |change: &Change| old.clone().apply(change) == Ok(true);
+    spares
+        .chain(caps)
+        .chain(defaults.into_iter().filter(alters))
+}
+
 /// Ends `changes` with the replicas' sites, and with a `sites_needed` that they and the spares can meet.
 fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
+    let imported = step.replace_keys.then(|| changed(old, changes));
+    let old = imported.as_ref().unwrap_or(old);
     // A plan may place a spare that its first run has removed.
     let is_node =
         |name: &str| old.spare(name).is_some() || step.replicas.iter().any(|it| it.name == name);
