@@ -5,6 +5,8 @@ import shutil
 import subprocess
 from signal import SIGCONT, SIGSTOP
 
+import pytest
+
 from rigs.descriptions import (
     apply,
     approved_plan,
@@ -24,7 +26,9 @@ from rigs.operators import (
     copy_office,
     directory,
     kept,
+    killed_recovery,
     put_office_back,
+    request_of,
 )
 from rigs.service import KEEPERS, LONG, THREE, free_port, kedge, program, within
 
@@ -186,3 +190,60 @@ def test_what_cannot_be_applied_changes_nothing(site):
         assert not refused.ok and refused.names(why), refused
         description(service).write_text(text)
     assert directory(service)["version"] == 0 and listed(service, "replica") == set(THREE)
+
+
+@pytest.mark.parametrize(("old", "new"), [("mirror1", "mirror2"), ("spare1", "spare2")])
+def test_a_node_whose_url_another_has_taken_is_removed(site, old, new):
+    service = site.service(names=("replica1", old), operators=2)
+    service.kill(old)
+    edit(service, f'"{old}"', f'"{new}"')
+    assert kedge("init", "--config", description(service), "--dir", service.office, "--add").ok
+    applied = apply(service)
+    assert applied.ok, applied
+    assert listed(service, service.role(old)) == {new}
+
+
+def test_only_a_mirror_that_the_folder_never_had_stays_without_a_table(site):
+    service = site.service(names=("replica1", "mirror1"), operators=2)
+    (own,) = directory(service)["mirrors"]
+    foreign = {"name": "foreign", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
+    service.operate("mirror", "revoke", "mirror1")
+    (file := site.dir / "mirrors.json").write_text(json.dumps([own, foreign]))
+    service.operate("mirror", "admit", "--file", file)
+    assert apply(service).ok
+    assert listed(service, "mirror") == {"foreign"}
+
+
+@pytest.mark.parametrize("approvals", [{}, APPROVALS], ids=["alone", "approved"])
+def test_a_late_attempt_does_not_undo_a_file_that_matched(site, approvals):
+    service = site.service(names=("replica1",), **approvals or {"operators": 2})
+    service.prepare("mirror1")
+    late = request_of(service, ["apply"], site.dir / "late.json", approvals)
+
+    def attempt(precondition):
+        headers = {"Kedge-Precondition": precondition}
+        return service.ask("/v1/directory", late, "operator", LONG, headers)
+
+    precondition = attempt("new")[1]["error"]["precondition"]
+    strike(service, "mirror1")
+    flags = ("--approved", approved_plan(service)) if approvals else ()
+    for _ in range(2):
+        applied = apply(service, *flags)
+        assert applied.json.get("applied") == [], applied
+    assert attempt(precondition)[0] == (400 if approvals else 409)
+    assert not listed(service, "mirror") and not directory(service).get("removed_nodes")
+
+
+@pytest.mark.parametrize("is_rerun", [False, True])
+def test_a_recovery_writes_no_table_again_that_the_operator_has_deleted(site, is_rerun):
+    service = site.service(names=(*THREE, "spare1"))
+    add_clean_machines(service, ["replica4"])
+    # replica4 is as one that was prepared from a file of its own.
+    strike(service, "replica3", "spare1", "replica4")
+    onto = ("--onto", ",".join(service.names))
+    if is_rerun:
+        killed_recovery(service, "publish", *onto)
+    recovered = service.recover(*onto)
+    assert recovered.ok, recovered
+    planned = apply(service, "--dry-run").json["plan"]["changes"]
+    assert planned == [{"remove_replica": {"name": name}} for name in ("replica3", "spare1")]

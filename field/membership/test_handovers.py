@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from rigs.descriptions import apply, listed, strike
 from rigs.operators import await_evidence
 from rigs.service import (
     LONG,
@@ -86,6 +87,29 @@ def test_a_recovery_does_not_make_a_replacement_succeed_without_the_history(site
     service.kill("replica1")
     readable = has_succeeded and service.payments_from(1)[0]
     expect(not has_succeeded or readable == service.paid, "all history, or no success", readable)
+
+
+@pytest.mark.parametrize("why", ["a recovery", "0.1.0"])
+def test_apply_waits_for_the_history_of_a_replica_that_the_others_do_not_watch(site, why):
+    if why == "0.1.0":
+        service = upgraded_from_0_1_0(site, proxied=True)
+    else:
+        service = site.service(names=THREE[:1], proxied=True, operators=2)
+    slow_history(site, service)
+    for name in THREE[1:]:
+        add_replica(service, name)
+    strike(service, "replica1")
+    if why == "a recovery":
+        first = begin(site, service, "apply")
+        require(within(LONG, lambda: "replica1" not in listed(service, "replica")), "no removal")
+        first.kill()
+        require((recovery := service.recover()).ok, recovery)
+    service.stop("replica1")
+    applied = apply(service)
+    if not applied.names("history_incomplete"):
+        # On a very slow machine the others have fetched it all meanwhile.
+        are_whole = all(service.status(name).get("history_complete") for name in THREE[1:])
+        expect(applied.ok and are_whole, "history_incomplete", applied)
 
 
 def test_a_silent_replica_of_0_1_0_is_not_removed_with_the_only_copy_of_some_history(site):

@@ -4,8 +4,9 @@ import shutil
 import subprocess
 import tomllib
 
+from rigs.descriptions import apply, description, listed
 from rigs.operators import APPROVALS, CLEAN, add_clean_machines, await_archive, change, copy_office
-from rigs.service import LONG, expect, free_port, kedge, program, require
+from rigs.service import LONG, expect, free_port, kedge, program, release, require
 
 
 def test_adding_a_node_again_from_an_older_folder_does_not_move_it_back(site):
@@ -62,3 +63,40 @@ def test_a_folder_whose_name_is_not_utf_8_is_prepared(site):
     odd = site.dir / "\udcff"
     made = kedge("init", "--config", site.dir / "office.toml", "--dir", odd)
     expect(made.ok and kedge("key", "new", odd / "bank").ok, "no crash", made)
+
+
+def test_a_first_cap_in_the_file_takes_no_other_off(site):
+    service = site.service(names=["replica1"])
+    older = description(service).read_text()
+    service.operate("policy", "--credit-cap", "EUR=5")
+    description(service).write_text(older)
+    service.operate("policy", "--credit-cap", "USD=5")
+    applied = apply(service)
+    expect(applied.json.get("applied") == [], "both caps to stay", applied)
+
+
+def test_commands_that_run_at_once_lose_no_update_of_the_files(site):
+    service = site.machines(site.dir / "office", ["replica1"])
+    service.init(banks=["bank"])
+    names, commands = {f"spare{number}" for number in range(12)}, []
+    for name in names:
+        table = f'[[spares]]\nname = "{name}"\nurl = "https://127.0.0.1:{free_port()}"\n'
+        (file := site.dir / f"{name}.toml").write_text(table)
+        commands.append([program(), "init", "--config", file, "--dir", service.office, "--add"])
+    running = [subprocess.Popen(command, stdout=subprocess.DEVNULL) for command in commands]
+    assert {command.wait(LONG) for command in running} == {0}
+    filed = tomllib.loads((service.office / "operator.toml").read_text())["spares"]
+    expect({spare["name"] for spare in filed} == names, "every spare", filed)
+
+
+def test_admitting_all_takes_back_no_mirror_that_0_4_0_has_revoked(site):
+    with release("0.4.0"):
+        service = site.service(names=("replica1", "mirror1", "mirror2"), operators=2)
+        older = copy_office(service, "older")
+        service.operate("mirror", "revoke", "mirror1")
+        service.stop()
+    service.start("replica1")
+    refused = kedge("mirror", "admit", "--all", "--dir", older, "--timeout", LONG)
+    expect(not refused.ok and refused.names("once revoked: mirror1."), "a refusal", refused)
+    service.operate("mirror", "admit", "--all")
+    assert listed(service, "mirror") == {"mirror2"}

@@ -226,6 +226,19 @@ impl Directory {
         self.versions.newest
     }
 
+    /// The version since which every replica has been named, if `change` is to a node or a setting. A
+    /// request that names them all speaks for the whole service, and so for the nodes that it leaves out.
+    pub(crate) fn last_described(&self, change: &Change) -> Version {
+        use Subject::{HoldsReleased, Key, Node, Paying};
+        let each = self
+            .replicas()
+            .map(|it| self.versions.of(&Node(it.name.clone())));
+        match Subject::of(change) {
+            None | Some((Key(_) | Paying(_) | HoldsReleased, _)) => Version::default(),
+            Some(_) => each.min().unwrap_or_default(),
+        }
+    }
+
     /// The version of that bank's last stop, while it is stopped.
     pub fn last_stop(&self, bank: &str) -> Option<Version> {
         (self.is_stopped(bank)).then(|| self.versions.of(&Subject::Paying(bank.into())))

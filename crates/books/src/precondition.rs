@@ -111,7 +111,10 @@ impl Present<'_> {
                 .filter(|change| change.says_what_holds() && !is_ordered_by_approval(change))
                 .map(|change| match change {
                     Change::RevokeKey { .. } => versions.undone_by(change, sender),
-                    _ => versions.undone_by(change, sender).max(self.unrecorded),
+                    _ => versions
+                        .undone_by(change, sender)
+                        .max(self.unrecorded)
+                        .max(self.directory.last_described(change)),
                 })
                 .max(),
             _ => None,

@@ -115,6 +115,17 @@ impl Client {
             .map(drop)
     }
 
+    /// Says again what holds, so that no earlier attempt can undo it. If some of it no longer holds,
+    /// this changes nothing, and gives `false`.
+    pub async fn restate(&self, changes: &[Change]) -> Result<bool, Error> {
+        let mut client = self.clone();
+        client.only_restates = true;
+        match client.change(changes).await {
+            Err(Error::Refused { problem, .. }) if problem.precondition.is_some() => Ok(false),
+            answer => answer.map(|()| true),
+        }
+    }
+
     /// Has every new payment of this bank rejected, under any of its keys, until the operators lift
     /// the stop.
     pub async fn stop_payments(&self) -> Result<(), Error> {

@@ -141,6 +141,8 @@ pub struct Client {
     _last_save: Arc<LastSave>,
     patience: Duration,
     is_forced: bool,
+    /// Whether its writes take no precondition, and so can alter nothing.
+    only_restates: bool,
 }
 
 impl Client {
@@ -153,6 +155,7 @@ impl Client {
             places: Arc::default(),
             patience: settings.patience,
             is_forced: false,
+            only_restates: false,
         })
     }
 

@@ -115,7 +115,8 @@ impl Client {
                 Err(failure) => failure,
             };
             let was_asking = request.body.as_ref().is_some_and(Write::is_asking);
-            let is_renewed = (request.body.as_mut()).is_some_and(|write| write.renew(&failure));
+            let is_renewed = !self.only_restates
+                && (request.body.as_mut()).is_some_and(|write| write.renew(&failure));
             if is_renewed && was_asking {
                 continue;
             }

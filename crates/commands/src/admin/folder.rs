@@ -1,7 +1,7 @@
 //! Where `kedge init` puts things, and how it writes them.
 //!
 //! ```text
-//! service.pem  operator.pem  operator.key  operator.toml
+//! service.pem  operator.pem  operator.key  operator.toml  operator.lock
 //! operators/operatorN.pem  operators/operatorN.key
 //! banks/NAME.pem  banks/NAME.key
 //! nodes/NAME/     node.toml  node.pem  node.key  service.pem  operator.pem  data/
@@ -225,6 +225,21 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
     write(path, |path| {
         files::replace(path, contents.as_ref(), Readers::Anyone)
     })
+}
+
+/// Keeps other commands from rewriting `operator.toml` at `config`, and its `cluster.toml`, until the
+/// result is dropped. A folder that has no such file yet, or cannot be written, needs no turn.
+pub fn take_turn(config: &Path) -> anyhow::Result<Option<fs::File>> {
+    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+    if !config.exists() {
+        return Ok(None);
+    }
+    let path = config.with_file_name("operator.lock");
+    let locked = match fs::File::create(&path).or_else(|why| fs::File::open(&path).or(Err(why))) {
+        Err(why) if matches!(why.kind(), PermissionDenied | ReadOnlyFilesystem) => Ok(None),
+        opened => opened.and_then(|file| file.lock().map(|()| Some(file))),
+    };
+    locked.with_context(|| format!("cannot lock {}", path.display()))
 }
 
 /// The file to replace when a person names `path` for a command's output. It need not exist.

@@ -37,11 +37,14 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         let (cluster, folder) = (ClusterConfig::load(&self.config)?, Folder::new(&self.dir)?);
+        let _turn;
         let (nodes, next) = if self.add {
+            _turn = folder::take_turn(&folder.config())?;
             let next = "Then admit them with `kedge apply`.";
             (add_nodes(&folder, &cluster)?, next)
         } else {
             let nodes = prepare(&folder, &cluster)?;
+            _turn = folder::take_turn(&folder.config())?;
             found(&folder, &cluster)?;
             (
                 nodes,
@@ -253,11 +256,14 @@ fn prepare_nodes(
     let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
     for ((role, machine), node) in machines.iter().zip(&nodes) {
         // An earlier node at that URL is gone, and so is an earlier one of that name.
-        for list in [&mut operator.replicas, &mut operator.spares] {
+        for list in [
+            &mut operator.replicas,
+            &mut operator.spares,
+            &mut operator.mirrors,
+        ] {
             let gone = list.extract_if(.., |earlier| earlier.url == node.url);
             operator.removed.extend(gone);
         }
-        operator.mirrors.retain(|earlier| earlier.url != node.url);
         operator.removed.retain(|earlier| earlier.name != node.name);
         operator.sites.remove(&node.name);
         (operator.sites).extend(machine.site.clone().map(|site| (node.name.clone(), site)));

@@ -36,11 +36,23 @@ impl From<NodeRole> for List {
 }
 
 /// The lost nodes go, the spares that took their seats become replicas, and all get the ledger's sites.
+///
+/// The operator deletes a stolen replica's table, and recovers before he applies the file. If the table
+/// were written again, `kedge apply` would keep that replica. So only what the recovery did is described.
 pub fn after_recovery(config: &Path, outcome: &Outcome) -> anyhow::Result<()> {
+    let _turn = folder::take_turn(config)?;
+    let before = OperatorConfig::load(config)?;
+    let has_joined = |name: &str| outcome.joined.iter().any(|it| it == name);
     let lost = (outcome.lost.iter()).map(|name| (name.as_str(), List::Removed));
-    let seated = (outcome.onto.iter()).map(|node| (node.name.as_str(), List::Replicas));
-    refile(config, lost.chain(seated))?;
-    let filed = OperatorConfig::load(config)?.sites;
+    let seated = (outcome.onto.iter())
+        .filter(|node| {
+            has_joined(&node.name) || before.replicas.iter().all(|it| it.key != node.key)
+        })
+        .map(|node| (node.name.as_str(), List::Replicas));
+    let moves = Vec::from_iter(lost.chain(seated));
+    // `operator.toml` comes last, since it tells a rerun what is left to do.
+    describe(config, &moves, has_joined).and(file(config, &moves))?;
+    let filed = before.sites;
     let moved = Vec::from_iter((outcome.sites.iter()).filter(|it| filed.get(it.0) != Some(it.1)));
     match moved.is_empty() {
         true => Ok(()),
@@ -53,13 +65,26 @@ pub fn refile<'a>(
     config: &Path,
     moves: impl IntoIterator<Item = (&'a str, List)>,
 ) -> anyhow::Result<()> {
+    let moves = Vec::from_iter(moves);
+    file(config, &moves)?;
+    describe(config, &moves, |_| true)
+}
+
+/// Those of `moves` whose nodes the file knows.
+fn known<'a>(operator: &'a OperatorConfig, moves: &[(&str, List)]) -> Vec<(&'a Member, List)> {
+    let named = |name| (operator.nodes().chain(&operator.removed)).find(|node| node.name == name);
+    Vec::from_iter(
+        moves
+            .iter()
+            .filter_map(|&(name, to)| Some((named(name)?, to))),
+    )
+}
+
+/// Makes `moves` in `operator.toml`.
+fn file(config: &Path, moves: &[(&str, List)]) -> anyhow::Result<()> {
     let before = OperatorConfig::load(config)?;
-    let (mut operator, mut moved) = (before.clone(), Vec::new());
-    for (name, to) in moves {
-        let mut known = before.nodes().chain(&before.removed);
-        let Some(node) = known.find(|node| node.name == name) else {
-            continue;
-        };
+    let mut operator = before.clone();
+    for (node, to) in known(&before, moves) {
         for (list, nodes) in [
             (List::Replicas, &mut operator.replicas),
             (List::Spares, &mut operator.spares),
@@ -73,7 +98,6 @@ pub fn refile<'a>(
                 false => nodes.retain(|other| other != node),
             }
         }
-        moved.push((node, to));
     }
     let folder = Folder::new(&config.with_file_name("."))?;
     if operator != before {
@@ -83,8 +107,19 @@ pub fn refile<'a>(
             Listing::read(&folder)?.write(&folder)?;
         }
     }
-    edit_description(&folder, &before, |document| {
-        move_tables(document, &before, &moved)
+    Ok(())
+}
+
+/// Makes `moves` in `cluster.toml`. A node that has no table gets one if it `is_new`.
+fn describe(
+    config: &Path,
+    moves: &[(&str, List)],
+    is_new: impl Fn(&str) -> bool,
+) -> anyhow::Result<()> {
+    let operator = OperatorConfig::load(config)?;
+    let folder = Folder::new(&config.with_file_name("."))?;
+    edit_description(&folder, &operator, |document| {
+        move_tables(document, &operator, &known(&operator, moves), is_new)
     })
 }
 
@@ -119,10 +154,8 @@ pub fn adopt(config: &Path, cluster: &ClusterConfig, removed: &[String]) -> anyh
     let listed = cluster
         .machines()
         .map(|(role, it)| (it.name.as_str(), role.into()));
-    refile(
-        config,
-        listed.chain(removed.iter().map(|name| (name.as_str(), List::Removed))),
-    )
+    let gone = removed.iter().map(|name| (name.as_str(), List::Removed));
+    file(config, &Vec::from_iter(listed.chain(gone)))
 }
 
 /// Notes each named node's site. A recovery's plan takes sites from `operator.toml`, and would
@@ -206,6 +239,7 @@ fn move_tables(
     document: &mut DocumentMut,
     operator: &OperatorConfig,
     moved: &[(&Member, List)],
+    is_new: impl Fn(&str) -> bool,
 ) -> bool {
     let mut lists = [
         (List::Replicas, "replicas"),
@@ -223,6 +257,7 @@ fn move_tables(
         }
         if let Some((_, _, tables, is_changed)) = lists.iter_mut().find(|(list, ..)| *list == to)
             && !tables.iter().any(|table| describes(table, &node.name))
+            && (taken.is_some() || is_new(&node.name))
         {
             tables.push(taken.unwrap_or_else(|| new_table(node, operator)));
             *is_changed = true;

@@ -11,7 +11,9 @@ use super::folder::Folder;
 use super::node_lists::{edit_description, put_tables, set_sites, tables_of};
 
 /// Writes down the settings among `changes`. `config` is the absolute path of `operator.toml`.
-pub fn note(config: &Path, changes: &[Change]) -> anyhow::Result<()> {
+///
+/// A file that lists caps lists them all, so its first comes with all the ledger's `caps`.
+pub fn note(config: &Path, changes: &[Change], caps: &[Change]) -> anyhow::Result<()> {
     let sites = Vec::from_iter(changes.iter().filter_map(|change| match change {
         Change::Site { name, site } => Some((name, site)),
         _ => None,
@@ -22,7 +24,15 @@ pub fn note(config: &Path, changes: &[Change]) -> anyhow::Result<()> {
     let folder = Folder::new(&config.with_file_name("."))?;
     edit_description(&folder, &OperatorConfig::load(config)?, |document| {
         let before = document.to_string();
-        changes.iter().for_each(|change| follow(document, change));
+        let unlisted = if document.contains_key("credit_caps") {
+            &[]
+        } else {
+            caps
+        };
+        unlisted
+            .iter()
+            .chain(changes)
+            .for_each(|change| follow(document, change));
         document.to_string() != before
     })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Change, Plan, Principal, Proposal, outdated};
@@ -62,10 +62,32 @@ impl Changer {
     pub async fn set(&self, changes: &[Change], done: &str, out: Output) -> anyhow::Result<()> {
         self.apply(changes, done, out).await?;
         if !self.only_plans() {
-            let note = |config: &_| settings::note(config, changes);
+            let caps = self.caps_beside(changes).await;
+            let note = |config: &_| {
+                settings::note(
+                    config,
+                    changes,
+                    &caps.context("cluster.toml was not updated")?,
+                )
+            };
             self.connection.update_files(note, out).await;
         }
         Ok(())
+    }
+
+    /// All the ledger's caps on credit, if `changes` have one.
+    async fn caps_beside(&self, changes: &[Change]) -> anyhow::Result<Vec<Change>> {
+        if !(changes.iter()).any(|it| matches!(it, Change::CreditCap { .. })) {
+            return Ok(Vec::new());
+        }
+        let caps = self.connection.client()?.directory().await?.credit_caps;
+        Ok(Vec::from_iter(caps.into_iter().map(|it| {
+            Change::CreditCap {
+                bank: it.bank,
+                currency: it.currency,
+                amount: Some(it.amount),
+            }
+        })))
     }
 
     /// Makes `changes` and says `done`, or else plans them.

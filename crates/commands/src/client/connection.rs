@@ -11,7 +11,7 @@ use kedge_protocol::{AnchorFile, AnchorPath};
 use kedge_trust::Anchor;
 
 use super::nodes::find;
-use crate::admin::folder::Folder;
+use crate::admin::folder::{Folder, take_turn};
 use crate::admin::node_lists::{self, List};
 use crate::output::Output;
 
@@ -124,6 +124,7 @@ impl Connection {
             let config = folder.config();
             let is_own = self.calls_service_of(&folder).await;
             if is_own.with_context(|| format!("{} was not updated", config.display()))? {
+                let _turn = take_turn(&config)?;
                 return update(&config);
             }
             out.say(format_args!(

@@ -14,7 +14,9 @@ use serde_json::json;
 
 use super::changes::Changer;
 use super::rows;
-use super::waits::{naming_the_archive, wait_for_history, wait_for_leader, watch};
+use super::waits::{
+    naming_the_archive, removal_known_in, wait_for_history, wait_for_leader, watch,
+};
 use crate::admin::node_lists::List;
 use crate::output::{Output, Refusal};
 
@@ -177,11 +179,9 @@ impl Replica {
                 .await;
             if !is_forced {
                 let old = find(&listed, name).or_else(|_| connection.prepared_node(name))?;
-                // Replicas know who has left only from their own identity's rosters. One from release
-                // 0.1.0 has none, and a removal that is repeated may be an earlier identity's.
-                let epoch = began_under.roster().and(began_under.minted_for()).unzip().1;
-                let known_in = epoch.filter(|epoch| is_listed(name) || epoch.0 == 0);
-                let handed_over = wait_for_history(&client, &old, &leader, known_in);
+                let known_in = removal_known_in(&began_under, is_listed(name));
+                let handed_over =
+                    wait_for_history(&client, (name, Some(&old.url)), &leader, known_in);
                 naming_the_archive(&client, out, handed_over).await?;
             }
             voters = leader.voters;
@@ -227,6 +227,7 @@ impl Mirror {
                         ));
                     }
                     anyhow::ensure!(!mirrors.is_empty(), NO_MIRRORS);
+                    check_never_revoked(&mirrors, &listing)?;
                 }
                 let (count, prepared) = (mirrors.len(), connection.prepared().ok());
                 let admit = |mirror: Member| {
@@ -252,6 +253,23 @@ impl Mirror {
 }
 
 const NO_MIRRORS: &str = "there are no mirrors";
+
+/// A stolen mirror is revoked under 0.4.0, which kept no list of such. After the upgrade, another
+/// operator admits all that his copy of the folder has. The thief reads the ledger again.
+fn check_never_revoked(mirrors: &[Member], listing: &Listing) -> Result<(), Refusal> {
+    let listed = BTreeSet::from_iter(listing.mirrors.iter().map(|it| it.key));
+    let unlisted = mirrors.iter().filter(|it| !listed.contains(&it.key));
+    let unlisted = Vec::from_iter(unlisted.map(|it| it.name.as_str()));
+    if listing.removed_nodes_complete || unlisted.is_empty() {
+        return Ok(());
+    }
+    let message = format!(
+        "nothing was changed, since this ledger is too old to tell whether these were once revoked: \
+         {}. In place of --all, name those that you mean to admit",
+        unlisted.join(" ")
+    );
+    Err(Refusal::new(Code::NotApproved, message))
+}
 
 async fn revoke_mirrors(
     mut names: Vec<String>,

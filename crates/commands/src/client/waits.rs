@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kedge_client::wire::{Role, Status};
 use kedge_client::{Client, Member};
-use kedge_trust::{Code, Epoch, majority};
+use kedge_trust::{Anchor, Code, Epoch, majority};
 use tokio::time::{Instant, sleep};
 
 use crate::output::{Output, Refusal};
@@ -48,18 +48,31 @@ pub async fn wait_for_leader(
     }
 }
 
-/// Waits until some replica that is as far as `leader` was has seen that the history of `old` is
+/// The epoch whose replicas know of a removal, if a command began under `anchor`.
+///
+/// Replicas know who has left only from their own identity's rosters. One from release 0.1.0 has
+/// none, and a removal that is repeated may be an earlier identity's.
+pub fn removal_known_in(anchor: &Anchor, was_listed: bool) -> Option<Epoch> {
+    let (_, epoch) = anchor.roster().and(anchor.minted_for())?;
+    (was_listed || epoch.0 == 0).then_some(epoch)
+}
+
+/// Waits until some replica that is as far as `leader` was has seen that the history of `name` is
 /// handed over. One that is silent for a moment loses its vote before that.
 ///
 /// Only in the epoch `known_in` do they watch for that. In any other, a majority must have all history:
-/// a recovery during a replacement makes them forget `old`, whose disk would be given up too soon.
+/// a recovery during a replacement makes them forget it, and its disk would be given up too soon.
 pub async fn wait_for_history(
     client: &Client,
-    old: &Member,
+    (name, url): (&String, Option<&String>),
     leader: &Status,
     known_in: Option<Epoch>,
 ) -> anyhow::Result<()> {
-    let (name, mut last_hope) = (&old.name, Instant::now());
+    let mut last_hope = Instant::now();
+    let answers = async || match url {
+        Some(url) => client.status(url).await.is_ok_and(|it| it.name == *name),
+        None => false,
+    };
     let known_in = (leader.epoch.filter(|_| leader.leaving.contains(name))).or(known_in);
     let watches = |status: &Status| known_in.is_some() && status.epoch == known_in;
     let has_seen_it = |status: &Status| {
@@ -85,9 +98,7 @@ pub async fn wait_for_history(
         if statuses.iter().any(has_seen_it) || unaware.iter().any(are_most_whole) {
             return Ok(());
         }
-        if statuses.iter().any(|status| status.refilling)
-            || (is_watched && client.status(&old.url).await.is_ok())
-        {
+        if statuses.iter().any(|status| status.refilling) || (is_watched && answers().await) {
             last_hope = Instant::now();
         }
         sleep(POLL_GAP).await;

@@ -157,8 +157,17 @@ impl<'a> Goal<'a> {
     /// Mirrors that this folder did not prepare came from `kedge mirror admit --file`, and stay.
     fn removals(&self, now: &Listing) -> Vec<Difference> {
         let filed = filed(self.prepared);
-        let remove = |(name, (role, _)): (&str, (NodeRole, _))| {
-            let (is_suspect, name) = (!filed.contains_key(name), name.to_owned());
+        let remove = |(name, (role, node)): (&str, (NodeRole, &Member))| {
+            let is_removed = self.prepared.removed.iter().any(|it| it.key == node.key);
+            let has_lost_its_url = self.nodes.iter().any(|(_, it)| it.url == node.url);
+            // `init --add` files a node as removed when it gives its URL to another. Any other that is
+            // filed so has been taken back since, by a colleague or a loss. A mirror is safer out.
+            let is_given_up = match role {
+                Mirror => is_removed || has_lost_its_url,
+                _ => is_removed && has_lost_its_url,
+            };
+            let is_filed = filed.get(name).is_some_and(|(_, it)| it.key == node.key);
+            let (is_suspect, name) = (!(is_filed || is_given_up), name.to_owned());
             let note = match is_suspect {
                 true => {
                     format!("operator.toml does not list {name}, so THESE FILES MAY BE OUT OF DATE")

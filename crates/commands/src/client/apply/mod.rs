@@ -44,7 +44,7 @@ impl Apply {
                 Refusal::new(Code::BadSettings, message)
             })?;
         let (cluster, client) = (ClusterConfig::load(&path)?, connection.client()?);
-        let now = client.directory().await?;
+        let (now, began_under) = (client.directory().await?, client.anchor());
         let goal =
             Goal::new(&cluster, &prepared, &now).with_context(|| path.display().to_string())?;
         let mut differences = goal.differences(&now);
@@ -66,22 +66,28 @@ impl Apply {
             return self.plan(&differences, out).await;
         }
 
-        let changes = self.allowed(&goal, &differences, &now)?;
-        if !changes.is_empty() {
+        let request = self.allowed(&goal, &differences, &now)?;
+        if now.operators_needed == 1 {
+            turn_back_earlier_attempts(&client, &now).await?;
+        }
+        if let Some(changes) = &request {
             differences.retain(|it| changes.contains(&it.change));
             out.say(in_words(&differences, client.identity(), &now));
             let patience = connection.settings()?.patience;
-            settling::until_running(&settling::newcomers(&changes), patience).await?;
-            self.changer.make_again(&changes).await?;
+            settling::until_running(&settling::newcomers(changes), patience).await?;
+            self.changer.make_again(changes).await?;
         }
-        let now = while_it_matches(&goal, &client).await?;
+        let changes = request
+            .filter(|_| !differences.is_empty())
+            .unwrap_or_default();
+        let (before, now) = (now, while_it_matches(&goal, &client).await?);
         let overtaken = async {
             loop {
                 sleep(RECHECK_GAP).await;
                 while_it_matches(&goal, &client).await?;
             }
         };
-        let settled = settling::until_settled(&goal, connection, out);
+        let settled = settling::until_settled(&goal, (&before, &began_under), connection, out);
         // The replicas that leave may be the only ones that serve until then, so they stay on file.
         let absent = tokio::select! {
             absent = naming_the_archive(&client, out, settled) => absent,
@@ -100,6 +106,12 @@ impl Apply {
             now.mirrors.len(),
             changes.len()
         );
+        let others = now.mirrors.len() - cluster.mirrors.len();
+        if others > 0 {
+            text += &format!(
+                "\n{others} of the mirrors were not prepared in this folder, and stay; `kedge directory` lists them."
+            );
+        }
         if !absent.is_empty() {
             text += &format!("\nThese do not answer: {}.", absent.join(", "));
         }
@@ -121,16 +133,16 @@ impl Apply {
         self.changer.plan(&changes, notes, out).await
     }
 
-    /// The changes to ask for: the approved plan's if there is one, and otherwise the `differences`.
+    /// The changes to ask for, if any: the approved plan's if there is one, and otherwise the `differences`.
     fn allowed(
         &self,
         goal: &Goal,
         differences: &[Difference],
         now: &Listing,
-    ) -> anyhow::Result<Vec<Change>> {
+    ) -> anyhow::Result<Option<Vec<Change>>> {
         let Some((path, PlanFile { proposal, notes })) = self.changer.approved()? else {
             check_noted(differences, &Notes::new())?;
-            return Ok(split(differences).0);
+            return Ok((!differences.is_empty()).then(|| split(differences).0));
         };
         let Plan::Changes(planned) = &proposal.plan else {
             return Err(approve::differs(path, &proposal).into());
@@ -143,12 +155,25 @@ impl Apply {
             approve::differs(path, &proposal)
         );
         check_noted(differences, &notes)?;
-        Ok(if differences.is_empty() {
-            Vec::new()
-        } else {
-            planned.clone()
-        })
+        // Even a plan that alters nothing ends every other, of which one may be on its way.
+        let is_unused = now.operators_needed > 1 && proposal.version == now.version;
+        Ok((is_unused || !differences.is_empty()).then(|| planned.clone()))
     }
+}
+
+/// `apply` gives up while its attempt to list a replica is stuck on the way. The operator deletes the
+/// table, and the service matches the file. The attempt arrives, and the machine gets the service key.
+///
+/// A request that names every replica overtakes all such attempts.
+async fn turn_back_earlier_attempts(client: &Client, now: &Listing) -> anyhow::Result<()> {
+    let replicas = Vec::from_iter(now.replicas.iter().cloned().map(Change::AddReplica));
+    let message =
+        "nothing was changed, since the replicas have changed just now; apply the file again";
+    ensure!(
+        client.restate(&replicas).await?,
+        Refusal::new(Code::Overtaken, message)
+    );
+    Ok(())
 }
 
 /// The directory, unless another operator or an unattended recovery has moved it from the goal.

@@ -6,18 +6,21 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use kedge_client::wire::{Readiness, Status};
+use kedge_client::wire::{Listing, Readiness, Status};
 use kedge_client::{Change, Client, Member};
 use kedge_node::config::NodeRole::{Keeper, Replica, Spare};
 use kedge_peer::tls::host_and_port;
-use kedge_trust::Code;
+use kedge_trust::{Anchor, Code};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::differences::Goal;
 use crate::client::connection::Connection;
+use crate::client::nodes::find;
 use crate::client::verdict::names;
-use crate::client::waits::{POLL_GAP, wait_for_history, wait_for_keepers, wait_for_leader, watch};
+use crate::client::waits::{
+    POLL_GAP, removal_known_in, wait_for_history, wait_for_keepers, wait_for_leader, watch,
+};
 use crate::output::{Output, Refusal};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -69,6 +72,7 @@ pub async fn until_running(nodes: &[&Member], patience: Duration) -> Result<(), 
 /// the replicas, spares and keepers that do not run.
 pub async fn until_settled<'a>(
     goal: &'a Goal<'_>,
+    (before, began_under): (&Listing, &Anchor),
     connection: &Connection,
     out: Output,
 ) -> anyhow::Result<Vec<&'a str>> {
@@ -117,12 +121,19 @@ pub async fn until_settled<'a>(
         leader = joined => leader,
         silent = silence => silent,
     }?;
-    for old in (leader.leaving.iter()).filter_map(|name| connection.prepared_node(name).ok()) {
+    // A recovery makes the leader forget who is leaving, but `operator.toml` has them until this ends.
+    let filed = connection.prepared()?;
+    let earlier = || before.replicas.iter().chain(&filed.replicas);
+    let mut leaving = BTreeSet::from_iter(earlier().map(|it| &it.name).chain(&leader.leaving));
+    leaving.retain(|name| !leader.voters.contains(name));
+    for name in leaving {
         out.say(format_args!(
-            "Waiting until the others have the history of {}.",
-            old.name
+            "Waiting until the others have the history of {name}."
         ));
-        wait_for_history(&client, &old, &leader, leader.epoch).await?;
+        let old = find(earlier().chain(&filed.spares).chain(&filed.removed), name).ok();
+        let known_in = removal_known_in(began_under, find(&before.replicas, name).is_ok());
+        let url = old.as_ref().map(|it| &it.url);
+        wait_for_history(&client, (name, url), &leader, known_in).await?;
     }
     let is_open = |status: &Status| status.can_commit && status.state == Readiness::Open;
     let running = (replicas.iter().chain(&spares)).filter(|it| !absent.contains(&it.name.as_str()));
