@@ -54,16 +54,28 @@ def has_uploaded(service, *names):
     return within(LONG, lambda: all(service.status(it).get("unarchived") == 0 for it in names))
 
 
+def restart_one_after_paying(service, count):
+    """Gives the name of one that has the payments, which a leader with a slow disk may not."""
+
+    def held_by(name):
+        files = (service.data(name) / "ledger").iterdir()
+        return max(file.read_bytes().count(b"the last request") for file in files)
+
+    service.pay(count - (last := min(count, 250)))
+    service.pay(last, "the last request")
+    service.kill()
+    service.start(name := max(THREE, key=held_by))
+    return name
+
+
 # With 1,000 the last request fills a segment.
 @pytest.mark.parametrize("count", [1, 1000])
 def test_the_payment_just_before_a_power_cut_outlasts_every_disk(site, count):
     service, archive = archived_service(site)
     pay_into_archive(service, 100)
-    leader, balance = service.leader(), service.balance()
-    service.pay(count)
-    service.kill()
-    service.start(leader)
-    expect(has_uploaded(service, leader), "its whole log in the archive", service.status(leader))
+    balance = service.balance()
+    name = restart_one_after_paying(service, count)
+    expect(has_uploaded(service, name), "its whole log in the archive", service.status(name))
     expect((audit := service.offline("audit", archive)).ok, "a sound archive", audit)
     lose_disks(service, *THREE)
     require((recovery := service.recover_as_advised()).ok, recovery)
@@ -117,9 +129,6 @@ def test_a_closed_replica_whose_upload_hangs_raises_the_alarm(site, bucket, monk
     pay_into_archive(service, 10)
     site.callback((ends := threading.Event()).set)
     monkeypatch.setattr(Bucket, "do_PUT", lambda _: ends.wait())
-    leader = service.leader()
-    service.pay(10)
-    service.kill()
-    service.start(leader)
-    is_raised = within(LONG, lambda: service.status(leader).get("archive_failing"))
-    expect(is_raised, "the alarm", service.status(leader))
+    name = restart_one_after_paying(service, 10)
+    is_raised = within(LONG, lambda: service.status(name).get("archive_failing"))
+    expect(is_raised, "the alarm", service.status(name))
