@@ -4,10 +4,12 @@ import shutil
 
 import pytest
 
+from rigs.alterations import Log
 from rigs.disasters import expect_nothing_lost, kept_service, lose_everything
 from rigs.disks import hang_disks, library, mend_disks, use_faulty_disks
 from rigs.keepers import counts, paying
-from rigs.service import KEEPERS, LONG, require, within
+from rigs.operators import await_evidence, settle
+from rigs.service import KEEPERS, LONG, open_segment, require, within
 from rigs.unattended import has_alarm
 
 # An open segment cannot be opened while the file that $FAULT names is there.
@@ -70,3 +72,18 @@ def test_a_keeper_whose_disk_hangs_raises_an_alarm_until_it_is_mended(site):
     assert within(LONG, lambda: has_alarm(service, "keeper's disk hangs"))
     mend_disks(service, "keeper1")
     assert within(LONG, lambda: not has_alarm(service, "keeper's disk hangs"))
+
+
+def test_a_keeper_whose_log_fails_only_its_signatures_copies_another(site):
+    service = kept_service(site, snapshot_every=100)
+    service.pay(110)
+    await_evidence(service, "keeper1")
+    service.pay(1, "marked")
+    settle(service, "keeper1")
+    service.kill("keeper1")
+    log = Log(open_segment(service.data("keeper1")))
+    log.entries = [entry.replace(b"marked", b"masked") for entry in log.entries]
+    log.save()
+    service.start("keeper1")
+    assert within(LONG, lambda: counts(service, "keeper1"))
+    assert has_alarm(service, "keeper's log is damaged")

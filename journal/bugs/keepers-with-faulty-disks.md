@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | A hung disk held up a recovery. | The run waited without end for a live keeper to compare logs. | If the others suffice, it waits a second. A look is refused after 5 s. |
 | A hung or unreadable disk raised no alarm. | Only the status's message had a failed load. | Each is an alarm while it lasts. |
+| A log that was altered, with its checksums mended, was never replaced, and held up a dry run for 100 s. | Only a failed checksum counted as damage. | So does a log that fails to restore both before and after another's does. A keeper whose load has failed says so at once. |
 | Syncs of 700 ms started a recovery. | The leader sent no pulse while a message was unanswered, nor while keepers seemed too few. | It sends them regardless, for 15 s. |
 | So did a leader that was cut from the keepers alone. | A hand-over takes longer than `recover_after`. | A node that hears a leader and a majority waits 15 s. |
 

@@ -14,7 +14,7 @@ use kedge_rules::discard;
 use kedge_rules::keepers::{Disk, End};
 use kedge_store::{FileSource, Log, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Seqno};
+use kedge_trust::{Anchor, Code, Seqno};
 
 use super::Keeper;
 use super::supervisor::Job;
@@ -36,55 +36,103 @@ impl Keeper {
     ) -> Result<Loaded, Refusal> {
         let own = self.own_log(anchor).await?;
         self.note_any_loss(anchor, &own).await?;
-        let mut contacts = self.contacts();
-        let mut put_first = |donor: &Member| {
-            contacts.retain(|other| other.key != donor.key);
-            contacts.insert(0, donor.clone());
-            1
-        };
-        let (own, donors, least) = match (own, source) {
+        let own = match (own, source) {
             // The leader may have brought more since, which the copy need not have.
             (Ok(own), LogSource::Beyond(donor, end)) if own.last_seqno() == end.seqno => {
-                (None, put_first(donor), end.seqno)
+                return self.take_copy(anchor, Some((donor, end.seqno)), job).await;
             }
-            (Ok(_), LogSource::Instead(donor)) => (None, put_first(donor), Seqno(0)),
-            (Ok(own), _) => (Some(own), 0, Seqno(0)),
-            (Err(_), _) => (None, contacts.len(), Seqno(0)),
+            (Ok(_), LogSource::Instead(donor)) => {
+                return self.take_copy(anchor, Some((donor, Seqno(0))), job).await;
+            }
+            (Err(_), _) => return self.take_copy(anchor, None, job).await,
+            (Ok(own), _) => own,
         };
         // A log that starts the ledger is all of it, and a search for snapshots could wait for long.
-        if own.as_ref().is_some_and(|own| own.head().start.size() == 0) {
-            contacts.clear();
-        }
-        let (host, pledger, anchor) = (self.host.clone(), self.pledger.clone(), anchor.clone());
-        let files_of = |peer| self.files_of(peer, &job.cancelled);
-        let mut peers = Vec::from_iter(contacts.iter().map(files_of));
-        let is_copy = own.is_none();
-        let tail = match own {
-            Some(own) => own,
-            None => {
-                let (donors, anchor) = (peers[..donors].to_vec(), anchor.clone());
-                let (place, copy) = offload(move || first_copy(&donors, &anchor, least)).await?;
-                peers[..=place].rotate_right(1);
-                copy
-            }
+        let mut contacts = self.contacts();
+        contacts.retain(|_| own.head().start.size() > 0);
+        let restore_own = || {
+            self.restore(
+                anchor,
+                own.clone(),
+                self.supply(self.files_of_all(&contacts, job), false),
+                job,
+            )
         };
+        match restore_own().await {
+            Ok(loaded) => return Ok(loaded),
+            Err(why) => drop(self.restore_copy(anchor, None, job).await.or(Err(why))?),
+        }
+        // Another's log restores. So the fault lies in this one, unless a source has only just come back.
+        match restore_own().await {
+            Err(why) if !job.cancelled.is_cancelled() && is_damage(&why) => {
+                (self.host).alarm_of_loss(format!("this keeper's log is damaged: {why}"));
+                self.note_loss().await?;
+                self.take_copy(anchor, None, job).await
+            }
+            restored => restored,
+        }
+    }
+
+    /// Puts a copy in place of the disk's log: that of `donor` if it reaches the seqno, or else anyone's.
+    async fn take_copy(
+        &self,
+        anchor: &Anchor,
+        donor: Option<(&Member, Seqno)>,
+        job: &Job,
+    ) -> Result<Loaded, Refusal> {
+        let (loaded, disk) = (
+            self.restore_copy(anchor, donor, job).await?,
+            self.host.setup.disk.clone(),
+        );
+        offload(move || {
+            Log::replace(disk, &loaded.tail)?;
+            Ok(loaded)
+        })
+        .await
+    }
+
+    async fn restore_copy(
+        &self,
+        anchor: &Anchor,
+        donor: Option<(&Member, Seqno)>,
+        job: &Job,
+    ) -> Result<Loaded, Refusal> {
+        let mut contacts = self.contacts();
+        let (donors, least) = donor.map_or((contacts.len(), Seqno(0)), |(_, least)| (1, least));
+        if let Some((donor, _)) = donor {
+            contacts.retain(|other| other.key != donor.key);
+            contacts.insert(0, donor.clone());
+        }
+        let mut peers = self.files_of_all(&contacts, job);
+        let (donors, own_anchor) = (peers[..donors].to_vec(), anchor.clone());
+        let (place, copy) = offload(move || first_copy(&donors, &own_anchor, least)).await?;
+        peers[..=place].rotate_right(1);
+        self.restore(anchor, copy, self.supply(peers, true), job)
+            .await
+    }
+
+    async fn restore(
+        &self,
+        anchor: &Anchor,
+        tail: Tail,
+        supply: Supply,
+        job: &Job,
+    ) -> Result<Loaded, Refusal> {
         self.wait_because("this keeper is verifying its ledger".into());
-        let supply = self.supply(peers, is_copy);
+        let (host, pledger, anchor) = (self.host.clone(), self.pledger.clone(), anchor.clone());
         let options = Options {
             progress: job.progress.clone(),
             ..Options::default()
         };
         offload(move || {
             let restored = supply.restore(&*pledger, &anchor, &tail, &options)?;
-            if is_copy {
-                Log::replace(host.setup.disk.clone(), &tail)?;
-            }
-            if let Some(last) = tail.last_id() {
-                pledger.note(anchor.fingerprint(), last);
-            }
             Ok(Loaded::restored(restored, tail, &host.own_sources()))
         })
         .await
+    }
+
+    fn files_of_all(&self, nodes: &[Member], job: &Job) -> Vec<Arc<dyn FileSource>> {
+        Vec::from_iter(nodes.iter().map(|it| self.files_of(it, &job.cancelled)))
     }
 
     pub(super) fn supply(&self, peers: Vec<Arc<dyn FileSource>>, needs_peer: bool) -> Supply {
@@ -142,8 +190,16 @@ impl Keeper {
             }
             Err(why) => (self.host).alarm_of_loss(format!("this keeper's log is damaged: {why}")),
         }
+        self.note_loss().await
+    }
+
+    async fn note_loss(&self) -> Result<(), Refusal> {
         (self.change_note(|note, waking| waking.note_loss(&mut note.standing))).await
     }
+}
+
+fn is_damage(why: &Refusal) -> bool {
+    why.is(Code::LedgerDamaged) || why.is(Code::OpeningInvalid)
 }
 
 /// The released part of the first sound log among `donors` that reaches the seqno `least`, with

@@ -247,6 +247,7 @@ impl Keeper {
                     let was_cheap = why.is(Code::CatchingUp);
                     self.life.lock().unloadable = (!was_cheap).then(|| why.message.clone());
                     self.wait_because(why.message);
+                    self.changed.notify_waiters();
                     let wait = sleep(if was_cheap { INTERVAL } else { LONGEST_WAIT });
                     job.cancelled.run_until_cancelled(wait).await;
                 }
@@ -258,6 +259,7 @@ impl Keeper {
         // The first answer shows this start, which must be stored by then.
         self.change_note(|_, _| ()).await?;
         let ledger = self.ledger.open(loaded).await?;
+        let pledger = self.pledger.clone();
         let released = ledger.window.read().signed_commit();
         let held = Arc::new(Held {
             released_before: ledger.checkpoint_at(released),
@@ -265,7 +267,12 @@ impl Keeper {
             loaded: Instant::now(),
             has_history: false.into(),
             reader: ledger.reader().into(),
-            log: offload(|| AppendOnly::new(ledger)).await,
+            log: offload(move || {
+                let log = AppendOnly::new(ledger);
+                pledger.note(log.ledger.identity, log.end().entry);
+                log
+            })
+            .await,
         });
         self.life.lock().has_just_followed = false;
         self.life.lock().unloadable = None;

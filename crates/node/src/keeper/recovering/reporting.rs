@@ -91,6 +91,9 @@ impl Keeper {
                 let message = format!("it holds no ledger of identity {identity}");
                 return Err(Refusal::new(Code::UnknownIdentity, message));
             }
+            if let Some(why) = self.life.lock().unloadable.clone() {
+                return Err(Refusal::new(Code::LedgerDamaged, why));
+            }
             if timeout_at(deadline, news).await.is_err() {
                 return Err(self
                     .life
