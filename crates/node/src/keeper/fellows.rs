@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_protocol::keeper::{Greet, Greeted};
-use kedge_protocol::steps::KeptSuccessor;
+use kedge_protocol::keeper::{Ending, Greet, Greeted};
+use kedge_protocol::steps::{Authority, KeptSuccessor};
 use kedge_protocol::{Refusal, Request};
 use kedge_rules::keepers::{Disk, End, Heard};
 use kedge_store::ReplicaId;
@@ -105,7 +105,8 @@ impl Keeper {
     }
 
     /// Takes in the replies, and gives the keepers that have gone on under another identity.
-    async fn hear(&self, held: &Held, round: Round) -> Vec<Member> {
+    async fn hear(&self, held: &Held, mut round: Round) -> Vec<Member> {
+        round.retain(|_, (_, greeted)| !self.is_fenced_by_revoked_key(held, greeted));
         let parent_end = |successor: &KeptSuccessor| Checkpoint::of(&successor.opening.head.start);
         let mut held_ends = BTreeSet::new();
         for (_, greeted) in round.values() {
@@ -126,6 +127,16 @@ impl Keeper {
             elsewhere.map(|(fellow, _)| fellow).collect()
         });
         hearing.await.unwrap_or_default()
+    }
+
+    /// A keeper that is cut off misses a revocation, and that operator fences it. If its answer were
+    /// taken, each restart would copy the fence, until the service was closed.
+    fn is_fenced_by_revoked_key(&self, held: &Held, greeted: &Greeted) -> bool {
+        let (answer, released) = (&greeted.answer, held.log.reach.borrow().released);
+        let is_revoked = |it: &Ending| matches!(&it.authority, Authority::Operator { key, .. } if !self.is_operator(key));
+        answer.identity == held.log.ledger.identity
+            && answer.end.is_some_and(|end| end.seqno < released)
+            && greeted.ending.as_ref().is_some_and(is_revoked)
     }
 
     /// Syncs the ends that the others showed until the keeper counts. The commonest come first, so

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_books::Proposal;
+use kedge_books::{Change, Plan, Proposal};
 use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::statements::certificate_hash;
@@ -14,7 +14,9 @@ use kedge_rules::opening::Opening;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, ReplicaId};
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Anchor, Code, Fingerprint, Hash, RecoveryPlan, Term};
+use kedge_trust::{
+    Anchor, Approval, Code, Completeness, Fingerprint, Hash, RecoveryPlan, Seqno, Statement, Term,
+};
 
 use crate::keeper::following::is_automatic;
 use crate::keeper::{Held, Keeper};
@@ -109,11 +111,59 @@ pub fn choose(held: &Held, grounds: &KeeperGrounds, is_attested: bool) -> Result
     })
 }
 
-/// Refuses a newly minted `successor` unless it is what the `plan` and the reports allow. That it
-/// follows from the chosen log is checked as it is stored.
+/// Refuses an earlier attempt's `successor` unless a sound keeper could have recorded it. Its parent's
+/// end is in this log. Its plan is known only if its opening has it, or it is this attempt's `approval`.
+///
+/// A thief of one keeper's key reports a record that no keeper has judged. The others would sign it.
+pub fn check_adopted(
+    held: &Held,
+    approval: Option<&Proposal>,
+    successor: &KeptSuccessor,
+) -> Result<(), Refusal> {
+    let (opening, reach) = (&successor.opening, held.log.reach.borrow().clone());
+    let end = opening.head.start.seqno();
+    let completeness = opening
+        .head
+        .link
+        .as_ref()
+        .map(|it| it.claims().completeness);
+    let grounds = match completeness.filter(|_| end >= reach.released) {
+        Some(Completeness::Quorum { .. }) => Grounds::Margin,
+        Some(Completeness::MajorityRunning { .. }) => Grounds::Running,
+        Some(Completeness::MajorityAttested { .. }) => Grounds::Attested,
+        _ => return Err(invalid("it drops what was released")),
+    };
+    let (directory, changes) = (reach.directory_at(end), changes_in(&opening.entries));
+    let (operators, threshold) = (directory.operators(), directory.threshold());
+    // A plan also serves to recover its own successor, if that never opened.
+    let is_current =
+        |it: &Approval| it.version >= threshold.version || reach.synced.entry.term == Term(0);
+    let approved = changes.iter().find_map(|(_, change)| match change {
+        Change::Approved(it) if threshold.check_signers(it, &operators).is_ok() => {
+            is_current(&it.statement).then_some(it.statement.plan)
+        }
+        _ => None,
+    });
+    if threshold.needed > 1 && !successor.is_automatic && approved.is_none() {
+        return Err(invalid("the operators have not approved it"));
+    }
+    let recorded = changes.iter().filter_map(|(_, change)| match change {
+        Change::Plan(it) => Some(&it.plan),
+        _ => None,
+    });
+    let shown = approval.and_then(|it| match &it.plan {
+        Plan::Recovery(plan) => Some(plan),
+        _ => None,
+    });
+    let plan = recorded.chain(shown).find(|it| Some(it.hash()) == approved);
+    check_successor(held, (end, grounds, completeness), plan, successor)
+}
+
+/// Refuses `successor` unless it is what the `plan` allows after the seqno `end`, and its link shows this
+/// `completeness`. That it follows from the log is checked as it is stored.
 pub fn check_successor(
     held: &Held,
-    choice: &Choice,
+    (end, grounds, completeness): (Seqno, Grounds, Option<Completeness>),
     plan: Option<&RecoveryPlan>,
     successor: &KeptSuccessor,
 ) -> Result<(), Refusal> {
@@ -123,25 +173,21 @@ pub fn check_successor(
         installation,
         is_automatic,
     } = successor;
-    let directory = held
-        .log
-        .reach
-        .borrow()
-        .directory_at(choice.end.seqno)
-        .clone();
+    let directory = held.log.reach.borrow().directory_at(end).clone();
     let (certificate, voters) = (
         Anchor::from_pem(lineage.certificate.as_bytes())?,
         successor.replicas(),
     );
     let link = (opening.head.link.as_ref()).filter(|link| {
-        link.claims().completeness == choice.completeness()
+        Some(link.claims().completeness) == completeness
             && !link.claims().operators_replaced
             && lineage.links.last() == Some(link)
     });
     let link =
         link.ok_or_else(|| invalid("its link does not say what the keepers' reports show"))?;
-    if plan.is_some_and(|plan| !approvals::is_as_planned(plan, &voters, choice.completeness())) {
-        let what = if choice.grounds == Grounds::Attested {
+    if plan.is_some_and(|plan| !approvals::is_as_planned(plan, &voters, link.claims().completeness))
+    {
+        let what = if grounds == Grounds::Attested {
             "replicas or grounds"
         } else {
             "replicas"
@@ -183,8 +229,8 @@ pub fn check_successor(
         lineage,
     };
     match is_automatic {
-        true => opening.check_automatic(&choice.identity, &directory, choice.grounds),
-        false => opening.check(&choice.identity, &directory, plan),
+        true => opening.check_automatic(&held.log.ledger.identity, &directory, grounds),
+        false => opening.check(&held.log.ledger.identity, &directory, plan),
     }
     .map_err(invalid)
 }

@@ -100,6 +100,13 @@ impl Keeper {
             true => Some(Runner::Operator(caller)),
             false => held.has_node(&caller).then_some(Runner::Node(caller)),
         };
+        // A keeper that has been away may have missed the caller's revocation, and no fence is lifted.
+        if matches!(
+            step,
+            RecoveryStep::KeeperFence(_) | RecoveryStep::KeeperWithdraw(_)
+        ) {
+            self.until_sure(|_| None::<()>).await?;
+        }
         let runner = (self.until_sure(role).await?).ok_or_else(|| self.stranger(&caller))?;
         if runner.is_automatic() {
             self.signs().note_call();

@@ -14,7 +14,7 @@ use kedge_restore::{Finished, FirstSegment, Options};
 use kedge_rules::keepers::{Choice, End};
 use kedge_store::SegmentName;
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Chain, Code, Fingerprint, Lineage, Pins, Route};
+use kedge_trust::{Anchor, Chain, Checkpoint, Code, Fingerprint, Lineage, Pins, Route};
 
 use super::judging::{self, Chosen};
 use super::{Runner, refusal_of};
@@ -62,8 +62,19 @@ impl Keeper {
         let succession = successor.succession(ballot, &choice.keepers);
         let succession = succession.ok_or_else(|| judging::invalid("it names no keepers"))?;
         match adopted {
-            // A keeper judged it under the plan of its own attempt, and it may be final.
+            // It is an earlier attempt's, and may be final.
             Some(hash) if hash == successor.hash() => {
+                let (mut held, end) = (
+                    self.held(&identity)?,
+                    Checkpoint::of(&successor.opening.head.start),
+                );
+                if held.holds(end).await != Some(true) {
+                    held = self.reach(&mut slot, &choice, &grounds).await?;
+                }
+                if held.holds(end).await != Some(true) {
+                    return Err(judging::invalid("it follows from another history"));
+                }
+                judging::check_adopted(&held, grounds.approval.as_ref(), &successor)?;
                 self.begin_rest(identity).await?;
                 self.hold_adopted(anchor, &successor, &grounds).await?
             }
@@ -82,7 +93,12 @@ impl Keeper {
                 if successor.is_automatic != runner.is_automatic() {
                     return Err(judging::invalid("it is untrue about who asked for it"));
                 }
-                judging::check_successor(&held, &choice, plan, &successor)?;
+                let chosen = (
+                    choice.end.seqno,
+                    choice.grounds,
+                    Some(choice.completeness()),
+                );
+                judging::check_successor(&held, chosen, plan, &successor)?;
                 let mut ended = self.end_epoch(slot.take(), &choice, &grounds).await?;
                 let (disk, opening) = (self.host.setup.disk.clone(), successor.opening.clone());
                 let storing = offload(move || {

@@ -302,3 +302,26 @@ fn keepers_record_no_import_as_a_successor() {
     );
     witness.check();
 }
+
+#[test]
+fn keepers_judge_a_successor_that_one_keepers_key_reports_as_recorded() {
+    let (intruder, _) = Intruder::of("");
+    let keepers = intruder.cluster.keepers();
+    let fence = |keeper, ends: &[End]| intruder.fence(keeper, None, ends).unwrap();
+    let ends = Vec::from_iter(keepers.iter().flat_map(|one| fence(one, &[]).end()));
+    let mut reports = Vec::from_iter(keepers.iter().map(|one| fence(one, &ends)));
+    let furthest = keepers.iter().zip(ends).max_by_key(|(_, end)| *end);
+    let key = OwnKey::from_seed([7; 32]).fingerprint();
+    let successor = intruder.mint(furthest.unwrap(), FIVE, vec![Change::AddOperator { key }]);
+
+    let stolen = fs::read(keepers[0].data.with_file_name("node.key")).unwrap();
+    let mut word = reports[0].word.statement.clone();
+    word.fence.as_mut().unwrap().record = Some((BALLOT, successor.hash()));
+    reports[0].word = Signed::by(&OwnKey::from_pem(&stolen).unwrap(), word);
+    for keeper in &keepers[1..] {
+        assert_eq!(
+            intruder.record(keeper, &reports, &successor),
+            Err(Code::OpeningInvalid)
+        );
+    }
+}
