@@ -10,6 +10,8 @@
 | an earlier certificate | The replicas also dismiss those that earlier identities removed, once a majority has all history. It believes the successor's replicas that it has verified |
 | a certificate from 0.1.0 | It erases the service key once the voters of its own log turn it away, and one says that it is unlisted |
 
+**Tried and dropped.** Looking at the disk before each question failed in 2 of 20 runs: the replica had just fetched the ledger's beginning. It now looks once, at its start.
+
 **What is left.** A node's own key cannot be sent again, so it erases that only if signed rosters dropped it. None did under a certificate from 0.1.0, or if a recovery
 came while it still voted. It is then like any replica that a recovery left out, and may be added again.
 

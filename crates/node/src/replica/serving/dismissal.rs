@@ -12,7 +12,6 @@ use kedge_node_follow::{members, roster_without};
 use kedge_protocol::{Dismiss, Refusal, Reply, Request as _};
 use kedge_rules::succession::last_roster_without;
 use kedge_store::{InFile, LEDGER, if_present};
-use kedge_tasks::offload;
 use kedge_trust::{Anchor, Fingerprint, Roster, Signed};
 use tokio::time::sleep;
 
@@ -51,15 +50,18 @@ impl Replica {
     /// A replica that has lost its disk knows no peer, and takes no call. So it asks.
     pub(crate) async fn leave_if_emptied_and_removed(self: &Arc<Self>, anchor: &Anchor) {
         let (setup, identity) = (&self.host.setup, anchor.fingerprint());
+        let has_counted = || !self.host.durable_state.get().counts_for.is_empty();
+        let is_empty = || {
+            let files = if_present(setup.disk.list_after(LEDGER, "", 1).in_file(LEDGER));
+            files.is_ok_and(|it| it.unwrap_or_default().is_empty())
+        };
+        // This is judged before any wait: a peer that lags may yet give it the ledger's beginning.
+        if has_counted() || setup.vault.get(&identity).is_none() || !is_empty() {
+            return;
+        }
         loop {
             sleep(ASK_EVERY).await;
-            let (disk, vault) = (setup.disk.clone(), setup.vault.clone());
-            let has_only_keys = move || {
-                let files = if_present(disk.list(LEDGER).in_file(LEDGER));
-                files.is_ok_and(|it| it.unwrap_or_default().is_empty())
-                    && vault.get(&identity).is_some()
-            };
-            if self.is_held() || self.running().is_some() || !offload(has_only_keys).await {
+            if self.is_held() || has_counted() || self.open().is_ok() {
                 return;
             }
             let drops = |rosters: &[_]| last_roster_without(anchor, rosters, &setup.key);
