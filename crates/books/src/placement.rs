@@ -30,9 +30,10 @@ impl Default for Placement {
     }
 }
 
-/// With three of four sites, any one may fail, and any two that remain hold every payment.
+/// The most that lets any one site fail, up to three. Any two of four sites, or of three, then hold
+/// every payment.
 pub fn default_sites_needed(named_sites: usize) -> u32 {
-    if named_sites >= 4 { 3 } else { 1 }
+    named_sites.clamp(2, 4) as u32 - 1
 }
 
 /// Refuses a number of sites that could never acknowledge a payment.

@@ -48,7 +48,7 @@ pub struct Shape {
     /// The site of each replica, then of each spare; the last one named has all the rest
     #[arg(long, value_name = "SITE", value_delimiter = ',')]
     pub sites: Vec<String>,
-    /// How many sites must have a payment before it is acknowledged [default: 3 of four or more, else 1]
+    /// How many sites must have a payment before it is acknowledged [default: 3 of four or more, 2 of three, else 1]
     #[arg(long, value_name = "N")]
     pub sites_needed: Option<NonZeroU32>,
     /// Which recoveries banks follow by themselves: lossless or approved [default: lossless]
