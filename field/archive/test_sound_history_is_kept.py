@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from rigs.archives import archived_service, pay_into_archive
 from rigs.disasters import lose_everything
 from rigs.gaps import (
@@ -9,17 +11,18 @@ from rigs.gaps import (
     expect_kept,
     pay_a_segment,
     pay_to_an_archived_snapshot,
+    remove_segment,
     remove_snapshots,
     sealed,
     snapshots,
 )
 from rigs.mirrors import rot
 from rigs.outages import WATCH
-from rigs.service import known_issue, require, within
+from rigs.service import LONG, expect, require, within
 
 
-@known_issue("damage in the archive's last sealed segment refuses the recovery", always=False)
-def test_a_damaged_last_segment_costs_only_its_own_payments(site):
+@pytest.mark.parametrize("has_runs", [True, False])
+def test_a_damaged_last_segment_costs_only_its_own_payments(site, has_runs):
     service, archive = archived_service(site, snapshot_every=250)
     service.pay(300)
     require((first := service.recover()).ok, first)
@@ -30,14 +33,13 @@ def test_a_damaged_last_segment_costs_only_its_own_payments(site):
     lose_everything(service)
     # Under load the archive ends on a sealed segment, mostly without that cut's snapshot.
     remove_snapshots(archive, after=ends[-2])
-    rot(last := sealed(archive)[ends[-1]])
+    rot(sealed(archive)[ends[-1]])
+    if not has_runs:
+        shutil.rmtree(archive / "unsealed")
 
-    recovery = service.recover_as_advised()
-    if recovery.ok or last.name not in recovery.json["error"]["message"]:
-        expect_kept(service, recovery, service.paid - 250)
+    expect_kept(service, service.recover_as_advised(), service.paid - 250)
 
 
-@known_issue("a damaged file in --snapshot drops all that follows an old gap in the archive")
 def test_a_damaged_named_snapshot_costs_no_payment(site):
     service, archive = archived_service(site, snapshot_every=250)
     ends = [pay_a_segment(service) for _ in range(4)]
@@ -48,18 +50,31 @@ def test_a_damaged_named_snapshot_costs_no_payment(site):
     sealed(archive)[ends[2]].unlink()
     rot(named := snapshots(shutil.copytree(archive, site.dir / "copy"))[ends[-1]])
 
-    recovery = service.recover_as_advised("--snapshot", named)
-    expect_kept(service, recovery if recovery.ok else service.recover_as_advised(), service.paid)
+    refused = service.recover_as_advised("--snapshot", named)
+    expect(not refused.ok and refused.names(named), "a refusal that names the file", refused)
+    expect_kept(service, service.recover_as_advised(), service.paid)
 
 
-@known_issue("the archive's last payments cannot rest on a snapshot alone", always=False)
 def test_a_snapshot_bridges_a_missing_last_segment(site):
-    """It passes if the archive has yet to delete that segment's unsealed files."""
     service, archive = archived_service(site, snapshot_every=250)
     await_segments(archive, [pay_a_segment(service)])
     cut = pay_to_an_archived_snapshot(service, archive)[-1]
     pay_into_archive(service, 1)
     lose_everything(service)
-    sealed(archive)[cut].unlink()
+    remove_segment(archive, cut)
+
+    expect_kept(service, service.recover_as_advised(), service.paid)
+
+
+def test_an_openings_snapshot_bridges_the_last_segment_before_it(site):
+    service, archive = archived_service(site)
+    service.pay(300)
+    require((first := service.recover()).ok, first)
+    pay_into_archive(service, 100)
+    require(within(LONG, lambda: snapshots(archive)), "no snapshot was archived")
+    await_segments(archive, [cut := max(snapshots(archive))])
+    lose_everything(service)
+    remove_segment(archive, cut)
+    shutil.rmtree(service.office / "service.opening", ignore_errors=True)
 
     expect_kept(service, service.recover_as_advised(), service.paid)

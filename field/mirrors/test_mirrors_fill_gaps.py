@@ -13,14 +13,15 @@ from rigs.gaps import (
     sealed,
     unmounted,
 )
-from rigs.mirrors import await_mirror, await_whole, mirrored
-from rigs.outages import WATCH, lose_disks
-from rigs.service import LONG, THREE, expect, known_issue, require, within
+from rigs.mirrors import await_mirror, await_whole, mirrored, rot
+from rigs.operators import await_evidence
+from rigs.outages import lose_disks
+from rigs.service import LONG, THREE, expect, require, within
 
 
-def expect_whole_history(service, seconds):
+def expect_whole_history(service):
     expect_kept(service, service.recover_as_advised(), service.paid)
-    readable = service.payments_from(1, seconds)
+    readable = service.payments_from(1)
     expect(readable == (service.paid, 200), "all of the history", readable)
 
 
@@ -49,10 +50,9 @@ def test_a_mirror_that_ends_before_the_archive_fills_its_gap(site, accounts):
 
     service.start("mirror1")
     service.recover("--dry-run")
-    expect_whole_history(service, LONG)
+    expect_whole_history(service)
 
 
-@known_issue("a survivor that is still refilling counts as whole", always=False)
 def test_a_mirror_supplies_what_the_only_survivor_has_yet_to_fetch(site):
     service = mirrored(site, snapshot_every=250, proxied=True)
     refill_slowly(service, "replica1")
@@ -60,4 +60,18 @@ def test_a_mirror_supplies_what_the_only_survivor_has_yet_to_fetch(site):
     await_whole(service)
     lose_disks(service, "replica2", "replica3")
     service.slow_down(rate=None)
-    expect_whole_history(service, WATCH)
+    expect_whole_history(service)
+
+
+@pytest.mark.parametrize("harm", ["missing", "rotten"])
+def test_a_mirror_supplies_what_the_only_survivor_has_lost(site, harm):
+    service = mirrored(site, snapshot_every=250)
+    ends = [pay_a_segment(service) for _ in range(4)]
+    await_evidence(service, *THREE)
+    await_segments(service.data("mirror1"), ends)
+    await_whole(service)
+    service.kill("replica2", "replica3")
+    segment = sealed(service.data("replica1"))[ends[1]]
+    segment.unlink() if harm == "missing" else rot(segment)
+    lose_disks(service, "replica2", "replica3")
+    expect_whole_history(service)

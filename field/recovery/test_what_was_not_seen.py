@@ -11,6 +11,7 @@ import pytest
 
 from rigs.archives import archived_service, pay_into_archive
 from rigs.images import flip
+from rigs.mirrors import await_mirror
 from rigs.operators import (
     CLEAN,
     await_signed,
@@ -29,9 +30,10 @@ def segments_with(folder, seqno):
     return [path for name, path in names if name and int(name[1]) <= seqno <= int(name[2])]
 
 
-def one_disk_beside_a_clones_archive(site, harm):
+def one_copy_beside_a_clones_archive(site, harm, copy):
     """The segment in which they part is harmed. Gives the service, and the last shared seqno."""
-    service, archive = archived_service(site, snapshot_every=200)
+    mirrors = ["mirror1"] * (copy == "mirror")
+    service, archive = archived_service(site, names=[*THREE, *mirrors], snapshot_every=200)
     pay_into_archive(service, 10)
     service.kill()
     nodes, shared = service.office / "nodes", service.seqno
@@ -40,7 +42,12 @@ def one_disk_beside_a_clones_archive(site, harm):
     service.start()
     service.pay(50)
     await_signed(service, "replica1")
+    if mirrors:
+        await_mirror(service)
     service.kill()
+    backup = site.dir / "backup"
+    require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
+    service.names = list(THREE)
 
     real = nodes.rename(site.dir / "real")
     clone.rename(nodes)
@@ -63,23 +70,34 @@ def one_disk_beside_a_clones_archive(site, harm):
     segment.unlink() if harm == "missing" else flip(segment, segment.read_bytes().index(b"clone"))
     shutil.rmtree(nodes)
     real.rename(nodes)
-    for name in THREE[1:]:
+    for name in THREE[copy == "disk" :]:
         empty(service.data(name))
+    if copy == "backup":
+        shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
     service.start(flags=["--hold"])
+    if mirrors:
+        service.start(*mirrors)
     return service, shared
 
 
 @pytest.mark.parametrize(
-    ("harm", "choice"),
-    [("missing", "replica1's"), ("rotten", "replica1's"), ("missing", "the longer history")],
+    ("copy", "harm", "choice"),
+    [
+        ("disk", "missing", "replica1's"),
+        ("disk", "rotten", "replica1's"),
+        ("disk", "missing", "the longer history"),
+        ("backup", "missing", "replica1's"),
+        ("backup", "rotten", "the longer history"),
+        ("mirror", "missing", "mirror1's"),
+    ],
 )
-def test_a_lost_segment_does_not_let_a_clone_beat_a_real_disk(site, harm, choice):
-    service, shared = one_disk_beside_a_clones_archive(site, harm)
+def test_a_lost_segment_does_not_let_a_clone_beat_a_real_copy(site, copy, harm, choice):
+    service, shared = one_copy_beside_a_clones_archive(site, harm, copy)
     refused = service.recover_as_advised()
     floor = re.search(rf"To keep {choice}, add --floor (\d+:\w+)", refused.text)
     expect(not refused.ok and floor, "a choice of the two", refused.text)
     recovery = service.recover_as_advised("--floor", floor[1])
-    payments = 60 if choice == "replica1's" else service.paid - 50
+    payments = service.paid - 50 if choice == "the longer history" else 60
     expect(recovery.ok and kept(service) == payments, f"{payments} payments", recovery)
     assert loss_after(recovery) <= shared
 

@@ -19,6 +19,14 @@ def snapshots(folder):
     return {int(file.stem): file for file in folder.glob("snapshots/*.snapshot")}
 
 
+def remove_segment(archive, last):
+    """With those of its runs that the archive has yet to delete."""
+    segment = sealed(archive)[last]
+    first = int(segment.name.split("-")[0])
+    for file in [segment, *archive.glob(f"unsealed/*-*-{2**64 - 1 - first:016x}-*-*.entries")]:
+        file.unlink()
+
+
 def remove_snapshots(folder, after):
     for seqno, file in snapshots(folder).items():
         if seqno > after:

@@ -8,16 +8,15 @@ clone's end. `--floor` could not choose the disk's.
 
 **Cause.** A comparison that could not be read counted as agreement, even with the floor.
 
-**Fix.** If the chosen history cannot be read at the highest commit point of the disks that served, the recovery refuses, and names a
+**Fix.** If the chosen history cannot be read at the commit point of a disk, a backup or a mirror, and no later one bears it out, the recovery refuses, and names a
 `--floor` for each side. A history that shows the floor beats one that cannot be read there. With enough disks, a floor that cannot be
 compared is not held.
 
 **Rejected.** Always taking the disk. One that is merely behind looks the same, and all later payments would go.
 
-**What remains.** A backup or a mirror that ends inside a lost segment is still taken to be behind. So is any witness but the floor, if
-enough disks count.
+**What remains.** If enough disks count, a witness other than the floor that ends inside a lost segment is taken to be behind.
 
-**Cost.** With a disk that ends inside a lost segment, the operator must choose. The longer history's loss is then dated from the
+**Cost.** With a disk, a backup or a mirror that ends inside a lost segment, the operator must choose. The longer history's loss is then dated from the
 identity's start.
 
 **Test.** `field/recovery/test_what_was_not_seen.py`.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use kedge_books::{Change, Directory, Member, Principal, Proposal, Threshold};
-use kedge_restore::{FirstSegment, Fork, Options, Report, Warning};
+use kedge_restore::{FirstSegment, Fork, Options, Report, Unreached, Warning};
 use kedge_rules::admission::{OperatorsAt, Revoked};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
@@ -64,6 +64,7 @@ requests! {
         MandatedFence(MandatedFence) -> DiskReport,
         Stage(Stage) -> (),
         WatchStaging(WatchStaging) -> Option<Progress>,
+        TryChoices(TryChoices) -> (),
     }
 }
 
@@ -128,6 +129,8 @@ pub struct Searched {
     pub cost: Cost,
     /// The rival in the archive that an operator has seen to, if there is one.
     pub disowned: Option<Disowned>,
+    /// What the archive shows beyond what was found. A machine of 0.4.0 does not say.
+    pub unreached: Option<Unreached>,
 }
 
 /// What a search took. Requests and bytes are those to the archive, mirrors and other machines.
@@ -225,8 +228,19 @@ pub struct Rehearsed {
     pub replicas: Vec<Member>,
 }
 
+/// Has a new replica try the operator's way to the state, which a [`Prepare`] would take. Changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TryChoices {
+    pub anchor: String,
+    pub choices: Choices,
+    /// As in a [`Rehearse`].
+    pub found: Option<Checkpoint>,
+    /// The machines that could supply files. The first holds the log.
+    pub sources: Vec<Member>,
+}
+
 /// Transactions that no source has, and without which a history cannot be restored.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     pub first: Seqno,
     pub last: Seqno,
@@ -687,6 +701,7 @@ impl RecoveryStep {
             | Self::KeeperLook(_)
             | Self::KeeperWithdraw(_)
             | Self::Rehearse(_)
+            | Self::TryChoices(_)
             | Self::Watch(_)
             | Self::Deliver(_)
             | Self::Open(_)
@@ -700,7 +715,10 @@ impl RecoveryStep {
         use RecoveryStep::{Install, Open, Prepare, Rehearse, Search};
         let reads_mirrors = |merge: &Merge| !merge.mirrors.is_empty();
         matches!(self, Rehearse(_) | Prepare(_) | Install(_) | Open(_))
-            || matches!(self, Self::KeeperPrepare(_) | Self::KeeperRecord(_))
+            || matches!(
+                self,
+                Self::KeeperPrepare(_) | Self::KeeperRecord(_) | Self::TryChoices(_)
+            )
             || matches!(self, Search(step) if step.merge.as_ref().is_some_and(reads_mirrors))
     }
 }

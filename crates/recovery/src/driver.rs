@@ -401,17 +401,20 @@ async fn ask(connection: &Connection, call: &Call, limit: Duration) -> kedge_pro
     }
     let reply = connection.ask_encoded(call, limit).await?;
     Ok(match step {
-        // These replies of 0.4.0 end before the count of their last list. A whole one is not read that far.
-        Some(RecoveryStep::Look(_) | RecoveryStep::Fence(_) | RecoveryStep::Rehearse(_)) => {
-            [&reply[..], &[0]].concat().into()
-        }
+        // These replies of 0.4.0 end before their last field, which is empty. A whole one is not read that far.
+        Some(
+            RecoveryStep::Look(_)
+            | RecoveryStep::Fence(_)
+            | RecoveryStep::Search(_)
+            | RecoveryStep::Rehearse(_),
+        ) => [&reply[..], &[0]].concat().into(),
         _ => reply,
     })
 }
 
 fn beyond_0_4_0(step: &RecoveryStep) -> Option<&'static str> {
     match step {
-        RecoveryStep::Reach(_) => Some("has no such step"),
+        RecoveryStep::Reach(_) | RecoveryStep::TryChoices(_) => Some("has no such step"),
         // It would pass over an upgraded mirror's sealed segments, and offer to lose what they hold.
         RecoveryStep::Search(search) if search.merge.iter().any(|it| !it.mirrors.is_empty()) => {
             Some("cannot read every mirror. Start it with this program, and run the command again")

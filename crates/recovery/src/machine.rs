@@ -19,6 +19,7 @@
 //! stand in, the machine begins a new attempt, exactly as a second run would.
 
 mod archives;
+mod choices;
 mod choose;
 mod conclude;
 mod directory;
@@ -124,6 +125,7 @@ enum Topic {
     Merge,
     Prefetch,
     Rehearse,
+    TryChoices,
     Fence,
     Prepare,
     Confirm,
@@ -156,6 +158,7 @@ struct Rounds {
     merges: Round<Searched>,
     prefetches: Round<()>,
     rehearsals: Round<Rehearsed>,
+    trials: Round<()>,
     fences: Round<DiskReport>,
     restores: Round<Prepared>,
     confirmations: Round<Vitals>,
@@ -342,6 +345,7 @@ impl Machine {
 
     fn advance(&mut self) {
         loop {
+            let gap = self.gap;
             let next = match self.phase.clone() {
                 Phase::Look if self.is_unattended() => self.look_unattended(),
                 Phase::Look => self.look(),
@@ -367,6 +371,8 @@ impl Machine {
             self.phase = match next.map_err(|stop| self.unless_a_seat_fails(stop)) {
                 Ok(phase) => phase,
                 Err(Stop::Wait) => return,
+                // Each gap lies before the last, so there is an end to them.
+                Err(Stop::Again(_)) if self.gap != gap => self.begin_again(),
                 Err(Stop::Again(why)) if self.setbacks < MOST_SETBACKS => {
                     tracing::info!("beginning again: {why}");
                     self.setbacks += 1;
@@ -420,6 +426,7 @@ impl Machine {
             Topic::Merge => &mut rounds.merges,
             Topic::Prefetch => &mut rounds.prefetches,
             Topic::Rehearse => &mut rounds.rehearsals,
+            Topic::TryChoices => &mut rounds.trials,
             Topic::Fence => &mut rounds.fences,
             Topic::Prepare => &mut rounds.restores,
             Topic::Confirm => &mut rounds.confirmations,

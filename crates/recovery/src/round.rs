@@ -44,6 +44,8 @@ pub enum Obstacle {
     Receipt,
     /// No source has a true copy of the log that was chosen.
     NoTrueLog,
+    /// It lacks a file that the operator's way to the state needs.
+    Choice,
     Other,
 }
 
@@ -60,6 +62,7 @@ impl Obstacle {
             Code::UnknownIdentity => Self::Empty,
             Code::ReceiptInvalid | Code::ReceiptNotInLedger => Self::Receipt,
             Code::LogUnavailable => Self::NoTrueLog,
+            Code::SnapshotDamaged | Code::ArchiveUnread => Self::Choice,
             _ => Self::Other,
         }
     }

@@ -157,7 +157,7 @@ impl Candidate {
     }
 
     /// Reads the file, and the cut that its receipt claims.
-    pub(crate) fn read(&self) -> Result<(SnapshotFile, Seqno), Rejected> {
+    pub fn read(&self) -> Result<(SnapshotFile, Seqno), Rejected> {
         let file =
             SnapshotFile::read(&*self.source, &self.name).map_err(|error| self.failed(error))?;
         let claimed = Evidence::decode(leaf::body(file.receipt.leaf()));

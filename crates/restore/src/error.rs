@@ -193,6 +193,14 @@ impl Error {
         lacks_files(self.code())
     }
 
+    /// The newest snapshot that a restore passed over before it failed.
+    pub fn rejected_snapshot(&self) -> Option<&Rejected> {
+        match self {
+            Error::NoSnapshot { newest, .. } | Error::SnapshotUnread(newest) => Some(newest),
+            _ => None,
+        }
+    }
+
     /// A seqno in the segment of which no copy is sound, if that is what it is.
     pub(crate) fn damaged_at(&self) -> Option<Seqno> {
         match self {

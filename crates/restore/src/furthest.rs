@@ -19,6 +19,7 @@ mod refuted;
 mod runs;
 mod scan;
 mod unconfirmed;
+mod unreached;
 mod unread;
 
 use std::sync::{Arc, mpsc};
@@ -28,7 +29,7 @@ use std::time::Duration;
 use kedge_reader::{Meter, Reader, place, read_all};
 use kedge_rules::histories::SignedEnd;
 use kedge_store::snapshot::SnapshotFile;
-use kedge_store::{FileSource, Index, Tail};
+use kedge_store::{FileSource, Head, Tail};
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -41,11 +42,13 @@ pub use self::lacking::Lacking;
 pub use self::mirror_snapshot::MirrorSnapshot;
 pub use self::refuted::Refuted;
 use self::scan::Scan;
+use self::unreached::Cure;
+pub use self::unreached::Unreached;
 pub use self::unread::Unread;
 use self::unread::Watched;
 pub(crate) use self::unread::is_overwritten;
 use crate::branches::Trunk;
-use crate::missing::{last_gap, unlinked_history};
+use crate::missing::{last_gap_after, unlinked_history};
 use crate::own_log::without_a_log;
 use crate::{Backup, Error, Finished, Options, Sources, Warning, missing_history, restore};
 
@@ -64,6 +67,7 @@ pub struct Furthest {
     pub ends: Vec<(String, Seqno)>,
     /// The sources that may hold more. Mirrors are never among them.
     pub unread: Vec<Unread>,
+    pub unreached: Unreached,
     /// The histories that conflict with this one.
     pub forks: Vec<Fork>,
     /// Every fault that was met, and every file that was not believed.
@@ -115,17 +119,6 @@ struct Fault {
     cure: Cure,
 }
 
-/// How far another source must lead for a fault to have cost nothing.
-#[derive(Clone, Copy)]
-enum Cure {
-    Unneeded,
-    Reaching(Seqno),
-    ReachingEntry(Index),
-    /// The segment that begins here must be sealed: nobody can tell how far its open file went.
-    Sealing(Seqno),
-    Impossible,
-}
-
 /// Finds the furthest history of `anchor`, unless a source shows that a later identity has opened.
 /// Where histories conflict, that of the earliest source is taken.
 pub fn furthest(sources: &Sources, anchor: &Anchor) -> Result<Furthest, Error> {
@@ -148,14 +141,11 @@ pub fn furthest_with(
     let spared = Vec::from_iter(watched.sources.sources.iter().map(|it| known.spare(it)));
     let look = |lists_all| {
         let mut scans = scan_all(&spared, (anchor, &known), (lists_all, search.gap));
-        let logs = logs_in(&scans);
+        let mut logs = logs_in(&scans);
         known.add(&logs);
+        logs.retain(|log| is_before(search.gap, log.head()));
         scans.extend(scan_mirrors(search, (anchor, &known), &reader, &logs));
-        (scans.iter_mut()).for_each(|scan| scan.leave_out_beyond(search.gap));
-        (
-            choose(&mut scans, &reader, (anchor, &known), search.floor),
-            scans,
-        )
+        (choose(&mut scans, &reader, (anchor, &known), search), scans)
     };
     let (mut best, mut scans) = look(search.gap.is_some());
     // An archive's newest runs led nowhere, so all of its names are needed after all.
@@ -181,14 +171,18 @@ pub fn furthest_with(
     let is_noted =
         (scans.iter().flat_map(|scan| scan.mark)).any(|mark| mark.identity == anchor.fingerprint());
     let mut warnings = Vec::from_iter(chosen.forks.iter().map(Fork::warning));
-    let mut faults = Vec::new();
+    let (mut faults, mut unreached) = (Vec::new(), Unreached::default());
     for mut scan in scans {
         let others = scan.check_not_superseded(&trunk)?;
         warnings.extend(others.warnings);
         chosen.forks.extend(others.forks);
         warnings.append(&mut scan.warnings);
         let ahead = snapshot_ahead(&scan, anchor, &chosen);
-        for Fault { error, cure } in scan.faults.into_iter().chain(ahead) {
+        scan.faults.extend(ahead);
+        if scan.source.is_archive() {
+            scan.note_unreached(&chosen.tail, &mut unreached);
+        }
+        for Fault { error, cure } in scan.faults {
             let code = match error.code() {
                 Code::StorageFailed => Code::SourceUnread,
                 code => code,
@@ -212,10 +206,16 @@ pub fn furthest_with(
         ends: chosen.ends,
         forks: chosen.forks,
         unread,
+        unreached,
         warnings,
         faults,
         is_noted,
     })
+}
+
+/// Whether what begins with `head` can be restored without crossing the `gap`.
+fn is_before(gap: Option<Seqno>, head: &Head) -> bool {
+    gap.is_none_or(|gap| head.first() <= gap)
 }
 
 impl Fork {
@@ -308,10 +308,7 @@ fn before_gap(
     anchor: &Anchor,
     options: &Options,
 ) -> Error {
-    let gap_before = |error: &Error, tail: &Tail| {
-        let may_be_gap = error.code() == Code::LedgerDamaged;
-        may_be_gap.then(|| last_gap(sources, tail.head())).flatten()
-    };
+    let gap_before = |error: &Error, tail: &Tail| last_gap_after(error, sources, tail.head());
     let options = Options {
         progress: options.progress.clone(),
         ..Options::default()
@@ -443,16 +440,4 @@ fn nothing_signed(
         || Error::unknown(anchor, "no place".into(), None),
         |(error, _)| error,
     ))
-}
-
-impl Cure {
-    fn is_met_by(self, tail: &Tail) -> bool {
-        match self {
-            Cure::Unneeded => true,
-            Cure::Reaching(seqno) => tail.last_seqno() >= seqno,
-            Cure::ReachingEntry(index) => Index::after(tail.last_id()) > index,
-            Cure::Sealing(first) => tail.head().first() > first,
-            Cure::Impossible => false,
-        }
-    }
 }

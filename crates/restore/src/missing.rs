@@ -18,12 +18,12 @@ const GAPS_NAMED: usize = 8;
 /// alone, which is all that a recovery has time for, unless the archive was overwritten. It also
 /// names what a gap hides.
 pub fn missing_history(sources: &Sources, head: &Head) -> Option<Warning> {
-    let (names, unlisted) = names_on(sources);
-    warning(sources, head, &gaps(names, head), unlisted)
+    let (gaps, unlisted) = gaps_on(sources, head, &[]);
+    warning(sources, head, &gaps, unlisted)
 }
 
 /// The segments of all sources, and why one of those could not be listed.
-fn names_on(sources: &Sources) -> (Vec<SegmentName>, Option<String>) {
+fn names_on(sources: &[Arc<dyn FileSource>]) -> (Vec<SegmentName>, Option<String>) {
     let list = |source: &Arc<dyn FileSource>| {
         let names: io::Result<Vec<_>> = segment_names(&**source, Seqno(0)).collect();
         let names =
@@ -37,7 +37,7 @@ fn names_on(sources: &Sources) -> (Vec<SegmentName>, Option<String>) {
         };
         Ok(read_all(&names, keep).into_iter().flatten().collect())
     };
-    let listed = read_all(&sources.sources, list);
+    let listed = read_all(sources, list);
     let unlisted = listed
         .iter()
         .find_map(|names| names.as_ref().err().cloned());
@@ -112,21 +112,41 @@ pub fn last_gap(sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
 
 /// The same, where a segment that a restore's `failure` calls damaged is as good as missing.
 pub fn last_gap_after(failure: &Error, sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
+    (failure.code() == Code::LedgerDamaged).then_some(())?;
     known_gaps(sources, head, failure.damaged_at().as_slice()).pop()
 }
 
 /// Oldest first. No segment counts that holds one of the seqnos `damaged`.
 pub(crate) fn known_gaps(sources: &Sources, head: &Head, damaged: &[Seqno]) -> Vec<(Seqno, Seqno)> {
-    let (mut names, None) = names_on(sources) else {
-        return Vec::new();
+    match gaps_on(sources, head, damaged) {
+        (gaps, None) => gaps,
+        (_, Some(_unlisted)) => Vec::new(),
+    }
+}
+
+/// With the reason why a source could not be listed. If the first is a disk that lacks nothing, no other
+/// is asked.
+fn gaps_on(
+    sources: &Sources,
+    head: &Head,
+    damaged: &[Seqno],
+) -> (Vec<(Seqno, Seqno)>, Option<String>) {
+    let among = |sources| {
+        let (mut names, unlisted) = names_on(sources);
+        names.retain(|name| match name {
+            SegmentName::Sealed { first, last, .. } => {
+                !damaged.iter().any(|it| (first..=last).contains(&it))
+            }
+            _ => true,
+        });
+        (gaps(names, head), unlisted)
     };
-    names.retain(|name| match name {
-        SegmentName::Sealed { first, last, .. } => {
-            !damaged.iter().any(|it| (first..=last).contains(&it))
+    match &sources.sources[..] {
+        all @ [own, _, ..] if !own.is_archive() && among(&all[..1]).0.is_empty() => {
+            Default::default()
         }
-        _ => true,
-    });
-    gaps(names, head)
+        all => among(all),
+    }
 }
 
 fn gaps(names: Vec<SegmentName>, head: &Head) -> Vec<(Seqno, Seqno)> {

@@ -95,16 +95,37 @@ impl Machine {
         !(self.plan.attestation.disks_intact || best.quorum.may_elect(has_kept_running))
     }
 
-    /// Whether the plan leaves out an archive without which `best` is not known to be whole.
+    /// Whether `best` is not known to be whole without an archive that the plan leaves out, or that is
+    /// damaged beyond it.
     pub(super) fn forgoes_archive(&self, best: &LogSummary, is_fenced: bool) -> bool {
         let mut reports = self.reports(is_fenced).answers.values();
-        self.plan.without_archive
-            && reports.any(|report| report.archive.is_some())
-            && self.may_be_images(best, is_fenced)
+        let is_left_out = self.plan.without_archive && reports.any(|it| it.archive.is_some());
+        (is_left_out || self.damage_beyond(best).is_some()) && self.may_be_images(best, is_fenced)
     }
 
-    fn unheard_archive(&self) -> Option<Warning> {
-        let unread = self.unread_archives(false);
+    /// What is wrong with a file in the archive that may hold more than `best`.
+    pub(super) fn damage_beyond(&self, best: &LogSummary) -> Option<&str> {
+        self.archive_searches().find_map(|it| match &it.found {
+            Ok(_) => it.unreached.as_ref()?.beyond(best.last, best.seqno),
+            Err(why) => Obstacle::Damaged.is(why).then_some(&why.message[..]),
+        })
+    }
+
+    /// The signed ends of the runs that damage has cut off from the rest of the archive.
+    pub(super) fn stranded_ends(&self) -> impl Iterator<Item = Checkpoint> {
+        let open = self.archive_searches().filter(|it| it.disowned.is_none());
+        open.flat_map(|it| &it.unreached)
+            .flat_map(|it| it.ends.iter().copied())
+    }
+
+    fn unheard_archive(&self, best: &LogSummary) -> Option<Warning> {
+        let mut unread = self.unread_archives(false);
+        // A running service has gone on since its replicas were looked at.
+        unread.extend(
+            self.damage_beyond(best)
+                .filter(|_| !best.cleared)
+                .map(String::from),
+        );
         let message = format!(
             "enough disks count, but the archive was not compared with them: {}",
             unread.join("; ")
@@ -118,10 +139,10 @@ impl Machine {
     }
 
     /// The other histories that were passed over.
-    pub(super) fn archive_warnings(&self) -> Vec<Warning> {
+    pub(super) fn archive_warnings(&self, best: &LogSummary) -> Vec<Warning> {
         let all = self.archived().flat_map(|found| &found.warnings);
         let diverged = all.filter(|it| it.code == Code::HistoryDiverged).cloned();
-        diverged.chain(self.unheard_archive()).collect()
+        diverged.chain(self.unheard_archive(best)).collect()
     }
 
     fn archived(&self) -> impl Iterator<Item = &Found> {
@@ -130,7 +151,7 @@ impl Machine {
 
     /// All that is uploaded was committed, but for an unconfirmed end.
     pub(super) fn archived_ends(&self) -> impl Iterator<Item = Checkpoint> {
-        self.archive_searches().filter_map(|searched| {
+        let ends = self.archive_searches().filter_map(|searched| {
             let Found { place, signed, .. } = searched.found.as_ref().ok()?;
             let mut reports = self.rounds.looks.answers.values();
             reports.find(|it| it.archive.as_ref() == Some(place))?;
@@ -138,7 +159,8 @@ impl Machine {
                 Some(Ok(confirmed)) if confirmed < signed.end.seqno => signed.committed,
                 _ => signed.end,
             })
-        })
+        });
+        ends.chain(self.stranded_ends())
     }
 
     pub(super) fn has_archived_fork(&self) -> bool {

@@ -228,7 +228,7 @@ impl Machine {
         self.check_not_succeeded(&fate, is_whole)?;
         chosen.warnings.extend(self.unvouched_successor(&fate));
         if is_whole {
-            chosen.warnings.extend(self.archive_warnings());
+            chosen.warnings.extend(self.archive_warnings(&chosen.log));
         }
         self.learn_directory(&chosen, is_fenced)?;
         self.name_replicas(&mut chosen)?;
@@ -308,7 +308,8 @@ impl Machine {
                 true => it.log.committed.max(it.signed.committed.seqno),
                 false => it.signed.committed.seqno,
             });
-        let points = self.witnessed(is_fenced);
+        let mut points = self.witnessed(is_fenced);
+        points.extend(self.stranded_ends());
         let shown = points.iter().filter(|it| is_held(it)).map(|it| it.seqno);
         // Only what is committed is uploaded. If that is another history, it is among the forks.
         let searches = self.rounds.searches.answers.values();
@@ -327,7 +328,7 @@ impl Machine {
             self.parting_of_unseen(fate)
                 .filter(|_| found.forks.is_empty()),
         );
-        partings.extend(self.uncompared_disk(found, is_fenced).map(|_| None));
+        partings.extend(self.uncompared(found, is_fenced).map(|_| None));
         // A witness has another root, and no source can supply the history that leads to it.
         // An election explains a mark that differs only from the tail, as after a deposed leader.
         let is_marked = |point: &Checkpoint| self.marked(is_fenced).any(|(_, it)| it == *point);

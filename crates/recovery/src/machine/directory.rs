@@ -75,13 +75,13 @@ impl Machine {
             || (has_absent && self.plan.replicas.is_none());
         // A full replay that meets a gap behind the fence would close a service that was healthy.
         let must_replay = self.plan.choices.full_replay && self.plan.import.is_none();
-        // A backup is loaded like any log, and may lack early history. So may what a killed run has
-        // made of one, once the machine with the backup is gone.
+        // With too few disks, any log may lack early history. So may what a killed run has made of a
+        // backup, once the machine with the backup is gone.
         let is_rerun = self.plan.unreported.iter().any(|it| it.loss.is_some());
-        let is_backup =
-            (choice.signed.is_some() || is_rerun) && self.may_have_gaps() && !self.plan.drill;
+        let may_lack_history =
+            (choice.signed.is_some() || (is_rerun && self.may_have_gaps())) && !self.plan.drill;
         let is_due = must_replay
-            || is_backup
+            || may_lack_history
             || !self.plan.choices.receipts.is_empty()
             || (loaded.is_none() && is_needed);
         self.recovered = loaded.or(self.recovered.take());

@@ -162,6 +162,7 @@ impl Machine {
         self.check_approvers(&choice, &members)?;
 
         self.hubs = self.find_hubs(&choice, &members)?;
+        self.try_choices(&choice, &members)?;
         if self.is_dry_run {
             let preview = self.preview(&choice, members);
             return Ok(self.end(Ending::Previewed(preview.into())));

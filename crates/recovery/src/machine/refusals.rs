@@ -435,6 +435,7 @@ impl Machine {
             let is_outrun = |best: &LogSummary| {
                 let is_beyond = |point: &Checkpoint| point.seqno > best.seqno;
                 self.witnessed(is_fenced).iter().any(is_beyond)
+                    || self.stranded_ends().any(|end| is_beyond(&end))
             };
             // To attest would not help, or has not.
             let is_contradicted = |best: &LogSummary| {
@@ -461,6 +462,8 @@ impl Machine {
                          they were not put back from images."
                             .into(),
                     ];
+                    let damage = self.damage_beyond(best);
+                    lines.extend(damage.map(|why| format!("The archive may hold more: {why}.")));
                     format!(
                         "If no machine or disk was put back, attest to that with --disks-intact. \
                          Otherwise record a possible loss with {accept}"

@@ -110,14 +110,7 @@ impl Machine {
         // Nor may one that was found in files: these disks do not show who else had it.
         let may_drop = choice.kept.is_none() && !choice.is_in_files;
         let others = (reports.iter()).filter(|(id, _)| **id != choice.holder && may_drop);
-        let mut sources = Vec::from_iter(reports.keys());
-        sources.sort_by_key(|id| (**id != choice.holder, !choice.holders.contains(id)));
-        let sources = sources.iter().filter_map(|id| self.plan.machine(id));
-        let keepers = choice
-            .kept
-            .iter()
-            .flat_map(|kept| self.keeper_sources(kept));
-        let sources = Vec::from_iter(keepers.chain(sources.cloned()).chain(self.keepers_left()));
+        let sources = self.suppliers(choice, reports);
         let step = Prepare {
             anchor: self.plan.anchor.pem().into(),
             ballot: fenced.ballot,
@@ -134,6 +127,18 @@ impl Machine {
         let fresh = members.iter().map(id_of);
         let fresh = Ids::from_iter(fresh.filter(|id| !self.rounds.restores.was_asked(id)));
         self.ask(Topic::Prepare, fresh, step);
+    }
+
+    /// The machines from which a restore may read. The first holds the log.
+    pub(super) fn suppliers(&self, choice: &Choice, reports: &Reports) -> Vec<Member> {
+        let mut sources = Vec::from_iter(reports.keys());
+        sources.sort_by_key(|id| (**id != choice.holder, !choice.holders.contains(id)));
+        let sources = sources.iter().filter_map(|id| self.plan.machine(id));
+        let keepers = choice
+            .kept
+            .iter()
+            .flat_map(|kept| self.keeper_sources(kept));
+        Vec::from_iter(keepers.chain(sources.cloned()).chain(self.keepers_left()))
     }
 
     fn seat(&self, fenced: &Fenced, restored: &Prepared) -> Vec<Member> {

@@ -344,13 +344,14 @@ impl Machine {
         }
         let claims = self.claims(is_fenced).into_values().take(MOST_CLAIMS);
         let marked = self.marked(is_fenced).map(|(_, point)| point);
-        let served = self.served_commit(is_fenced).map(|(point, _)| point);
+        let copies = self.copies(is_fenced);
         let wanted = points
             .iter()
             .copied()
             .chain(claims)
             .chain(marked)
-            .chain(served);
+            .chain(self.stranded_ends())
+            .chain(copies.iter().flat_map(|copy| copy.points()));
         let is_unknown = |point: &Checkpoint| self.holds(end, *point).is_none();
         let unknown = Vec::from_iter(BTreeSet::from_iter(wanted.filter(is_unknown)));
         if !unknown.is_empty() {

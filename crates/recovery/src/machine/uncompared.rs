@@ -1,4 +1,4 @@
-//! A history that cannot be compared with a replica's own disk is not known to go on from it.
+//! A history that cannot be compared with a disk, a backup or a mirror is not known to go on from it.
 //!
 //! A clone writes 1,200 payments to the archive, and the segment in which it parts from the service is
 //! lost. One real disk is left, with 50 payments of its own. It looks just like a disk that is behind.
@@ -12,36 +12,87 @@ use super::choose::Choice;
 use super::searchers::has_served;
 use super::witnesses::commit_shown;
 
+/// How far a copy of the ledger outside the archive goes.
+#[derive(Clone, Copy)]
+pub(super) struct LedgerCopy {
+    node: ReplicaId,
+    kind: Kind,
+    committed: Checkpoint,
+    end: Option<Checkpoint>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Backup,
+    Mirror,
+    /// A disk that has served the identity.
+    Served,
+}
+
+impl LedgerCopy {
+    pub fn points(&self) -> impl Iterator<Item = Checkpoint> + use<> {
+        self.end.into_iter().chain([self.committed])
+    }
+}
+
 impl Machine {
-    /// The highest commit point on any disk that has served the identity.
-    pub(super) fn served_commit(&self, is_fenced: bool) -> Option<(Checkpoint, ReplicaId)> {
-        let reports = self.reports(is_fenced).answers.iter();
-        let served = reports.filter(|(_, report)| has_served(report));
-        (served.filter_map(|(id, report)| Some((commit_shown(report)?, *id)))).max()
+    pub(super) fn copies(&self, is_fenced: bool) -> Vec<LedgerCopy> {
+        let on_disks = (self.reports(is_fenced).answers.iter()).filter_map(|(id, report)| {
+            Some(LedgerCopy {
+                node: *id,
+                kind: if has_served(report) {
+                    Kind::Served
+                } else {
+                    Kind::Backup
+                },
+                committed: commit_shown(report)?,
+                end: (report.log_summary.as_ref().zip(report.root)).map(|(log, root)| Checkpoint {
+                    seqno: log.seqno,
+                    root,
+                }),
+            })
+        });
+        // A mirror is fed only what is committed.
+        let on_mirrors = self.sources.tips.iter().filter_map(|(id, tip)| {
+            Some(LedgerCopy {
+                node: *id,
+                kind: Kind::Mirror,
+                committed: tip.points().max()?,
+                end: None,
+            })
+        });
+        on_disks.chain(on_mirrors).collect()
     }
 
-    /// That point, if `found` cannot be read there, and no mirror bears it out further on.
-    pub(super) fn uncompared_disk(
-        &self,
-        found: &Choice,
-        is_fenced: bool,
-    ) -> Option<(Checkpoint, ReplicaId)> {
-        let (end, (point, disk)) = (found.signed?.end, self.served_commit(is_fenced)?);
-        let mut on_mirrors = self.sources.tips.values().flat_map(|tip| tip.points());
-        let is_borne_out = on_mirrors
-            .any(|it| it.seqno >= point.seqno && self.compared(end, it) == Some(Some(true)));
-        (self.compared(end, point) == Some(None) && !is_borne_out).then_some((point, disk))
+    /// The furthest copy at whose commit point `found` cannot be read, unless one that goes as far bears
+    /// `found` out. A backup does not speak for a disk that has served.
+    pub(super) fn uncompared(&self, found: &Choice, is_fenced: bool) -> Option<LedgerCopy> {
+        let (end, copies) = (found.signed?.end, self.copies(is_fenced));
+        let is_held = |point: &Checkpoint| self.compared(end, *point) == Some(Some(true));
+        let is_borne_out = |copy: &LedgerCopy| {
+            let may_speak = |it: &&LedgerCopy| (it.kind, copy.kind) != (Kind::Backup, Kind::Served);
+            let points = copies.iter().filter(may_speak).flat_map(LedgerCopy::points);
+            points
+                .filter(is_held)
+                .any(|it| it.seqno >= copy.committed.seqno)
+        };
+        let unread = (copies.iter()).filter(|it| self.compared(end, it.committed) == Some(None));
+        let open = unread.filter(|copy| !is_borne_out(copy));
+        open.max_by_key(|copy| (copy.committed, copy.kind)).copied()
     }
 
     /// Either choice may lose payments, so only a floor makes it.
     pub(super) fn check_compared(&self, found: &Choice, is_fenced: bool) -> Result<(), Refusal> {
-        let is_undecided =
-            |(point, _): &(Checkpoint, _)| self.plan.floor.is_none_or(|it| it.seqno <= point.seqno);
-        let undecided = self.uncompared_disk(found, is_fenced).filter(is_undecided);
-        let Some(((own, disk), signed)) = undecided.zip(found.signed) else {
+        let is_undecided = |copy: &LedgerCopy| {
+            self.plan
+                .floor
+                .is_none_or(|it| it.seqno <= copy.committed.seqno)
+        };
+        let undecided = self.uncompared(found, is_fenced).filter(is_undecided);
+        let Some((copy, signed)) = undecided.zip(found.signed) else {
             return Ok(());
         };
-        let (name, end) = (self.plan.name(&disk), signed.end);
+        let (name, own, end) = (self.plan.name(&copy.node), copy.committed, signed.end);
         let floor = |point: Checkpoint| format!("--floor {}:{}", point.seqno, point.root);
         let message = format!(
             "{name}'s disk is committed up to seqno {0}. A longer history reaches seqno {1}, but its \

@@ -332,6 +332,7 @@ impl Nodes<'_> {
             on_disk: None,
             cost: Default::default(),
             disowned: None,
+            unreached: None,
             archived: step.reads_archive.then(|| {
                 if is_unread {
                     Err("unread".into())

@@ -8,10 +8,10 @@ use kedge_store::{Entry, Head, Tail};
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Anchor, BlockHeader, Checkpoint, Seqno, TrustedRoot};
 
-use super::Fork;
 use super::known::Known;
 use super::mirror_snapshot::MirrorSnapshot;
 use super::scan::{Offer, Origin, Scan};
+use super::{Cure, Fork, Search, is_before};
 use crate::Error;
 use crate::history::History;
 
@@ -41,20 +41,20 @@ pub(super) fn choose(
     scans: &mut [Scan],
     reader: &Reader,
     (anchor, known): (&Anchor, &Known),
-    floor: Option<Checkpoint>,
+    &Search { floor, gap, .. }: &Search,
 ) -> Option<Chosen> {
-    let mut ranked = grounded(scans, reader, anchor);
-    let mut ends: Vec<(String, Seqno)> = Vec::new();
-    for same in ranked.chunk_by(|a, b| a.scan == b.scan) {
-        let is_sure = |it: &&Ranked| !matches!(it.offer.origin, Origin::Unconfirmed(_));
-        let last = same
-            .iter()
-            .filter(is_sure)
-            .map(|it| it.signed.end.seqno)
-            .max();
-        ends.extend(last.map(|last| (scans[same[0].scan].source.label(), last)));
-    }
+    let mut ranked = grounded(scans, reader, anchor, gap);
+    let is_sure = |it: &&Ranked| !matches!(it.offer.origin, Origin::Unconfirmed(_));
     loop {
+        let mut ends: Vec<(String, Seqno)> = Vec::new();
+        for same in ranked.chunk_by(|a, b| a.scan == b.scan) {
+            let last = same
+                .iter()
+                .filter(is_sure)
+                .map(|it| it.signed.end.seqno)
+                .max();
+            ends.extend(last.map(|last| (scans[same[0].scan].source.label(), last)));
+        }
         let (best, forks) = best_of(&ranked, reader, floor)?;
         let Ranked {
             scan,
@@ -62,7 +62,7 @@ pub(super) fn choose(
             signed,
         } = ranked.remove(best);
         let scan = &mut scans[scan];
-        let read = offer.read(scan.source, known).and_then(|mut tail| {
+        let read = offer.read(scan.source, known, gap).and_then(|mut tail| {
             let read = || MirrorSnapshot::read(scan.source, anchor, &mut tail);
             let snapshot = offer.is_on_snapshot().then(read).transpose()?;
             Ok((tail, snapshot))
@@ -81,26 +81,52 @@ pub(super) fn choose(
                     ends,
                 });
             }
-            Err(error) => scan.reject(&offer, error),
+            Err(error) => scan.reject(&offer, anchor, error),
         }
+        ranked.extend(grounded(scans, reader, anchor, gap));
+        ranked.sort_by_key(|it| it.scan);
     }
 }
 
-fn grounded(scans: &mut [Scan], reader: &Reader, anchor: &Anchor) -> Vec<Ranked> {
+/// Takes the scans' offers, and leaves out those that cannot be made to begin before the `gap`.
+fn grounded(
+    scans: &mut [Scan],
+    reader: &Reader,
+    anchor: &Anchor,
+    gap: Option<Seqno>,
+) -> Vec<Ranked> {
     let offers = scans.iter().flat_map(|scan| &scan.offers);
     let joined = offers.filter(|offer| !offer.is_on_snapshot());
     let logs = Vec::from_iter(joined.filter_map(|offer| offer.log().cloned()));
     let commits = Vec::from_iter(scans.iter().flat_map(|scan| scan.committed.clone()));
+    let listed = scans.iter().flat_map(|scan| &scan.snapshots);
+    let cuts = Vec::from_iter(listed.map(|snapshot| snapshot.seqno));
     let mut ranked = Vec::new();
     for (place, scan) in scans.iter_mut().enumerate() {
         for mut offer in std::mem::take(&mut scan.offers) {
-            match ground(&mut offer, &logs, reader, anchor) {
-                Ok(last) => ranked.push(Ranked {
-                    signed: end_of(&offer.history(reader), (offer.log(), last), &commits),
-                    scan: place,
-                    offer,
-                }),
-                Err(error) => scan.reject(&offer, error),
+            let is_archived = matches!(offer.origin, Origin::Runs(_) | Origin::Unconfirmed(_));
+            let adrift = (ground(&mut offer, (&logs, &cuts), reader, gap).err())
+                .filter(|_| is_archived)
+                .map(|cause| Error::adrift(&offer.file, offer.head(), cause));
+            if !offer.is_on_snapshot() && !is_before(gap, offer.head()) {
+                if let Some(error) = adrift {
+                    scan.reject(&offer, anchor, error);
+                }
+                continue;
+            }
+            match last_header(&offer, reader, anchor) {
+                Ok(last) => {
+                    // Only a restore can tell whether a snapshot, a peer or a mirror makes up for it.
+                    if let Some(error) = adrift {
+                        scan.fault(error, Cure::Unneeded);
+                    }
+                    ranked.push(Ranked {
+                        signed: end_of(&offer.history(reader), (offer.log(), last), &commits),
+                        scan: place,
+                        offer,
+                    });
+                }
+                Err(error) => scan.reject(&offer, anchor, adrift.unwrap_or(error)),
             }
         }
     }
@@ -199,23 +225,22 @@ pub(super) fn headers(log: &Tail) -> impl DoubleEndedIterator<Item = BlockHeader
     blocks.filter_map(|block| BlockHeader::peek(&block.signature).ok())
 }
 
-/// The offer's last signed header, once it is joined to the sealed ledger below it.
-///
-/// A replica's own log may rest on a snapshot alone. An archive's runs never do: where the segment
-/// before them has not arrived, they are the far side of a gap.
+/// Lengthens an offer's log backwards by the other `logs`, until it follows the sealed ledger before any
+/// `gap`. If it never does, it goes back no further than the snapshots, whose `cuts` are given.
 fn ground(
     offer: &mut Offer,
-    logs: &[Tail],
+    (logs, cuts): (&[Tail], &[Seqno]),
     reader: &Reader,
-    anchor: &Anchor,
-) -> Result<BlockHeader, Error> {
+    gap: Option<Seqno>,
+) -> Result<(), kedge_reader::Error> {
     let follows_sealed = |head: &Head| match head.start.size() {
         0 => Ok(()),
         _ => reader.last_segment(&Tree::committed(head)).map(drop),
     };
+    let is_grounded = |head: &Head| is_before(gap, head) && follows_sealed(head).is_ok();
     // Another mirror may hold what this one lacks, and then history need have no hole.
     if let Origin::OnSnapshot(log) = &mut offer.origin
-        && logs.iter().any(|other| log.extend_back(other))
+        && (logs.iter()).any(|other| is_before(gap, other.head()) && log.extend_back(other))
     {
         offer.origin = Origin::Open(log.clone());
     }
@@ -225,22 +250,36 @@ fn ground(
         | Origin::Runs(log)
         | Origin::Unconfirmed(log)
         | Origin::OnSnapshot(log) => log,
-        Origin::Sealed(_, last) => return Ok(*last),
+        Origin::Sealed(..) => return Ok(()),
     };
-    loop {
-        let mut longer = log.clone();
-        let can_extend = logs.iter().any(|other| longer.extend_back(other));
-        match (is_archived || can_extend).then(|| follows_sealed(log.head())) {
-            Some(Err(_)) if can_extend => *log = longer,
-            Some(Err(cause)) => return Err(Error::adrift(&offer.file, log.head(), cause)),
-            _ => break,
-        }
+    let (own, mut longer) = (log.segments.len(), log.clone());
+    while logs.iter().any(|other| longer.extend_back(other)) && !is_grounded(log.head()) {
+        log.clone_from(&longer);
     }
-    let last = headers(log).next_back();
-    last.map_or_else(
-        || signed_before(reader, anchor, log.head(), &offer.file),
-        Ok,
-    )
+    let added = log.segments.len() - own;
+    if !is_archived && added == 0 {
+        return Ok(());
+    }
+    follows_sealed(log.head()).inspect_err(|_| {
+        let mut starts = log.segments[..=added]
+            .iter()
+            .map(|it| it.head.start.seqno());
+        let on_snapshot = starts.position(|start| cuts.contains(&start));
+        log.segments.drain(..on_snapshot.unwrap_or(0));
+    })
+}
+
+fn last_header(offer: &Offer, reader: &Reader, anchor: &Anchor) -> Result<BlockHeader, Error> {
+    match &offer.origin {
+        Origin::Open(log)
+        | Origin::Runs(log)
+        | Origin::Unconfirmed(log)
+        | Origin::OnSnapshot(log) => (headers(log).next_back()).map_or_else(
+            || signed_before(reader, anchor, log.head(), &offer.file),
+            Ok,
+        ),
+        Origin::Sealed(_, last) => Ok(*last),
+    }
 }
 
 /// A log without a block ranks as the sealed segment before it does.

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use kedge_reader::place;
 use kedge_store::{Conflict, Dispute, FileSource, Unsealed, block_ends};
-use kedge_trust::{Anchor, BlockHeader, Checkpoint, Code, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Code, Seqno};
 
+use super::runs::signed_end_of;
 use super::{Fork, Furthest, signed_end};
 use crate::{Sources, Warning, holds};
 
@@ -32,13 +33,10 @@ impl Disputed {
         let note = Conflict::about(&**archive, &anchor.fingerprint()).ok()??;
         let rivals = note.runs.iter().filter_map(|name| {
             let run = Unsealed::read(&**archive, name).ok()?;
-            let last = run.entries.iter().rev().find_map(|entry| entry.block())?;
-            let BlockHeader { size, root, .. } =
-                BlockHeader::verify(&last.signature, &anchor.key()).ok()?;
             Some(Rival {
                 file: place(&**archive, name),
                 points: block_ends(&run.head, run.entries.iter()),
-                end: Checkpoint { seqno: size, root },
+                end: signed_end_of(&run, anchor)?,
             })
         });
         Some(Self {

@@ -60,6 +60,10 @@ impl Lacking {
         Ok(Self { gaps, listed })
     }
 
+    pub fn is_nothing(&self) -> bool {
+        self.gaps.is_empty()
+    }
+
     /// Gives `keep` each such file that the same `mirrors` have, to add to the `sources`. Says whether
     /// there was any. `parent` is the identity before the anchor.
     pub fn fill(

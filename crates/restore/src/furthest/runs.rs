@@ -11,7 +11,7 @@ use kedge_store::{
     Entry, FileSource, InFile, Index, LONGEST_RUN, OpenSegment, Prefix, SET_ASIDE, UNSEALED,
     Unsealed, UnsealedName,
 };
-use kedge_trust::{Anchor, Seqno};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Seqno};
 
 use super::known::{Known, as_far_as, from_last_block};
 use super::{Cure, Fault, Search};
@@ -127,6 +127,32 @@ pub(super) fn assemble(
         });
     }
     found
+}
+
+/// The last block that the anchor signed in those of a segment's runs which lead beyond `reached`.
+pub(super) fn end_beyond(
+    source: &dyn FileSource,
+    anchor: &Anchor,
+    names: &[UnsealedName],
+    reached: Option<&UnsealedName>,
+) -> Option<Checkpoint> {
+    let is_beyond =
+        |name: &&UnsealedName| reached.is_none_or(|last| name.indexes.end > last.indexes.end);
+    names
+        .iter()
+        .filter(is_beyond)
+        .take(MOST_STEPS)
+        .find_map(|name| {
+            let run = Unsealed::read(source, name).ok()?;
+            signed_end_of(&run, anchor)
+        })
+}
+
+pub(super) fn signed_end_of(run: &Unsealed, anchor: &Anchor) -> Option<Checkpoint> {
+    let last = run.entries.iter().rev().find_map(Entry::block)?;
+    let BlockHeader { size, root, .. } =
+        BlockHeader::verify(&last.signature, &anchor.key()).ok()?;
+    Some(Checkpoint { seqno: size, root })
 }
 
 /// The segment up to the end of `last`, through the runs that its uploader built on. Another

@@ -14,7 +14,7 @@ use super::choose::headers;
 use super::known::Known;
 use super::mirror::Mirrored;
 use super::runs::{self, Runs};
-use super::{Cure, Fault, unconfirmed};
+use super::{Cure, Fault, Unreached, is_before, unconfirmed};
 use crate::branches::Trunk;
 use crate::history::History;
 use crate::identities::{Identity, names_on, open_names};
@@ -63,7 +63,10 @@ pub(super) struct Scan<'a> {
     /// All of the source's segments, or those from where its log begins.
     names: Vec<SegmentName>,
     has_all_names: bool,
+    has_log: bool,
     other_runs: Vec<UnsealedName>,
+    /// The signed ends of the runs that could not be joined to their segments.
+    stranded: Vec<Checkpoint>,
 }
 
 impl<'a> Scan<'a> {
@@ -112,7 +115,9 @@ impl<'a> Scan<'a> {
             needs_listing: false,
             names: Vec::new(),
             has_all_names: true,
+            has_log: false,
             other_runs: Vec::new(),
+            stranded: Vec::new(),
         }
     }
 
@@ -144,7 +149,10 @@ impl<'a> Scan<'a> {
             None => names_on(source)?,
         };
         for names in runs.own {
-            match runs::assemble(source, (anchor, known), names, &mut self.faults) {
+            let joined = runs::assemble(source, (anchor, known), names.clone(), &mut self.faults);
+            let reached = joined.as_ref().map(|(_, last)| last);
+            (self.stranded).extend(runs::end_beyond(source, anchor, &names, reached));
+            match joined {
                 Some((segment, last)) => self.offers.push(Offer {
                     origin: Origin::Runs(Tail::new(segment.head, segment.entries)),
                     file: place(source, last),
@@ -152,16 +160,15 @@ impl<'a> Scan<'a> {
                 None => self.needs_listing |= !self.has_all_names,
             }
         }
-        let has_log = self.open_segments(anchor, known);
-        self.leave_out_beyond(gap);
-        self.sealed_tips(anchor, has_log, gap);
+        self.has_log = self.open_segments(anchor, known);
+        self.sealed_tips(anchor, gap);
         let sealed = self
             .offers
             .iter()
             .filter(|offer| offer.log().is_none())
             .map(|offer| (offer.last(), offer));
         if let Some((last, offer)) = sealed.max_by_key(|(last, _)| *last)
-            && let Some(mark) = self.mark.filter(|_| !has_log)
+            && let Some(mark) = self.mark.filter(|_| !self.has_log)
             && let Err(error) =
                 check_mark(source, offer.head(), offer.file.clone(), last, self.mark)
         {
@@ -301,20 +308,29 @@ impl<'a> Scan<'a> {
         true
     }
 
-    /// Offers the last sealed segment of each branch that is the anchor's and leads beyond the
-    /// source's logs. In place of one that is damaged, it tries the one before; and in place of a later
-    /// identity's, the one in which that identity's parent ended.
-    fn sealed_tips(&mut self, anchor: &Anchor, has_log: bool, gap: Option<Seqno>) {
-        let source = self.source;
+    /// Offers the last sealed segment of each branch that leads beyond the source's logs, and does not
+    /// begin beyond any `gap`.
+    fn sealed_tips(&mut self, anchor: &Anchor, gap: Option<Seqno>) {
         let logs = self.offers.iter().filter_map(Offer::log);
-        let reached = logs
+        let reached = (logs.filter(|log| is_before(gap, log.head())))
             .map(Tail::last_seqno)
             .max()
-            .filter(|_| has_log || !self.has_all_names);
+            .filter(|_| self.has_log || !self.has_all_names);
         let is_before_gap = |name: &SegmentName| gap.is_none_or(|gap| name.first() <= gap);
-        let mut pending = tips_among(&Vec::from_iter(
-            self.names.iter().copied().filter(is_before_gap),
-        ));
+        let names = Vec::from_iter(self.names.iter().copied().filter(is_before_gap));
+        self.offer_sealed(anchor, tips_among(&names), reached);
+    }
+
+    /// Offers those of `pending` that are the anchor's and end beyond `reached`. In place of one that is
+    /// damaged, it tries the one before; and in place of a later identity's, the one in which that
+    /// identity's parent ended.
+    fn offer_sealed(
+        &mut self,
+        anchor: &Anchor,
+        mut pending: Vec<SegmentName>,
+        reached: Option<Seqno>,
+    ) {
+        let (source, has_log) = (self.source, self.has_log);
         for _ in 0..MOST_TIPS {
             pending.retain(|name| last_of(name) > reached);
             let offers = read_all(&pending, |name| sealed_offer(source, anchor, *name));
@@ -333,33 +349,50 @@ impl<'a> Scan<'a> {
                     }
                 }
             }
-            let precedes = |name: &&SegmentName| {
-                last_of(name).is_some_and(|last| firsts.contains(&last.next()))
-            };
-            pending = self.names.iter().filter(precedes).copied().collect();
+            pending = self.sealed_before(&firsts);
             if pending.is_empty() {
                 return;
             }
         }
     }
 
-    pub fn leave_out_beyond(&mut self, gap: Option<Seqno>) {
-        (self.offers).retain(|offer| {
-            offer.is_on_snapshot() || gap.is_none_or(|gap| offer.head().first() <= gap)
-        });
+    fn sealed_before(&self, firsts: &[Seqno]) -> Vec<SegmentName> {
+        let precedes =
+            |name: &&SegmentName| last_of(name).is_some_and(|last| firsts.contains(&last.next()));
+        self.names.iter().filter(precedes).copied().collect()
     }
 
-    /// Notes why an offer did not hold up.
-    pub fn reject(&mut self, offer: &Offer, error: Error) {
+    /// Notes why an offer did not hold up. In place of a sealed segment, it offers the one before.
+    pub fn reject(&mut self, offer: &Offer, anchor: &Anchor, error: Error) {
         self.needs_listing |= !self.has_all_names;
         if !self.is_mirror {
             self.fault(error, Cure::Reaching(offer.last()));
         } else if offer.is_on_snapshot() {
             self.warnings.push(Warning::new(Code::SourceUnread, error));
         }
+        if offer.log().is_none() {
+            self.offer_sealed(anchor, self.sealed_before(&[offer.head().first()]), None);
+        }
     }
 
-    fn fault(&mut self, error: Error, cure: Cure) {
+    /// Adds what this source shows, or may hide, beyond `tail`.
+    pub fn note_unreached(&self, tail: &Tail, unreached: &mut Unreached) {
+        unreached.ends.extend(&self.stranded);
+        for Fault { error, cure } in &self.faults {
+            match error {
+                Error::CutShort { known, .. } => unreached.doubt(Cure::Reaching(*known), error),
+                _ => unreached.doubt(*cure, error),
+            }
+        }
+        let mut later = (self.other_runs.iter()).filter(|run| run.epoch > tail.head().epoch);
+        if let Some(run) = later.find(|run| Identity::of_run(self.source, run).is_none()) {
+            let file = place(self.source, run);
+            let problem = format!("{file} is damaged, and by its name is a later identity's");
+            unreached.doubt(Cure::Impossible, problem);
+        }
+    }
+
+    pub fn fault(&mut self, error: Error, cure: Cure) {
         self.faults.push(Fault { error, cure });
     }
 
@@ -436,8 +469,13 @@ impl Offer {
     }
 
     /// The offer as a verified log. A sealed segment from which a known log goes on is not read: that
-    /// log's head stands for it, as the archive's next run will.
-    pub fn read(&self, source: &dyn FileSource, known: &Known) -> Result<Tail, Error> {
+    /// log's head stands for it, as the archive's next run will, unless it lies beyond the `gap`.
+    pub fn read(
+        &self,
+        source: &dyn FileSource,
+        known: &Known,
+        gap: Option<Seqno>,
+    ) -> Result<Tail, Error> {
         let (sealed, last) = match &self.origin {
             Origin::Open(log)
             | Origin::Runs(log)
@@ -447,7 +485,9 @@ impl Offer {
             }
             Origin::Sealed(sealed, last) => (sealed, *last),
         };
-        if let Some(head) = known.head_after(sealed) {
+        if gap.is_none_or(|gap| sealed.last() < gap)
+            && let Some(head) = known.head_after(sealed)
+        {
             return Ok(Tail::new(head, Vec::new()));
         }
         let failed = |error| Error::reading(source, sealed.first(), error);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kedge_reader::Meter;
-use kedge_restore::{Sources, furthest};
+use kedge_restore::{Search, Sources, furthest, furthest_with};
 use kedge_store::{Archive, Entry, FileSource, LocalDisk, Tail, Unsealed, UnsealedName};
 use kedge_trust::{Anchor, Epoch, Hash, Seqno};
 
@@ -170,12 +170,16 @@ fn runs_beyond_a_gap_give_way_to_the_last_sealed_segment() {
     archive_tail(&history, &archive);
     let last = history.segments().pop().unwrap();
     remove(archive.join(last.name()));
-    assert_eq!(
-        newest(&history, "rehearse").refused().code,
-        "ledger_damaged"
-    );
+    let refusal = newest(&history, "rehearse").refused();
+    assert_eq!(refusal.code, "ledger_damaged");
+    let kept = format!("up to seqno {} do restore", last.first().index());
+    assert!(refusal.message.contains(&kept), "{refusal:?}");
     let sources = Sources::one(Arc::new(LocalDisk::new(&archive)));
-    let found = furthest(&sources, &history.anchor()).unwrap();
+    let search = Search {
+        gap: Some(last.first()),
+        ..Search::default()
+    };
+    let found = furthest_with(&sources, &history.anchor(), &search).unwrap();
     assert_eq!(
         (found.signed.end.seqno.next(), found.warnings.len()),
         (last.first(), 1)

@@ -80,7 +80,11 @@ impl Attempt {
             RecoveryStep::Fence(step) => {
                 RaiseFence::reply(self.fence(replica, identity, step).await)
             }
-            RecoveryStep::Prepare(step) => Prepare::reply(self.prepare(replica, step, job).await),
+            RecoveryStep::Prepare(step) => {
+                let prepared = self.prepare(replica, step, job).await;
+                // A file may have gone since the rehearsal, and the next run must find that out.
+                Prepare::reply(prepared.inspect_err(|_| replica.searches.forget_rehearsals()))
+            }
             RecoveryStep::Mint(step) => Mint::reply(
                 match runner {
                     Runner::Operator(key) => self.mint(replica, key, step).await,

@@ -2,10 +2,12 @@
 
 pub(super) mod approvals;
 pub(super) mod attempt;
+mod choices;
 pub(super) mod disk_report;
 pub(super) mod drill;
 pub(super) mod minting;
 pub(super) mod prefetch;
+mod rehearsal;
 pub(super) mod search;
 pub(super) mod shared_archive;
 pub(super) mod signing;

@@ -1,4 +1,4 @@
-//! A replica's search for the furthest history, when too few disks count. It writes only missing segments.
+//! A replica's search for the furthest history, when too few disks count. It writes nothing.
 //!
 //! What it finds may be nobody's own log: the archive's runs, say, and a mirror's entries after
 //! them. So it is kept in memory, and the other new replicas fetch it from here. They thereby agree
@@ -10,25 +10,20 @@ use std::time::{Duration, Instant};
 
 use kedge_books::{Directory, Member};
 use kedge_local::Summary;
-use kedge_protocol::steps::{
-    CompareRoots, Cost, FetchFound, Found, Gap, Outlook, Rehearse, Rehearsed, Search, Searched,
-    Settings,
-};
+use kedge_protocol::steps::{CompareRoots, Cost, FetchFound, Found, Search, Searched};
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_reader::Meter;
 use kedge_restore::{
-    Disputed, Expected, Furthest, Lacking, MirrorSnapshot, ReadAhead, Refuted, Sources, Unread,
-    check_unbroken, furthest_with, holds, last_gap, last_gap_after, missing_history, restore,
-    verify_blocks,
+    Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Refuted, Sources, Unread,
+    furthest_with, holds, verify_blocks,
 };
 use kedge_store::{
-    Conflict, Entry, FileSource, Head, LostLogs, Moved, ReplicaId, SegmentName, Tail, write_atomic,
+    Conflict, Entry, FileSource, Head, LostLogs, Moved, ReplicaId, SegmentName, Tail,
 };
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
 
-use super::disk_report::foreseen;
 use crate::replica::{Replica, serving::files};
 
 /// How many histories are kept: that of a search, of a merge, and of the search before the mint.
@@ -54,7 +49,9 @@ pub(crate) struct Searches {
     /// The directory that the last rehearsal restored, and where. The run need not do that again.
     pub rehearsed: Mutex<Option<(Head, Arc<Directory>)>>,
     /// The last history of those found that a rehearsal has executed, by its [`beginning`].
-    executed: Mutex<Option<Hash>>,
+    pub executed: Mutex<Option<Hash>>,
+    /// The last log of its own whose older segments it has read for rot, and the mirrors that could mend them.
+    pub read_through: Mutex<Option<(Head, Vec<Member>)>>,
     /// Those that did not execute.
     refuted: Mutex<Vec<Refuted>>,
     /// The holder that the last dry run named.
@@ -95,8 +92,7 @@ impl Searches {
 
     pub fn forget(&self) {
         self.expected.lock().take();
-        self.rehearsed.lock().take();
-        self.executed.lock().take();
+        self.forget_rehearsals();
         self.refuted.lock().clear();
         self.fetched_from.lock().take();
         self.handed_in.lock().take();
@@ -104,6 +100,12 @@ impl Searches {
         self.found.lock().clear();
         self.snapshot.lock().take();
         self.readers.lock().clear();
+    }
+
+    pub fn forget_rehearsals(&self) {
+        self.rehearsed.lock().take();
+        self.executed.lock().take();
+        self.read_through.lock().take();
     }
 
     pub fn forget_fetched(&self) {
@@ -132,7 +134,7 @@ impl Searches {
         (found.iter().find(|(own, _)| *own == end)).map(|(_, log)| log.clone())
     }
 
-    fn refute(&self, refuted: Refuted) {
+    pub fn refute(&self, refuted: Refuted) {
         self.found.lock().retain(|(_, log)| !refuted.is_in(log));
         let mut all = self.refuted.lock();
         all.insert(0, refuted);
@@ -152,7 +154,7 @@ impl Searches {
 
 /// Stands for the head and the first `count` entries of a verified log. A block's signature fixes its
 /// transactions, so those are left out.
-fn beginning(log: &Tail, count: usize) -> Hash {
+pub(super) fn beginning(log: &Tail, count: usize) -> Hash {
     let mut bytes = log.head().encode();
     for entry in log.entries().take(count) {
         let mut entry = entry.clone();
@@ -295,6 +297,7 @@ impl Replica {
         let on_disk = end_on(&disk);
         let archived =
             (archive.as_ref()).map(|it| unread.map_or(Ok(end_on(it).unwrap_or_default()), Err));
+        let unreached = found.as_ref().ok().map(|found| found.unreached.clone());
         let found = (found.map(|found| self.keep_found(&identity, found))).map_err(Refusal::from);
         let cost = Cost {
             seconds: began.elapsed().as_secs_f64(),
@@ -313,6 +316,7 @@ impl Replica {
             archived,
             cost,
             disowned,
+            unreached,
         })
     }
 
@@ -422,164 +426,12 @@ impl Replica {
         Ok(log)
     }
 
-    /// Restores a log as a recovery would, for its directory and the operator's receipts. Blocks.
-    pub(crate) fn rehearse(&self, step: Rehearse) -> Result<Rehearsed, Refusal> {
-        let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
-        let peers = (step.sources.iter().flatten()).filter(|it| it.key != self.host.setup.key);
-        let peers = Vec::from_iter(peers.map(|it| files::of_peer(&self.host, it, &self.stopping)));
+    /// What is near, and then the files of the other `machines`.
+    pub(super) fn near_and(&self, machines: &[Member]) -> Sources {
+        let peers = machines.iter().filter(|it| it.key != self.host.setup.key);
         let mut sources = self.near();
-        sources.sources.extend(peers.iter().cloned());
-        let rehearse = || self.rehearse_from((&sources, &peers), &anchor, step.clone());
-        let mirrors = step.mirrors.as_ref().filter(|(all, _)| !all.is_empty());
-        let Some((mirrors, parent)) = mirrors.filter(|_| !self.is_kept_whole(&step, &anchor))
-        else {
-            return rehearse();
-        };
-        let log = match step.found {
-            Some(end) => self.searches.get(end),
-            None => self.read_log(&anchor).ok().map(Arc::new),
-        };
-        let Some(log) = log else { return rehearse() };
-        let [hurried, patient] = [false, true].map(|is_patient| {
-            let open = |it| files::of_mirror(&self.host, it, &self.stopping, is_patient);
-            Vec::from_iter(mirrors.iter().map(open))
-        });
-        let find = || Lacking::find(&sources, (&anchor, &log), &hurried);
-        let (rehearsed, lacking) = std::thread::scope(|scope| {
-            let finding = scope.spawn(find);
-            (rehearse(), finding.join().expect("a check does not panic"))
-        });
-        let parent = parent.as_ref().map(|it| Anchor::from_pem(it.as_bytes()));
-        let parent = parent.transpose()?;
-        let keep = |name: SegmentName, bytes: &[u8]| {
-            let _no_sweep_meanwhile = self.searches.handed_in.lock();
-            write_atomic(&*self.host.setup.disk, &name.to_string(), bytes)
-        };
-        let fill = |lacking: Result<Lacking, _>| {
-            let ledger = (&anchor, &*log, parent.as_ref());
-            (lacking.and_then(|it| it.fill(&sources, ledger, &patient, keep)))
-                .inspect_err(|why| tracing::warn!("could not take segments from a mirror: {why}"))
-                .unwrap_or(false)
-        };
-        if !fill(lacking) {
-            return rehearsed;
-        }
-        // What a gap kept from being proved may be lacking too.
-        fill(find());
-        rehearse()
-    }
-
-    /// Whether the log is this replica's own, whose history its upkeep has seen to.
-    fn is_kept_whole(&self, step: &Rehearse, anchor: &Anchor) -> bool {
-        step.found.is_none() && self.host.durable_state.get().opened == Some(anchor.fingerprint())
-    }
-
-    fn rehearse_from(
-        &self,
-        (sources, peers): (&Sources, &[Arc<dyn FileSource>]),
-        anchor: &Anchor,
-        step: Rehearse,
-    ) -> Result<Rehearsed, Refusal> {
-        let log = match step.found {
-            Some(end) => self.searches.get(end).as_deref().cloned(),
-            None => Some(self.read_log(anchor)?),
-        };
-        // A receipt that a shorter log lacks would say nothing about the ledger.
-        let mut log = (log.filter(|log| log.last_id() >= step.log.last()))
-            .ok_or_else(|| Refusal::catching_up("this disk holds less than was looked at"))?;
-        let must_replay = step.choices.full_replay;
-        let options = kedge_restore::Options {
-            full_replay: false,
-            ..step.choices.clone().into_options()
-        };
-        let rehearse = |log: &Tail| {
-            // Only executing it shows whether a copy is true in what nobody signed.
-            let found = step.found.map(|_| beginning(log, usize::MAX));
-            let must_execute = !options.receipts.is_empty()
-                || (found.is_some() && found != *self.searches.executed.lock());
-            let known = self.searches.rehearsed.lock().clone();
-            let known = known.filter(|(head, _)| head == log.head() && !must_execute);
-            if let Some((_, directory)) = known {
-                return Ok(directory);
-            }
-            let tried = (must_execute && options.receipts.is_empty())
-                .then(|| self.try_on_early_restore(anchor, log));
-            let (directory, executed) = match tried.flatten() {
-                Some(tried) => tried,
-                None => {
-                    let restored = restore(sources, anchor, log, &options)?;
-                    let directory = restored.executor.committed().directory();
-                    let finished = must_execute.then(|| restored.finish(log));
-                    (directory, finished.transpose().map(drop))
-                }
-            };
-            *self.searches.rehearsed.lock() = Some((log.head().clone(), directory.clone()));
-            if must_execute {
-                executed.inspect_err(|why| {
-                    if let Some(refuted) = found.and_then(|_| Refuted::of(log, why)) {
-                        self.searches.refute(refuted);
-                    }
-                })?;
-                *self.searches.executed.lock() = found;
-            }
-            Ok(directory)
-        };
-        let is_damaged = |error: &kedge_restore::Error| error.code() == Code::LedgerDamaged;
-        let (mut rehearsed, hole) = std::thread::scope(|scope| {
-            let is_kept_whole = self.is_kept_whole(&step, anchor);
-            let head = log.head();
-            let look = move || (!is_kept_whole).then(|| missing_history(sources, head))?;
-            let looking = scope.spawn(look);
-            (
-                rehearse(&log),
-                looking.join().expect("a listing does not panic"),
-            )
-        });
-        if let (Err(why), Some(end)) = (&rehearsed, step.found)
-            && self.searches.get(end).is_none()
-        {
-            let message = format!("the copy of the log that was found does not execute: {why}");
-            return Err(Refusal::new(Code::LogUnavailable, message));
-        }
-        // Another disk may hold the missing segment's entries, still unsealed.
-        let others =
-            (peers.iter()).filter_map(|it| Tail::read(&**it, &anchor.fingerprint()).ok()?);
-        let hole = hole.filter(|_| rehearsed.is_ok());
-        if rehearsed
-            .as_ref()
-            .is_err_and(kedge_restore::Error::lacks_files)
-            && others.filter(|other| log.extend_back(other)).count() > 0
-        {
-            rehearsed = rehearse(&log);
-        }
-        if must_replay && rehearsed.is_ok() {
-            check_unbroken(sources, anchor, &log)?;
-        }
-        let (settings, outlook, replicas) = match rehearsed {
-            Ok(directory) => {
-                let directory = foreseen(&directory, log.entries());
-                let outlook = Outlook::of(&directory, log.head().link.as_ref());
-                let replicas = directory.replicas().cloned().collect();
-                (Settings::of(&directory), Ok(outlook), replicas)
-            }
-            Err(error) => {
-                let may_be_gap = is_damaged(&error) && step.sources.is_some();
-                // Only a history that was searched for has others to give way to.
-                let gap = may_be_gap.then(|| match step.found {
-                    Some(_) => last_gap_after(&error, sources, log.head()),
-                    None => last_gap(sources, log.head()),
-                });
-                let gap = gap.flatten();
-                let (first, last) = gap.ok_or(error)?;
-                (Settings::default(), Err(Gap { first, last }), Vec::new())
-            }
-        };
-        Ok(Rehearsed {
-            settings,
-            outlook: Some(outlook),
-            hole,
-            replicas,
-        })
+        (sources.sources).extend(peers.map(|it| files::of_peer(&self.host, it, &self.stopping)));
+        sources
     }
 
     fn near(&self) -> Sources {

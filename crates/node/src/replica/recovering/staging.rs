@@ -83,7 +83,7 @@ impl Replica {
 }
 
 /// Blocks.
-fn verified_log(files: &dyn FileSource, anchor: &Anchor) -> Option<Tail> {
+pub(super) fn verified_log(files: &dyn FileSource, anchor: &Anchor) -> Option<Tail> {
     let mut log = Tail::read(files, &anchor.fingerprint()).ok()??;
     // A running keeper may be half-way through an append.
     log.damage = None;

@@ -11,7 +11,8 @@ use futures::future::BoxFuture;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{
     AwaitArchive, AwaitLineage, AwaitOpen, CompareRoots, Deliver, EndDrill, Look, Open, Prefetch,
-    Reach, Record, Rehearse, Search, SignatureOrDoubt, Stage, Vitals, Watch, WatchStaging,
+    Reach, Record, Rehearse, Search, SignatureOrDoubt, Stage, TryChoices, Vitals, Watch,
+    WatchStaging,
 };
 use kedge_protocol::{RecoveryStep, Reply, Request, Successor};
 use kedge_rules::clearance::Clearance;
@@ -104,6 +105,9 @@ impl Replica {
                 let rehearse = |replica: &Self| Rehearse::reply(replica.rehearse(step));
                 replica.read_flushed(identity, rehearse).await
             }),
+            RecoveryStep::TryChoices(step) => {
+                replica.try_choices(step).map(TryChoices::reply).boxed()
+            }
             RecoveryStep::KeepFile(file) => replica.keep_file(identity, file),
             RecoveryStep::Reach(Reach(other)) => Box::pin(async move {
                 let connecting = timeout(REACH_TIMEOUT, replica.host.setup.network.connect(&other));
