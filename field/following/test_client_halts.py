@@ -218,13 +218,14 @@ def test_a_halt_dates_the_loss_before_a_deposed_leaders_tail(site):
     service = site.service(names=FIVE)
     service.pay(100)
     settle(service)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    require(all(desk.run("balance", "B").ok for desk in desks.values()), "no checkpoints")
     shared, leader = service.seqno, service.leader()
     others = [name for name in FIVE if name != leader]
     payments = [{"from": "A", "to": "B", "amount": 7, "currency": "EUR"}] * 300
     pay_while_pausing(service, leader, others, payments)
     service.kill()
     service.start(*others)
-    desks = {by: Desk(service, site.dir / by) for by in BOTH}
     lost = desks["command"].run(*PAY).json["results"][0]["seqno"]
     require(desks["python"].pay("python") == "settled", "no payment")
     service.kill(*others)

@@ -2,6 +2,8 @@
 
 import re
 import shutil
+from contextlib import suppress
+from functools import partial
 
 import pytest
 
@@ -58,7 +60,7 @@ def test_a_halt_dates_a_loss_from_an_earlier_rollback(site, service, desk, by):
     kept = pay(desk)
     service.pay(600)
     with rolled_back_afterwards(service):
-        lost = service.seqno + 1
+        lost = service.ask("/v1/checkpoint")[1]["seqno"] + 1
         for others in 100, 200, 3, 0:
             require(desk.pay(by) == "settled", "no payment")
             service.pay(others)
@@ -104,7 +106,9 @@ def test_a_deployed_certificate_accepts_no_loss(site, service, desk, by):
     other.accept(service)
     require((halted.pay(by), pays(gateway)) == ("loss_accepted", "settled"), "the first calls")
     for each in told:
-        shutil.copy(other.identity, each.identity)
+        for file in service.office.glob("service*"):
+            if file.is_file() and ".state" not in file.name:
+                shutil.copy(file, each.dir)
         assert [each.pay(by), each.pay(by)] == ["loss_accepted"] * 2
         assert each.identity.read_text() == other.identity.read_text()
         each.accept(service)
@@ -126,6 +130,40 @@ def test_a_deployed_certificate_stops_nobody_at_lossless_recoveries(site, servic
     assert desk.identity.read_text() == newest
 
 
+def test_a_bank_with_the_new_certificate_pays_nothing_under_the_old(site, service, desk):
+    def by_command():
+        return desk.run(*PAY, timeout=2).json.get("error", {"code": "settled"})["code"]
+
+    def by_python():
+        with suppress(Unavailable), desk.client(patience=2) as bank:
+            return pays(bank)
+
+    def has_halted(pay):
+        said = pay()
+        assert said != "settled"
+        return said == "succession_invalid"
+
+    office = service.office
+    service.stop()
+    lost_site = shutil.copytree(office, site.dir / "lost site")
+    service.start()
+    require(service.opens(LONG), "the replicas are not level")
+    recover_approved(service)
+    desk.identity.write_text(handed := service.identity.read_text())
+    service.stop()
+    shutil.rmtree(office)
+    lost_site.rename(office)
+    service.start()
+    for has_gone_on in False, True:
+        require(service.opens(LONG), "the old replicas are not back")
+        if has_gone_on:
+            recover_approved(service)
+        assert all(within(LONG, partial(has_halted, pay)) for pay in (by_command, by_python))
+    assert (service.balance(), desk.identity.read_text()) == (1, handed)
+    desk.accept(service)
+    assert desk.pay("command") == desk.pay("python") == "settled"
+
+
 def test_a_folder_that_cannot_be_written_pays_nothing_but_reads(service, desk):
     def is_refused():
         done = desk.run(*PAY, timeout=2, obey_modes=True)
@@ -136,6 +174,21 @@ def test_a_folder_that_cannot_be_written_pays_nothing_but_reads(service, desk):
         assert within(LONG, is_refused)
         assert desk.run("balance", "B", obey_modes=True).ok
     assert service.balance() == 1
+
+
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_another_users_files_stop_no_payment(desk, by):
+    for file in desk.dir.iterdir():
+        file.chmod(0o444)
+    assert desk.pay(by) == "settled"
+
+
+def test_a_new_reader_vouches_for_nothing_before_its_first_checkpoint(site, service):
+    with rolled_back_afterwards(service):
+        service.pay(20)
+        desk, lost = Desk(service, site.dir / "reader"), service.seqno - 19
+        require(desk.run("transactions").ok, "no page")
+    expect_a_halt_before(desk, lost)
 
 
 def test_a_running_client_tells_of_no_payment_that_it_cannot_record(site, service, desk):

@@ -211,6 +211,14 @@ class Check:
                 seen = held.given
             proved = follower.prove(self._ask, _anchor(identity), seen, successor)
             newest, owed = proved.newest, proved.owed
+        # A bank is handed the new certificate, or a drill's. It would pay at the old replicas,
+        # whose addresses it has pinned.
+        if held.handed and not (
+            successor and follower.passes(self._ask, held.handed, _anchor(identity))
+        ):
+            why = f"this node has not come by way of identity {held.handed}"
+            halted = Halted("succession_invalid", f"{why}, which {self._file} holds", held.handed)
+            raise Disqualified(self.url, self._advised(halted), is_credible=False, ends=None)
         if successor:
             era = trust.adopt(held, successor, loss_in(successor.halt))
             # Even if another check has overtaken this one, the node is worth trying.
@@ -322,9 +330,9 @@ class Check:
         accepts a loss after a later seqno. Reconciling from there, the bank would keep the payment.
         """
         earlier, kept = past.read(self._trust.folder.files.past), None
-        asked = held.checkpoints, earlier.checkpoints
+        asked = held.checkpoints, earlier
         if claimed and (shortfall := follower.shortfall(self._ask, claimed, *asked)):
-            lacks, kept = shortfall[0], shortfall[1] or earlier.began_after
+            lacks, kept = shortfall[0], shortfall[1] or 0
             if lacks not in halted.message:
                 halted.message += f"; and {lacks}"
         loss = self._trust.dated(halted.loss)

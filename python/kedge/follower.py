@@ -63,6 +63,14 @@ def trace(ask: Ask, held: Anchor, pins: Json, is_vouched: bool) -> Followed | No
         raise _if_open(ask, halted) from why
 
 
+def passes(ask: Ask, identity: str, own: Anchor) -> bool:
+    """Whether the node's `own` identity is `identity`, or has come by way of it."""
+    if identity == own.fingerprint:
+        return True
+    response = ask(f"/v1/succession?from={identity}")
+    return response.code != "not_found" and bool(_json(response, "certificate").get("links"))
+
+
 def check_objections(
     ask: Ask, successor: Followed, objection: str | None, parent_commits: bool
 ) -> None:

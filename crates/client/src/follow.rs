@@ -108,6 +108,14 @@ async fn check_once(
         true => node.stay(&held, confirm).await?,
         false => node.move_on(&held, transport).await?,
     };
+    // A bank is handed the new certificate, or a drill's. It would pay at the old replicas, whose
+    // addresses it has pinned.
+    if let Some(handed) = held.handed.filter(|it| !lead.passes(*it)) {
+        let file = trust.path().display();
+        let why = format!("this node has not come by way of identity {handed}, which {file} holds");
+        let (claimed, halted) = (Some(handed), node.halted(Halt::SuccessionInvalid(why)));
+        return Err(Failure::Halted(Box::new(Halted { claimed, ..halted })));
+    }
     let rank = rank(node.connection, lead.anchor(), trust);
     if rank != Rank::Replica {
         node.check_admitted(lead.anchor()).await?;
@@ -389,13 +397,10 @@ impl<'a> Asked<'a> {
         let mut kept = None;
         if let Some(claimed) = claimed.as_ref().filter(|_| !halt.may_pass() && !is_drill) {
             let (past, lead) = (self.trust.past().await, Lead::staying(claimed));
-            match lead
-                .shortfall(self, &held.checkpoints, &past.checkpoints)
-                .await
-            {
+            match lead.shortfall(self, &held.checkpoints, &past).await {
                 Ok(None) => {}
                 Ok(Some(shortfall)) => {
-                    kept = Some(shortfall.kept.unwrap_or(past.began_after));
+                    kept = Some(shortfall.kept.unwrap_or(Seqno(0)));
                     let lacks = shortfall.to_string();
                     if !matches!(halt, Halt::HistoryDiverged(_)) && why.as_ref() != Some(&lacks) {
                         add(&mut why, &lacks);

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
 use crate::error::unusable;
+use crate::trust::open_own;
 use crate::{Client, Error};
 
 /// A longer file takes the place of the one before it.
@@ -46,7 +47,9 @@ pub struct Rejections {
 impl Rejections {
     /// Reads what has been noted so far. Blocks.
     pub fn open(client: &Client) -> Result<Self, Error> {
-        let path = client.route.transport.trust.beside_state("rejected");
+        let ledger = client.anchor().minted_for().map(|(it, _)| it.to_string());
+        let name = format!("rejected-{}", ledger.unwrap_or_default());
+        let path = client.route.transport.trust.beside_state(&name);
         Ok(Self {
             noted: read(&path).map_err(unusable(&path))?.into(),
             client: client.clone(),
@@ -185,7 +188,7 @@ fn append(path: &Path, lines: &[u8]) -> io::Result<Option<Noted>> {
     if lines.is_empty() {
         return Ok(None);
     }
-    let mut file = OpenOptions::new().append(true).create(true).open(path)?;
+    let mut file = open_own(path, OpenOptions::new().append(true))?;
     file.lock()?;
     let is_new = file.metadata()?.len() == 0;
     file.write_all(lines)?;

@@ -102,6 +102,12 @@ impl Lead {
         *self.anchor() != self.held
     }
 
+    /// Whether `identity` is one of the successors on the way.
+    pub fn passes(&self, identity: Fingerprint) -> bool {
+        let mut links = self.lineage().into_iter().flat_map(|it| &it.links);
+        links.any(|link| link.signer().fingerprint() == identity)
+    }
+
     /// Whether some step rests on the operators' approval, and so may have lost something.
     pub fn is_approved(&self) -> bool {
         self.admits().is_some()

@@ -40,6 +40,8 @@ class Held:
     stop: Halted | None
     """Why no node passes under `identity`."""
     successor: "Followed | None"
+    handed: str | None
+    """Another identity that the certificate's file holds. Only a way through it is taken."""
 
 
 class Trust:
@@ -148,7 +150,7 @@ class Trust:
                 is_proved = is_free and not now.objection and now.given <= held.given
             else:
                 is_proved = now.checkpoints <= held.checkpoints and self.newest() == identity
-            if not is_proved or not held.ticket.is_for(now.ticket):
+            if not is_proved or now.handed != held.handed or not held.ticket.is_for(now.ticket):
                 return None
             state = folder.replacing(folder.state.entering(identity))
             state = replace(state, **followed.pins, began_after=followed.began_after)
@@ -202,8 +204,8 @@ class Trust:
         checkpoints = given | {taken} if taken else given
         ticket, stop = folder.ticket(folder.era), folder.stop()
         halted = _halted(stop) if stop else None
-        seen = checkpoints, given
-        return Held(state.anchor, state.pins, ticket, *seen, objection, halted, self.successor())
+        seen, onward = (checkpoints, given), (self.successor(), folder.handed())
+        return Held(state.anchor, state.pins, ticket, *seen, objection, halted, *onward)
 
 
 def _halted(stop: Json) -> Halted:

@@ -43,6 +43,7 @@ class Files:
         names = [state] if state else self._names_beside()
         self.state = next((name for name in names if name.exists()), names[0]).resolve()
         self.record = Path(f"{self.state}.seen")
+        self._published = self.certificate.with_name(f".{certificate.name}.published")
         self.past = Path(f"{self.state}.past")
         self._folder = self.state.parent
         if not state and certificate.is_symlink():
@@ -57,7 +58,7 @@ class Files:
             return Certificate(identity_in(text[mark.end() :]), crossed)
         identity, published = identity_in(text), ""
         with suppress(OSError):
-            published = Path(f"{self.certificate}.published").read_text("latin-1")
+            published = self._published.read_text("latin-1")
         return Certificate(identity, None, not self.is_apart and identity.fingerprint in published)
 
     def read_state(self) -> State | None:
@@ -94,6 +95,17 @@ class Files:
 
     def write_certificate(self, pem: str) -> None:
         _replace(self.certificate.resolve(), pem)
+
+
+def open_own(path: Path) -> int:
+    """Opens or makes a file that is written in place. Another user's is replaced by a copy."""
+    try:
+        return os.open(path, os.O_RDWR | os.O_CREAT, 0o666)
+    except PermissionError:
+        if not path.exists():
+            raise
+        _replace(path, path.read_text("ascii", "ignore"))
+        return os.open(path, os.O_RDWR)
 
 
 def sync(path: Path) -> None:

@@ -166,10 +166,14 @@ class Folder:
         )
 
     def replacing(self, state: State) -> State:
-        """Has the certificate replaced unless it is a later one, now that `state`'s serves."""
-        in_file = self._in_file.identity
-        stays = in_file == state.anchor or state.anchor.is_before(in_file)
-        return state if stays else replace(state, replaces=in_file.fingerprint)
+        """Has the certificate replaced by that of `state`."""
+        in_file = self._in_file.identity.fingerprint
+        return state if in_file == state.identity else replace(state, replaces=in_file)
+
+    def handed(self) -> str | None:
+        """The identity in the certificate's file, if it has yet to be followed to, or accepted."""
+        in_file = self._in_file.identity.fingerprint
+        return None if self._is_left() or in_file == self.state.supplied else in_file
 
     def close(self) -> None:
         """Puts the newest checkpoint in the state, which outlasts a crash of the machine. Threads
@@ -220,9 +224,8 @@ class Folder:
         if not self.state.unproved <= (self._stored.unproved if self._stored else frozenset()):
             raise OSError("the state is out of date")
         replace(left, checkpoint=self.recorded).write(self.files.record, self._is_synced)
-        is_new = not (self.state.decisions or self.state.checkpoint or self.own)
         with suppress(OSError):
-            past.note(self.files.past, left.checkpoint, checkpoint, is_new)
+            past.note(self.files.past, left.checkpoint, checkpoint)
         # A record with no state beside it is taken for one that a person has given up.
         if not self._stored:
             self.files.state.stat()
@@ -258,7 +261,9 @@ class Folder:
         if in_file != self._in_file:
             state = state.meeting(in_file)
         self.change_to(replace(state, follow=self._choice or state.follow))
+        has_changed = in_file != self._in_file
         self._in_file, self._stored, self._record = in_file, stored, None
+        self.era += bool(has_changed and self.handed())
         # Otherwise a person has deleted the state, to make the client forget.
         if self._can_verify and (self._has_begun or os.access(self.files.state, os.F_OK)):
             self._record = Record.read(self.files.record)

@@ -14,6 +14,7 @@ from typing import Self
 
 from kedge.model import Checkpoint
 from kedge.trust import shapes
+from kedge.trust.files import open_own
 from kedge.trust.state import State, checkpoint_from, checkpoint_to
 
 SECTOR = 512
@@ -47,7 +48,7 @@ class Record:
 
     def write(self, path: Path, is_synced: bool = False) -> None:
         fields = vars(self) | {"checkpoint": checkpoint_to(self.checkpoint)} | FOR_0_4_0
-        handle = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
+        handle = open_own(path)
         try:
             os.pwrite(handle, f"{json.dumps(fields):{SECTOR - 1}}\n".encode(), 0)
             if is_synced:

@@ -95,7 +95,7 @@ class State:
             return replace(met, decisions=self.decisions + 1)
         if self.certificate:
             can_follow = self.anchor.names_roster and _ledger(self.anchor) == _ledger(in_file)
-            if is_met or (is_new and can_follow):
+            if is_met or (is_new and can_follow and not in_file.is_before(self.anchor)):
                 return self
         return replace(met, crossed=self.crossed or crossed) if is_new else met
 

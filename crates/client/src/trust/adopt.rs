@@ -33,7 +33,7 @@ impl Trust {
     /// takes them, and leaves them out of what an approved successor must hold.
     fn stay(&self, held: &Held, proved: &Proved) -> Option<Era> {
         let era = {
-            let (in_files, mut belief) = (self.in_files.lock(), self.belief.lock());
+            let mut belief = self.belief.lock();
             if belief.era != held.ticket.era || belief.successor.is_some() {
                 return None;
             }
@@ -41,7 +41,6 @@ impl Trust {
             *unproved = &(&*unproved - &held.checkpoints) | &proved.owed;
             if self.own_stack.is_some() {
                 belief.state.checkpoint = belief.state.checkpoint.max(proved.newest);
-                in_files.give_way(&held.anchor, &mut belief.state);
             }
             belief.era
         };
@@ -67,7 +66,7 @@ impl Trust {
                 now.checkpoints.is_subset(&held.checkpoints) && belief.newest() == lead.anchor()
             }
         };
-        if !held.ticket.is_under_same(&now.ticket) || !is_proved {
+        if !held.ticket.is_under_same(&now.ticket) || now.handed != held.handed || !is_proved {
             return None;
         }
         let mut state = belief.state.clone();
@@ -76,7 +75,7 @@ impl Trust {
             state.halted = None;
         }
         state.enter(followed.anchor());
-        in_files.give_way(followed.anchor(), &mut state);
+        in_files.give_way(&mut state);
         state.pins = followed.pins();
         state.began_after = (state.pins.parent.as_ref()).and_then(|it| lead.kept_of(it.identity()));
         if let Some(halt) = lead.admits() {
@@ -123,8 +122,7 @@ impl Trust {
             let mut belief = self.belief.lock();
             let mut state = belief.state.clone();
             state.decide(anchor);
-            let in_file = in_files.certificate.anchor.fingerprint();
-            state.replaces = Some(in_file).filter(|it| *it != state.identity);
+            in_files.give_way(&mut state);
             if let Some(followed) = followed {
                 state.pins = followed.pins();
             }

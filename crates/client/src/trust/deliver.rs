@@ -156,8 +156,6 @@ impl Trust {
         let mut record = Record::under(&belief.state, found);
         let left = record.checkpoint;
         record.checkpoint = left.max(Some(checkpoint));
-        let is_new =
-            belief.state.decisions == 0 && belief.state.checkpoint.or(belief.own).is_none();
         // On a full disk the record may be the only place that has an unproved checkpoint.
         let may_replace = in_files.has_unproved_of(&belief.state);
         drop(belief);
@@ -169,12 +167,7 @@ impl Trust {
             if self.is_synced {
                 file.sync_data()?;
             }
-            let _only_a_hint = past::note(
-                &self.beside_state(past::EXTENSION),
-                left,
-                checkpoint,
-                is_new,
-            );
+            let _only_a_hint = past::note(&self.beside_state(past::EXTENSION), left, checkpoint);
             // A record with no state beside it is taken for one that a person has given up.
             match in_files.has_state() {
                 true => Ok(()),

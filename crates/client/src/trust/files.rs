@@ -3,7 +3,7 @@
 //! Invariant: each is replaced atomically, under that lock. The state is written first and holds
 //! the new certificate, so a crash between the two loses nothing.
 
-use std::fs::{File, TryLockError};
+use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -122,8 +122,21 @@ impl Files {
 }
 
 /// The file in which `kedge recover` lists each identity before it puts that in `certificate`.
+/// It is hidden, so that no pattern which hands out the certificate takes it along.
 pub fn published_beside(certificate: &Path) -> PathBuf {
-    certificate.with_added_extension("published")
+    let name = certificate.file_name().unwrap_or_default().display();
+    certificate.with_file_name(format!(".{name}.published"))
+}
+
+/// Opens or makes a file that is written in place. Another user's is first replaced by a copy.
+pub(crate) fn open_own(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    match options.create(true).truncate(false).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied && path.exists() => {
+            files::replace(path, &std::fs::read(path)?, Readers::Anyone)?;
+            options.open(path)
+        }
+        opened => opened,
+    }
 }
 
 fn names_beside(certificate: &Path) -> Vec<PathBuf> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kedge_successor::Lead;
-use kedge_trust::{Anchor, BanksFollow, Checkpoint, Halt, Pins, Seqno};
+use kedge_trust::{Anchor, BanksFollow, Checkpoint, Fingerprint, Halt, Pins, Seqno};
 
 use super::{Belief, Stop, Ticket, Trust};
 use crate::OwnStack;
@@ -15,6 +15,8 @@ const UNANSWERED: &str = "no replica answered this process before that recovery,
 /// What a node is checked against.
 pub(crate) struct Held {
     pub(crate) anchor: Anchor,
+    /// Another identity that the certificate's file holds. Only a way that leads through it is taken.
+    pub(crate) handed: Option<Fingerprint>,
     pub(crate) pins: Pins,
     pub(crate) ticket: Ticket,
     /// Every checkpoint that is known of.
@@ -106,6 +108,7 @@ impl Trust {
         let first = (belief.first_answer).filter(|it| Some(*it) > belief.own.max(supplied));
         Held {
             stop: belief.stop(),
+            handed: Some(belief.in_file).filter(|it| state.is_handed(*it)),
             anchor: belief.anchor.clone(),
             successor: belief.successor.clone(),
             pins: state.pins.clone(),

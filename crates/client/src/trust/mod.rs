@@ -32,9 +32,9 @@ use tokio::task::spawn_blocking;
 
 pub(crate) use self::deliver::Ticket;
 use self::files::Files;
+pub(crate) use self::files::open_own;
 pub use self::files::published_beside;
 pub(crate) use self::held::Held;
-use self::past::Past;
 use self::save::InFiles;
 use self::state::State;
 pub(crate) use self::state::is_before;
@@ -64,6 +64,8 @@ struct Belief {
     era: Era,
     state: State,
     anchor: Anchor,
+    /// The identity in the certificate's file, as last read.
+    in_file: Fingerprint,
     /// A signed successor that has yet to prove that it holds the checkpoints.
     successor: Option<Lead>,
     /// The replicas of an approved successor, which are worth calling before it is adopted.
@@ -118,6 +120,7 @@ impl Trust {
         let belief = Belief {
             era: Era::default(),
             anchor: state.anchor().expect("it has met one"),
+            in_file: in_file.anchor.fingerprint(),
             recorded: None,
             first_answer: None,
             // The stack has that certificate already, and still needs it kept current.
@@ -168,8 +171,8 @@ impl Trust {
         self.files.state.with_added_extension(extension)
     }
 
-    pub(crate) async fn past(self: &Arc<Self>) -> Past {
-        self.blocking(|trust| Past::read(&trust.beside_state(past::EXTENSION)))
+    pub(crate) async fn past(self: &Arc<Self>) -> Vec<Checkpoint> {
+        self.blocking(|trust| past::all(&trust.beside_state(past::EXTENSION)))
             .await
     }
 

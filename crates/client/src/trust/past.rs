@@ -6,42 +6,28 @@
 
 use std::fs::{File, OpenOptions};
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use kedge_trust::{Checkpoint, Seqno};
+use kedge_trust::Checkpoint;
+
+use super::files::open_own;
 
 pub(super) const EXTENSION: &str = "past";
 const SLOT: usize = 128;
-/// The slot of the first checkpoint that this folder was ever given.
-const FIRST: u32 = 0;
+const SLOTS: RangeInclusive<u32> = 1..=u64::BITS;
 
-pub(crate) struct Past {
-    pub(crate) checkpoints: Vec<Checkpoint>,
-    /// No payment up to here was made from this folder.
-    pub(crate) began_after: Seqno,
+pub(super) fn all(path: &Path) -> Vec<Checkpoint> {
+    let file = File::open(path).ok();
+    SLOTS
+        .filter_map(|slot| read(file.as_ref()?, slot))
+        .collect()
 }
 
-impl Past {
-    pub(super) fn read(path: &Path) -> Self {
-        let file = File::open(path).ok();
-        let read = |slot| read(file.as_ref()?, slot);
-        Self {
-            checkpoints: (FIRST..=u64::BITS).filter_map(read).collect(),
-            began_after: read(FIRST).map_or(Seqno(0), |first| first.seqno),
-        }
-    }
-}
-
-/// Notes that the record has gone from `left` to `newest`, in a folder that `is_new` or not.
-pub(super) fn note(
-    path: &Path,
-    left: Option<Checkpoint>,
-    newest: Checkpoint,
-    is_new: bool,
-) -> io::Result<()> {
-    let mut options = OpenOptions::new();
-    let file = (options.read(true).write(true).create(true).truncate(false)).open(path)?;
+/// Notes that the record has gone from `left` to `newest`.
+pub(super) fn note(path: &Path, left: Option<Checkpoint>, newest: Checkpoint) -> io::Result<()> {
+    let file = open_own(path, OpenOptions::new().read(true).write(true))?;
     match left {
         Some(left) if left.seqno >= newest.seqno => Ok(()),
         Some(left) => write(
@@ -49,9 +35,8 @@ pub(super) fn note(
             (left.seqno.0 ^ newest.seqno.0).ilog2() + 1,
             Some(left),
         ),
-        None if is_new && file.metadata()?.len() == 0 => write(&file, FIRST, Some(newest)),
         // These are of a history that was given up. If that came back, they would hide what was paid since.
-        None => (FIRST..=u64::BITS)
+        None => SLOTS
             .filter(|&slot| read(&file, slot).is_some_and(|it| it.seqno > newest.seqno))
             .try_for_each(|slot| write(&file, slot, None)),
     }

@@ -13,6 +13,7 @@ use kedge_trust::{Checkpoint, Fingerprint};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::files::open_own;
 use super::state::State;
 
 const SECTOR: usize = 512;
@@ -61,12 +62,7 @@ pub(super) fn write(path: &Path, record: &Record) -> io::Result<File> {
     let mut sector = serde_json::to_vec(&fields)?;
     sector.resize(SECTOR - 1, b' ');
     sector.push(b'\n');
-    let mut options = OpenOptions::new();
-    let file = options
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .open(path)?;
+    let file = open_own(path, OpenOptions::new().write(true))?;
     file.write_all_at(&sector, 0)?;
     Ok(file)
 }

@@ -2,16 +2,16 @@
 
 use std::io;
 
-use kedge_trust::{Anchor, BanksFollow};
+use kedge_trust::BanksFollow;
 
 use super::files::{Certificate, Lock};
 use super::record::{self, Record};
-use super::state::{State, is_before};
+use super::state::State;
 use super::{Belief, Trust};
 
 /// What the files held when they were last read or written.
 pub(super) struct InFiles {
-    pub(super) certificate: Certificate,
+    certificate: Certificate,
     state: Option<State>,
     record: Option<Record>,
     /// Whether this process has found the record in order, or written it.
@@ -43,12 +43,10 @@ impl InFiles {
         state.has_held(found) || state.replaces == Some(found)
     }
 
-    /// Has the certificate replaced unless it is a later one, now that `anchor` is known to serve.
-    pub(super) fn give_way(&self, anchor: &Anchor, state: &mut State) {
-        let in_file = &self.certificate.anchor;
-        if in_file != anchor && !is_before(anchor, in_file) {
-            state.replaces = Some(in_file.fingerprint());
-        }
+    /// Has the certificate replaced by that of `state`.
+    pub(super) fn give_way(&self, state: &mut State) {
+        let in_file = self.certificate.anchor.fingerprint();
+        state.replaces = Some(in_file).filter(|it| *it != state.identity);
     }
 
     pub(super) fn has_state(&self) -> bool {
@@ -147,6 +145,9 @@ impl Trust {
         if state != belief.state {
             belief.change_to(state);
         }
+        let found = certificate.anchor.fingerprint();
+        let has_changed = std::mem::replace(&mut belief.in_file, found) != found;
+        belief.era.0 += u64::from(has_changed && belief.state.is_handed(found));
         if in_files.record.is_some() {
             belief.recorded = Record::under(&belief.state, in_files.record).checkpoint;
         }

@@ -95,7 +95,9 @@ impl State {
         let found = in_file.fingerprint();
         let is_met = [Some(self.identity), self.replaces, self.supplied].contains(&Some(found));
         let is_new = !is_met && !self.earlier.contains(&found);
-        let can_follow = |held: &Anchor| held.roster().is_some() && ledger(held) == ledger(in_file);
+        let can_follow = |held: &Anchor| {
+            held.roster().is_some() && ledger(held) == ledger(in_file) && !is_before(in_file, held)
+        };
         if is_new && certificate.is_published && certificate.crossed.is_none() {
             self.decide(in_file);
         } else if held.is_some_and(|held| is_met || is_new && can_follow(&held)) {
@@ -106,6 +108,11 @@ impl State {
         if is_new && self.crossed.is_none() {
             self.crossed.clone_from(&certificate.crossed);
         }
+    }
+
+    /// Whether the certificate's file holds an identity that has yet to be followed to, or accepted.
+    pub(super) fn is_handed(&self, in_file: Fingerprint) -> bool {
+        !self.has_held(in_file) && ![self.replaces, self.supplied].contains(&Some(in_file))
     }
 
     /// Whether `identity` is the one that is held, or one that was.
