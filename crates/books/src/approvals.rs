@@ -141,18 +141,17 @@ impl Directory {
         self.banks_follow() == BanksFollow::Approved
     }
 
-    /// The policy that the replicas of `identity` are to sign, unless it is their last already.
+    /// The policy that is to be signed for `identity`, unless it is its last already.
     /// There is none while banks follow only lossless recoveries, but for the one that says so.
     pub fn due_policy(&self, identity: Fingerprint) -> Option<Policy> {
         let last = self.lineage().policy_of(&identity);
         let was_approved = last.is_some_and(|last| last.banks_follow == BanksFollow::Approved);
-        let roster = (self.lineage().last_roster()).filter(|roster| {
-            roster.identity == identity && (was_approved || self.follows_approved())
-        })?;
+        (was_approved || self.follows_approved()).then_some(())?;
+        let (roster, _) = self.lineage().policy_signers(&identity)?;
         let due = Policy {
             identity,
             version: self.threshold().version,
-            roster: roster.hash(),
+            roster,
             banks_follow: self.banks_follow(),
             operators: self.operators(),
             needed: self.threshold().needed,
@@ -242,6 +241,11 @@ impl Directory {
         };
         if changes.iter().any(is_foreign) {
             return Err("it lists the nodes of another identity".into());
+        }
+        // Nor does a first policy. His would name his own operators, at a version that no true one reaches.
+        let is_unsigned = |change: &Change| matches!(change, Change::Policy(it) if !self.lineage().vouches_for(it));
+        if self.keeper_list(&identity).is_some() && changes.iter().any(is_unsigned) {
+            return Err("it records a policy that the keepers have not signed".into());
         }
         self.after(changes)
     }

@@ -83,10 +83,8 @@ pub struct Search {
 struct Progress {
     /// Where the next look begins. It differs from node to node, so that the load is even.
     turn: usize,
-    /// The newest policy that any node has shown for the identity that is held.
+    /// The newest policy and keepers that any node has shown for the identity that is held.
     pins: Pins,
-    /// The newest list of its keepers, likewise.
-    keepers: Option<KeeperList>,
     halt: Option<String>,
     unread: Option<String>,
     alarm: Option<String>,
@@ -284,7 +282,7 @@ impl Search {
 
     /// The newest list of the held identity's keepers that any node has proved.
     pub fn keepers(&self) -> Option<KeeperList> {
-        self.progress.lock().keepers.clone()
+        self.progress.lock().pins.keepers.clone()
     }
 
     /// Why this node has not followed, if some node has said that the service went on.
@@ -358,9 +356,7 @@ impl Search {
             }
             Ok(lead) => {
                 let (mut known, shown) = (self.progress.lock(), lead.pins().unwrap_or_default());
-                known.pins = with_newest_policy(&known.pins, &shown);
-                let lists = known.keepers.take().into_iter().chain(shown.keepers);
-                known.keepers = lists.max_by_key(|list| list.version);
+                known.pins = with_newest(self.held.fingerprint(), &known.pins, &shown);
             }
             Err(Stop::Later(Unanswered(None))) => return Heard::Nothing,
             Err(Stop::Halt(halted)) => self.halted(&node.name, &halted),
@@ -370,7 +366,13 @@ impl Search {
     }
 
     fn judge(&self, lead: Lead, told_by: Member, pins: &Pins) -> Option<Successor> {
-        let pins = with_newest_policy(pins, &self.progress.lock().pins);
+        let newest = with_newest(self.held.fingerprint(), pins, &self.progress.lock().pins);
+        // A recovery through keepers may drop a list that some replica showed before its release.
+        let own_list = pins.keepers.clone().filter(|_| !lead.is_approved());
+        let pins = Pins {
+            keepers: own_list.or(newest.keepers),
+            ..newest
+        };
         let lineage = lead.lineage()?.clone();
         let followed = match lineage.verify(&self.held, &pins) {
             Ok(Route::Signed(followed)) => followed,
@@ -448,14 +450,11 @@ async fn lacks(
 }
 
 /// A pinned policy counts only beside a pinned roster.
-fn with_newest_policy(own: &Pins, shown: &Pins) -> Pins {
-    let policies = shown.policy.iter().chain(&own.policy);
-    Pins {
-        roster: own.roster.clone().or(shown.roster.clone()),
-        policy: policies.max_by_key(|policy| policy.version).cloned(),
-        parent: own.parent.clone(),
-        keepers: own.keepers.clone().or(shown.keepers.clone()),
-    }
+fn with_newest(identity: Fingerprint, own: &Pins, shown: &Pins) -> Pins {
+    let mut pins = own.clone();
+    pins.roster = pins.roster.or(shown.roster.clone());
+    pins.learn(identity, shown);
+    pins
 }
 
 /// The replicas of `roster`.

@@ -40,6 +40,7 @@ requests! {
         Introduce(Introduce) -> Fingerprint,
         AwaitSilence(AwaitSilence) -> Awaited,
         Plead(Plea) -> (),
+        VouchForPolicy(VouchForPolicy) -> Signature,
     }
 }
 
@@ -139,6 +140,10 @@ fn statement(entries: &[Entry]) -> Committed {
 /// Asks the keeper to sign the list that its released directory calls for.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SignList(pub KeeperList);
+
+/// Asks the keeper to sign the policy that its released directory calls for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VouchForPolicy(pub kedge_trust::Policy);
 
 /// A replica asks how the keeper stands, to learn whether it could lead.
 #[derive(Debug, Serialize, Deserialize)]

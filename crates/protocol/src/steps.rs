@@ -361,7 +361,7 @@ pub struct Witnessed {
     pub lost_spares: Vec<Fingerprint>,
 }
 
-/// The newest policy in `lineage`, if the replicas of `anchor` signed it.
+/// The newest policy in `lineage`, if those who sign for `anchor` did.
 pub fn signed_policy(lineage: &Lineage, anchor: &Anchor) -> Option<Policy> {
     match lineage.verify(anchor, &Pins::default()) {
         Ok(Route::Signed(it)) if it.anchor() == anchor => it.policy().cloned(),

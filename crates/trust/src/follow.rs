@@ -6,6 +6,9 @@
 //!      └───────names──► policy … ──operators sign──► plan ──its replicas sign──► opened ───┘
 //! ```
 //!
+//! Where there are keepers, they sign each later policy, and an approved successor too, unless its
+//! plan does without them.
+//!
 //! Any node may supply the [`Lineage`], and none is trusted. Endorsements prove nothing forwards,
 //! since anyone can mint one: here they only say why a person must decide.
 
@@ -18,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::walk::Walk;
 use crate::{
     Anchor, Checkpoint, Fingerprint, Halt, Hash, KeeperList, Lineage, Policy, Roster, Seqno,
+    Statement,
 };
 
 /// What a caller keeps beside its certificate, so that it is never led around what it has seen.
@@ -29,6 +33,22 @@ pub struct Pins {
     pub parent: Option<Parent>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keepers: Option<KeeperList>,
+}
+
+impl Pins {
+    /// Takes the list of keepers and the policy of `other`, each if it is the later of `identity`'s.
+    /// A later roster says nothing of those: it may come from a node that withholds them.
+    pub fn learn(&mut self, identity: Fingerprint, other: &Self) {
+        let lists = other.keepers.iter().chain(&self.keepers);
+        let lists = lists.filter(|list| list.identity == identity);
+        self.keepers = lists.max_by_key(|list| list.version).cloned();
+        // What the keepers signed outranks any version that replicas gave before those were known.
+        let list = self.keepers.as_ref().map(Statement::hash);
+        let policies = other.policy.iter().chain(&self.policy);
+        self.policy = (policies.filter(|policy| policy.identity == identity))
+            .max_by_key(|policy| (Some(policy.roster) == list, policy.version))
+            .cloned();
+    }
 }
 
 /// Where a caller's last step began, in case the operators abandon the successor that it led to.

@@ -3,8 +3,8 @@
 //! An identity's certificate names its first list. One that began without keepers gets its first
 //! from a majority of its roster. A majority of each list signs the next.
 //!
-//! Invariant: once an identity has a list, only keepers sign its succession. Ransomware holds every
-//! replica's key, and would otherwise sign a successor of its own, which every bank would follow.
+//! Invariant: once an identity has a list, only keepers sign its succession and its policy. Ransomware
+//! holds every replica's key, and would otherwise sign a successor that every bank would follow.
 
 use std::collections::BTreeSet;
 
@@ -102,6 +102,10 @@ impl Listing for KeeperList {
         self.version
     }
 
+    fn has_signed(&self, word: &Signed<impl Statement>) -> bool {
+        self.has_majority(&word.signers())
+    }
+
     fn gives_way_to(&self, next: &Signed<Self>) -> bool {
         self.is_replaced_by(next)
     }
@@ -187,6 +191,17 @@ impl Lineage {
         held: &Anchor,
         known: Option<&KeeperList>,
     ) -> Result<KeeperList, String> {
+        self.check_kept_along(&self.links, &self.certificate, held, known)
+    }
+
+    /// The same for those of its `links` that lead from `held` to `certificate`.
+    pub(crate) fn check_kept_along(
+        &self,
+        links: &[Link],
+        certificate: &str,
+        held: &Anchor,
+        known: Option<&KeeperList>,
+    ) -> Result<KeeperList, String> {
         let lists_of = |anchor: &Anchor, known| {
             let lists = listing::chain_of(anchor.fingerprint(), &self.keeper_lists, known)?;
             let is_named = lists
@@ -197,7 +212,7 @@ impl Lineage {
                 .ok_or("the certificate names other keepers, or none".to_owned())
         };
         let (mut anchor, mut lists) = (held.clone(), lists_of(held, known)?);
-        for link in &self.links {
+        for link in links {
             let signed = self
                 .keeper_succession_by(link)
                 .ok_or("the keepers signed no succession")?;
@@ -206,7 +221,7 @@ impl Lineage {
         }
         let newest = lists
             .pop()
-            .filter(|_| self.links.is_empty() || anchor.pem() == self.certificate);
+            .filter(|_| links.is_empty() || anchor.pem() == certificate);
         newest
             .cloned()
             .ok_or("the keepers signed another certificate".into())

@@ -13,6 +13,9 @@ pub(crate) trait Listing: Statement + PartialEq + Sized {
 
     fn version(&self) -> u64;
 
+    /// Whether a majority of its nodes has signed `word`.
+    fn has_signed(&self, word: &Signed<impl Statement>) -> bool;
+
     /// Whether `next` is this identity's next, by the word of a majority of this one.
     fn gives_way_to(&self, next: &Signed<Self>) -> bool;
 }

@@ -2,17 +2,19 @@
 //!
 //! Invariants: each roster follows the one before, and one that changes an identity's replicas is
 //! signed by a majority of that one. Each succession has enough signatures, and a link has at most one.
-//! No policy is older than its identity's last, and all but the first are signed by a majority of the
-//! roster. Each plan has at most one word on what opened, from enough of its replicas.
+//! No policy is older than its identity's last, and all but the first are signed by a majority of its
+//! keepers, or else of the roster. Each plan has at most one word on what opened, from enough of its replicas.
 //! Each list of keepers follows the one before, and all but an identity's first are signed by a
 //! majority of that one. Only keepers sign the succession of an identity that has them.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::lineage::Parts;
 use crate::{
-    Anchor, ApprovedPlan, Fingerprint, KeeperList, KeeperSuccession, Lineage, Link, Opened, Policy,
-    Roster, Signed, Statement, Succession,
+    Anchor, ApprovedPlan, Fingerprint, Hash, KeeperList, KeeperSuccession, Lineage, Link, Opened,
+    Policy, Roster, Signed, Statement, Succession, listing,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,6 +211,27 @@ impl LineageRecords {
         Ok(true)
     }
 
+    /// The hash of the listing whose majority signs the policy of `identity`, if that is the newest
+    /// identity, and its keys: the last list of keepers, or else the last roster.
+    pub fn policy_signers(&self, identity: &Fingerprint) -> Option<(Hash, BTreeSet<Fingerprint>)> {
+        let roster = self.last_roster().filter(|it| it.identity == *identity)?;
+        Some(
+            match self
+                .last_keeper_list()
+                .filter(|it| it.identity == *identity)
+            {
+                Some(list) => (list.hash(), list.keys()),
+                None => (roster.hash(), roster.keys()),
+            },
+        )
+    }
+
+    /// Whether a majority of those who sign policies now has signed this one.
+    pub fn vouches_for(&self, policy: &Signed<Policy>) -> bool {
+        (self.policy_signers(&policy.statement.identity))
+            .is_some_and(|(_, keys)| listing::reaches(&keys, &policy.signers(), crate::majority))
+    }
+
     /// Says whether `policy` is new. An identity's first needs no signatures if its certificate
     /// names it, so the caller answers for it.
     pub fn add_policy(&mut self, policy: &Signed<Policy>) -> Result<bool, String> {
@@ -217,16 +240,13 @@ impl LineageRecords {
         if last == Some(next) {
             return Ok(false);
         }
-        let is_by = |roster: &Roster| {
-            (roster.identity, roster.hash()) == (next.identity, next.roster)
-                && (last.is_none() || roster.has_majority(&policy.signers()))
-        };
-        if last.is_some_and(|last| last.version > next.version)
-            || !self.last_roster().is_some_and(is_by)
-        {
+        let fits = (self.policy_signers(&next.identity))
+            .is_some_and(|(hash, _)| hash == next.roster)
+            && last.is_none_or(|last| last.version <= next.version && self.vouches_for(policy));
+        if !fits {
             return Err(format!(
                 "the policy of version {} does not follow the last one, by the word of a majority \
-                 of the roster",
+                 of the keepers, or without them of the roster",
                 next.version
             ));
         }

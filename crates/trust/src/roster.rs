@@ -127,6 +127,10 @@ impl Listing for Roster {
         self.version
     }
 
+    fn has_signed(&self, word: &Signed<impl Statement>) -> bool {
+        self.has_majority(&word.signers())
+    }
+
     fn gives_way_to(&self, next: &Signed<Self>) -> bool {
         self.is_replaced_by(next)
     }

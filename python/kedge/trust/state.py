@@ -8,8 +8,11 @@ from dataclasses import asdict, dataclass, field, replace
 from operator import itemgetter
 from typing import NamedTuple, Self
 
-from kedge.identity import Identity, identity_in
+from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
 from kedge.model import Checkpoint, Json
+
+if not CANNOT_FOLLOW:
+    from kedge.verifier import statements
 
 MOST_EARLIER = 256
 NO_PINS: Json = {"roster": None, "policy": None, "parent": None, "keepers": None}
@@ -136,12 +139,22 @@ class State:
                 return ()
             return roster["version"], policy["version"] if policy else -1
 
-        # A later roster may come from a node that withholds the keepers, or from an older client.
-        lists = [
-            it for it in (self.keepers, pins["keepers"]) if it and it["identity"] == self.identity
-        ]
-        pinned = replace(self, **pins) if rank(pins) > rank(self.pins) else self
-        return replace(pinned, keepers=max(lists, key=itemgetter("version"), default=None))
+        earlier, later = (self.pins, pins) if rank(pins) > rank(self.pins) else (pins, self.pins)
+
+        def own(name: str) -> list[Json]:
+            both = later[name], earlier[name]
+            return [it for it in both if it and it["identity"] == self.identity]
+
+        # A later roster may come from a node that withholds the keepers or the policy.
+        keepers = max(own("keepers"), key=itemgetter("version"), default=None)
+        # What the keepers signed outranks any version that replicas gave before those were known.
+        listed = None
+        if keepers and not CANNOT_FOLLOW:
+            listed = statements.hash_of(statements.keeper_list(keepers))
+        policy = max(
+            own("policy"), key=lambda it: (it["roster"] == listed, it["version"]), default=None
+        )
+        return replace(self, **{**later, "keepers": keepers, "policy": policy})
 
 
 def _ledger(identity: Identity) -> str | None:

@@ -14,6 +14,7 @@ from kedge.verifier.statements import are_majority, hash_of, signers
 
 Message = Callable[[Json], bytes]
 
+WITHOUT_KEEPERS = "ff" * 32
 ADMISSIONS = [
     ("loss_accepted", "loss_accepted"),
     ("majority_attested", "disks_attested"),
@@ -167,16 +168,16 @@ class _Way:
             is_kept = link and _is_lossless(link) and link.data in self._kept
             rests_on_keepers = is_kept and (anchor.named("keepers") or pins.get("keepers"))
             _require(bool(rests_on_keepers), "it leaves out a roster that was seen")
-        self.keepers = self._keepers(pins.get("keepers"), self.rosters[oldest_place:])
+        self.keepers = self._keepers(anchor, pins.get("keepers"), self.rosters[oldest_place:])
         self.policy: Json | None = pins.get("policy")
         offered = self._lineage.get("policies", [])
         own = [each for each in offered if each["statement"]["identity"] == identity]
-        if own and self._is_in_force(own[-1], oldest_place):
+        if own and self._is_in_force(own[-1], pins):
             self.policy = own[-1]["statement"]
 
-    def _keepers(self, pinned: Json | None, rosters: list[Json]) -> list[Json]:
+    def _keepers(self, anchor: Anchor, pinned: Json | None, rosters: list[Json]) -> list[Json]:
         """The identity's lists. One of `rosters` must have signed a first that is not known."""
-        offered, named = self._lists.get(self.anchor.fingerprint, []), self.anchor.named("keepers")
+        offered, named = self._lists.get(anchor.fingerprint, []), anchor.named("keepers")
         lists = _chain(offered, statements.keeper_list, "keepers")
         _require(not pinned or pinned in lists, "it leaves out a list of keepers that was seen")
         if named:
@@ -187,19 +188,29 @@ class _Way:
             return lists if any(are_majority(keys, each["replicas"]) for each in rosters) else []
         return lists
 
-    def _is_in_force(self, signed: Json, oldest_place: int) -> bool:
-        places = {hash_of(statements.roster(each)): at for at, each in enumerate(self.rosters)}
+    def _is_in_force(self, signed: Json, pins: Json) -> bool:
+        """Where there are keepers, no roster vouches for a policy."""
         said, pinned = signed["statement"], self.policy
-        place, message = places.get(said["roster"], -1), statements.policy(said)
-        if place < oldest_place:
-            return False
-        if pinned and (said["version"], place) <= (
-            pinned["version"],
-            places.get(pinned["roster"], -1),
-        ):
-            return False
+        message = statements.policy(said)
         is_named = self.anchor.named("policy") == hash_of(message)
-        return is_named or are_majority(signers(message, signed), self.rosters[place]["replicas"])
+        if not self.keepers:
+            who, field, chain, listing = "replicas", "roster", self.rosters, statements.roster
+        elif is_named and not pinned:
+            return True
+        else:
+            who, field, chain, listing = "keepers", "keepers", self.keepers, statements.keeper_list
+        places = {hash_of(listing(each)): at for at, each in enumerate(chain)}
+
+        def rank(policy: Json | None) -> tuple[int, int]:
+            if not policy or policy["roster"] not in places:
+                return -1, -1
+            return policy["version"], places[policy["roster"]]
+
+        _, place = rank(said)
+        oldest_place = chain.index(pins[field]) if pins.get(field) else 0
+        if place < oldest_place or rank(said) <= rank(pinned):
+            return False
+        return is_named or are_majority(signers(message, signed), chain[place][who])
 
     def _leave(self, links: int, superseded: list[str] | None) -> None:
         held = {"certificate": self.anchor.pem, "roster": self.rosters[-1], "policy": self.policy}
@@ -210,15 +221,20 @@ class _Way:
         self.links = self.links[links:]
 
     def _signed_successor(self) -> Anchor:
-        link = self.links[0]
-        if self.keepers:
-            who, field, chain, words = "keepers", "keepers", self.keepers, self._kept
+        who = "keepers" if self.keepers else "replicas"
+        _require(_is_lossless(self.links[0]), f"the {who} signed no succession")
+        return self._successor_by(self.links[0], self.anchor, self.keepers)
+
+    def _successor_by(self, link: Link, parent: Anchor, keepers: list[Json]) -> Anchor:
+        """What `parent`'s lists of `keepers` signed, or else this identity's replicas."""
+        if keepers:
+            who, field, chain, words = "keepers", "keepers", keepers, self._kept
             listing, word, more = statements.keeper_list, statements.keeper_succession, 0
         else:
             who, field, chain, words = "replicas", "roster", self.rosters, self._successions
             listing, word = statements.roster, statements.succession
             more = int(link.completeness[0] == "quorum")
-        if not (_is_lossless(link) and (signed := words.get(link.data))):
+        if not (signed := words.get(link.data)):
             raise _invalid(f"the {who} signed no succession")
         said = signed["statement"]
         keys, count = signers(word(said), signed), 2 if said["mid_change"] else 1
@@ -226,7 +242,7 @@ class _Way:
         are_enough = all(are_majority(keys, each[who], more) for each in counted)
         _require(are_enough and len(counted) == count, f"too few {who} signed the succession")
         successor = _anchor(said["certificate"])
-        expected = self.anchor.fingerprint, hash_of(listing(counted[-1])), link.signer
+        expected = parent.fingerprint, hash_of(listing(counted[-1])), link.signer
         joins = (said["parent"], said[field], successor.key) == expected
         _require(joins, "the succession joins other identities")
         return successor
@@ -260,6 +276,14 @@ class _Way:
         is_short = plan["floor"] and covered[0].last < plan["floor"]["seqno"]
         is_allowed = all(_allows(plan, link) for link in covered) and not is_short
         _require(is_allowed, "its link admits more than its plan allows")
+        if self.keepers and WITHOUT_KEEPERS not in plan["supersedes"]:
+            # A thief of the plan's machines' keys can say that any successor opened.
+            kept, lists = self.anchor, self.keepers
+            for link in covered:
+                kept = self._successor_by(link, kept, lists)
+                lists = self._keepers(kept, None, [])
+                _require(bool(lists), "the certificate names no keepers")
+            _require(kept.pem == successor.pem, "the keepers signed another certificate")
         return own[-1], successor, len(covered)
 
     def _take(self, approved: Json, successor: Anchor, links: int) -> None:

@@ -170,20 +170,16 @@ impl State {
     }
 
     /// Takes `pins`, unless they are another identity's or older.
-    pub(super) fn pin(&mut self, pins: Pins) {
+    pub(super) fn pin(&mut self, mut pins: Pins) {
         let rank = |pins: &Pins| {
             let roster = (pins.roster.as_ref()).filter(|own| own.identity == self.identity)?;
             let policy = pins.policy.as_ref();
             Some((roster.version, policy.map(|policy| policy.version)))
         };
-        // A later roster may come from a node that withholds the keepers, or a client that knows none.
-        let lists = self.pins.keepers.iter().chain(&pins.keepers).rev();
-        let own = lists.filter(|list| list.identity == self.identity);
-        let keepers = own.max_by_key(|list| list.version).cloned();
         if rank(&pins) > rank(&self.pins) {
-            self.pins = pins;
+            std::mem::swap(&mut self.pins, &mut pins);
         }
-        self.pins.keepers = keepers;
+        self.pins.learn(self.identity, &pins);
     }
 }
 

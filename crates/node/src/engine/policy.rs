@@ -1,12 +1,14 @@
 //! Keeps the signed policy in step with the committed directory.
 //!
 //! Any leader can pick this up at any point, since the policy that is due is worked out afresh from
-//! the directory. Replicas sign only the one that their own committed directory calls for.
+//! the directory. The keepers, or without them the replicas, sign only the one that their own
+//! directory calls for.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Change, Request};
+use kedge_protocol::keeper::VouchForPolicy;
 use kedge_protocol::{Refusal, SignPolicy};
 use kedge_rules::clearance::Clearance;
 use kedge_trust::{Policy, Signature, Signed};
@@ -92,9 +94,15 @@ impl Engine {
         let (Some(due), Some(roster)) = (self.due_policy(), self.roster()) else {
             return true;
         };
-        let own = self.core.host.setup.own_key.sign(&due);
-        let signatures = self.ask_majority(&roster, SignPolicy(due.clone()), Ok(own));
-        let Some(signatures) = signatures.await else {
+        let directory = self.core.directory.load_full();
+        let signatures = match directory.keeper_list(&due.identity) {
+            Some(list) => self.ask_keepers(list, VouchForPolicy(due.clone())).await,
+            None => {
+                let own = self.core.host.setup.own_key.sign(&due);
+                (self.ask_majority(&roster, SignPolicy(due.clone()), Ok(own))).await
+            }
+        };
+        let Some(signatures) = signatures else {
             return false;
         };
         let signed = Signed {

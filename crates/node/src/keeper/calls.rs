@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::keeper::{
     AskEntries, AskLineage, AwaitSilence, Greet, HasHistory, Introduce, Keep, KeeperCall, Plea,
-    Probe, SignList,
+    Probe, SignList, VouchForPolicy,
 };
 use kedge_protocol::{
     AskHoldings, Call, FetchEntries, Refusal, ReplicaCall, Reply, Request, files,
@@ -90,6 +90,10 @@ impl Keeper {
         match call {
             KeeperCall::SignList(SignList(next)) => {
                 SignList::reply(self.sign_list(&self.held_for_replica(&identity, &caller)?, &next))
+            }
+            KeeperCall::VouchForPolicy(VouchForPolicy(policy)) => {
+                let held = self.held_for_replica(&identity, &caller)?;
+                VouchForPolicy::reply(self.sign_policy(&held, &policy))
             }
             KeeperCall::Probe(Probe) => {
                 let (answer, _) = self.answer_for(&self.held_for_replica(&identity, &caller)?)?;

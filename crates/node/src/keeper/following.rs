@@ -1,8 +1,7 @@
 //! How a keeper that has been away learns of a successor, or of keepers that it never knew.
 //!
-//! Once there is a list, it follows only what a majority of that has signed. Ransomware has the replicas'
-//! keys, which sign who the operators are. It names its own, has those approve its successor,
-//! and would otherwise take the keepers along.
+//! Once there is a list, it follows only what a majority of that has signed. A successor that rests on
+//! the operators' approval alone has done without its keepers.
 
 use std::convert::Infallible;
 use std::time::Duration;

@@ -1,4 +1,5 @@
-//! The signed lists of keepers, as the rules' sets and back, and a keeper's signature on the next.
+//! The signed lists of keepers, as the rules' sets and back, and a keeper's signature on the next
+//! list or policy.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,7 +9,7 @@ use kedge_protocol::Refusal;
 use kedge_rules::keepers::{Disk, List, in_force, may_change};
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Head, ReplicaId};
-use kedge_trust::{KeeperList, RosterEntry, Seqno, Signature, Term};
+use kedge_trust::{KeeperList, Policy, RosterEntry, Seqno, Signature, Statement, Term};
 
 use super::{Held, Keeper};
 
@@ -108,11 +109,32 @@ impl Keeper {
         held: &Arc<Held>,
         next: &KeeperList,
     ) -> Result<Signature, Refusal> {
+        self.sign_if(held, next, |directory| {
+            is_due(directory, &held.log.ledger.head, &held.lists(), next)
+        })
+    }
+
+    pub(super) fn sign_policy(
+        &self,
+        held: &Arc<Held>,
+        next: &Policy,
+    ) -> Result<Signature, Refusal> {
+        self.sign_if(held, next, |directory| {
+            directory.due_policy(held.log.ledger.identity).as_ref() == Some(next)
+        })
+    }
+
+    /// Signs `next` if it `is_due` by the released directory.
+    fn sign_if(
+        &self,
+        held: &Arc<Held>,
+        next: &impl Statement,
+        is_due: impl FnOnce(&Directory) -> bool,
+    ) -> Result<Signature, Refusal> {
         let setup = &self.host.setup;
         let (answer, _) = self.answer_for(held)?;
         let directory = held.log.reach.borrow().released_directory().clone();
-        let is_due = is_due(&directory, &held.log.ledger.head, &held.lists(), next);
-        (is_due && answer.counts && !answer.is_fenced)
+        (is_due(&directory) && answer.counts && !answer.is_fenced)
             .then(|| setup.own_key.sign(next))
             .ok_or_else(|| {
                 Refusal::catching_up(format!("{} has not seen that change released", setup.name))

@@ -44,18 +44,19 @@ impl<'a> Walk<'a> {
             && lineage.links.first().is_some_and(is_kept);
         let pinned = pins.roster.as_ref().filter(|_| !rests_on_keepers);
         let rosters = rosters_of(lineage, &anchor, None, pinned)?;
+        let keepers = keepers_of(lineage, &anchor, &rosters, pins)?;
         let known = Known {
             anchor: &anchor,
             rosters: &rosters,
-            pinned_roster: pins.roster.as_ref(),
-            pinned_policy: pins.policy.as_ref(),
+            keepers: &keepers,
+            pins,
         };
         Ok(Self {
             policy: known.newest_policy(&lineage.policies).cloned(),
             parent: pins.parent.clone(),
             forsaken: Vec::new(),
             links: &lineage.links,
-            keepers: keepers_of(lineage, &anchor, &rosters, pins)?,
+            keepers,
             lineage,
             anchor,
             rosters,
@@ -166,6 +167,11 @@ impl<'a> Walk<'a> {
         if !links.iter().all(is_allowed) || Some(links[0].claims().last) < floor {
             return Err("its link admits more than its plan allows".into());
         }
+        // The operators approve a recovery through the keepers, onto the same machines. A thief has
+        // those machines' keys, and says that a successor of his own opened under that plan.
+        if let Some(list) = (self.keepers.last()).filter(|_| !approved.plan.is_without_keepers()) {
+            lineage.check_kept_along(links, successor.pem(), &self.anchor, Some(list))?;
+        }
         Ok(ApprovedStep {
             approved,
             successor,
@@ -202,8 +208,8 @@ impl<'a> Walk<'a> {
         let known = Known {
             anchor: &successor,
             rosters: &self.rosters,
-            pinned_roster: None,
-            pinned_policy: None,
+            keepers: &self.keepers,
+            pins: &Pins::default(),
         };
         self.policy = known.newest_policy(&self.lineage.policies).cloned();
         (self.anchor, self.links) = (successor, &self.links[links..]);

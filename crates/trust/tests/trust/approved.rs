@@ -18,7 +18,7 @@ const THIEVES: [u8; 3] = [61, 62, 63];
 const SPARES: [u8; 5] = [11, 12, 13, 14, 15];
 const FOUR: [u8; 4] = [11, 12, 13, 14];
 
-fn keys(numbers: &[u8]) -> BTreeSet<Fingerprint> {
+pub fn keys(numbers: &[u8]) -> BTreeSet<Fingerprint> {
     BTreeSet::from_iter(numbers.iter().map(|one| machine(*one).fingerprint()))
 }
 
@@ -29,14 +29,14 @@ fn lost_after(seqno: u64) -> Completeness {
 
 /// One recovery, as it goes unless a case says otherwise.
 #[derive(Clone)]
-struct Disaster {
-    plan: RecoveryPlan,
+pub struct Disaster {
+    pub plan: RecoveryPlan,
     version: u64,
-    approved_by: Vec<u8>,
+    pub approved_by: Vec<u8>,
     /// The seed of the new key.
     seed: u8,
     onto: Vec<u8>,
-    completeness: Completeness,
+    pub completeness: Completeness,
     opened_by: Vec<u8>,
 }
 
@@ -53,11 +53,13 @@ impl Story {
         &self.0.policies.last().unwrap().statement
     }
 
-    fn policy(&self, version: u64) -> Policy {
+    pub fn policy(&self, version: u64) -> Policy {
+        let identity = self.last_roster().identity;
+        let list = self.last_list().filter(|list| list.identity == identity);
         Policy {
-            identity: self.last_roster().identity,
+            identity,
             version,
-            roster: self.last_roster().hash(),
+            roster: list.map_or(self.last_roster().hash(), Statement::hash),
             banks_follow: BanksFollow::Approved,
             operators: keys(&OPERATORS),
             needed: 2,
@@ -73,7 +75,7 @@ impl Story {
         self
     }
 
-    fn change_policy(mut self, by: &[u8], change: impl FnOnce(&mut Policy)) -> Self {
+    pub fn change_policy(mut self, by: &[u8], change: impl FnOnce(&mut Policy)) -> Self {
         let last = self.0.policies.last().map(|last| &last.statement);
         let mut next = self.policy(last.map_or(0, |last| last.version + 1));
         change(&mut next);
@@ -81,7 +83,7 @@ impl Story {
         self
     }
 
-    fn disaster(self, vary: impl FnOnce(&mut Disaster)) -> Self {
+    pub fn disaster(self, vary: impl FnOnce(&mut Disaster)) -> Self {
         let last = 10 * (self.0.links.len() as u64 + 1);
         let mut how = Disaster {
             plan: RecoveryPlan {
@@ -121,7 +123,7 @@ impl Story {
             .opens(&how.opened_by)
     }
 
-    fn opens(mut self, by: &[u8]) -> Self {
+    pub fn opens(mut self, by: &[u8]) -> Self {
         let opened = Opened {
             approval: self.0.plans.last().unwrap().approval.statement.hash(),
             certificate: self.0.certificate.clone(),

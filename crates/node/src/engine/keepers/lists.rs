@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kedge_books::{Change, Member};
-use kedge_protocol::keeper::{HasHistory, SignList};
+use kedge_protocol::keeper::{HasHistory, KeeperCall, SignList};
 use kedge_protocol::{Refusal, Request, SignFirstList};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::keepers::next_list;
@@ -67,7 +67,7 @@ impl Engine {
         }
         let signatures = match current {
             Some(current) if current.keepers == statement.keepers => None,
-            Some(current) => self.ask_keepers(current, &statement).await,
+            Some(current) => self.ask_keepers(current, SignList(statement.clone())).await,
             None => {
                 let (request, own) = (
                     SignFirstList(statement.clone()),
@@ -83,9 +83,13 @@ impl Engine {
         Some(self.record(Change::KeeperList(signed.into())).await)
     }
 
-    /// The signatures of a majority of `current` on `next`.
-    async fn ask_keepers(&self, current: &KeeperList, next: &KeeperList) -> Option<Vec<Signature>> {
-        let call = &SignList(next.clone()).under(self.core.identity);
+    /// The signatures that a majority of `current` gives for `request`.
+    pub(in crate::engine) async fn ask_keepers(
+        &self,
+        current: &KeeperList,
+        request: impl Request<Family = KeeperCall, Reply = Signature>,
+    ) -> Option<Vec<Signature>> {
+        let call = &request.under(self.core.identity);
         let ask = async |keeper: Member| {
             let connection = self.core.host.connection(&keeper);
             (connection.id(), connection.ask(call, CALL_TIMEOUT).await)

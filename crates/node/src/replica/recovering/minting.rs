@@ -218,7 +218,6 @@ pub fn mint(
     if finished.executor.committed().format() >= Format::V2 {
         changes.extend(changes_between(directory.lineage(), &records));
     }
-    let policy = add_first_policy(&directory, &mut changes, identity.fingerprint());
     let inherited = directory.keeper_list(&parent.fingerprint());
     let keepers = add_first_keepers(
         &directory,
@@ -226,6 +225,7 @@ pub fn mint(
         &mut changes,
         (ledger, identity.fingerprint()),
     );
+    let policy = add_first_policy(&directory, &mut changes, identity.fingerprint());
     let epoch_plan = EpochPlan {
         operators_replaced: operators.is_some_and(|it| it.are_replaced),
         ..finished.epoch_plan(step.completeness, Membership::of(step.replicas), changes)
@@ -308,7 +308,7 @@ fn add_first_policy(
     Some(policy)
 }
 
-/// Ends the `changes` that open `identity` with its first list of keepers, if it has one. That names
+/// Adds to the `changes` that open `identity` its first list of keepers, if it has one. That names
 /// the `inherited` keepers, unless the opening itself changes who they are.
 fn add_first_keepers(
     before: &Directory,
@@ -413,13 +413,13 @@ pub fn genesis(
     let roster = Roster::after(None, signer.ledger, identity, entries.collect());
     changes.splice(..0, replicas.iter().cloned().map(Change::AddReplica));
     changes.extend(Some(Change::Roster(Signed::new(roster.clone()).into())).filter(Change::fits));
-    let policy = add_first_policy(&Directory::default(), &mut changes, identity);
     let keepers = add_first_keepers(
         &Directory::default(),
         None,
         &mut changes,
         (signer.ledger, identity),
     );
+    let policy = add_first_policy(&Directory::default(), &mut changes, identity);
     let anchor =
         signer
             .key

@@ -69,6 +69,7 @@ fn logged_lineage(replica: &Replica, engine: &Engine) -> Lineage {
     for (_, change) in changes_in(&engine.entries_after(applied)) {
         match change {
             Change::Roster(roster) => _ = records.add_roster(&roster),
+            Change::KeeperList(list) => _ = records.add_keeper_list(&list),
             Change::Policy(policy) => _ = records.add_policy(&policy),
             _ => {}
         }
