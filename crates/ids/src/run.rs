@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use kedge_books::IdRunRoot;
 use kedge_reader::read_all;
-use kedge_store::ids::{Buckets, IDS, IdMark, IdPrint, IdTotals};
-use kedge_store::{Error, Prefix, Result, write_atomic};
+use kedge_store::ids::{Buckets, IDS, IdList, IdMark, IdPrint, IdTotals};
+use kedge_store::{Error, FileSource, Prefix, Result, write_atomic};
 use kedge_trust::{Hash, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +91,17 @@ impl Run {
     pub fn of_list(files: &Files, mark: &IdMark) -> Result<Self> {
         let (segment, bytes) = mark.place();
         let (list, _) = files.first_good(&segment.to_string(), bytes, |frame| mark.open(frame))?;
+        Ok(Self::holding(mark, &list))
+    }
+
+    /// The same from the segment's entries, which it reads whole.
+    pub fn of_entries(files: &Files, mark: &IdMark) -> Option<Self> {
+        let mut sources: Vec<&dyn FileSource> = vec![&*files.disk];
+        sources.extend(files.others.iter().map(|source| &**source));
+        Some(Self::holding(mark, &mark.remake(&sources)?))
+    }
+
+    fn holding(mark: &IdMark, list: &IdList) -> Self {
         let span = Span {
             level: 0,
             before: list.before,
@@ -106,7 +117,7 @@ impl Run {
             (own, rest) = rest.split_at(count);
             Part::build(&span.stem(), (shape, number), own)
         };
-        Ok(Self::new(span, (0..shape.parts()).map(part).collect()))
+        Self::new(span, (0..shape.parts()).map(part).collect())
     }
 
     /// Reads a header that is sealed with `secret`, or has the root that the ledger records.

@@ -21,6 +21,8 @@ use crate::{Cover, Files, Shelf};
 
 /// A job that has failed rests this long.
 const RETRY: Duration = Duration::from_millis(500);
+/// A list that could not be made again is not tried for this long, since that reads whole segments.
+const REMAKE_RETRY: Duration = Duration::from_secs(20);
 /// While a node reads many lists, it stops to write and merge them once it holds this many.
 const MOST_UNMERGED: usize = 64;
 
@@ -37,6 +39,8 @@ pub struct Upkeep {
     failed: BTreeMap<String, (Duration, Option<String>)>,
     /// Those that have failed since they were last done, however long ago.
     has_failed: BTreeSet<String>,
+    /// When it last tried to make each list again, by its ordinal.
+    unmade: BTreeMap<u64, Duration>,
     now: Duration,
 }
 
@@ -50,6 +54,7 @@ impl Upkeep {
             scrub: Scrub::default(),
             failed: BTreeMap::new(),
             has_failed: BTreeSet::new(),
+            unmade: BTreeMap::new(),
             now: Duration::ZERO,
         }
     }
@@ -128,7 +133,9 @@ impl Upkeep {
                 .map(|run| self.shelf.add(run))
                 .is_ok(),
             Want::Run(mark, below) => self.attempt(&mark.hash.to_string(), |own| {
-                own.shelf.add(own.obtain(files, sealed, mark, *below)?);
+                let run = own.obtain(files, sealed, mark, *below);
+                let run = run.or_else(|why| own.remake(files, mark).ok_or(why))?;
+                own.shelf.add(run);
                 Ok(())
             }),
             Want::Larger(mark, root) => self.attempt(&stem(root.level, mark), |own| {
@@ -164,6 +171,19 @@ impl Upkeep {
             None => Run::of_list(files, mark)
                 .or_else(|why| (0..below.min(1)).find_map(fetch).ok_or(why)),
         }
+    }
+
+    /// The run of a list whose every copy is damaged, from its segment's entries.
+    fn remake(&mut self, files: &Files, mark: &IdMark) -> Option<Run> {
+        self.unmade
+            .retain(|_, when| self.now < *when + REMAKE_RETRY);
+        if !self.has_failed.contains(&mark.hash.to_string())
+            || self.unmade.contains_key(&mark.ordinal)
+        {
+            return None;
+        }
+        self.unmade.insert(mark.ordinal, self.now);
+        Run::of_entries(files, mark)
     }
 
     /// Writes one file that this disk lacks: a new one, or else one that must be fetched.

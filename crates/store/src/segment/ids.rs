@@ -14,11 +14,12 @@ use kedge_trust::{Seqno, Time};
 use rayon::prelude::*;
 
 pub use self::packing::{Buckets, IdPrint};
-use super::{SegmentName, manifest::hash};
+use super::{Sealed, SegmentName, manifest::hash};
 use crate::error::{Error, InFile, Result};
 pub use crate::format::v4::{IdMark, IdTotals};
 use crate::format::{v2, v4};
 use crate::frame::{self, FrameError, Kind};
+use crate::{Entry, FileSource};
 
 /// The folder of the runs into which nodes merge lists.
 pub const IDS: &str = "ids";
@@ -129,6 +130,34 @@ impl IdMark {
         }
         IdList::decode(frame, self.seqnos()).in_file(&name)
     }
+
+    /// The list, made again from some copy of its segment's entries and of the manifest before it.
+    /// Nothing need vouch for those, since this mark fixes the result.
+    pub fn remake(&self, sources: &[&dyn FileSource]) -> Option<IdList> {
+        let name = self.place().0;
+        let open = |source, name: SegmentName| Sealed::open_end(source, &name.to_string()).ok();
+        sources.iter().find_map(|source| {
+            let sealed = open(*source, name)?;
+            let entries = sealed.entries(*source).ok()?;
+            let blocks = Vec::from_iter(entries.iter().filter_map(Entry::block));
+            let mut list = IdList::of(&blocks, None, &self.key);
+            let is_within = |print: &IdPrint| self.seqnos().contains(&print.seqno);
+            (!list.prints.is_empty() && list.prints.iter().all(is_within)).then_some(())?;
+            let marks = sources.iter().filter_map(|source| {
+                let previous = open(*source, *sealed.head().earlier.last()?)?;
+                previous.manifest(*source).ok()??.ids().last
+            });
+            [None]
+                .into_iter()
+                .chain(marks.map(Some))
+                .find_map(|before| {
+                    let mut frame = Vec::new();
+                    list.before = before;
+                    list.put_frame(&self.seqnos(), &mut frame);
+                    self.open(frame.into()).ok()
+                })
+        })
+    }
 }
 
 impl IdList {
@@ -178,6 +207,20 @@ impl IdList {
         })
     }
 
+    fn put_frame(&self, seqnos: &RangeInclusive<Seqno>, out: &mut Vec<u8>) {
+        let buckets = Buckets::new(self.totals.count, seqnos);
+        let divided = buckets.divide(0..buckets.count(), &self.prints);
+        let head = v4::IdListHead {
+            before: self.before,
+            totals: self.totals,
+            buckets: divided.map(|prints| prints.len() as u32).collect(),
+        };
+        frame::put(out, Kind::Ids, |out| {
+            frame::serialize(out, &head);
+            buckets.pack(&self.prints, out);
+        });
+    }
+
     /// Appends the list's frame to `out`, whose first byte lies at `base` in the sealed segment `name`,
     /// which ends at `time`.
     pub fn put(
@@ -187,18 +230,8 @@ impl IdList {
         (base, out): (u64, &mut Vec<u8>),
     ) -> IdMark {
         let segment = v2::Name::of(name).expect("the segment is sealed");
-        let buckets = Buckets::new(self.totals.count, &(segment.first()..=segment.last()));
-        let divided = buckets.divide(0..buckets.count(), &self.prints);
-        let head = v4::IdListHead {
-            before: self.before,
-            totals: self.totals,
-            buckets: divided.map(|prints| prints.len() as u32).collect(),
-        };
         let start = out.len();
-        frame::put(out, Kind::Ids, |out| {
-            frame::serialize(out, &head);
-            buckets.pack(&self.prints, out);
-        });
+        self.put_frame(&(segment.first()..=segment.last()), out);
         IdMark {
             ordinal: self.before.map_or(0, |before| before.ordinal) + 1,
             key,
