@@ -4,13 +4,11 @@
 //! of another's. The state is the one in memory if that log holds its commit point, whatever its
 //! size, and is restored otherwise. Entries that are fetched are verified before they are executed.
 
-use std::sync::Arc;
-
 use kedge_protocol::steps::LogEnd;
 use kedge_protocol::{FetchEntries, Refusal};
 use kedge_restore::{Finished, Options, Report, Sources, holds, verify_blocks};
 use kedge_rules::discard;
-use kedge_store::{Draft, Entry, EntryId, FileSource, Head, Index, Tail};
+use kedge_store::{Draft, Entry, EntryId, Head, Index, Tail};
 use kedge_tasks::offload;
 use kedge_trust::merkle::CompactRange;
 use kedge_trust::{Anchor, Checkpoint, Code, Hash};
@@ -36,6 +34,8 @@ pub struct Goal {
     pub floor: Option<Checkpoint>,
     /// Restore, although the state in memory would do.
     pub from_files: bool,
+    /// The nodes have restored different states, so this one holds its log against the others'.
+    pub compares_logs: bool,
     pub options: Options,
 }
 
@@ -66,10 +66,21 @@ impl LocalLedger {
         fetch: impl AsyncFnOnce(FetchEntries) -> Option<Vec<Entry>>,
         mut supply: Supply,
     ) -> Result<Finished, Refusal> {
-        let joined = match own {
+        let mut joined = match own {
             Some(own) => self.join(own, &goal, fetch).await,
             None => None,
         };
+        if let Some(log) = joined.clone().filter(|_| goal.compares_logs) {
+            let (files, wanted) = (supply.clone(), goal.clone());
+            if let Some(theirs) = offload(move || outvoting(&log, &files, &wanted)).await {
+                self.owner.alarm(
+                    "its open log differs from the others' in what no key signs, so the recovery \
+                     takes theirs. Find out who altered its files"
+                        .to_owned(),
+                );
+                joined = Some(theirs);
+            }
+        }
         if let Some(log) = joined {
             match self.end_with(log, &goal, &supply).await {
                 Ok(finished) => return Ok(finished),
@@ -248,14 +259,42 @@ fn finish(
     Finished::after(state, report, &books.backlog, rest.iter())
 }
 
-/// The goal's log from a peer's files. Blocks.
-fn whole_log(supply: &Supply, goal: &Goal) -> Result<Tail, Refusal> {
-    let copy_on = |peer: &Arc<dyn FileSource>| {
+/// The goal's log from the files of each peer that has it. Blocks.
+fn copies<'a>(supply: &'a Supply, goal: &'a Goal) -> impl Iterator<Item = Tail> + 'a {
+    supply.peers.iter().filter_map(|peer| {
         let mut log = goal.cut(Tail::read(&**peer, &goal.anchor.fingerprint()).ok()??)?;
         log.damage = None;
         verify_blocks(&goal.anchor, &log).is_ok().then_some(log)
+    })
+}
+
+/// A log on which two peers agree, if none agrees with `own`. Blocks.
+///
+/// No key signs a segment's head. One of three replicas has an altered one, and seals other bytes than
+/// the rest. Every recovery needs all three to agree, and so fails behind its fence.
+fn outvoting(own: &Tail, supply: &Supply, goal: &Goal) -> Option<Tail> {
+    let agree = |one: &Tail, other: &Tail| {
+        one.segments.iter().all(|this| {
+            let mut theirs = other.segments.iter();
+            theirs.all(|that| this.head.first() != that.head.first() || this == that)
+        })
     };
-    supply.peers.iter().find_map(copy_on).ok_or_else(|| {
+    let (mut seen, mut seconded) = (Vec::new(), None);
+    for copy in copies(supply, goal) {
+        if agree(own, &copy) {
+            return None;
+        } else if seen.iter().any(|earlier| agree(earlier, &copy)) {
+            seconded.get_or_insert(copy);
+        } else {
+            seen.push(copy);
+        }
+    }
+    seconded
+}
+
+/// The goal's log from a peer's files. Blocks.
+fn whole_log(supply: &Supply, goal: &Goal) -> Result<Tail, Refusal> {
+    copies(supply, goal).next().ok_or_else(|| {
         let (place, holder) = (supply.keep_on.label(), &goal.holder);
         let message = format!("the replica on {place} cannot read the log of {holder}");
         Refusal::new(Code::LogUnavailable, message)

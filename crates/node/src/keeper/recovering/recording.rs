@@ -262,6 +262,7 @@ impl Keeper {
             shared: None,
             floor: None,
             from_files: false,
+            compares_logs: false,
             options: Options::default(),
         };
         let own = self.held(&choice.identity)?.log.ledger.tail();

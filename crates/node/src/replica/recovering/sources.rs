@@ -100,6 +100,7 @@ impl Replica {
             holder: step.holder.name,
             shared: step.shared,
             from_files: choices.needs_files(),
+            compares_logs: choices.from_files,
             options: Options {
                 progress: job.progress.clone(),
                 workers: self.workers(&step.sources),
