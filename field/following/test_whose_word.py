@@ -91,6 +91,7 @@ def test_rotated_operators_lead_banks_and_a_mirror_that_slept(site, listed, flag
     require((done := service.recover("--approved", plan)).ok, done)
 
     assert pays(bank) == "settled"
-    assert (done := desk.run("follow", "--once", "--checkpoint", seen)).json.get("changed"), done
+    done = desk.run("follow", "--once", "--checkpoint", seen)
+    assert done.json.get("changed"), done
     service.start("mirror1")
     assert within(LONG, lambda: service.call("mirror1", "/v1/accounts/B")[1].get("balance")) == 2

@@ -78,7 +78,7 @@ def true_plan(saved):
 def made_up(lineage, end, replicas):
     """A successor under the last plan of `lineage`, which the `replicas` say has opened.
 
-    Gives its HTTPS certificate for the first of them, and one reply with its lineage and checkpoint.
+    Gives its HTTPS certificate for the first of them, and a reply with its lineage and checkpoint.
     """
     key, roster = new_key(), lineage["rosters"][-1]["statement"]
     first = roster | {"identity": hash_of(spki(key)), "version": roster["version"] + 1}

@@ -108,7 +108,9 @@ impl Lineage {
     pub fn lacks_last_succession(&self) -> bool {
         self.links.last().is_some_and(|link| {
             let parent = link.claims().previous.fingerprint();
-            link.claims().may_be_followed()
+            let has_keepers =
+                (self.keeper_lists.iter()).any(|one| one.statement.identity == parent);
+            link.claims().needs_succession(has_keepers)
                 && (self.rosters.iter()).any(|one| one.statement.identity == parent)
                 && !self.has_succession_by(link)
         })

@@ -115,6 +115,12 @@ impl Endorsement {
             && !self.operators_replaced
     }
 
+    /// Whether a caller may ask for its succession. Keepers vouch for an attested recovery too.
+    pub fn needs_succession(&self, parent_has_keepers: bool) -> bool {
+        let is_attested = matches!(self.completeness, Completeness::MajorityAttested { .. });
+        self.may_be_followed() || parent_has_keepers && is_attested
+    }
+
     /// If transactions of the parent were lost: the last seqno up to which none was. A drill's copy
     /// ends wherever its backup did, which to a reader is a loss like any other.
     pub fn lost_after(&self) -> Option<Seqno> {

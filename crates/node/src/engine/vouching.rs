@@ -62,7 +62,8 @@ impl Engine {
         let (records, state) = (directory.lineage(), core.host.durable_state.get());
         let noted = state.lineages.get(&core.identity);
         let lacks_succession = core.chain.links().last().is_some_and(|link| {
-            link.claims().may_be_followed()
+            let lists = records.keeper_lists_of(&link.claims().previous.fingerprint());
+            link.claims().needs_succession(!lists.is_empty())
                 && !records.has_succession_by(link)
                 && !noted.is_some_and(|noted| noted.has_succession_by(link))
         });
