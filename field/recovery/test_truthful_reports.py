@@ -55,6 +55,9 @@ def test_a_lossless_recovery_does_not_say_that_banks_will_not_follow(site, servi
     require(any(has_ended() for _ in range(HUNG * 500)), "the first recovery hangs")
     for note, text in notes.items():  # As the run leaves them, if it dies just before it reports.
         note.write_text(text)
+    desk = Desk(site, service)
+    for _ in range(2):
+        require((paid := desk.pay(*ONE)).ok, paid)
     service.pay(1000)
     settle(service)
 

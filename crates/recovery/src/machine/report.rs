@@ -146,6 +146,11 @@ impl Machine {
             .then_some((self.banks_anchor().fingerprint(), earlier.version?))
     }
 
+    /// Whether a bank has called under this identity, whatever the run that made it failed to say.
+    fn have_banks_come(&self) -> bool {
+        self.has_opened() && !self.claims(false).is_empty()
+    }
+
     /// How banks would come by the certificate of a recovery on these grounds.
     fn following(&self, choice: &Choice, completeness: Completeness) -> Following {
         let answers = |id: &ReplicaId| self.rounds.looks.answers.contains_key(id);
@@ -153,7 +158,7 @@ impl Machine {
         let has_signers =
             (choice.adopts.as_ref()).is_none_or(|it| succession::would_settle(it, &logs, answers));
         let settings = self.settings();
-        let is_rerun = !self.has_opened();
+        let is_rerun = !self.have_banks_come();
         let needs_plan = is_rerun && self.plan.unreported.iter().any(Unreported::needs_plan);
         let is_stranded = is_rerun && self.strands_banks();
         match (self.unreported_loss().filter(|_| is_rerun)).unwrap_or(completeness) {
@@ -571,7 +576,8 @@ impl Machine {
 
         let since = |held: &Anchor| lineage.since(held.fingerprint()).unwrap_or(lineage.clone());
         let mut held = self.banks_anchor();
-        if is_another && held != self.held {
+        let has_moved_on = is_another && self.have_banks_come();
+        if has_moved_on && held != self.held {
             if since(&held).verify(&held, &Pins::default()).is_err() {
                 let message = format!(
                     "an earlier recovery did not live to report. Any bank or mirror that still has \
@@ -583,7 +589,7 @@ impl Machine {
             held = self.held.clone();
         }
         let since = since(&held);
-        let own_steps = if is_another { &since.links } else { &steps };
+        let own_steps = if has_moved_on { &since.links } else { &steps };
         let is_approved = own_steps
             .iter()
             .any(|link| !link.claims().may_be_followed())
