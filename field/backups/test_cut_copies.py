@@ -1,10 +1,14 @@
-"""A copy of a backup that was cut short fails the drill."""
+"""A copy of a backup that was cut short, or has rotted, fails the drill."""
 
 import os
 import shutil
 
 import pytest
 
+from rigs import ids
+from rigs.gaps import sealed
+from rigs.mirrors import rot
+from rigs.operators import warnings
 from rigs.service import LONG, expect, kedge, open_segment, require, within
 
 
@@ -51,3 +55,55 @@ def test_a_copy_that_is_cut_short_in_the_order_of_its_names_fails_the_drill(site
         expect("not whole" in str(replay.json["warnings"]), "a warning", replay)
     else:
         expect(not replay.ok and replay.names("not whole"), "a refusal", replay)
+
+
+def backed_up(site, service):
+    made = kedge("backup", "--data", service.data("replica1"), "--to", site.dir / "copy")
+    require(made.ok, made)
+    return site.dir / "copy"
+
+
+def test_a_copy_that_is_cut_short_before_both_its_notes_does_not_pass_for_whole(site):
+    service = site.service(names=["replica1"])
+    service.pay(100)
+    copy = backed_up(site, service)
+    for note in "contents", "reach":
+        (copy / note).unlink()
+    drill = service.offline("rehearse", copy)
+    expect("not_checked" in warnings(drill) and drill.names("cut short"), "a warning", drill.text)
+    os.truncate(open_segment(copy), open_segment(copy).stat().st_size - 1)
+    drill = service.offline("rehearse", copy)
+    expect(not drill.ok and drill.names("not whole"), "a refusal", drill)
+
+
+def test_rot_in_a_segment_that_the_restore_skips_fails_the_drill(site):
+    service = site.service(names=["replica1"], snapshot_every=250)
+    service.pay(1500)
+    require(within(LONG, lambda: service.snapshot_seqno("replica1") > 1000), "snapshot")
+    copy = backed_up(site, service)
+    rot(segment := list(sealed(copy).values())[1])
+    drill = service.offline("rehearse", copy)
+    expect(not drill.ok and drill.names(segment.name), "a refusal", drill)
+    expect((drill := service.offline("rehearse", backed_up(site, service))).ok, "a repair", drill)
+
+
+@pytest.mark.parametrize("harm", ["missing", "*.0", "*.run"])
+def test_the_ids_of_dropped_segments_are_checked_by_the_drill_and_mended(site, harm):
+    def has_dropped():
+        ids.fill(service, 1, 40)
+        return min(sealed(service.data("replica1")), default=0) > 700
+
+    def drill_of_a_refresh():
+        drill = service.offline("rehearse", backed_up(site, service))
+        expect(drill.ok and not drill.names("payment ids"), "every id", drill.text)
+
+    service = site.service(snapshot_every=40, archive=site.dir / "archive", disk_budget="1B")
+    ids.fill(service, 20, 40)
+    require(within(LONG, has_dropped), "nothing is dropped")
+    service.stop()
+    drill_of_a_refresh()
+    for file in (site.dir / "copy/ids").glob("*" if harm == "missing" else harm):
+        file.unlink() if harm == "missing" else rot(file)
+    drill = service.offline("rehearse", site.dir / "copy")
+    expect(not drill.ok and drill.names("ids/"), "a refusal", drill)
+    drill_of_a_refresh()

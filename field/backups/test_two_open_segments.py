@@ -56,10 +56,8 @@ def test_part_of_the_backup_does_not_pass_for_all(site, harm):
     audit = service.offline("audit", backup)
     expect(not audit.ok, "a failed audit", audit)
     drill, inspection = (service.offline(command, backup) for command in ("rehearse", "inspect"))
-    if harm == "second torn":
-        expect(drill.names("log_torn"), "a warning", drill)
-    else:
-        expect(not drill.ok, "a failed drill", drill)
+    expect(not drill.ok, "a failed drill", drill)
+    if harm != "second torn":
         expect(inspection.json["refusal"], "an inspection that says so", inspection)
 
 

@@ -11,7 +11,7 @@ made with `cp`. Nothing named the snapshots.
 **Fix.** A backup has the note `contents`, which sorts first. A copy with it must have `reach`, and the newest snapshot with every piece.
 By reading, a failed read of a full open segment also passed for its absence, which turned off the check for a missing next one.
 
-**Limit.** A copy that is cut before both notes, in some other order, still looks like a backup made with `cp`. So does an older backup's,
-until its next refresh.
+**Limit.** A copy that is cut before both notes, in some other order, is refused if its log is torn. Otherwise its files are just those of a
+backup made with `cp`, so it passes with a warning. Refusing every such copy of a later format was not tried.
 
 **Test.** `test_a_copy_that_is_cut_short_in_the_order_of_its_names_fails_the_drill`.

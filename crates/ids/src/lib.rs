@@ -10,6 +10,7 @@
 //!
 //! `docs/internals/ids.md` has the design, and `docs/formats/ids.md` the files.
 
+mod copies;
 mod cover;
 mod files;
 mod filter;
@@ -24,6 +25,7 @@ mod search;
 mod upkeep;
 mod upload;
 
+pub use copies::{Unheld, first_unheld, is_sound_file};
 pub use cover::{Cover, Shelf};
 pub use files::Files;
 pub use index::Ids;

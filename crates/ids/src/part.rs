@@ -56,7 +56,7 @@ impl Shape {
 /// What a run's header says of a part.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PartSummary {
-    count: u32,
+    pub count: u32,
     head: Hash,
 }
 
@@ -188,6 +188,13 @@ impl Part {
         let is_sound = |body: &[u8]| self.are_sound(head, self.buckets.clone(), body);
         self.read(files, 0..self.length() + 1, |file| {
             file.strip_prefix(head).is_some_and(is_sound)
+        })
+    }
+
+    /// Whether these bytes are its whole file.
+    pub fn is(&self, file: &[u8]) -> bool {
+        (file.split_at_checked(self.head_length() as usize)).is_some_and(|(head, body)| {
+            hash(head) == self.summary.head && self.are_sound(head, self.buckets.clone(), body)
         })
     }
 

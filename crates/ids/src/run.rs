@@ -12,7 +12,7 @@ use bytes::Bytes;
 use kedge_books::IdRunRoot;
 use kedge_reader::read_all;
 use kedge_store::ids::{Buckets, IDS, IdList, IdMark, IdPrint, IdTotals};
-use kedge_store::{Error, FileSource, Prefix, Result, write_atomic};
+use kedge_store::{FileSource, Prefix, Result, write_atomic};
 use kedge_trust::{Hash, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ use crate::files::{Files, hash, wrong_hash};
 use crate::part::{Part, PartSummary, Place, Shape};
 
 pub const HEADER_ENDING: &str = ".run";
-const LONGEST_HEADER: u64 = 16 << 20;
+pub(crate) const LONGEST_HEADER: u64 = 16 << 20;
 const TAG: &[u8] = b"kedge id run 4\n";
 
 /// Which part of the ledger a run covers.
@@ -74,6 +74,11 @@ pub struct Run {
 fn header(span: &Span, parts: &[Part]) -> Vec<u8> {
     let parts = Vec::from_iter(parts.iter().map(|part| part.summary));
     postcard::to_extend(&(span, parts), TAG.to_vec()).expect("it is plain data")
+}
+
+/// What a header says, with its seal or without. Nothing vouches for it.
+pub(crate) fn parse_header(header: &[u8]) -> Option<(Span, Vec<PartSummary>)> {
+    postcard::from_bytes(header.strip_prefix(TAG)?).ok()
 }
 
 impl Run {
@@ -132,10 +137,9 @@ impl Run {
                 .split_last_chunk::<32>()
                 .ok_or_else(|| wrong_hash(name))?;
             let is_own = blake3::keyed_hash(secret, header) == *seal;
-            let body =
-                (header.strip_prefix(TAG)).filter(|_| is_own || vouched == Some(hash(header)));
-            let header = postcard::from_bytes(body.ok_or_else(|| wrong_hash(name))?);
-            Ok((header.map_err(|error| Error::damaged(name, error))?, is_own))
+            let is_believed = is_own || vouched == Some(hash(header));
+            let header = is_believed.then(|| parse_header(header)).flatten();
+            Ok((header.ok_or_else(|| wrong_hash(name))?, is_own))
         };
         let ((header, is_own), is_here) = files.first_good(name, 0..LONGEST_HEADER, check)?;
         let (span, parts): (Span, Vec<PartSummary>) = header;

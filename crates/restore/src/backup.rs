@@ -41,6 +41,9 @@ const COPYING: Window = Window::new(4, 320 << 20);
 /// Under a disk budget, a node may drop the segments after a snapshot while that is being copied.
 const ATTEMPTS: usize = 4;
 
+/// Whether these bytes are the named file of a run of ids, by its header on that source.
+pub type RunCheck = fn(&dyn FileSource, &str, &[u8]) -> bool;
+
 /// What a backup holds, and what it took to bring it there.
 #[derive(Clone, Debug, Serialize)]
 pub struct Backup {
@@ -59,7 +62,12 @@ pub struct Backup {
 
 /// Makes or refreshes the backup `to`. It refuses to put another ledger, or less of the same one,
 /// in the place of what `to` holds.
-pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Result<Backup, Error> {
+pub fn back_up(
+    from: &dyn FileSource,
+    to: &dyn Disk,
+    is_sound_run: RunCheck,
+    progress: &Progress,
+) -> Result<Backup, Error> {
     let held = Held::read(to)?;
     let read_log = || sound_log(from).and_then(|tail| held.check(from, &tail).map(|()| tail));
     read_log()?;
@@ -67,6 +75,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
     let mut copy = Copier {
         from,
         to,
+        is_sound_run,
         files: 0,
         bytes: 0,
         written: HashSet::new(),
@@ -107,7 +116,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
     };
     mark.write_with_start(to, unbroken)
         .map_err(|error| Error::storage(to, error))?;
-    copy.note_contents(&snapshots)?;
+    copy.note_contents(&snapshots, &runs)?;
     copy.thin_snapshots(&snapshots, unbroken)?;
     copy.remove_outdated(&tail)?;
     copy.remove_merged(&runs)?;
@@ -179,6 +188,7 @@ fn read_sealed(source: &dyn FileSource, name: &str, length: u64) -> kedge_store:
 struct Copier<'a> {
     from: &'a dyn FileSource,
     to: &'a dyn Disk,
+    is_sound_run: RunCheck,
     files: u64,
     bytes: u64,
     written: HashSet<String>,

@@ -28,6 +28,16 @@ const PROBED: usize = 64;
 /// So many whole files are in memory at once.
 const WINDOW: Window = Window::new(8, u64::MAX);
 
+/// Whose files count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Epochs {
+    /// The operator's certificate is one recovery old. If its successor's files stayed hidden, nothing
+    /// would show that, and a recovery would drop all that they hold.
+    All,
+    /// The operators may have moved an abandoned successor's files away on purpose.
+    UpToAnchor,
+}
+
 /// What [`put_back`] did.
 #[derive(Debug, Default, Serialize)]
 pub struct PutBack {
@@ -41,7 +51,7 @@ pub struct PutBack {
 /// was deleted or overwritten. It removes nothing, and can be interrupted and run again.
 pub fn put_back(archive: &Archive, anchor: &Anchor) -> Result<PutBack, Error> {
     let restore = |file: &Changed| {
-        let (name, sound) = (&file.name, newest_sound(file, anchor)?);
+        let (name, sound) = (&file.name, newest_sound(file, (anchor, Epochs::All))?);
         if let Some(version) = sound.filter(|it| !it.is_current()) {
             let bytes = version.read(name, 0..u64::MAX).in_file(name)?;
             archive.put(name, bytes).in_file(name)?;
@@ -89,8 +99,8 @@ pub(crate) enum Probe {
     NothingHidden,
     /// What follows the archive's name in a sentence.
     Problem(String),
-    /// The key or the server refuses to list versions, which is harmless if the bucket keeps none.
-    Forbidden(Warning),
+    /// Versions may not be listed, or a later identity's are hidden. Either may be as it is meant to be.
+    Doubt(Warning),
 }
 
 pub(crate) fn probe(archive: &Archive, anchor: &Anchor) -> Probe {
@@ -123,34 +133,54 @@ pub(crate) fn probe(archive: &Archive, anchor: &Anchor) -> Probe {
                  s3:GetObjectVersion, and try again",
                 archive.label()
             );
-            return Probe::Forbidden(Warning::new(Code::NotChecked, message));
+            return Probe::Doubt(Warning::new(Code::NotChecked, message));
         }
         Err(error) => return unread(&error),
     };
     let marker = top.iter().filter(|file| file.name == Marker::FILE);
     let newest = (runs.iter().take(PROBED)).chain(segments.iter().rev().take(PROBED));
+    let mut outcome = Probe::NothingHidden;
     for file in marker.chain(newest).chain(ends.iter().take(PROBED)) {
-        match newest_sound(file, anchor) {
-            Ok(Some(version)) if !version.is_current() => {
+        let is_hidden = |epochs| {
+            newest_sound(file, (anchor, epochs))
+                .map(|sound| sound.is_some_and(|it| !it.is_current()))
+        };
+        match is_hidden(Epochs::UpToAnchor) {
+            Ok(true) => {
                 return Probe::Problem(format!(
                     "keeps sound earlier versions of files that were deleted or overwritten, such \
                      as {} (`kedge archive restore` puts them back)",
                     file.name
                 ));
             }
-            Ok(_) => {}
+            Ok(false) if matches!(outcome, Probe::Doubt(_)) => continue,
+            Ok(false) => {}
+            Err(error) => return unread(&error),
+        }
+        match is_hidden(Epochs::All) {
+            Ok(true) => {
+                let message = format!(
+                    "{} keeps files of a later identity that were deleted or overwritten, such as {}. \
+                     Unless you moved them away, this certificate is out of date: run `kedge archive \
+                     restore`, and accept no loss before that",
+                    archive.label(),
+                    file.name
+                );
+                outcome = Probe::Doubt(Warning::new(Code::HistoryDiverged, message));
+            }
+            Ok(false) => {}
             Err(error) => return unread(&error),
         }
     }
-    Probe::NothingHidden
+    outcome
 }
 
 fn newest_sound<'a>(
     file: &'a Changed,
-    anchor: &Anchor,
+    whose: (&Anchor, Epochs),
 ) -> kedge_store::Result<Option<&'a Version>> {
     for version in &file.versions {
-        match if_sound(verifies(version, &file.name, anchor))? {
+        match if_sound(verifies(version, &file.name, whose))? {
             Some(Some(true)) => return Ok(Some(version)),
             // A file of any other kind is written only once.
             Some(None) => return Ok(file.versions.last()),
@@ -161,12 +191,17 @@ fn newest_sound<'a>(
 }
 
 /// Whether `version` holds what `name` says. `None` if the name says nothing that can be checked.
-fn verifies(version: &Version, name: &str, anchor: &Anchor) -> kedge_store::Result<Option<bool>> {
+fn verifies(
+    version: &Version,
+    name: &str,
+    (anchor, epochs): (&Anchor, Epochs),
+) -> kedge_store::Result<Option<bool>> {
     let minted = anchor.minted_for();
-    // The operators may have moved an abandoned successor's files away on purpose.
     let is_ours = |head: &Head| {
-        let is_earlier = |(ledger, epoch)| head.ledger == ledger && head.epoch < epoch;
-        head.key == anchor.key() || minted.is_none_or(is_earlier)
+        let counts = |(ledger, epoch)| {
+            head.ledger == ledger && (head.epoch < epoch || epochs == Epochs::All)
+        };
+        head.key == anchor.key() || minted.is_none_or(counts)
     };
     let read = |most| version.read(name, 0..most).in_file(name);
     Ok(Some(

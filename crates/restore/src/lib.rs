@@ -50,7 +50,7 @@ mod tail;
 mod timeline;
 
 pub use audit::{Audit, audit};
-pub use backup::{Backup, back_up, keep_opening};
+pub use backup::{Backup, RunCheck, back_up, keep_opening};
 pub use candidate::{Candidate, verify_receipt};
 pub use divided::{ReplayStatus, Threads, Workers};
 pub use error::{Error, lacks_files};

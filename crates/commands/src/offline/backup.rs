@@ -30,7 +30,9 @@ impl Arguments {
         self.check_apart()?;
         let (from, to) = (LocalDisk::new(&self.data), LocalDisk::new(&self.to));
         let progress = Arc::default();
-        let backup = gauge::showing(&progress, || kedge_restore::back_up(&from, &to, &progress))?;
+        let backup = gauge::showing(&progress, || {
+            kedge_restore::back_up(&from, &to, kedge_ids::is_sound_file, &progress)
+        })?;
         let size = |bytes| ByteSize(bytes).display().si();
         let text = format!(
             "{} now reaches seqno {} in epoch {}, with {} snapshots. Copied {} files, {}. \

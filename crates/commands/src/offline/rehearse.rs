@@ -5,9 +5,12 @@ use std::time::Instant;
 
 use anyhow::Context;
 use kedge_books::State;
-use kedge_restore::{Backup, Options, drill};
+use kedge_ids::{Files, first_unheld};
+use kedge_protocol::Refusal;
+use kedge_restore::{Backup, Finished, Options, Warning, drill};
+use kedge_trust::Code;
 
-use super::{Ledger, gauge};
+use super::{Ledger, Located, gauge};
 use crate::admin::folder::read_receipts;
 use crate::client::rows::make_inert;
 use crate::output::Output;
@@ -45,6 +48,8 @@ impl Arguments {
         if let Some(data) = located.data() {
             let warning = Backup::check_copy(data, &located.sources, options.full_replay)?;
             finished.report.warnings.extend(warning);
+            let warning = check_ids(&located, &finished)?;
+            finished.report.warnings.extend(warning);
         }
         finished.report.warnings.extend(located.warnings);
         finished.report.seconds = started.elapsed().as_secs_f64();
@@ -54,6 +59,34 @@ impl Arguments {
         }
         out.print(&finished.report, &finished.report)
     }
+}
+
+/// Where segments are missing, only the runs in `ids/` can tell a new payment id from a used one.
+fn check_ids(located: &Located, finished: &Finished) -> anyhow::Result<Option<Warning>> {
+    let has_gap = (finished.report.warnings.iter()).any(|it| it.code == Code::HistoryIncomplete);
+    let (Some(data), Some(manifest), true) = (&located.data, finished.sealer.manifest(), has_gap)
+    else {
+        return Ok(None);
+    };
+    let files = Files {
+        disk: data.clone(),
+        others: located.sources.sources[1..].to_vec(),
+    };
+    let Some(unheld) = first_unheld(&files, manifest.ids(), &finished.cuts) else {
+        return Ok(None);
+    };
+    let message = format!(
+        "payment ids that were used up to seqno {} are in no segment, and in no sound file of ids/ ({}). \
+         A service that is restored from this would take no new id but a UUIDv7. Refresh the backup, \
+         copy it again, or name the archive",
+        unheld.last, unheld.cause
+    );
+    for run in &unheld.runs {
+        if Backup::was_given_run(&**data, run)? {
+            anyhow::bail!(Refusal::new(Code::LedgerDamaged, message));
+        }
+    }
+    Ok(Some(Warning::new(Code::HistoryIncomplete, message)))
 }
 
 fn write_balances(path: &Path, state: &State) -> csv::Result<()> {

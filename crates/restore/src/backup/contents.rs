@@ -5,17 +5,39 @@
 
 use kedge_store::{FileSource, HighWaterMark, encode_note, read_note};
 use kedge_trust::{Code, Seqno};
+use serde::{Deserialize, Serialize};
 
 use super::Copier;
 use super::snapshots::{Ready, has_snapshot_from};
 use crate::{Error, Warning};
 
-/// It holds the cut of the newest snapshot, if there is one.
 const NOTE: &str = "contents";
 
+#[derive(Serialize, Deserialize)]
+pub(super) struct Contents {
+    /// The cut of the newest snapshot.
+    newest: Option<Seqno>,
+    /// The headers of the runs of ids.
+    pub runs: Vec<String>,
+}
+
+impl Contents {
+    pub fn read(data: &dyn FileSource) -> Result<Option<Self>, Error> {
+        read_note(data, NOTE).map_err(|error| Error::reading(data, Seqno(0), error))
+    }
+}
+
 impl Copier<'_> {
-    pub(super) fn note_contents(&mut self, snapshots: &[Ready]) -> Result<(), Error> {
-        self.write_if_new(NOTE, &encode_note(&snapshots.iter().map(Ready::cut).max()))
+    pub(super) fn note_contents(
+        &mut self,
+        snapshots: &[Ready],
+        runs: &[String],
+    ) -> Result<(), Error> {
+        let contents = Contents {
+            newest: snapshots.iter().map(Ready::cut).max(),
+            runs: runs.to_vec(),
+        };
+        self.write_if_new(NOTE, &encode_note(&contents))
     }
 }
 
@@ -26,7 +48,7 @@ pub(super) fn check_contents(
     full_replay: bool,
 ) -> Result<Option<Warning>, Error> {
     let unread = |error| Error::reading(data, Seqno(0), error);
-    let Some(newest) = read_note::<Option<Seqno>>(data, NOTE).map_err(unread)? else {
+    let Some(Contents { newest, .. }) = Contents::read(data)? else {
         return Ok(None);
     };
     let advice = "so this copy is not whole; copy it again, or refresh it";

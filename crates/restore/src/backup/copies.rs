@@ -4,13 +4,13 @@
 //! newest segments; the drill, which skips the older ones, passes; and the original is given up.
 //! Nor do names show it: `cp` onto a disk that fills makes every file, and leaves some empty.
 
-use kedge_reader::{place, read_all};
+use kedge_reader::{place, prefetch, read_all};
 use kedge_store::{FileSource, HighWaterMark, Miss, Sealed, SegmentName, Tail, read_note};
-use kedge_trust::Seqno;
+use kedge_trust::{Code, Seqno};
 
-use super::contents::check_contents;
+use super::contents::{Contents, check_contents};
 use super::unbroken::{OLDER, Stretches};
-use super::{Backup, newest_log};
+use super::{Backup, COPYING, newest_log, read_sealed};
 use crate::identities::names_on;
 use crate::{Error, Sources, Warning};
 
@@ -29,25 +29,33 @@ impl Backup {
             return Ok(None);
         }
         let warning = check_contents(data, full_replay)?;
-        Self::check_segments(data, sources).map(|()| warning)
+        Ok(Self::check_segments(data, sources)?.or(warning))
     }
 
-    fn check_segments(data: &dyn FileSource, sources: &Sources) -> Result<(), Error> {
+    /// Whether `data` was given the run of ids that has this header.
+    pub fn was_given_run(data: &dyn FileSource, header: &str) -> Result<bool, Error> {
+        let contents = Contents::read(data)?.filter(|_| !is_a_nodes(data));
+        Ok(contents.is_some_and(|it| it.runs.iter().any(|run| run == header)))
+    }
+
+    fn check_segments(data: &dyn FileSource, sources: &Sources) -> Result<Option<Warning>, Error> {
         // Whatever cannot be read here, a restore has judged.
         let (mark, start) = match HighWaterMark::read_with_start(data) {
             Ok(Some((mark, start))) => (Some(mark), start),
             Ok(None) => (None, Seqno(1)),
-            Err(_) => return Ok(()),
+            Err(_) => return Ok(None),
         };
         let Ok(Some(tail)) = newest_log(data, mark) else {
-            return Ok(());
+            return Ok(None);
         };
         let (mut names, mut unbroken) = (Vec::new(), tail.head().first());
         for source in &sources.sources {
             names.extend(whole_on(&**source, unbroken)?);
             unbroken = unbroken.min(Stretches::of(&names).start_before(tail.head().first()));
             if unbroken <= start {
-                return check_older(data, sources, start);
+                check_older(data, sources, start)?;
+                check_for_rot(data, sources)?;
+                return mark.is_none().then(|| unknown_end(data, &tail)).transpose();
             }
         }
         let problem = format!(
@@ -83,6 +91,43 @@ impl Backup {
         };
         !is_a_nodes(data) && HighWaterMark::read(data).ok().flatten() != Some(end)
     }
+}
+
+/// What to say of a copy that has no `reach`. The first release's backups were made with `cp`, and have none.
+fn unknown_end(data: &dyn FileSource, log: &Tail) -> Result<Warning, Error> {
+    if let Some(torn) = &log.torn {
+        let problem = "it ends in the middle of an entry, and no note `reach` shows that its original \
+                       did, so this copy is not whole";
+        return Err(Error::damaged(place(data, &torn.file), torn.after, problem));
+    }
+    let message = format!(
+        "{} has no note `reach`, so it may be a copy that was cut short after seqno {}. If `kedge \
+         backup` made its original, it is not whole",
+        data.label(),
+        log.last_seqno()
+    );
+    Ok(Warning::new(Code::NotChecked, message))
+}
+
+/// Reads every sealed segment of a backup, since a restore skips most. Any place may have the good copy.
+fn check_for_rot(data: &dyn FileSource, sources: &Sources) -> Result<(), Error> {
+    if Contents::read(data)?.is_none() {
+        return Ok(());
+    }
+    let check = |name: &SegmentName| {
+        let read =
+            |source: &dyn FileSource| read_sealed(source, &name.to_string(), u64::MAX).map(drop);
+        read(data).or_else(|damage| {
+            let mut others = sources
+                .sources
+                .iter()
+                .filter(|it| it.label() != data.label());
+            (others.find_map(|other| read(&**other).ok()))
+                .ok_or_else(|| Error::reading(data, name.first(), damage))
+        })
+    };
+    let names = sealed_before(data, Seqno(u64::MAX))?;
+    prefetch(&names, COPYING, |_| 0, check, |checked| checked.collect())
 }
 
 fn is_a_nodes(data: &dyn FileSource) -> bool {

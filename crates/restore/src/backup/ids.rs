@@ -17,11 +17,15 @@ use crate::Error;
 type Lists = RangeInclusive<u64>;
 
 /// `None` unless the file is a run's.
-fn lists_of(name: &str) -> Option<Lists> {
+pub(super) fn lists_of(name: &str) -> Option<Lists> {
     let mut fields = name.strip_prefix(IDS)?.strip_prefix('/')?.split('-');
     let last: u64 = fields.next()?.parse().ok()?;
     let level = fields.next()?.parse().ok().filter(|it| *it <= TOP_LEVEL)?;
     Some(last.checked_sub(lists_in(level))? + 1..=last)
+}
+
+fn is_header(name: &str) -> bool {
+    name.ends_with(".run")
 }
 
 fn files_on(source: &dyn FileSource) -> Result<BTreeMap<String, u64>, Error> {
@@ -35,17 +39,24 @@ fn files_on(source: &dyn FileSource) -> Result<BTreeMap<String, u64>, Error> {
 }
 
 impl Copier<'_> {
-    /// Gives the runs that the backup now has whole. It begins again if the node merges some meanwhile.
-    pub(super) fn id_runs(&mut self) -> Result<Vec<Lists>, Error> {
+    /// Gives the headers of the runs that the backup now has whole. It begins again if the node merges some meanwhile.
+    pub(super) fn id_runs(&mut self) -> Result<Vec<String>, Error> {
         let mut held = files_on(self.to)?;
         'attempts: for _ in 0..4 * ATTEMPTS {
             // A node writes a run's header after its parts, and so does this order.
             let files = files_on(self.from)?;
             for (name, &length) in &files {
-                if held.insert(name.clone(), length) != Some(length) {
+                // Only the node can check a header, so the backup's is compared with that every time.
+                if held.insert(name.clone(), length) != Some(length) || is_header(name) {
                     let read = if_present(self.from.read(name, 0..length).in_file(name));
                     match read.map_err(|error| Error::storage(self.from, error))? {
-                        Some(bytes) => self.write(name, &bytes)?,
+                        Some(bytes) => {
+                            self.write_if_new(name, &bytes)?;
+                            if !(self.is_sound_run)(self.from, name, &bytes) {
+                                // It is then read back like an older file, and mended or named.
+                                self.written.remove(name);
+                            }
+                        }
                         None => {
                             held.remove(name);
                             continue 'attempts;
@@ -53,8 +64,7 @@ impl Copier<'_> {
                     }
                 }
             }
-            let headers = files.keys().filter(|name| name.ends_with(".run"));
-            return Ok(headers.filter_map(|name| lists_of(name)).collect());
+            return Ok(files.into_keys().filter(|name| is_header(name)).collect());
         }
         Err(Error::BackupRefused(format!(
             "{} is still making its runs of payment ids; try again, or back up another replica",
@@ -62,7 +72,8 @@ impl Copier<'_> {
         )))
     }
 
-    pub(super) fn remove_merged(&self, whole: &[Lists]) -> Result<(), Error> {
+    pub(super) fn remove_merged(&self, headers: &[String]) -> Result<(), Error> {
+        let whole = Vec::from_iter(headers.iter().filter_map(|name| lists_of(name)));
         let is_merged = |lists: Lists| {
             let holds = |run: &Lists| run.contains(lists.start()) && run.contains(lists.end());
             !whole.contains(&lists) && whole.iter().any(holds)

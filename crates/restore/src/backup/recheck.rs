@@ -5,12 +5,14 @@
 
 use bytes::Bytes;
 use kedge_reader::{place, prefetch};
+use kedge_store::ids::IDS;
 use kedge_store::snapshot::PieceFile;
 use kedge_store::{FileSource, InFile, LEDGER, PIECES, SegmentName, read_note, write_note};
 use kedge_trust::{Code, Hash};
 use serde::{Deserialize, Serialize};
 
-use super::{COPYING, Copier, read_sealed};
+use super::ids::lists_of;
+use super::{COPYING, Copier, RunCheck, read_sealed};
 use crate::progress::{Phase, Progress};
 use crate::{Error, Warning};
 
@@ -57,13 +59,15 @@ impl Copier<'_> {
     pub(super) fn recheck(&mut self, progress: &Progress) -> Result<(u64, u64), Error> {
         let (to, failed) = (self.to, |error| Error::storage(self.to, error));
         let mut files = Vec::new();
-        for folder in [LEDGER, PIECES] {
+        for folder in [IDS, LEDGER, PIECES] {
             files.extend(to.list(folder).in_file(folder).map_err(failed)?);
         }
         let is_sealed = |name| matches!(SegmentName::parse(name), Some(SegmentName::Sealed { .. }));
         let files = Vec::from_iter(
             (files.iter())
-                .filter(|(name, _)| is_sealed(name) || piece_hash(name).is_some())
+                .filter(|(name, _)| {
+                    is_sealed(name) || piece_hash(name).is_some() || lists_of(name).is_some()
+                })
                 .filter(|(name, _)| !self.written.contains(name))
                 .cloned(),
         );
@@ -74,8 +78,9 @@ impl Copier<'_> {
         let mut note = noted.ok().flatten().unwrap_or_default();
         let due = note.take_due(files, LEAST_BYTES);
         progress.begin(Phase::Keeping, bytes_of(&due));
+        let is_sound_run = self.is_sound_run;
         let is_sound = |file: &File| {
-            let is_sound = read_checked(to, file).is_some();
+            let is_sound = read_checked(to, file, is_sound_run).is_some();
             to.uncache(&file.0);
             is_sound
         };
@@ -97,7 +102,7 @@ impl Copier<'_> {
             let length = self.from.read_end(&name, 0).map(|(_, length)| length);
             match length
                 .ok()
-                .and_then(|it| read_checked(self.from, &(name.clone(), it)))
+                .and_then(|it| read_checked(self.from, &(name.clone(), it), is_sound_run))
             {
                 Some(bytes) => self.write(&name, &bytes)?,
                 None => {
@@ -128,8 +133,16 @@ fn piece_hash(name: &str) -> Option<Hash> {
     name.strip_prefix(PIECES)?.strip_prefix('/')?.parse().ok()
 }
 
-/// A sealed segment or a piece, unless it cannot be read or fails its checks.
-fn read_checked(source: &dyn FileSource, (name, length): &File) -> Option<Bytes> {
+/// A sealed segment, a piece or a run's file, unless it cannot be read or fails its checks.
+fn read_checked(
+    source: &dyn FileSource,
+    (name, length): &File,
+    is_sound_run: RunCheck,
+) -> Option<Bytes> {
+    if lists_of(name).is_some() {
+        return (source.read(name, 0..*length).ok())
+            .filter(|bytes| is_sound_run(source, name, bytes));
+    }
     let Some(hash) = piece_hash(name) else {
         return read_sealed(source, name, *length).ok();
     };

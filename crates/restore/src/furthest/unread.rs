@@ -70,7 +70,7 @@ impl Watched {
                         is_only_unmarked: false,
                     });
                 }
-                Some(Probe::Forbidden(warning)) => warnings.push(warning),
+                Some(Probe::Doubt(warning)) => warnings.push(warning),
                 Some(Probe::NothingHidden) | None => {}
             }
         }

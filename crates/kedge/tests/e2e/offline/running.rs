@@ -72,7 +72,12 @@ fn whenever_the_node_seals(read: impl Fn(&Cluster, Arc<Moving>, u64)) {
 fn a_backup_passes_its_audit_whenever_the_node_seals_beside_it() {
     whenever_the_node_seals(|cluster, from, reached| {
         let to = scratch();
-        let made = kedge_restore::back_up(&*from, &LocalDisk::new(to.path()), &Default::default());
+        let made = kedge_restore::back_up(
+            &*from,
+            &LocalDisk::new(to.path()),
+            kedge_ids::is_sound_file,
+            &Default::default(),
+        );
         let made = made.unwrap();
         let audit = on("audit", to.path(), &cluster.identity()).ok();
         assert_eq!(audit["seqno"], made.seqno.0);

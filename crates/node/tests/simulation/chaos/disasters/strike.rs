@@ -126,7 +126,13 @@ impl Disasters {
         disk: &MemoryDisk,
     ) -> Result<MemoryDisk, kedge_restore::Error> {
         let backup = MemoryDisk::new(self.random.random());
-        back_up(disk, &backup, &Progress::default()).map(|_| backup)
+        back_up(
+            disk,
+            &backup,
+            kedge_ids::is_sound_file,
+            &Progress::default(),
+        )
+        .map(|_| backup)
     }
 
     fn survivor(&self, place: usize) -> Survivor {
