@@ -606,7 +606,7 @@ impl Machine {
                 let doubt = doubt.map(|(name, doubt)| format!(" ({name} says: {doubt})"));
                 let message = format!(
                     "banks and mirrors will not follow this recovery by themselves: {}{}. Hand them \
-                     the new certificate",
+                     the new certificate, and have each bank run `kedge follow --once --accept`",
                     unfollowed.halt,
                     doubt.unwrap_or_default()
                 );
