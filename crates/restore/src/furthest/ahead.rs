@@ -11,7 +11,9 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use bytes::Bytes;
-use kedge_store::{Conflict, FileSource, HighWaterMark, LONGEST_NOTE, Marker, SNAPSHOTS, UNSEALED};
+use kedge_store::{
+    Conflict, FileSource, HighWaterMark, LONGEST_NOTE, Marker, SNAPSHOTS, UNCONFIRMED, UNSEALED,
+};
 use parking_lot::Mutex;
 
 use super::runs::FIRST_PAGE;
@@ -59,6 +61,7 @@ impl Default for Expected {
             note(HighWaterMark::FILE),
             Request::List(SNAPSHOTS.into()),
             Request::Page(UNSEALED.into(), String::new(), FIRST_PAGE),
+            Request::Page(UNCONFIRMED.into(), String::new(), FIRST_PAGE),
         ])
     }
 }

@@ -252,10 +252,13 @@ fn ground(
         | Origin::OnSnapshot(log) => log,
         Origin::Sealed(..) => return Ok(()),
     };
-    let (own, mut longer) = (log.segments.len(), log.clone());
-    while logs.iter().any(|other| longer.extend_back(other)) && !is_grounded(log.head()) {
-        log.clone_from(&longer);
+    let (own, mut needed) = (log.segments.len(), log.segments.len());
+    while logs.iter().any(|other| log.extend_back(other))
+        && !is_grounded(&log.segments[log.segments.len() - needed].head)
+    {
+        needed = log.segments.len();
     }
+    log.segments.drain(..log.segments.len() - needed);
     let added = log.segments.len() - own;
     if !is_archived && added == 0 {
         return Ok(());

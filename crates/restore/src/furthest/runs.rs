@@ -81,15 +81,15 @@ impl Runs {
 }
 
 /// As much of one segment as its runs give without a hole, all of it signed by the anchor, and the
-/// run in which it ends. A run that fails is reported, and others take its place.
+/// run in which it ends. A run that fails is reported and leaves `names`, and others take its place.
 pub(super) fn assemble(
     source: &dyn FileSource,
     (anchor, known): (&Anchor, &Known),
-    mut names: Vec<UnsealedName>,
+    names: &mut Vec<UnsealedName>,
     faults: &mut Vec<Fault>,
 ) -> Option<(OpenSegment, UnsealedName)> {
     let newest = names.first()?.clone();
-    if let Some(segment) = beyond_known(source, known, &names)
+    if let Some(segment) = beyond_known(source, known, names)
         && segment.head.key == anchor.key()
         && known.check(&segment).is_ok()
     {
@@ -98,7 +98,7 @@ pub(super) fn assemble(
     let (mut read, faults_before) = (HashMap::new(), faults.len());
     let found = loop {
         let start = names.iter().map(|name| name.indexes.start).min();
-        let chosen = cover(&names, start.unwrap_or_default());
+        let chosen = cover(names, start.unwrap_or_default());
         let unread: Vec<_> = chosen
             .iter()
             .filter(|name| !read.contains_key(*name))

@@ -148,8 +148,8 @@ impl<'a> Scan<'a> {
             }
             None => names_on(source)?,
         };
-        for names in runs.own {
-            let joined = runs::assemble(source, (anchor, known), names.clone(), &mut self.faults);
+        for mut names in runs.own {
+            let joined = runs::assemble(source, (anchor, known), &mut names, &mut self.faults);
             let reached = joined.as_ref().map(|(_, last)| last);
             (self.stranded).extend(runs::end_beyond(source, anchor, &names, reached));
             match joined {

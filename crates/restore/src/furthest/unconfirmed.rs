@@ -22,7 +22,11 @@ pub(super) fn beyond(
 ) -> Result<Option<Offer>, Error> {
     let own = UnsealedName::before(runs.head().epoch, (&runs.head().key.fingerprint()).into());
     let own = own.replacen(UNSEALED, UNCONFIRMED, 1);
-    let files = source.list_after(UNCONFIRMED, &own, FIRST_PAGE);
+    // The first page is asked for before the identity is known.
+    let files = match source.list_after(UNCONFIRMED, "", FIRST_PAGE) {
+        Ok(page) if page.len() >= FIRST_PAGE => source.list_after(UNCONFIRMED, &own, FIRST_PAGE),
+        all => all,
+    };
     let files = (files.in_file(UNCONFIRMED)).map_err(|error| Error::storage(source, error))?;
     let leads_on = |file: String| {
         let name = UnsealedName::parse_unconfirmed(&file)?;
