@@ -20,7 +20,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::runner::for_seeds;
-use crate::world::{SECOND, Shape, TICK, WAIT_TIMEOUT, World};
+use crate::world::{Machine, SECOND, Shape, TICK, WAIT_TIMEOUT, World};
 use faults::FAULTS;
 pub use latecomers::Latecomers;
 
@@ -170,11 +170,22 @@ impl Chaos {
     fn finish(&mut self) {
         tracing::info!("{:?}: the faults end", self.world.now);
         self.world.mend();
+        let mended = self.world.now;
         self.world.run_for(SECOND);
-        let have_stopped = self.world.run_until(4 * SECOND, |world| {
-            !world.machines.iter().any(|machine| machine.is_stopping())
+        // A node's waits go by its own clock, which may run at half speed. So does its limit.
+        let is_late = |world: &World, machine: &Machine| {
+            let rate = machine.clock_rate.min(TICK).div_duration_f64(TICK);
+            machine.is_stopping() && (world.now - mended).mul_f64(rate) >= 5 * SECOND
+        };
+        let have_stopped = |world: &World| !world.machines.iter().any(|it| it.is_stopping());
+        self.world.run_until(WAIT_TIMEOUT, |world| {
+            have_stopped(world) || world.machines.iter().any(|it| is_late(world, it))
         });
-        assert!(have_stopped, "a stop hangs\n{}", self.world.describe());
+        assert!(
+            have_stopped(&self.world),
+            "a stop hangs\n{}",
+            self.world.describe()
+        );
         self.world.mend();
         let lacks_disks = !self.losses.is_empty() || self.latecomers.leave_too_few(&self.world);
         let world = &mut self.world;
