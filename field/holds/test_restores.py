@@ -4,6 +4,7 @@ import base64
 import os
 
 from rigs.holds import add_payee, answer, decide, funds, hold, pay, payment, statuses
+from rigs.operators import await_signed
 from rigs.service import LONG, kedge, require, within
 
 # A recovery divides a full replay from 250,000 transactions on.
@@ -36,7 +37,7 @@ def test_snapshots_slices_replays_and_the_audit_agree(site):
     assert statuses(decide(service, ["0.0", "0.2"])) == ["released", "settled"]
 
     require(within(LONG, lambda: service.snapshot_seqno("replica1")), "no snapshot")
-    require(service.opens(LONG), "a replica lags")
+    await_signed(service, "replica1")
     service.stop()
     newest = offline(service, "rehearse")
     by_slices = offline(service, "rehearse", "--snapshot", min(snapshots.glob("*.snapshot")))

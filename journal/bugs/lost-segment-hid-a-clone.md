@@ -14,7 +14,10 @@ compared is not held.
 
 **Rejected.** Always taking the disk. One that is merely behind looks the same, and all later payments would go.
 
-**What remains.** If enough disks count, a witness other than the floor that ends inside a lost segment is taken to be behind.
+Also rejected: setting a backup's old log against its own newer segments. A refresh that is cut short leaves both, with a gap between,
+and the recovery from it was refused (`field/backups/test_backup_full_disk.py`).
+
+**What remains.** The files of one backup are taken for one history, even across a gap. If enough disks count, a witness other than the floor that ends inside a lost segment is taken to be behind.
 
 **Cost.** With a disk, a backup or a mirror that ends inside a lost segment, the operator must choose. The longer history's loss is then dated from the
 identity's start.

@@ -76,8 +76,18 @@ impl Machine {
                 .filter(is_held)
                 .any(|it| it.seqno >= copy.committed.seqno)
         };
+        // A refresh that was cut short leaves the old log beside the newer segments. They are one copy.
+        let offers = self.offers(is_fenced);
+        let goes_on = |copy: &LedgerCopy| {
+            let own = offers
+                .iter()
+                .filter(|(id, it)| *id == copy.node && it.is_on_disk);
+            let mut ends = own.map(|(_, it)| it.signed.end);
+            copy.kind == Kind::Backup
+                && ends.any(|it| it.seqno > copy.committed.seqno && is_held(&it))
+        };
         let unread = (copies.iter()).filter(|it| self.compared(end, it.committed) == Some(None));
-        let open = unread.filter(|copy| !is_borne_out(copy));
+        let open = unread.filter(|copy| !is_borne_out(copy) && !goes_on(copy));
         open.max_by_key(|copy| (copy.committed, copy.kind)).copied()
     }
 
