@@ -93,3 +93,41 @@ def test_a_recovery_from_three_damaged_keepers_records_a_possible_loss(site):
     expect(code(refusal) == "too_few_keepers" and refusal.names(names), "a refusal", refusal)
     recovery = service.recover_as_advised("--without-keepers")
     expect("loss_accepted" in recovery.json.get("completeness", {}), "a possible loss", recovery)
+
+
+def test_emptied_keepers_that_ran_and_were_then_restored_still_know_of_their_loss(site):
+    service, restored = lose_the_replicas_and_spoil(site, "emptied+emptied"), KEEPERS[:2]
+    service.start(*restored, *KEEPERS[3:])
+    copied = within(LONG, lambda: all("vouch for nothing" in service.log(it) for it in restored))
+    require(copied, "one has no copy")
+    service.stop(*restored)
+    for name in restored:
+        spoil(service, name, "old_disk", site.dir / "images")
+    service.start(*restored)
+    knows = within(LONG, lambda: all("once held more" in service.log(it) for it in restored))
+    expect(knows, "two alarms of a loss", "fewer")
+    recovery = service.recover()
+    expect(code(recovery) == "too_few_keepers", "a call for keeper3", recovery)
+    service.start("keeper3")
+    expect(all_count(service), "five keepers that count", "fewer")
+    expect_nothing_lost(service, service.recover())
+
+
+def test_keepers_that_ran_before_their_disks_were_mounted_count_again(site):
+    service, late = kept_service(site), KEEPERS[:3]
+    service.pay(10)
+    require(all_count(service), "one does not count")
+    service.stop(*late)
+    for name in late:
+        service.data(name).rename(site.dir / name)
+        service.data(name).mkdir()
+    service.start(*late)
+    require(not service.try_to_pay(seconds=3), "emptied keepers acknowledged a payment")
+    copied = within(LONG, lambda: all("vouch for nothing" in service.log(it) for it in late))
+    require(copied, "one has no copy")
+    service.stop(*late)
+    for name in late:
+        shutil.rmtree(service.data(name))
+        (site.dir / name).rename(service.data(name))
+    service.start(*late)
+    expect(all_count(service), "five keepers that count", "fewer")

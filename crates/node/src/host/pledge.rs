@@ -50,7 +50,7 @@ impl Pledged {
         })
     }
 
-    /// A keeper's, which a power loss may set back.
+    /// A keeper's, which a power loss may set back, but never to another identity.
     pub fn unsynced(self) -> Self {
         Self {
             syncs: false,
@@ -78,8 +78,9 @@ impl Pledged {
         change(&mut pledge);
         let numbers = [pledge.term.0, pledge.last.term.0, pledge.last.index.0];
         let numbers = numbers.map(u64::to_be_bytes);
+        let syncs = self.syncs || self.identity() != Some(identity);
         self.vault
-            .put_pledge(&PledgeNote { identity, numbers }, self.syncs)?;
+            .put_pledge(&PledgeNote { identity, numbers }, syncs)?;
         *self.known.lock() = Some((identity, pledge));
         Ok(())
     }

@@ -182,7 +182,9 @@ impl Keeper {
             )),
             Err(Error::NoLog { .. } | Error::UnknownIdentity { .. }) => {
                 // A keeper that has only just left the parent has said nothing under this identity.
+                // Nor has one whose pledge still names another.
                 let has_said_nothing = self.life.lock().has_just_followed
+                    || self.pledger.identity().is_some()
                     || self.stance().note.standing.disk == Disk::New;
                 if has_said_nothing && pledged.is_none() {
                     return Ok(());

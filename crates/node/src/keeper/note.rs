@@ -55,6 +55,10 @@ impl Note {
         }
     }
 
+    fn is_whole(&self) -> bool {
+        self.standing.disk == keepers::Disk::Whole
+    }
+
     /// The identity under which the keeper has gone on, if it has left `anchor`.
     fn successor_of(&self, anchor: &Anchor) -> Option<Anchor> {
         let has_left = self.ended.contains(&anchor.fingerprint());
@@ -82,6 +86,7 @@ pub struct Stance {
 
 pub struct NoteFile {
     disk: Arc<dyn Disk>,
+    pledger: Arc<Pledger>,
     current: ArcSwap<Stance>,
     /// What the disk holds. The lock is held while that changes.
     stored: Mutex<Option<Note>>,
@@ -92,7 +97,7 @@ impl NoteFile {
     /// Begins a new start, and gives the identity to serve. The first change stores that start.
     pub fn read(
         host: &Host,
-        pledger: &Pledger,
+        pledger: &Arc<Pledger>,
         supplied: Anchor,
     ) -> Result<(Self, Anchor), Refusal> {
         let disk = host.setup.disk.clone();
@@ -119,18 +124,21 @@ impl NoteFile {
         }
         let anchor = note.successor_of(&supplied).unwrap_or(supplied);
         let mut waking = Waking::start(&mut note.standing, host.setup.start);
+        let noted = note.standing.identity;
         note.move_to(&mut waking, &anchor);
         let is_own = (stored.as_ref()).is_some_and(|it| it.standing.keeper == host.id);
         // A note that has never heard of the identity last held is from before a recovery.
         let has_forgotten = |held: Fingerprint| match held == anchor.fingerprint() {
             true => !is_own,
-            false => note.standing.disk == keepers::Disk::Whole && !note.ended.contains(&held),
+            false => note.is_whole() && held != noted && !note.ended.contains(&held),
         };
         if pledger.identity().is_some_and(has_forgotten) {
             waking.note_loss(&mut note.standing);
         }
+        pledger.note_disk(note.is_whole());
         let file = Self {
             disk,
+            pledger: pledger.clone(),
             current: ArcSwap::from_pointee(Stance { note, waking }),
             stored: Mutex::new(stored),
             writing_since: Mutex::default(),
@@ -156,7 +164,11 @@ impl NoteFile {
     ) -> kedge_store::Result<T> {
         let mut stored = self.stored.lock();
         let mut stance = Stance::clone(&self.current.load());
+        let was_whole = stance.note.is_whole();
         let result = change(&mut stance.note, &mut stance.waking);
+        if stance.note.is_whole() != was_whole {
+            self.pledger.note_disk(!was_whole);
+        }
         // A keeper's rounds come here twice a second, so a note that was deleted is soon back.
         if stored.as_ref() != Some(&stance.note) || self.disk.length(FILE).is_err() {
             *self.writing_since.lock() = Some(Instant::now());

@@ -1,9 +1,9 @@
 //! How far a keeper's log has reached, noted beside its key. By that it knows a log that was cut, or a
 //! data directory that was emptied or put back, from one that merely lags.
 //!
-//! Invariant: the note is written after the log's sync, so it never shows more than was held. It is not
-//! synced itself. A keeper that lacks it wakes from the others all the same, as one that may have been
-//! rolled back.
+//! Invariant: the note is written after the log's sync, so it never shows more than was held. It moves
+//! only while the disk is whole, and is synced only when its identity changes. A keeper that lacks it
+//! wakes from the others all the same, as one that may have been rolled back.
 
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use kedge_local::Owner;
 use kedge_protocol::Refusal;
 use kedge_store::EntryId;
 use kedge_trust::{Chain, Fingerprint, Seqno};
+use parking_lot::Mutex;
 
 use crate::host::{Host, Pledged};
 
@@ -19,15 +20,27 @@ use crate::host::{Host, Pledged};
 pub struct Pledger {
     host: Arc<Host>,
     pledged: Pledged,
+    pending: Mutex<Pending>,
+}
+
+#[derive(Default)]
+struct Pending {
+    is_whole: bool,
+    /// The log's end, if that has yet to be pledged.
+    end: Option<(Fingerprint, EntryId)>,
 }
 
 impl Pledger {
     pub fn read(host: Arc<Host>) -> Result<Self, Refusal> {
         let pledged = Pledged::read(host.setup.vault.clone(), |_| true)?.unsynced();
-        Ok(Self { host, pledged })
+        Ok(Self {
+            host,
+            pledged,
+            pending: Mutex::default(),
+        })
     }
 
-    /// The identity whose log the keeper last held.
+    /// The identity whose log the keeper last held on a whole disk.
     pub fn identity(&self) -> Option<Fingerprint> {
         self.pledged.identity()
     }
@@ -37,10 +50,32 @@ impl Pledger {
         (self.identity() == Some(*identity)).then(|| self.pledged.under(identity).last)
     }
 
-    /// The keeper's note must have any loss by now, since `last` may be less than before. Blocks.
+    /// Takes in that the synced log ends at `last`. Blocks.
     pub fn note(&self, identity: Fingerprint, last: EntryId) {
-        if let Err(why) = self.pledged.change(identity, |pledge| pledge.last = last) {
-            tracing::debug!("cannot note how far the log reaches: {why}");
+        let mut pending = self.pending.lock();
+        pending.end = Some((identity, last));
+        self.pledge(&mut pending);
+    }
+
+    /// Blocks, if a disk with a log has become whole.
+    ///
+    /// A keeper is emptied, copies a short log, and is then restored from a backup. Had it pledged the
+    /// copy's end, nothing would be left to show that it once held more.
+    pub fn note_disk(&self, is_whole: bool) {
+        let mut pending = self.pending.lock();
+        pending.is_whole = is_whole;
+        self.pledge(&mut pending);
+    }
+
+    fn pledge(&self, Pending { is_whole, end }: &mut Pending) {
+        let Some((identity, last)) = end.take_if(|_| *is_whole) else {
+            return;
+        };
+        match self.pledged.change(identity, |pledge| pledge.last = last) {
+            // The pledge that stays would say that the keeper never held this identity's log.
+            Err(why) if self.identity().is_some_and(|it| it != identity) => self.host.fail(why),
+            Err(why) => tracing::debug!("cannot note how far the log reaches: {why}"),
+            Ok(()) => {}
         }
     }
 }
