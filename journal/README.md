@@ -106,6 +106,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The baseline](measurements/baseline.md)
 - [0.5.0 beside 0.4.0](measurements/beside-0.4.0.md)
 - [The checker on separate machines](measurements/checker-on-separate-machines.md)
+- [What the fixes in 0.5.0 cost](measurements/cost-of-the-fixes-in-0.5.0.md)
 - [What the fixes since 0.3.0 cost](measurements/cost-of-the-fixes.md)
 - [Measuring a disaster as it comes, and the default of `sites_needed`](measurements/disasters-measured.md)
 - [Which tests were seen to fail](measurements/faults-seen-to-fail.md)
@@ -126,7 +127,9 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 ## Bugs
 
 - [A copy that was cut between two open segments passed for whole](bugs/a-copy-cut-between-open-segments.md)
+- [A damaged list of ids stopped payments](bugs/a-damaged-list-of-ids.md)
 - [A damaged notice counted as none](bugs/a-damaged-notice-counted-as-none.md)
+- [Two sites were lost just as the first keepers were listed](bugs/a-disaster-at-the-first-list.md)
 - [A dry run said that no machine answered, after 250 ms](bugs/a-dry-run-that-heard-nobody.md)
 - [A silent archive stopped every file](bugs/a-file-beside-a-silent-archive.md)
 - [A first write that was sent twice](bugs/a-first-write-sent-twice.md)
@@ -137,6 +140,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A halt at an accepted loss hid an earlier rollback](bugs/a-halt-that-hid-a-rollback.md)
 - [A good disk that returned after a recovery did not stop the service](bugs/a-loss-across-a-recovery.md)
 - [Tests dated a loss before the crash that made it](bugs/a-loss-dated-before-the-crash.md)
+- [A machine followed the service in the middle of a recovery](bugs/a-machine-followed-in-mid-recovery.md)
 - [Nothing showed that a mirror was ahead of its disk](bugs/a-mirror-ahead-of-its-disk.md)
 - [A mirror that started first never served again](bugs/a-mirror-lost-its-replicas.md)
 - [A mirror's ledger stayed closed, and its status said that all was synced](bugs/a-mirrors-ledger-stayed-closed.md)
@@ -149,43 +153,60 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A cursor was told of a loss that began too late](bugs/a-rollback-before-a-loss.md)
 - [A healthy recovery gave up a site that had only spares](bugs/a-site-of-spares.md)
 - [A link that could not be followed kept a replica from opening](bugs/a-stray-link-stopped-a-replica.md)
+- [`mirror admit --all` took back a mirror that 0.4.0 had revoked](bugs/admit-all-after-an-upgrade.md)
 - [Errors whose advice paid twice](bugs/advice-that-paid-twice.md)
 - [What a bank was told after the operators went back](bugs/after-going-back.md)
 - [A file of agents was taken although it was cut off](bugs/agents-cut-in-a-hold.md)
 - [Alarms about a loss ended too soon, or never](bugs/alarms-about-losses.md)
+- [An emptied keeper lowered its pledge](bugs/an-emptied-keeper-lowered-its-pledge.md)
 - [An upload made the archive's folder afresh](bugs/an-upload-remade-the-archive.md)
+- [`apply` never revoked a mirror whose URL another had taken](bugs/apply-kept-a-replaced-mirror.md)
+- [`apply` succeeded while only a removed replica had some history](bugs/apply-without-hand-over.md)
 - [One `archive init` with a fast clock disabled the later ones](bugs/archive-init-and-clocks.md)
 - [What an archive's upkeep took on trust](bugs/archive-mishaps.md)
 - [An edit of the archive gave an outsider a seat](bugs/archive-seated-an-outsider.md)
 - [One attachment made a page of an inbox unreadable](bugs/attachment-spoiled-an-inbox.md)
 - [Refreshing a backup erased the only copy of payments](bugs/backup-refresh.md)
 - [A bank whose last checkpoint lay in a hole was told to try again for ever](bugs/banks-in-a-hole.md)
+- [Clients gave up what was still moving](bugs/banks-on-slow-links.md)
 - [What a recovery found out too late, or misjudged](bugs/before-the-fence.md)
 - [A bind mount passed for the missing disk](bugs/bind-mount-for-a-disk.md)
 - [A node that could not start itself again died of SIGPIPE](bugs/broken-pipe-after-a-failed-start.md)
 - [Listings of a bucket that were not whole](bugs/bucket-listings.md)
 - [A camt.053 named a time whose payments it lacked](bugs/camt053-closing-time.md)
 - [A clean stop left the last payments out of the archive](bugs/clean-stop-left-payments-unarchived.md)
+- [Replicas that could not reopen kept their last payments from the archive](bugs/closed-replicas-held-back-payments.md)
+- [`cluster recover` offered to lose what a stopped spare held](bugs/cluster-recover-left-sources-stopped.md)
 - [An abandoned attempt undid the command that took it back](bugs/commands-that-sent-nothing.md)
+- [A replica kept the connections of a peer that lost power](bugs/connections-of-dead-peers.md)
 - [Replicas in containers wrote into each other's uploads](bugs/containers-shared-temporary-names.md)
 - [A copy of a backup that was cut in the order of its names passed the drill](bugs/copy-cut-in-name-order-passed.md)
 - [A cursor read on across a rollback of every disk](bugs/cursors-and-rollbacks.md)
 - [A drill passed a copy with a cut segment before a gap](bugs/cut-before-a-gap.md)
 - [A damaged segment in the archive waited for the daily scrub](bugs/damage-in-the-archive.md)
+- [A damaged archive counted as agreeing with the disks](bugs/damaged-archive-agreed.md)
+- [Damaged keepers woke each other](bugs/damaged-keepers-woke-each-other.md)
 - [One rotted bit in a pinned snapshot cost all its pieces](bugs/damaged-pin-lost-its-pieces.md)
+- [After a leap of the clocks, holds do not expire](bugs/deadlines-after-a-leap.md)
+- [A node that started before its IPv6 name resolved stayed out of reach](bugs/deaf-on-a-late-ipv6-name.md)
 - [A row with decomposed letters was paid twice](bugs/decomposed-letters-paid-twice.md)
 - [A segment that was deleted as it was sealed stopped its replica](bugs/deleted-as-it-was-sealed.md)
+- [A deployed certificate accepted a loss](bugs/deployed-certificate-accepted-a-loss.md)
 - [After a hole in history, a replaced disk never said `open`](bugs/disks-after-a-hole.md)
 - [A removed replica that restarted left only by chance](bugs/dismissal-by-chance.md)
 - [A note of a clone made a recovery pass over the real archive](bugs/disputed-archive.md)
 - [A distant desk's file never got in](bugs/distant-desks.md)
+- [A drill passed a backup whose segments or ids had rotted](bugs/drill-passed-rot.md)
 - [A drill served the real ledger to revoked keys, and its changes edited the real files](bugs/drills-and-revoked-keys.md)
+- [A disk budget dropped segments on a snapshot's name alone](bugs/dropped-on-a-snapshots-name.md)
+- [A dry run offered a loss for machines that answered late](bugs/dry-run-gave-up-after-250-ms.md)
 - [Dry runs and drills that claimed too much](bugs/dry-runs-that-claimed-too-much.md)
 - [An emptied mirror did not find the new replicas](bugs/emptied-mirror-in-a-recovery.md)
 - [An identity that a recovery had ended paid again](bugs/ended-identities.md)
 - [A false end of a segment dropped payments, or stopped every recovery](bugs/false-end-of-a-segment.md)
 - ["Nothing is lost", against witnesses that were not heard](bugs/false-lossless.md)
 - [Statuses, drills and audits that claimed too much, or too little](bugs/false-verdicts.md)
+- [A fault in its message changed a transfer's answer](bugs/fault-in-a-header.md)
 - [Files that were taken for others, or not known again](bugs/files-misjudged.md)
 - [A revocation took only a file's first certificate](bugs/files-of-several-keys.md)
 - [Files that paid twice, or left rows unpaid](bugs/files-paid-twice.md)
@@ -199,24 +220,42 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A formula after a semicolon, and a file that is cut off](bugs/formulas-and-cut-files.md)
 - [Replicas that were frozen through a recovery paid as they woke](bugs/frozen-through-a-recovery.md)
 - [A full replay refused a backup whose newest snapshot had rotted](bugs/full-replay-wanted-a-snapshot.md)
+- [A group's digest let one payee guess the other payments' ids](bugs/group-digest-gave-away-ids.md)
 - [Old replicas left on the strength of an archive that was known to be lost](bugs/hand-over-counted-a-lost-archive.md)
 - [A removal succeeded with no history handed over](bugs/hand-overs-that-nobody-watched.md)
 - [A flooded replica was taken for lost](bugs/handshakes-in-a-flood.md)
+- [A locked bucket's successor stayed hidden from an outdated certificate](bugs/hidden-successor.md)
 - [A recovery left a hole, or was refused, although a mirror held everything](bugs/holes-that-a-mirror-could-fill.md)
+- [A replica whose disk hung left reads of history unanswered](bugs/hung-disk-left-reads-unanswered.md)
+- [An import kept the other service's spares, mirrors and settings](bugs/import-kept-old-nodes.md)
 - [An inbox showed a hold that paid another bank](bugs/inbox-showed-decided-holds.md)
+- [An inbox skipped payments between a bank's own accounts](bugs/inbox-skipped-own-accounts.md)
+- [`init` aborted if its folder's name was not UTF-8](bugs/init-aborted-on-a-folders-name.md)
 - [A recovery never heard of keepers that had just been added](bugs/keepers-known-only-to-a-mirror.md)
+- [A dry run without keepers let machines read from them for good](bugs/keepers-readers-from-a-dry-run.md)
+- [Sound keepers that started with the newest certificate called themselves damaged](bugs/keepers-that-were-handed-a-certificate.md)
+- [Keepers took one keeper's word for a record or a fence](bugs/keepers-took-each-others-word.md)
+- [Under a certificate from 0.1.0, keepers were never listed](bugs/keepers-under-the-oldest-certificate.md)
+- [Keepers whose disks were mounted late called them rolled back](bugs/keepers-whose-disks-were-mounted-late.md)
+- [A keeper's faulty disk held up a recovery, or started one, and raised no alarm](bugs/keepers-with-faulty-disks.md)
+- [Keepers that could not hold each other's ends never counted](bugs/keepers-with-rival-tails.md)
 - [The newest certificate was left with no way to reopen](bugs/kept-openings.md)
 - [Limits of a recovery that no fix removes](bugs/keys-out-of-reach.md)
 - [A mistyped key took a voter's seat](bugs/keys-that-begin-alike.md)
 - [A key with another role failed every recovery behind its fence](bugs/keys-with-another-role.md)
+- [A killed run made the next report say that banks would not follow](bugs/killed-run-tainted-the-next-report.md)
 - [A rollback of every disk gives a lane's number out again](bugs/lanes-after-a-rollback.md)
 - [A recovery was lossless without the last second before a rollback](bugs/last-second-of-a-rollback.md)
+- [Harm to the archive's last segment cost far more than that segment](bugs/last-segment-of-the-archive.md)
 - [An archive that was slow, or whose uploads hung, raised no alarm](bugs/late-archive-raised-no-alarm.md)
+- [A late request could undo an `apply` that had nothing to do](bugs/late-attempt-after-apply.md)
 - [An abandoned attempt undid a freeze or a revocation](bugs/late-attempts.md)
 - [Payments stopped although a healthy majority was there](bugs/leaders-that-cannot-serve.md)
 - [A good disk that had lost its seat found nothing lost](bugs/left-out-good-disk.md)
+- [Links that dropped large packets stopped payments, and the status said that they flowed](bugs/links-that-drop-large-packets.md)
 - [A replica that was listed again erased its keys](bugs/listed-again.md)
 - [The sequence that the ledger lists paid again](bugs/listed-sequences.md)
+- [A replica whose log was cut in its opening block stayed out](bugs/log-cut-in-its-opening.md)
 - [A replica whose log was overwritten at its own length went on acknowledging](bugs/log-overwritten-in-place.md)
 - [A client went on past a loss that no person had accepted](bugs/losses-that-nobody-accepted.md)
 - [`kedge lost --after` passed a disk that it had not compared](bugs/lost-before-the-loss.md)
@@ -225,6 +264,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [`kedge lost` listed payments that the recovery had kept](bugs/lost-lists-what-was-kept.md)
 - [`kedge lost` on a mirror listed too little, and then too much](bugs/lost-on-mirrors.md)
 - [`kedge lost` passed what nobody had compared](bugs/lost-passed-the-uncompared.md)
+- [A recovery without keepers left lost replicas listed](bugs/lost-replicas-outlived-the-keepers.md)
 - [Lost replicas stayed listed after the recovery from ransomware](bugs/lost-replicas-stayed-as-spares.md)
 - [`kedge lost` said "nothing" of a disk with lost payments](bugs/lost-says-nothing.md)
 - [A lost segment let a clone beat a real disk](bugs/lost-segment-hid-a-clone.md)
@@ -243,6 +283,8 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An emptied mirror stayed away, a long query cut one off, and a busy one raised a false alarm](bugs/mirror-upkeep.md)
 - [A mirror said that all was well, with a copy that no recovery could use](bugs/mirror-with-a-useless-copy.md)
 - [A mistyped number paid again](bugs/mistyped-numbers.md)
+- [A recovery called running keepers gone](bugs/moved-keepers-called-dead.md)
+- [`--snapshot` could cut the history, or close a healthy service](bugs/named-snapshot.md)
 - [Machines that were prepared in a disaster got no archive](bugs/new-machines-without-the-archive.md)
 - [A checkpoint that is known to be the newest](bugs/newest-checkpoint.md)
 - ["Nothing was applied", after it was](bugs/nothing-was-applied.md)
@@ -251,10 +293,13 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An old file paid its last rows again, after another old one that began alike](bugs/old-files-alike.md)
 - [An old file, whose rows had been sent since](bugs/old-files-and-their-rows.md)
 - [Two old runs that were not looked for](bugs/old-runs-not-looked-for.md)
+- [A recovery refused the sound archive of 0.1.0](bugs/oldest-archive-called-unread.md)
+- [One altered head stopped every recovery](bugs/one-altered-head-stopped-recoveries.md)
 - [One gateway, or one failed look, could say that a file was not there](bugs/one-gateway-spoke-for-all.md)
 - [One slow sync cost a sound replica its seat](bugs/one-slow-sync-cost-a-seat.md)
 - [One stalled request failed an audit that had read everything](bugs/one-stall-failed-an-audit.md)
 - [The opening that was handed in was swept away](bugs/opening-swept-away.md)
+- [The operator's files lost updates](bugs/operators-files-lost-updates.md)
 - [The operator's files, unmounted disks and harmless losses](bugs/operators-files.md)
 - [A key that was revoked after a rollback stayed an operator's](bugs/operators-of-a-lost-history.md)
 - [`--rejected` replaced a link](bugs/output-replaced-a-link.md)
@@ -262,6 +307,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Two callers were not told the truth because their own key had changed](bugs/own-key-changed.md)
 - [Half of a rejected group was saved, and settled alone](bugs/part-of-a-group-saved.md)
 - [An identity that was passed over opened afterwards](bugs/passed-over-and-opened.md)
+- [A dry run called a bank's lost payment found](bugs/payments-called-found.md)
 - [Tests that had failed once, hunted and counted](bugs/rare-failures-counted.md)
 - [Under steady payments a node never read its earlier entries again](bugs/read-back-followed-the-end.md)
 - [A read got a 504](bugs/read-with-an-unknown-outcome.md)
@@ -275,13 +321,19 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An auditor's `reconciled` passed over a new loss](bugs/reconciled-by-epoch.md)
 - [Short of descriptors, a recovery took a running mirror for silent](bugs/recover-ran-out-of-descriptors.md)
 - [Smaller faults of a recovery](bugs/recovery-leftovers.md)
+- [A recovery cancelled a removal that the file asked for](bugs/recovery-rewrote-deleted-tables.md)
 - [A refresh went ahead where it could not compare](bugs/refresh-without-a-comparison.md)
 - [A failed freeze looked done](bugs/rejected-accounts.md)
 - [Rejected rows were said to have settled](bugs/rejected-rows-said-to-be-settled.md)
 - [A transfer settled after a gateway had rejected it](bugs/rejected-transfer-settled.md)
 - [A rejected transfer settles after a loss](bugs/rejection-lost-in-a-loss.md)
+- [A group's rejections spelt out another bank's balance](bugs/rejections-spelt-out-a-balance.md)
 - [A removal beside a hung disk stopped all payments](bugs/removal-beside-a-hung-disk.md)
 - [Under a disk budget, a removal waited for an absent archive, with nothing to hand over](bugs/removal-waited-for-an-absent-archive.md)
+- [Removed replicas kept their keys](bugs/removed-replicas-kept-their-keys.md)
+- [A faithful repeat got `sequence_conflict`](bugs/repeat-with-a-forgotten-id.md)
+- [With keepers, the replicas' keys led a bank away](bugs/replicas-keys-led-a-bank-away.md)
+- [A report on a request to cancel decided the hold](bugs/report-on-a-recall-decided-a-hold.md)
 - [What a killed recovery's rerun dropped, or did not say](bugs/reruns-that-dropped-history.md)
 - [A file that 0.3.0 sent padded paid again, trimmed](bugs/respelled-files.md)
 - [Restarts that closed the service](bugs/restarts-that-closed-the-service.md)
@@ -290,6 +342,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A stolen key held back its own approved revocation](bugs/revocation-held-back.md)
 - [A revoked mirror was fed at a total restart](bugs/revoked-mirror-at-a-restart.md)
 - [A client that reached no replica believed a revoked mirror](bugs/revoked-mirrors.md)
+- [A revoked operator ended a drill on new machines](bugs/revoked-operator-ended-a-drill.md)
 - [A revoked key finished its requests](bugs/role-where-ordered.md)
 - [No roll call succeeded on slow disks](bugs/roll-calls-on-slow-disks.md)
 - [A rollback of every disk gave a revoked operator the service back](bugs/rollback-past-the-operators.md)
@@ -300,6 +353,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The runbook's disasters, word for word](bugs/runbook-word-for-word.md)
 - [A search went on across a rollback of every disk](bugs/search-across-a-rollback.md)
 - [A search that read the payer's five days](bugs/search-for-a-file.md)
+- [A halt at a second loss hid the first](bugs/second-loss-hid-the-first.md)
 - [A silent bucket holds up a recovery from a backup](bugs/silent-bucket-and-a-backup.md)
 - [Payments never resumed when the site that returned was behind the leader's log](bugs/site-behind-the-leaders-log.md)
 - [A recovery with a loss guessed a machine's site](bugs/sites-after-a-loss.md)
@@ -311,13 +365,19 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A recovery went by a file, a plan or an impression that was out of date](bugs/stale-words-in-a-recovery.md)
 - [After a recovery, the balances were in the archive alone](bugs/state-in-the-archive-alone.md)
 - [A statement opened with an earlier balance](bugs/statement-that-began-ahead.md)
+- [The status counted on a spare that had no history](bugs/status-counted-a-spare-with-no-history.md)
 - [A closed replica gives its status to a key that was revoked while it was down](bugs/status-for-a-revoked-key.md)
 - [`kedge status` left out an accepted loss after a stall](bugs/status-left-out-a-loss.md)
+- [The status overlooked the vote of a replica that was leaving](bugs/status-overlooked-a-leaving-voter.md)
+- [The status took a new node for the dead one whose URL it had](bugs/status-took-one-node-for-another.md)
 - [A clean stop uploaded only 16 segments, and did not warn of the rest](bugs/stop-left-a-silent-hole.md)
+- [The simulation timed a stop by the wrong clock](bugs/stop-timed-by-another-clock.md)
 - [History that no replica fetched](bugs/stranded-history.md)
+- [A surviving replica counted as holding the whole history](bugs/survivor-counted-as-whole.md)
 - [A voter took a replica that had returned for a stranger](bugs/taken-back-behind-a-voters-back.md)
 - [A replica that a roster had dropped never came back](bugs/taken-back.md)
 - [Tests that raced with the service](bugs/tests-that-raced-with-the-service.md)
+- [With three sites, a payment could be in only one](bugs/three-sites-needed-one.md)
 - [A lost segment failed searches for a time far from it](bugs/times-beside-a-lost-segment.md)
 - [Two payments taken for one](bugs/two-payments-taken-for-one.md)
 - [A status said that nothing was unarchived, just after a payment](bugs/unarchived-said-too-early.md)
@@ -326,14 +386,16 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An archive that could not be read passed for one with no notice](bugs/unread-notices.md)
 - [A pledge that could not be read was no pledge](bugs/unread-pledge.md)
 - [A row was saved as due although its retry had settled](bugs/unread-retry-saved-as-due.md)
+- [A folder showed no rollback of the payments that it had missed](bugs/unrecorded-payments.md)
 - [A machine that a recovery did not seat could not be added](bugs/unseated-and-never-added.md)
 - [New replicas forgot the machine with the backup](bugs/unseated-backup-forgotten.md)
 - [A loss that no link admits raised its alarm where nobody looked](bugs/unseen-loss.md)
 - [Superseding a successor that no source showed lost nothing, by the record](bugs/unseen-successor-was-lossless.md)
 - [A recovery sealed an altered term or format into the ledger](bugs/unsigned-bytes-were-sealed.md)
 - [A statement was named before it was synced](bugs/unsynced-statement.md)
-- [One operator stops payments with a plan that was never run (open)](bugs/unused-plan-stops-payments.md)
+- [One operator stops payments with a plan that was never run](bugs/unused-plan-stops-payments.md)
 - [Strangers and revoked mirrors were believed](bugs/unverified-nodes.md)
+- [`replica add` waited for a stopped node without end](bugs/waited-for-a-stopped-newcomer.md)
 - [A long gap hid more than was said](bugs/what-a-long-gap-hides.md)
 - [Every place that destroys a file, or takes "unread" for "none"](bugs/what-is-destroyed.md)
 - [What the way back left behind](bugs/what-the-way-back-leaves.md)
