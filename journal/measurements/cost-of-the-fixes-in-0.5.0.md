@@ -17,3 +17,13 @@ two together, not of each.
 | reopening, s | 0.55, 0.46, 0.42 | 0.48, 0.51, 0.45 |
 
 The slowest payments took about 10 ms longer. Which fix did that was not looked for.
+
+| | 9546608 | b339ceb |
+| --- | --- | --- |
+| median, ms | 12.2, 13.0, 12.0 | 12.3, 12.8, 11.6 |
+| 99th percentile, ms | 30, 48, 48 | 42, 50, 48 |
+| peak, million a second | 0.93, 1.02, 1.02 | 1.06, 1.04, 1.01 |
+| reopening, s | 0.50, 0.55, 0.43 | 0.38, 0.52, 0.51 |
+| until every replica is open, s | 1.16, 1.18, 1.18 | 1.40, 1.37, 1.21 |
+
+The last replica opened up to 0.24 s later. Which fix did that was not looked for.
