@@ -285,6 +285,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A mistyped number paid again](bugs/mistyped-numbers.md)
 - [A recovery called running keepers gone](bugs/moved-keepers-called-dead.md)
 - [`--snapshot` could cut the history, or close a healthy service](bugs/named-snapshot.md)
+- [A bank halted at an approved recovery on attested keepers](bugs/needless-halt-at-an-attested-recovery.md)
 - [Machines that were prepared in a disaster got no archive](bugs/new-machines-without-the-archive.md)
 - [A checkpoint that is known to be the newest](bugs/newest-checkpoint.md)
 - ["Nothing was applied", after it was](bugs/nothing-was-applied.md)
@@ -380,6 +381,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [With three sites, a payment could be in only one](bugs/three-sites-needed-one.md)
 - [A lost segment failed searches for a time far from it](bugs/times-beside-a-lost-segment.md)
 - [Two payments taken for one](bugs/two-payments-taken-for-one.md)
+- [Two searches of one damaged archive ended differently](bugs/two-searches-ended-differently.md)
 - [A status said that nothing was unarchived, just after a payment](bugs/unarchived-said-too-early.md)
 - [A recovery that had not heard the archive recorded that nothing was lost](bugs/unheard-archive-was-lossless.md)
 - [Checkpoints that were never proved](bugs/unproved-checkpoints.md)
