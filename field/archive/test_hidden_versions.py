@@ -17,11 +17,21 @@ def hide(bucket, method, folder):
         if key.startswith(folder):
             garbage = os.urandom(999 * (method == "PUT"))
             require(bucket.call(method, f"/{key}", garbage) is not None, f"{key} is unharmed")
+    # An upload that was on its way when its node was killed can land after the listing.
+    if method == "DELETE" and any(
+        key.startswith(folder) for key in bucket.listed("?list-type=2", "Key")
+    ):
+        hide(bucket, method, folder)
 
 
 @pytest.mark.parametrize(
     ("method", "folder"),
-    [("DELETE", "p/"), ("PUT", "p/"), ("DELETE", "p/unsealed/"), ("PUT", "p/ledger/")],
+    [
+        ("DELETE", "p/"),
+        ("PUT", "p/"),
+        ("DELETE", ("p/unsealed/", "p/unconfirmed/")),
+        ("PUT", "p/ledger/"),
+    ],
 )
 def test_the_runbook_brings_back_all_that_was_archived(site, monkeypatch, method, folder):
     bucket = LockedBucket(site, monkeypatch)
