@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::time::Instant;
 
 use kedge_restore::{Audit, Options, audit};
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Seqno};
 
 use super::{Ledger, gauge, with_warnings};
 use crate::output::{Output, Refusal};
@@ -33,6 +33,12 @@ impl Arguments {
         audit.report.seconds = started.elapsed().as_secs_f64();
         audit.report.warnings.extend(located.warnings);
         let (report, sound) = (&audit.report, soundness(&audit));
+        if let Some(unread) = (report.rejected.iter()).find(|it| it.code == Code::CopyUnreadable) {
+            let message = format!(
+                "{sound}, but not all of its snapshots could be read: {unread}; put that right and try again"
+            );
+            return Err(Refusal::new(unread.code, message).into());
+        }
         if let Some(newest) = report.rejected.first() {
             let count = report.rejected.len();
             let message = format!(

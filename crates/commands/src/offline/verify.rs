@@ -6,7 +6,7 @@ use anyhow::Context;
 use kedge_books::Transaction;
 use kedge_restore::{Candidate, Loss, verify_receipt};
 use kedge_store::snapshot::SnapshotFile;
-use kedge_trust::{Anchor, Chain, Receipt, Sidecar};
+use kedge_trust::{Anchor, Chain, Code, Receipt, Sidecar};
 use serde_json::json;
 
 use crate::admin::folder::{anchor_in, read_at_most};
@@ -75,10 +75,12 @@ fn snapshot(
     let chain = chain.or_else(|| candidate.sidecar());
     let verdict = candidate.verify(anchor, chain.clone());
     let (receipt, evidence, state) = verdict.map_err(|rejected| {
-        Refusal::new(
-            rejected.code,
-            format!("{} does not verify: {}", rejected.file, rejected.message),
-        )
+        let verdict = match rejected.code {
+            Code::CopyUnreadable => "could not be read",
+            _ => "does not verify",
+        };
+        let message = format!("{} {verdict}: {}", rejected.file, rejected.message);
+        Refusal::new(rejected.code, message)
     })?;
     let losses = losses_since(&receipt, anchor, chain.as_ref());
     let text = format!(

@@ -39,14 +39,11 @@ impl Backup {
     }
 
     fn check_segments(data: &dyn FileSource, sources: &Sources) -> Result<Option<Warning>, Error> {
-        // Whatever cannot be read here, a restore has judged.
-        let (mark, start) = match HighWaterMark::read_with_start(data) {
-            Ok(Some((mark, start))) => (Some(mark), start),
-            Ok(None) => (None, Seqno(1)),
-            Err(_) => return Ok(None),
-        };
-        let Ok(Some(tail)) = newest_log(data, mark) else {
-            return Ok(None);
+        let (mark, start) = HighWaterMark::read_with_start(data)
+            .map_err(|error| Error::reading(data, Seqno(0), error))?
+            .map_or((None, Seqno(1)), |(mark, start)| (Some(mark), start));
+        let Some(tail) = newest_log(data, mark)? else {
+            return check_for_rot(data, sources).map(|()| None);
         };
         let (mut names, mut unbroken) = (Vec::new(), tail.head().first());
         for source in &sources.sources {
