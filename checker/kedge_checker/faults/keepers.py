@@ -16,10 +16,16 @@ def keepers_of(stage: Stage) -> list[Node]:
 
 
 def wait_until_all_count(stage: Stage) -> None:
-    def counts(node: Node) -> bool:
-        return bool((stage.cluster.site.status(node.url).get("keeper") or {}).get("counts"))
+    """One that slept through a recovery counts for a moment, under the identity that ended."""
 
-    wait_for("every keeper to count", lambda: all(map(counts, keepers_of(stage))))
+    def all_count() -> bool:
+        statuses = [stage.cluster.site.status(node.url) for node in keepers_of(stage)]
+        identities = {status.get("fingerprint") for status in statuses}
+        return len(identities) <= 1 and all(
+            (status.get("keeper") or {}).get("counts") for status in statuses
+        )
+
+    wait_for("every keeper to count", all_count)
 
 
 def some_keepers(stage: Stage, most: int, least: int = 1) -> list[Node]:

@@ -49,6 +49,8 @@ pub enum Timer {
     SlowKeepers(bool),
     /// The same, for those that have reported, and are to compare their logs with others.
     SlowComparisons(bool),
+    /// With a bare majority of the keepers, for one more that lives: before the fence, or behind it.
+    Margin(bool),
     /// Before an unattended run gives a seat to another node: for its fence, or once it has restored.
     SlowSeats(bool),
     /// With the record final, for the signatures that banks need.
@@ -79,7 +81,7 @@ impl Timer {
                 millis(250)
             }
             Self::Signatures | Self::SlowReplicas | Self::Latecomers => millis(2_000),
-            Self::Lineage => GONE_AFTER,
+            Self::Lineage | Self::Margin(_) => GONE_AFTER,
             Self::Archive | Self::SlowSeats(_) => millis(5_000),
             Self::Opening | Self::Growth => millis(1_000),
             Self::HandOver => QUIET_AFTER,

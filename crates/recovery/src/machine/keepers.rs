@@ -368,16 +368,37 @@ impl Machine {
             _ if !is_fenced && self.is_unattended() => false,
             health => matches!(health, Health::Unheard | Health::Live),
         };
-        if chosen.is_ok() {
-            let (is_coming, timer) = (
-                round.pending.iter().any(is_coming),
-                Timer::SlowKeepers(is_fenced),
-            );
-            self.linger(timer, is_coming)?;
+        if let Ok(choice) = &chosen {
+            let is_coming = round.pending.iter().any(is_coming);
+            let may_gain = self.may_gain_a_margin(choice, &comparing, is_fenced);
+            let lingered = self.linger(Timer::SlowKeepers(is_fenced), is_coming);
+            self.linger(Timer::Margin(is_fenced), may_gain)
+                .and(lingered)?;
         }
         let mut reports = self.keeper_reports(is_fenced).answers.clone();
         reports.retain(|id, _| !comparing.contains(id));
         Ok(chosen.map(|choice| Kept { choice, reports }))
+    }
+
+    /// Whether keepers that are only slow would give `choice` the margin that it lacks. The link records
+    /// its grounds for ever, so they must not depend on who answered first.
+    fn may_gain_a_margin(
+        &self,
+        choice: &keepers::Choice,
+        comparing: &Ids,
+        is_fenced: bool,
+    ) -> bool {
+        let (round, looks) = (self.keeper_reports(is_fenced), &self.rounds.keeper_looks);
+        // A keeper whose disk hangs says so by refusing its look.
+        let is_slow = |id: &ReplicaId| {
+            (round.pending.contains(id) || comparing.contains(id))
+                && !looks.refusals.contains_key(id)
+                && !matches!(self.health_of(id), Health::Dark | Health::Gone)
+        };
+        (is_fenced || !self.is_unattended())
+            && choice.grounds != keepers::Grounds::Margin
+            && (choice.keepers)
+                .outlasts_a_rollback(|id| choice.witnesses.contains(id) || is_slow(id))
     }
 
     /// Before the fence the logs may be growing, so each keeper's first end stands.
