@@ -6,6 +6,7 @@ use kedge_node::config::NodeRole;
 use kedge_recovery::Outcome;
 use kedge_trust::Code;
 
+use super::process::Started;
 use super::{Cluster, Launch};
 use crate::admin::recover::{Flags, Recovery};
 use crate::output::Output;
@@ -18,17 +19,21 @@ impl Cluster {
     /// Returns once the service takes writes under a new identity, whichever nodes were running.
     pub async fn recover(&self, flags: &Flags) -> anyhow::Result<Outcome> {
         let recovery = Recovery::new(&self.folder.config(), flags)?;
-        self.start_sources().await?;
+        self.start_sources(&Launch::Serve).await?;
         self.carry_out(&recovery, &Launch::Hold { from: None })
             .await
     }
 
-    /// Says what a recovery would do. Stopped nodes are started, replicas on hold, and stopped again.
+    /// Says what a recovery would do. Stopped nodes are started, and stopped again. Replicas and spares
+    /// are on hold, since otherwise they could recover the service meanwhile.
     pub(super) async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
-        let replicas = self.listing()?.names(NodeRole::Replica);
+        let (replicas, hold) = (
+            self.listing()?.names(NodeRole::Replica),
+            Launch::Hold { from: None },
+        );
         let recovery = Recovery::new(&self.folder.config(), flags)?;
-        let held = self.start(&replicas, &Launch::Hold { from: None }).await?;
-        let mut names = self.start_sources().await?;
+        let held = self.start(&replicas, &hold).await?;
+        let (mut names, _held_spares) = self.start_sources(&hold).await?;
         let previewed = recovery.preview(flags, out).await;
         names.extend(held.iter().map(|node| node.name.clone()));
         self.stop(&names).await.and(previewed)
@@ -36,18 +41,28 @@ impl Cluster {
 
     /// Starts the stopped keepers, spares and mirrors, any of which may alone hold some payments, and
     /// names them. The recovery judges whether it can do without one that fails to start.
-    async fn start_sources(&self) -> anyhow::Result<Vec<String>> {
+    async fn start_sources(
+        &self,
+        of_spares: &Launch,
+    ) -> anyhow::Result<(Vec<String>, Vec<Started>)> {
         let mut nodes = self.listing()?.nodes;
         nodes.retain(|node| {
             node.role != NodeRole::Replica
                 && !self.is_running(&node.name)
                 && self.folder.node(&node.name).config().exists()
         });
-        let names = Vec::from_iter(nodes.into_iter().map(|node| node.name));
-        if let Err(error) = self.start(&names, &Launch::Serve).await {
-            tracing::warn!("{error:#}");
+        let mut started = Vec::new();
+        for (are_spares, launch) in [(true, of_spares), (false, &Launch::Serve)] {
+            let group = nodes
+                .iter()
+                .filter(|it| (it.role == NodeRole::Spare) == are_spares);
+            let names = Vec::from_iter(group.map(|node| node.name.clone()));
+            match self.start(&names, launch).await {
+                Ok(nodes) => started.extend(nodes),
+                Err(error) => tracing::warn!("{error:#}"),
+            }
         }
-        Ok(names)
+        Ok((nodes.into_iter().map(|node| node.name).collect(), started))
     }
 
     pub(super) async fn carry_out(
