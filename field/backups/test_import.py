@@ -1,10 +1,12 @@
 """A new service takes over another's history."""
 
+import shutil
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 from rigs.descriptions import apply
 from rigs.operators import directory
-from rigs.service import THREE, empty, kedge, require
+from rigs.service import KEEPERS, LONG, THREE, empty, expect, kedge, require, sealed_ends, within
 
 
 def test_the_new_operators_approve_an_import(site):
@@ -26,6 +28,36 @@ def test_the_new_operators_approve_an_import(site):
         assert signed.ok, signed
     imported = service.recover(*flags, "--approved", plan)
     assert imported.json.get("state_digest") == made.json["state_digest"], imported
+
+
+def test_empty_keepers_and_spares_copy_none_of_the_archived_history(site):
+    def is_published():
+        return importing.done() or service.identity.read_text() != unused
+
+    history, archive, empties = site.dir / "history", site.dir / "store", ("spare1", *KEEPERS[:3])
+    words = ["--size", "4MB", "--snapshot-every", 2000, "--archive", archive]
+    require((made := kedge("synth", "--dir", history, *words)).ok, f"synth: {made}")
+    service = site.machines(site.dir / "office", (*THREE, *empties))
+    service.init(banks=["bank"], archive=archive, disk_budget="1MB")
+    for name in service.names:
+        empty(service.data(name))
+    service.start(*THREE, flags=["--hold", "--from", history / "data"])
+    flags = ["--import", site.dir / "office.toml", "--identity", history / "service.pem"]
+    unused = service.identity.read_text()
+
+    with ThreadPoolExecutor(1) as pool:
+        importing = pool.submit(service.recover, *flags)
+        require(within(LONG, is_published), "no certificate")
+        for name in empties:
+            shutil.copy(service.identity, service.node(name) / "service.pem")
+        service.start(*empties)
+        require((imported := importing.result()).ok, imported)
+    require(service.opens(), "the nodes are not all current")
+    for name in empties:
+        log = service.log(name)
+        expect("snapshot judged" in log, f"{name} to start from a snapshot", log)
+        kept = sealed_ends(service.data(name))
+        expect(len(kept) <= 3, f"{name} to keep only the last segments of a dozen", kept)
 
 
 def test_an_import_keeps_no_key_or_setting_of_the_other_service(site):

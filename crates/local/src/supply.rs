@@ -94,10 +94,9 @@ impl Supply {
             &self.archive,
         );
         restored.keep_segments(&*self.keep_on, archive.as_slice())?;
-        // An imported folder stays where it is, and the opening's snapshot is written within seconds.
-        // Until then the archive alone would do, by a full replay, so payments need not wait for a copy.
-        let lasting = archive.as_ref().map_or_else(Vec::new, |_| self.near());
-        restored.keep_snapshot(&*self.keep_on, &lasting)?;
+        // An imported folder is no place for it. New keepers need a snapshot before the service can
+        // open, and would otherwise replay and keep all of the history.
+        restored.keep_snapshot(&*self.keep_on, archive.as_slice())?;
         Ok(restored)
     }
 
