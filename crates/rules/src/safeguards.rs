@@ -40,7 +40,9 @@ pub enum Safeguard {
     WakingHearsAMajorityOfOthers,
     /// Nor is one that knows that it may have held more.
     DamagedKeepersWakeNobody,
-    /// Such a keeper needs a majority that counts, or one more, or else hears all the others.
+    /// Nor is a new one, once the log shows that keepers have released anything.
+    NewKeepersVouchOnlyAsFounders,
+    /// A damaged keeper needs a majority that counts, or one more, or else hears all the others.
     DamagedKeepersAllowForARollback,
     /// A waking keeper syncs the ends that the others show.
     WakingCopiesLogs,

@@ -11,6 +11,7 @@ use super::answer::{Start, Starts};
 use super::ending::{Authority, Ending, Fenced, NotFenced};
 use super::recovery::Reports;
 use crate::fence::Ballot;
+use crate::safeguards::Safeguard::NewKeepersVouchOnlyAsFounders;
 
 /// What a keeper knows of its own disk. It cannot know that its whole machine was rolled back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,7 +27,11 @@ pub enum Disk {
 
 impl Disk {
     /// Whether its keeper's word can wake another. See [`Waking::wake`](super::Waking::wake).
+    ///
+    /// Three keepers hold a payment. Two are installed afresh, and take themselves for new. Each would
+    /// wake the other, with the two that never had it.
     pub fn vouches(self, is_founder: bool) -> bool {
+        let is_founder = is_founder || !NewKeepersVouchOnlyAsFounders.is_kept();
         self == Self::Whole || self == Self::New && is_founder
     }
 }

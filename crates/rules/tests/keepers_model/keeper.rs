@@ -21,24 +21,31 @@ fn standing_at(keeper: usize, log: Log) -> Standing<Log, By> {
     Standing::empty(id(keeper), log.identity(), log.epoch())
 }
 
-/// A keeper that woke long ago, under a start that everyone knows.
-pub fn awake(keeper: usize) -> Keeper {
-    let log = Log::GENESIS;
-    let [mut standing, mut other] = [keeper, keeper + 1].map(|at| standing_at(at, log));
-    let mut waking = Waking::start(&mut standing, 0);
-    other.greet(standing.keeper, standing.start());
-    waking.hear(&mut standing, &waking.answer(&other, None), None, |_| true);
-    let both = Quorum::new([[standing.keeper, other.keeper].into()]);
-    assert!(waking.wake(&mut standing, (&both, true), |_| true));
-    standing.starts = Starts::default();
+/// A keeper that holds its listing, and has never woken.
+pub fn founder(keeper: usize) -> Keeper {
+    let mut standing = standing_at(keeper, Log::GENESIS);
     Keeper {
+        waking: Waking::start(&mut standing, u64::MAX),
         standing,
-        waking,
-        log,
+        log: Log::GENESIS,
         released_before: Log::EMPTY,
         is_restored: false,
         silence: None,
     }
+}
+
+/// A keeper that woke long ago, under a start that everyone knows.
+pub fn awake(at: usize) -> Keeper {
+    let (mut keeper, mut other) = (founder(at), standing_at(at + 1, Log::GENESIS));
+    let Keeper {
+        standing, waking, ..
+    } = &mut keeper;
+    other.greet(standing.keeper, standing.start());
+    waking.hear(standing, &waking.answer(&other, None), None, |_| true);
+    let both = Quorum::new([[standing.keeper, other.keeper].into()]);
+    assert!(waking.wake(standing, (&both, true), |_| true));
+    standing.starts = Starts::default();
+    keeper
 }
 
 impl World {
@@ -80,6 +87,15 @@ impl World {
         self.start(at);
         let keeper = self.keeper(at);
         keeper.waking.note_loss(&mut keeper.standing);
+    }
+
+    /// Nothing is left beside its key either, so it knows of no loss.
+    pub fn reinstall(&mut self, at: usize) {
+        self.damages_left -= 1;
+        let keeper = self.keeper(at);
+        keeper.log = keeper.log.opening();
+        keeper.standing = standing_at(at, keeper.log);
+        self.start(at);
     }
 
     /// Each start draws a lower random number than the last, which is the unlucky order.
@@ -149,7 +165,11 @@ impl Scenario {
             }
         }
         if self.damaged[..world.damages_left.into()].last() == Some(&keeper) {
-            steps.extend([false, true].map(|is_emptied| Step::Damage { keeper, is_emptied }));
+            match self.reinstalls {
+                true => steps.push(Step::Reinstall { keeper }),
+                false => steps
+                    .extend([false, true].map(|is_emptied| Step::Damage { keeper, is_emptied })),
+            }
         }
         if !self.victims.contains(&keeper) {
             return;
@@ -193,10 +213,11 @@ impl Scenario {
             waking.pass_over(&answer.keeper, end);
         }
         let keepers = self.in_force(world, log);
+        let are_founders = self.is_founding && log == Log::GENESIS;
         let keeper = world.keeper(at);
         if keeper
             .waking
-            .wake(&mut keeper.standing, (&keepers, false), |it| {
+            .wake(&mut keeper.standing, (&keepers, are_founders), |it| {
                 log.has_root(it.root)
             })
         {

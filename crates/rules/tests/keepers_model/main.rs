@@ -277,6 +277,21 @@ fn keepers_that_are_damaged_at_once_do_not_vouch_for_each_other() {
 }
 
 #[test]
+fn new_keepers_wake_each_other_only_while_their_logs_show_nothing_released() {
+    let founding = Scenario {
+        is_founding: true,
+        rollbacks: 1,
+        ..damage(3, &[])
+    };
+    check(&founding, &[]);
+    let reinstalled = Scenario {
+        reinstalls: true,
+        ..damage(5, &[0, 1])
+    };
+    check(&reinstalled, &[(NewKeepersVouchOnlyAsFounders, STILL_KEPT)]);
+}
+
+#[test]
 fn a_keeper_may_be_damaged_while_another_is_rolled_back() {
     let scenario = Scenario {
         rollbacks: 1,

@@ -7,7 +7,7 @@ use kedge_rules::quorum::Quorum;
 use kedge_rules::safeguards::Safeguard;
 use stateright::{Model, Property};
 
-use crate::keeper::{Image, awake};
+use crate::keeper::{Image, awake, founder};
 use crate::log::{Block, Log};
 use crate::world::{Attempt, LEADERS, Leader, World, id};
 
@@ -71,6 +71,10 @@ pub struct Scenario {
     pub rollbacks: u8,
     /// These lose their logs and know it, the last first, whatever else is going on.
     pub damaged: &'static [usize],
+    /// Whether those are installed afresh instead, and so take themselves for new.
+    pub reinstalls: bool,
+    /// Whether the keepers begin as new ones, none of which counts.
+    pub is_founding: bool,
     /// Whether a waking keeper may hear of an end and fail to fetch it.
     pub fetches_fail: bool,
     /// How often a keeper may give up a branch.
@@ -104,6 +108,8 @@ impl Scenario {
             restarts: 0,
             rollbacks: 0,
             damaged: &[],
+            reinstalls: false,
+            is_founding: false,
             fetches_fail: false,
             set_asides: 0,
             goal: |_| false,
@@ -173,6 +179,9 @@ pub enum Step {
         keeper: usize,
         is_emptied: bool,
     },
+    Reinstall {
+        keeper: usize,
+    },
     Greet {
         keeper: usize,
         other: usize,
@@ -196,8 +205,9 @@ impl Model for Scenario {
             released: log,
             is_reading: false,
         };
+        let keeper = if self.is_founding { founder } else { awake };
         vec![World {
-            keepers: (0..count).map(|at| Arc::new(awake(at))).collect(),
+            keepers: (0..count).map(|at| Arc::new(keeper(at))).collect(),
             alike: (0..count).take_while(is_in_all).count(),
             leaders: [Log::GENESIS, Log::GENESIS, Log::EMPTY].map(leader),
             runs: std::array::from_fn(|_| Attempt::Fencing),
@@ -256,6 +266,7 @@ impl Model for Scenario {
             Step::Follow { keeper } => world.follow(keeper)?,
             Step::Restart { keeper } => world.restart(keeper),
             Step::RollBack { keeper, to } => world.roll_back(keeper, to),
+            Step::Reinstall { keeper } => world.reinstall(keeper),
             Step::Damage { keeper, is_emptied } => world.damage(keeper, is_emptied),
             Step::Greet {
                 keeper,

@@ -179,6 +179,7 @@ impl KeptChaos {
     fn strike(&mut self, blow: Blow) -> Option<()> {
         let Chaos { world, random, .. } = &mut self.chaos;
         tracing::info!("{:?}: {blow:?}", world.now);
+        self.forgetful.retain(|it, _| !world.keeper_counts(*it));
         match blow {
             Blow::Replicas(fault) => self.chaos.strike(fault)?,
             Blow::Keepers(fault) => self.strike_keepers(fault),
@@ -245,7 +246,6 @@ impl KeptChaos {
                 self.backups = world.keepers.iter().map(|it| it.disk.backup()).collect()
             }
             Fault::SpoilLog | Fault::EmptyDisk | Fault::RollBack => {
-                self.forgetful.retain(|it, _| !world.keeper_counts(*it));
                 let is_unaware = matches!(fault, Fault::RollBack);
                 let has_room = self.has_five_keepers && self.forgetful.len() < 2;
                 let unaware = (self.forgetful.iter()).find(|(_, too)| is_unaware && **too);

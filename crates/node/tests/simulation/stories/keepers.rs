@@ -255,32 +255,58 @@ fn a_recovery_that_dies_at_any_step_is_finished_though_its_machines_are_destroye
     });
 }
 
+/// Keepers 0 to 2 record a successor. All lose power, and keeper 0 stays down.
+fn restart_beside_a_record(seed: u64, empties_keeper_4: bool) -> World {
+    let mut world = kept(seed, 5, 0);
+    world.isolate_keepers(&[3, 4]);
+    world.until_acknowledged(3);
+    world.wipe_all();
+    let plan = world.operator.plan();
+    world.operator.begin(plan, Some(Record));
+    world.expect("the command dies", |world| !world.operator.is_busy());
+    world.keepers.iter_mut().for_each(Machine::lose_power);
+    if empties_keeper_4 {
+        world.keepers[4].empty_disk();
+    }
+    world.net.heal();
+    world.keepers[1..].iter_mut().for_each(Machine::start);
+    world.run_for(5 * SECOND);
+    world
+}
+
 #[test]
 fn keepers_that_missed_a_record_fetch_its_log_and_wake() {
     for_seeds(SEEDS, |seed| {
-        let mut world = kept(seed, 5, 0);
-        world.isolate_keepers(&[3, 4]);
-        world.until_acknowledged(3);
-        world.wipe_all();
-        let plan = world.operator.plan();
-        world.operator.begin(plan, Some(Record));
-        world.expect("the command dies", |world| !world.operator.is_busy());
-        world.keepers.iter_mut().for_each(Machine::lose_power);
-        let is_emptied = seed % 2 == 0;
-        if is_emptied {
-            world.keepers[4].empty_disk();
-        }
-        world.net.heal();
-        world.keepers[1..].iter_mut().for_each(Machine::start);
-        world.run_for(5 * SECOND);
-        // The emptied keeper, the absent one and a third that was rolled back may have held a payment.
-        if is_emptied {
-            assert_eq!(world.recover(|_| {}).unwrap_err().code, Code::TooFewKeepers);
-            world.keepers[0].start();
-            world.run_for(5 * SECOND);
-        }
+        let mut world = restart_beside_a_record(seed, false);
+        let counts = |it: usize| {
+            world.keepers[it]
+                .status()
+                .and_then(|it| it.keeper)
+                .is_some_and(|it| it.counts)
+        };
+        assert!((1..5).all(counts));
         world.recover_and_pay();
         world.audit();
+    });
+}
+
+/// The emptied keeper, the absent one and a third that was rolled back may have held a payment.
+#[test]
+fn with_one_of_those_emptied_it_takes_the_absent_keeper_or_an_attestation() {
+    for_seeds(SEEDS, |seed| {
+        for is_attested in [false, true] {
+            let mut world = restart_beside_a_record(seed, true);
+            assert_eq!(world.recover(|_| {}).unwrap_err().code, Code::TooFewKeepers);
+            if !is_attested {
+                world.keepers[0].start();
+                world.run_for(5 * SECOND);
+            }
+            let recovered = world.recover(|plan| plan.attestation.disks_intact = is_attested);
+            assert!(recovered.is_ok(), "{recovered:?}\n{}", world.describe());
+            world.expect("the emptied keeper counts", |world| world.keeper_counts(4));
+            world.reopen();
+            world.audit();
+        }
     });
 }
 
