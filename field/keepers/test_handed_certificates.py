@@ -5,12 +5,11 @@ import shutil
 from rigs.disasters import kept_service
 from rigs.keepers import ALL, counts
 from rigs.operators import killed_recovery
-from rigs.outages import WATCH
-from rigs.service import KEEPERS, LONG, expect, known_issue, require, within
+from rigs.service import KEEPERS, LONG, expect, require, within
 
 
-def count(service, names, seconds=LONG):
-    return within(seconds, lambda: all(counts(service, it) for it in names))
+def count(service, names):
+    return within(LONG, lambda: all(counts(service, it) for it in names))
 
 
 def hand_over(service, names):
@@ -42,7 +41,6 @@ def test_keepers_start_with_the_certificate_that_was_published_as_the_power_fail
     expect(count(service, KEEPERS), "five keepers that count", "fewer")
 
 
-@known_issue("a keeper that restarts before it has loaded a handed identity", always=False)
 def test_keepers_restart_before_they_have_the_ledger_of_their_new_certificate(site):
     service, late = recovered_without_two_keepers(site), KEEPERS[3:]
     service.kill(*filter(service.is_running, service.names))
@@ -53,4 +51,6 @@ def test_keepers_restart_before_they_have_the_ledger_of_their_new_certificate(si
     require(moved, "one has not taken the certificate")
     service.kill(*late)
     service.start(*KEEPERS[1:])
-    expect(count(service, late, WATCH), "keepers that count", "none")
+    # They give no status until a replica has issued their HTTPS certificates.
+    wake = within(LONG, lambda: all("counts, from seqno" in service.log(it) for it in late))
+    expect(wake, "keepers that count", "none")

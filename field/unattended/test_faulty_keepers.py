@@ -44,7 +44,21 @@ def test_two_keepers_whose_disks_hang_hold_up_no_recovery(isolated_site):
     expect(within(WATCH, lambda: has_recovered(service)), "a recovery", "none")
 
 
-@pytest.mark.parametrize("fault", ["slow_keepers", "leader_cut_from_keepers"])
+def test_two_slow_keepers_do_not_weaken_the_grounds_of_a_recovery(site):
+    def recoveries():
+        listed = kedge("recoveries", "--dir", service.office, "--timeout", LONG)
+        return listed.ok and listed.json["recoveries"]
+
+    use_faulty_disks(site)
+    service, _ = recovering_after(site, RECOVER_AFTER)
+    slow_disks(service, 700, *KEEPERS[:2])
+    service.kill(*THREE)
+    require(within(LONG, lambda: has_recovered(service)), "no recovery")
+    require(found := within(LONG, recoveries), "the recovery is not listed")
+    expect([*found[0]["completeness"]] == ["quorum"], "four keepers or five", found[0])
+
+
+@pytest.mark.parametrize("fault", ["slow_keepers", "leader_cut_from_keepers", "spare_cut_off_too"])
 def test_no_recovery_starts_while_the_replicas_can_commit_or_elect(isolated_site, fault):
     def pay_and_look():
         service.try_to_pay(200, seconds=1)
@@ -52,6 +66,8 @@ def test_no_recovery_starts_while_the_replicas_can_commit_or_elect(isolated_site
 
     use_faulty_disks(isolated_site)
     service, leader = recovering_after(isolated_site, "1s")
+    if fault == "spare_cut_off_too":
+        isolated_site.network.cut(service.ports_of("spare1"), service.ports_of(*THREE))
     if fault == "slow_keepers":
         slow_disks(service, 700, *KEEPERS[:3])
     else:

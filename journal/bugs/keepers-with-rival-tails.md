@@ -7,13 +7,17 @@ had been away since before the history that the others had dropped, with the arc
 **Cause.** To count, a keeper had to hold the ends of three others. To give way, it needed three that count.
 
 **Fix.** A whole keeper passes over an end that comes before, or parts from, what its own disk showed to be released. A keeper whose end
-nobody can compare gives way to three that count, as a branch does. The refusal names rival histories.
+nobody can compare gives way to three that count, as a branch does. The refusal names rival histories. A log shows a release only in its next block, so a keeper also
+notes the release of a last block that has stood for a round. That costs one sync in each lull, off a payment's path.
 
 **Not done.** Letting a keeper give way to any log that is signed as released. A thief of the service key could then take payments from keepers.
 
-**What is left, and why.** Keepers 1 and 2 hold block x, and 3 to 5 hold block y, with nothing after it. Perhaps y was acknowledged. Or x was, by
-1 to 3, and keeper 3 was then put back from an image, was sent y, and restarted. The logs are the same, and start numbers do not tell a
-rollback from a restart. So that takes `--disks-intact`.
+**What is left.** Keepers 1 and 2 hold block x, and 3 to 5 hold block y, and they restart before they have noted a release. Perhaps y was acknowledged. Or x was, by
+1 to 3, and keeper 3 was then put back from an image, was sent y, and restarted. Their disks are the same in both cases, so that takes `--disks-intact`.
+
+This is no proof, since disks could hold more. Noting that a keeper held y while it counted is not enough: an image from that time can be put back after it has woken
+without y, and confirmed x. The others would also have to remember which of its starts it has forgotten. That changes the rule of waking, and needs a model whose images
+can lie on a branch. It was reasoned through, and not built.
 
 **Cost.** Waking now trusts the service's signature on a release, in a log from before the start. To abuse that takes the service key,
 an image of a keeper's machine, and a further restart of that keeper.

@@ -80,10 +80,13 @@ pub enum Plea {
 
 /// A listed replica or spare waits for the keeper's report of silence, for [`Self::LONGEST`] at most.
 /// It is refused with `stale_identity` as soon as the keeper goes on under a successor.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct AwaitSilence {
     /// The latest from each keeper. Without a fresh one of its own, the keeper answers at once.
     pub challenges: Vec<u64>,
+    /// The caller hears a leader, and a majority of the replicas. A keeper that hears no leader then
+    /// answers early, to learn whether that is still so.
+    pub is_led: bool,
 }
 
 impl AwaitSilence {

@@ -50,7 +50,7 @@ impl Pledged {
         })
     }
 
-    /// A keeper's, which a power loss may set back, but never to another identity.
+    /// A keeper's, which a power loss may set back, but never to another identity or term.
     pub fn unsynced(self) -> Self {
         Self {
             syncs: false,
@@ -75,10 +75,11 @@ impl Pledged {
     ) -> Result<(), Refusal> {
         let _one_at_a_time = self.writing.lock();
         let mut pledge = self.under(&identity);
+        let term = pledge.term;
         change(&mut pledge);
         let numbers = [pledge.term.0, pledge.last.term.0, pledge.last.index.0];
         let numbers = numbers.map(u64::to_be_bytes);
-        let syncs = self.syncs || self.identity() != Some(identity);
+        let syncs = self.syncs || self.identity() != Some(identity) || pledge.term != term;
         self.vault
             .put_pledge(&PledgeNote { identity, numbers }, syncs)?;
         *self.known.lock() = Some((identity, pledge));

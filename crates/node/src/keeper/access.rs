@@ -91,14 +91,19 @@ impl Keeper {
         nodes.filter(|node| seen.insert(node.key)).collect()
     }
 
-    /// A peer's files, over a connection of their own. Reads fail once `cancelled`.
-    pub(super) fn files_of(
+    /// The files of each of `peers`, over a connection of their own. Reads fail once `cancelled`.
+    pub(super) fn files_of<'a>(
         &self,
-        peer: &Member,
+        peers: impl IntoIterator<Item = &'a Member>,
         cancelled: &CancellationToken,
-    ) -> Arc<dyn FileSource> {
-        let network = self.host.setup.network.clone();
-        files_over(Connection::new(network, peer.clone()), cancelled)
+    ) -> Vec<Arc<dyn FileSource>> {
+        let connect =
+            |peer: &Member| Connection::new(self.host.setup.network.clone(), peer.clone());
+        Vec::from_iter(
+            peers
+                .into_iter()
+                .map(|it| files_over(connect(it), cancelled)),
+        )
     }
 
     /// A key is rotated in the last block before a disaster, so no keeper hears that it was released. By

@@ -60,8 +60,15 @@ impl Keeper {
     /// Runs until the keeper's log must give way to another.
     pub(super) async fn keep_up(&self, held: &Arc<Held>) -> LogSource {
         let (mut before, mut may_hurry) = (Round::new(), false);
+        let mut last_end = None;
         loop {
             let end = held.log.end();
+            if last_end.replace(end) == Some(end) && held.log.released_end() == Some(end) {
+                // After a restart, nothing else would show that a rival of this block is dead.
+                let noting =
+                    self.change_note(move |note, _| note.released = Some(end.checkpoint()));
+                let _failure_stops_the_node = noting.await;
+            }
             // A keeper on a branch makes a quick majority useless, so every other round waits for all.
             may_hurry = !may_hurry || self.stance().waking.counts();
             let round = self.greet_all(held, end.checkpoint(), may_hurry).await;
@@ -105,8 +112,8 @@ impl Keeper {
     }
 
     /// Takes in the replies, and gives the keepers that have gone on under another identity.
-    async fn hear(&self, held: &Held, mut round: Round) -> Vec<Member> {
-        round.retain(|_, (_, greeted)| !self.is_fenced_by_revoked_key(held, greeted));
+    async fn hear(&self, held: &Held, round: Round) -> Vec<Member> {
+        let round = self.without_revoked_fences(held, round).await;
         let parent_end = |successor: &KeptSuccessor| Checkpoint::of(&successor.opening.head.start);
         let mut held_ends = BTreeSet::new();
         for (_, greeted) in round.values() {
@@ -129,14 +136,28 @@ impl Keeper {
         hearing.await.unwrap_or_default()
     }
 
+    /// Leaves out the keepers that were fenced by a key which is no operator's, even by their own logs.
+    ///
     /// A keeper that is cut off misses a revocation, and that operator fences it. If its answer were
     /// taken, each restart would copy the fence, until the service was closed.
-    fn is_fenced_by_revoked_key(&self, held: &Held, greeted: &Greeted) -> bool {
-        let (answer, released) = (&greeted.answer, held.log.reach.borrow().released);
-        let is_revoked = |it: &Ending| matches!(&it.authority, Authority::Operator { key, .. } if !self.is_operator(key));
-        answer.identity == held.log.ledger.identity
-            && answer.end.is_some_and(|end| end.seqno < released)
-            && greeted.ending.as_ref().is_some_and(is_revoked)
+    async fn without_revoked_fences(&self, held: &Held, mut round: Round) -> Round {
+        let is_unknown = |it: &Ending| matches!(&it.authority, Authority::Operator { key, .. } if !self.is_operator(key));
+        let is_suspect = |greeted: &Greeted| {
+            greeted.answer.identity == held.log.ledger.identity
+                && greeted.ending.as_ref().is_some_and(is_unknown)
+        };
+        let is_waking = !self.stance().waking.counts();
+        for (fellow, greeted) in round.values() {
+            if let Some(end) = greeted
+                .answer
+                .end
+                .filter(|_| is_waking && is_suspect(greeted))
+            {
+                self.fetch(held, fellow, end).await;
+            }
+        }
+        round.retain(|_, (_, greeted)| !is_suspect(greeted));
+        round
     }
 
     /// Syncs the ends that the others showed until the keeper counts. The commonest come first, so

@@ -3,6 +3,7 @@
 //! The log is the disk's if that is sound, and otherwise a copy of another node's as far as that was
 //! released. A keeper that may have lost part of its log stops counting, and wakes again.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use kedge_books::Member;
@@ -54,7 +55,7 @@ impl Keeper {
             self.restore(
                 anchor,
                 own.clone(),
-                self.supply(self.files_of_all(&contacts, job), false),
+                self.supply(self.files_of(&contacts, &job.cancelled), false),
                 job,
             )
         };
@@ -65,8 +66,7 @@ impl Keeper {
         // Another's log restores. So the fault lies in this one, unless a source has only just come back.
         match restore_own().await {
             Err(why) if !job.cancelled.is_cancelled() && is_damage(&why) => {
-                (self.host).alarm_of_loss(format!("this keeper's log is damaged: {why}"));
-                self.note_loss().await?;
+                self.note_damage(why).await?;
                 self.take_copy(anchor, None, job).await
             }
             restored => restored,
@@ -103,7 +103,7 @@ impl Keeper {
             contacts.retain(|other| other.key != donor.key);
             contacts.insert(0, donor.clone());
         }
-        let mut peers = self.files_of_all(&contacts, job);
+        let mut peers = self.files_of(&contacts, &job.cancelled);
         let (donors, own_anchor) = (peers[..donors].to_vec(), anchor.clone());
         let (place, copy) = offload(move || first_copy(&donors, &own_anchor, least)).await?;
         peers[..=place].rotate_right(1);
@@ -129,10 +129,6 @@ impl Keeper {
             Ok(Loaded::restored(restored, tail, &host.own_sources()))
         })
         .await
-    }
-
-    fn files_of_all(&self, nodes: &[Member], job: &Job) -> Vec<Arc<dyn FileSource>> {
-        Vec::from_iter(nodes.iter().map(|it| self.files_of(it, &job.cancelled)))
     }
 
     pub(super) fn supply(&self, peers: Vec<Arc<dyn FileSource>>, needs_peer: bool) -> Supply {
@@ -190,8 +186,13 @@ impl Keeper {
                     return Ok(());
                 }
             }
-            Err(why) => (self.host).alarm_of_loss(format!("this keeper's log is damaged: {why}")),
+            Err(why) => return self.note_damage(why).await,
         }
+        self.note_loss().await
+    }
+
+    async fn note_damage(&self, why: impl Display) -> Result<(), Refusal> {
+        (self.host).alarm_of_loss(format!("this keeper's log is damaged: {why}"));
         self.note_loss().await
     }
 

@@ -108,7 +108,7 @@ struct Held {
     log: AppendOnly,
     upkeep: Upkeep,
     loaded: Instant,
-    /// How far the log showed itself to be released as it was loaded.
+    /// How far the disk showed the log to be released as it was loaded.
     released_before: Option<Checkpoint>,
     /// Whether it has verified all the sealed history and its ids, or all that the others have.
     has_history: AtomicBool,

@@ -13,7 +13,7 @@ use kedge_protocol::keeper::Standing;
 use kedge_rules::keepers::{self, Answer, End, Waking};
 use kedge_store::{Disk, Miss, read_note, write_note};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Epoch, Fingerprint, Lineage};
+use kedge_trust::{Anchor, Checkpoint, Epoch, Fingerprint, Lineage};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -37,6 +37,13 @@ pub struct Note {
     pub certificate: Option<(Fingerprint, Vec<u8>)>,
     /// The service was stopped on purpose, and no leader has been heard since.
     pub is_stopped: bool,
+    /// Every identity that it has had before this one. A certificate that was handed in ends none,
+    /// since that may be a mistake.
+    pub earlier: BTreeSet<Fingerprint>,
+    /// Rises above the pledge's whenever the fence or the record changes, or the disk becomes whole.
+    pub revision: u64,
+    /// A last block that was released. The log shows that only once another follows.
+    pub released: Option<Checkpoint>,
 }
 
 impl Note {
@@ -44,6 +51,7 @@ impl Note {
     pub fn move_to(&mut self, waking: &mut Waking, anchor: &Anchor) {
         let (standing, identity) = (&mut self.standing, anchor.fingerprint());
         self.is_stopped &= standing.identity == identity;
+        (self.earlier).extend(Some(standing.identity).filter(|it| *it != identity));
         standing.follow(identity, epoch_of(anchor));
         if standing.identity != identity {
             let random = standing.start().attempt;
@@ -114,6 +122,9 @@ impl NoteFile {
             lineage: None,
             certificate: None,
             is_stopped: false,
+            earlier: BTreeSet::new(),
+            revision: 0,
+            released: None,
         });
         // A disk that was copied from another keeper vouches for nothing that this one has said.
         if note.standing.keeper != host.id {
@@ -124,13 +135,14 @@ impl NoteFile {
         }
         let anchor = note.successor_of(&supplied).unwrap_or(supplied);
         let mut waking = Waking::start(&mut note.standing, host.setup.start);
-        let noted = note.standing.identity;
         note.move_to(&mut waking, &anchor);
         let is_own = (stored.as_ref()).is_some_and(|it| it.standing.keeper == host.id);
         // A note that has never heard of the identity last held is from before a recovery.
         let has_forgotten = |held: Fingerprint| match held == anchor.fingerprint() {
-            true => !is_own,
-            false => note.is_whole() && held != noted && !note.ended.contains(&held),
+            true => !is_own || note.revision < pledger.revision(&held),
+            false => {
+                note.is_whole() && !note.earlier.contains(&held) && !note.ended.contains(&held)
+            }
         };
         if pledger.identity().is_some_and(has_forgotten) {
             waking.note_loss(&mut note.standing);
@@ -163,11 +175,16 @@ impl NoteFile {
         change: impl FnOnce(&mut Note, &mut Waking) -> T,
     ) -> kedge_store::Result<T> {
         let mut stored = self.stored.lock();
-        let mut stance = Stance::clone(&self.current.load());
-        let was_whole = stance.note.is_whole();
+        let before = self.current.load_full();
+        let mut stance = Stance::clone(&before);
         let result = change(&mut stance.note, &mut stance.waking);
-        if stance.note.is_whole() != was_whole {
-            self.pledger.note_disk(!was_whole);
+        let (note, was_whole) = (&mut stance.note, before.note.is_whole());
+        let (identity, is_whole) = (note.standing.identity, note.is_whole());
+        if is_whole != was_whole {
+            self.pledger.note_disk(is_whole);
+        }
+        if is_whole && (!was_whole || note.standing.ending != before.note.standing.ending) {
+            note.revision = note.revision.max(self.pledger.revision(&identity)) + 1;
         }
         // A keeper's rounds come here twice a second, so a note that was deleted is soon back.
         if stored.as_ref() != Some(&stance.note) || self.disk.length(FILE).is_err() {
@@ -175,6 +192,9 @@ impl NoteFile {
             write_note(&*self.disk, FILE, &stance.note)?;
             *self.writing_since.lock() = None;
             *stored = Some(stance.note.clone());
+        }
+        if is_whole {
+            self.pledger.note_revision(identity, stance.note.revision);
         }
         self.current.store(Arc::new(stance));
         Ok(result)

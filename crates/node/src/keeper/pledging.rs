@@ -1,8 +1,8 @@
-//! How far a keeper's log has reached, noted beside its key. By that it knows a log that was cut, or a
-//! data directory that was emptied or put back, from one that merely lags.
+//! How far a keeper's log and its fence have reached, noted beside its key. By that it knows a log that
+//! was cut, or a data directory that was emptied or put back, from one that merely lags.
 //!
-//! Invariant: the note is written after the log's sync, so it never shows more than was held. It moves
-//! only while the disk is whole, and is synced only when its identity changes. A keeper that lacks it
+//! Invariant: the pledge is written after the disk's sync, so it never shows more than was held. It moves
+//! only while the disk is whole, and is synced unless only the log has grown. A keeper that lacks it
 //! wakes from the others all the same, as one that may have been rolled back.
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use kedge_books::Directory;
 use kedge_local::Owner;
 use kedge_protocol::Refusal;
 use kedge_store::EntryId;
-use kedge_trust::{Chain, Fingerprint, Seqno};
+use kedge_trust::{Chain, Fingerprint, Seqno, Term};
 use parking_lot::Mutex;
 
 use crate::host::{Host, Pledged};
@@ -48,6 +48,23 @@ impl Pledger {
     /// The last entry of `identity` that the keeper is known to have held.
     pub fn under(&self, identity: &Fingerprint) -> Option<EntryId> {
         (self.identity() == Some(*identity)).then(|| self.pledged.under(identity).last)
+    }
+
+    /// The last revision of its note that the keeper is known to have stored under `identity`. A keeper
+    /// has no vote, so that takes the term's place.
+    pub fn revision(&self, identity: &Fingerprint) -> u64 {
+        self.pledged.under(identity).term.0
+    }
+
+    /// Takes in that a whole disk has stored the note's `revision`. Blocks, if that is news.
+    ///
+    /// Three keepers record a successor. Two are restored from backups, which have the same log and no
+    /// fence. They would wake each other with the other two, and confirm a payment that the successor lacks.
+    pub fn note_revision(&self, identity: Fingerprint, revision: u64) {
+        if self.identity() == Some(identity) && self.revision(&identity) < revision {
+            let raised = (self.pledged).change(identity, |pledge| pledge.term = Term(revision));
+            raised.unwrap_or_else(|why| tracing::debug!("cannot note its fence: {why}"));
+        }
     }
 
     /// Takes in that the synced log ends at `last`. Blocks.

@@ -5,7 +5,7 @@
 //!
 //! Invariant: time counts as silence only while the keeper runs, counts, and can be reached.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ const TICK: Duration = Duration::from_millis(100);
 const STALL: Duration = Duration::from_millis(400);
 /// Replicas and spares ask all the time. If none has for this long, none could.
 const OUT_OF_TOUCH: Duration = AwaitSilence::LONGEST.saturating_add(STALL);
+/// A node that hears a leader this long after the keeper last did knows more than the keeper.
+const IN_DOUBT_AFTER: Duration = Duration::from_millis(400);
 /// How long these pleas hold, unless they are repeated.
 const REOPENING_HOLDS: Duration = Duration::from_secs(1);
 const HOLD_HOLDS: Duration = Duration::from_secs(5);
@@ -45,6 +47,8 @@ pub struct Signs {
     /// The nodes that were stopped on purpose, and have not run since.
     stopped: BTreeSet<ReplicaId>,
     reopening_until: Duration,
+    /// The nodes that have heard a leader during this silence, and how long their word holds.
+    led_until: BTreeMap<Fingerprint, Duration>,
     held_until: Duration,
     challenges: Challenges,
     recurrences: Recurrences,
@@ -61,6 +65,7 @@ impl Signs {
             pulse: None,
             stopped: BTreeSet::new(),
             reopening_until,
+            led_until: BTreeMap::new(),
             held_until,
             challenges: Challenges::default(),
             recurrences: Recurrences::default(),
@@ -69,7 +74,7 @@ impl Signs {
 
     /// The keeper has gone on under another identity.
     pub fn forget(&mut self) {
-        (self.pulse, self.stopped, self.held_until) = Default::default();
+        (self.pulse, self.stopped, self.led_until, self.held_until) = Default::default();
         self.silent_since = self.now;
     }
 
@@ -87,6 +92,23 @@ impl Signs {
 
     pub fn is_fresh(&self, challenges: &[u64]) -> bool {
         self.challenges.is_fresh(self.now, challenges)
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.now >= self.silent_since + IN_DOUBT_AFTER
+    }
+
+    /// A leader loses only its links to the keepers, and hands over within seconds. A spare that hears
+    /// no replica would meanwhile end the identity.
+    fn note_whether_led(&mut self, node: Fingerprint, is_led: bool) {
+        match is_led && self.is_in_doubt() {
+            true => self.led_until.insert(node, self.now + REOPENING_HOLDS),
+            false => self.led_until.remove(&node),
+        };
+    }
+
+    fn is_reopening(&self) -> bool {
+        (self.led_until.values().chain([&self.reopening_until])).any(|until| self.now < *until)
     }
 
     fn is_held(&self) -> bool {
@@ -229,7 +251,7 @@ impl Keeper {
             recurrences: signs.recurrences.count(signs.now),
             counts: answer.counts,
             silent_for: signs.now - signs.silent_since,
-            is_reopening: signs.now < signs.reopening_until,
+            is_reopening: signs.is_reopening(),
             is_held: signs.is_held(),
             is_stopped: stance.note.is_stopped,
             fenced: stance.note.standing.fenced(),
@@ -252,12 +274,13 @@ impl Keeper {
         &self,
         caller: Fingerprint,
         identity: Fingerprint,
-        AwaitSilence { challenges }: AwaitSilence,
+        AwaitSilence { challenges, is_led }: AwaitSilence,
     ) -> Result<Awaited, Refusal> {
         if challenges.len() > MOST_CHALLENGES {
             return Err(Refusal::new(Code::BadRequest, "too many challenges"));
         }
         self.held_for_node(&identity, &caller)?;
+        self.signs().note_whether_led(caller, is_led);
         let (is_fresh, began) = (self.signs().is_fresh(&challenges), Instant::now());
         let silent = loop {
             let (news, held) = (self.changed.notified(), self.held(&identity)?);
@@ -277,10 +300,11 @@ impl Keeper {
                     .await?,
                 );
             }
-            if !is_fresh || left.is_zero() {
+            let asks_back = is_led && began.elapsed() >= TICK && self.signs().is_in_doubt();
+            if !is_fresh || left.is_zero() || asks_back {
                 break None;
             }
-            let lapse = match vigil.is_reopening {
+            let lapse = match vigil.is_reopening || is_led {
                 true => TICK,
                 false => left,
             };

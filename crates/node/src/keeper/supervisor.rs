@@ -260,7 +260,10 @@ impl Keeper {
         self.change_note(|_, _| ()).await?;
         let ledger = self.ledger.open(loaded).await?;
         let pledger = self.pledger.clone();
+        let noted = self.stance().note.released;
+        let noted = noted.filter(|it| ledger.checkpoint_at(it.seqno) == Some(*it));
         let released = ledger.window.read().signed_commit();
+        let released = noted.map_or(released, |it| it.seqno.max(released));
         let held = Arc::new(Held {
             released_before: ledger.checkpoint_at(released),
             upkeep: self.upkeep_of(&ledger),

@@ -54,6 +54,8 @@ pub struct KeptSuccessor {
     pub installation: Signed<Installation>,
     /// Whether the run that made it started by itself, whoever finishes it.
     pub is_automatic: bool,
+    /// Those of the attempt that made it, by which any keeper can judge it again.
+    pub grounds: Box<KeeperGrounds>,
 }
 
 impl KeptSuccessor {
@@ -184,7 +186,7 @@ impl Statement for KeepersWord {
 }
 
 /// All from which a keeper makes the recovery's choice again.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeeperGrounds {
     pub ballot: Ballot,
     pub words: Vec<Signed<KeepersWord>>,

@@ -347,6 +347,7 @@ impl Machine {
                 lineage: minted.lineage.last(NOTED_STEPS),
                 installation,
                 is_automatic: self.is_unattended(),
+                grounds: self.keeper_grounds(&kept).into(),
             };
             self.emit(Action::Passed(Milestone::Mint));
             return self.ask_keepers_to_record(fenced, &kept, successor);

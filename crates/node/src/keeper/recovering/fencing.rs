@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use kedge_books::Proposal;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Authority, KeeperFence, KeeperReport, KeeperWithdraw};
 use kedge_rules::keepers::unattended::{Fenced, Reported, authorise, may_outbid};
@@ -12,7 +13,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Code, Fingerprint, Signed, Silence};
 use tokio::time::Instant;
 
-use super::judging::MOST_WORDS;
+use super::judging::{MOST_WORDS, check_operator};
 use super::{Runner, refusal_of};
 use crate::keeper::{Held, Keeper};
 
@@ -26,8 +27,8 @@ impl Keeper {
         let (held, ballot) = (self.until_held(&identity).await?, step.ballot);
         let authority = match runner {
             Runner::Operator(key) => {
-                let (end, approval) = (held.executed_end().await, step.approval);
-                self.approved_plan(&held, (end, false), key, approval.as_ref())?;
+                let approval = step.approval;
+                self.check_may_fence(&held, key, approval.as_ref()).await?;
                 Authority::Operator {
                     key,
                     approval: approval.map(Box::new),
@@ -79,8 +80,8 @@ impl Keeper {
             Runner::Node(key) => return Err(self.stranger(&key)),
         };
         let held = self.until_held(&identity).await?;
-        let end = held.executed_end().await;
-        self.approved_plan(&held, (end, false), operator, approval.as_ref())?;
+        self.check_may_fence(&held, operator, approval.as_ref())
+            .await?;
         let withdrawing = self.change_note(move |note, _| {
             if note.standing.identity != identity {
                 return Err(Refusal::superseded());
@@ -91,6 +92,17 @@ impl Keeper {
             Ok(was_suspended)
         });
         withdrawing.await?
+    }
+
+    async fn check_may_fence(
+        &self,
+        held: &Held,
+        operator: Fingerprint,
+        approval: Option<&Proposal>,
+    ) -> Result<(), Refusal> {
+        let end = held.executed_end().await;
+        check_operator(held, end, operator)?;
+        self.approved_plan(held, (end, false), approval).map(drop)
     }
 
     /// Those of `reports` that keepers of this identity have signed, if they allow a fence.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_books::{Change, Plan, Proposal};
+use kedge_books::Proposal;
 use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::statements::certificate_hash;
@@ -14,9 +14,7 @@ use kedge_rules::opening::Opening;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, ReplicaId};
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{
-    Anchor, Approval, Code, Completeness, Fingerprint, Hash, RecoveryPlan, Seqno, Statement, Term,
-};
+use kedge_trust::{Anchor, Code, Fingerprint, Hash, RecoveryPlan, Term};
 
 use crate::keeper::following::is_automatic;
 use crate::keeper::{Held, Keeper};
@@ -33,21 +31,16 @@ pub struct Chosen {
 }
 
 impl Keeper {
-    /// Refuses unless the directory at `end` lets `operator` recover with that `approval`. Gives the plan,
-    /// if one is needed. Until the end `is_chosen`, the plan may be for a version that this keeper lacks.
+    /// Refuses unless the directory at `end` allows a recovery with that `approval`. Gives the plan, if
+    /// one is needed. Until the end `is_chosen`, the plan may be for a version that this keeper lacks.
     pub(super) fn approved_plan<'a>(
         &self,
         held: &Held,
         (end, is_chosen): (End, bool),
-        operator: Fingerprint,
         approval: Option<&'a Proposal>,
     ) -> Result<Option<&'a RecoveryPlan>, Refusal> {
         let directory = held.log.reach.borrow().directory_at(end.seqno).clone();
         let (operators, threshold) = (directory.operators(), directory.threshold());
-        if !operators.contains(&operator) {
-            let message = format!("its ledger does not list key {operator} as an operator's");
-            return Err(Refusal::new(Code::NotAdmitted, message));
-        }
         if threshold.needed == 1 {
             return Ok(None);
         }
@@ -83,6 +76,15 @@ impl Keeper {
     }
 }
 
+/// Refuses unless the directory at `end` lists `key` as an operator's.
+pub fn check_operator(held: &Held, end: End, key: Fingerprint) -> Result<(), Refusal> {
+    let operators = held.log.reach.borrow().directory_at(end.seqno).operators();
+    operators.contains(&key).then_some(()).ok_or_else(|| {
+        let message = format!("its ledger does not list key {key} as an operator's");
+        Refusal::new(Code::NotAdmitted, message)
+    })
+}
+
 /// Chooses from the reports that listed keepers signed behind this attempt's fence.
 pub fn choose(held: &Held, grounds: &KeeperGrounds, is_attested: bool) -> Result<Chosen, Refusal> {
     let identity = held.log.ledger.identity;
@@ -111,67 +113,36 @@ pub fn choose(held: &Held, grounds: &KeeperGrounds, is_attested: bool) -> Result
     })
 }
 
-/// Refuses an earlier attempt's `successor` unless a sound keeper could have recorded it. Its parent's
-/// end is in this log. Its plan is known only if its opening has it, or it is this attempt's `approval`.
+/// The choice that `successor` was made from, by the reports that it carries.
 ///
 /// A thief of one keeper's key reports a record that no keeper has judged. The others would sign it.
-pub fn check_adopted(
-    held: &Held,
-    approval: Option<&Proposal>,
-    successor: &KeptSuccessor,
-) -> Result<(), Refusal> {
-    let (opening, reach) = (&successor.opening, held.log.reach.borrow().clone());
-    let end = opening.head.start.seqno();
-    let completeness = opening
-        .head
-        .link
-        .as_ref()
-        .map(|it| it.claims().completeness);
-    let grounds = match completeness.filter(|_| end >= reach.released) {
-        Some(Completeness::Quorum { .. }) => Grounds::Margin,
-        Some(Completeness::MajorityRunning { .. }) => Grounds::Running,
-        Some(Completeness::MajorityAttested { .. }) => Grounds::Attested,
-        _ => return Err(invalid("it drops what was released")),
-    };
-    let (directory, changes) = (reach.directory_at(end), changes_in(&opening.entries));
-    let (operators, threshold) = (directory.operators(), directory.threshold());
-    // A plan also serves to recover its own successor, if that never opened.
-    let is_current =
-        |it: &Approval| it.version >= threshold.version || reach.synced.entry.term == Term(0);
-    let approved = changes.iter().find_map(|(_, change)| match change {
-        Change::Approved(it) if threshold.check_signers(it, &operators).is_ok() => {
-            is_current(&it.statement).then_some(it.statement.plan)
-        }
-        _ => None,
-    });
-    if threshold.needed > 1 && !successor.is_automatic && approved.is_none() {
-        return Err(invalid("the operators have not approved it"));
+pub fn choice_behind(held: &Held, successor: &KeptSuccessor) -> Result<Choice, Refusal> {
+    let (grounds, is_automatic) = (&successor.grounds, successor.is_automatic);
+    if (grounds.words.iter()).any(|it| it.statement.runner.is_some() != is_automatic) {
+        return Err(invalid("it is untrue about who asked for it"));
     }
-    let recorded = changes.iter().filter_map(|(_, change)| match change {
-        Change::Plan(it) => Some(&it.plan),
-        _ => None,
-    });
-    let shown = approval.and_then(|it| match &it.plan {
-        Plan::Recovery(plan) => Some(plan),
-        _ => None,
-    });
-    let plan = recorded.chain(shown).find(|it| Some(it.hash()) == approved);
-    check_successor(held, (end, grounds, completeness), plan, successor)
+    let chosen = choose(held, grounds, grounds.is_attested && !is_automatic)?;
+    match chosen.adopted {
+        Some(_) => Err(invalid("another successor may be final")),
+        None => Ok(chosen.choice),
+    }
 }
 
-/// Refuses `successor` unless it is what the `plan` allows after the seqno `end`, and its link shows this
-/// `completeness`. That it follows from the log is checked as it is stored.
+/// Refuses `successor` unless it is what the `plan` and the `choice` allow. That it follows from the
+/// chosen log is checked as it is stored.
 pub fn check_successor(
     held: &Held,
-    (end, grounds, completeness): (Seqno, Grounds, Option<Completeness>),
+    choice: &Choice,
     plan: Option<&RecoveryPlan>,
     successor: &KeptSuccessor,
 ) -> Result<(), Refusal> {
+    let (end, grounds) = (choice.end.seqno, choice.grounds);
     let KeptSuccessor {
         opening,
         lineage,
         installation,
         is_automatic,
+        ..
     } = successor;
     let directory = held.log.reach.borrow().directory_at(end).clone();
     let (certificate, voters) = (
@@ -179,7 +150,7 @@ pub fn check_successor(
         successor.replicas(),
     );
     let link = (opening.head.link.as_ref()).filter(|link| {
-        Some(link.claims().completeness) == completeness
+        link.claims().completeness == choice.completeness()
             && !link.claims().operators_replaced
             && lineage.links.last() == Some(link)
     });

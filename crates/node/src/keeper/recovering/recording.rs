@@ -7,14 +7,13 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use kedge_books::Member;
-use kedge_local::{Goal, Loaded, Supply};
+use kedge_local::{Goal, Loaded};
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::{KeeperGrounds, KeeperRecord, KeeperRecorded, KeptSuccessor};
+use kedge_protocol::steps::{KeeperGrounds, KeeperRecord, KeeperRecorded};
 use kedge_restore::{Finished, FirstSegment, Options};
 use kedge_rules::keepers::{Choice, End};
-use kedge_store::SegmentName;
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Chain, Checkpoint, Code, Fingerprint, Lineage, Pins, Route};
+use kedge_trust::{Anchor, Chain, Code, Fingerprint, Lineage, Pins, Route};
 
 use super::judging::{self, Chosen};
 use super::{Runner, refusal_of};
@@ -42,7 +41,8 @@ impl Keeper {
         Ok(())
     }
 
-    /// The signature leaves this keeper only once the record is durable.
+    /// An earlier attempt's successor may be final, and goes first. It is judged like a new one, by the
+    /// grounds of that attempt. The signature leaves this keeper only once the record is durable.
     pub(super) async fn record(
         &self,
         runner: Runner,
@@ -61,58 +61,44 @@ impl Keeper {
         );
         let succession = successor.succession(ballot, &choice.keepers);
         let succession = succession.ok_or_else(|| judging::invalid("it names no keepers"))?;
+        let is_of_this_attempt =
+            *successor.grounds == grounds && successor.is_automatic == runner.is_automatic();
         match adopted {
-            // It is an earlier attempt's, and may be final.
-            Some(hash) if hash == successor.hash() => {
-                let (mut held, end) = (
-                    self.held(&identity)?,
-                    Checkpoint::of(&successor.opening.head.start),
-                );
-                if held.holds(end).await != Some(true) {
-                    held = self.reach(&mut slot, &choice, &grounds).await?;
-                }
-                if held.holds(end).await != Some(true) {
-                    return Err(judging::invalid("it follows from another history"));
-                }
-                judging::check_adopted(&held, grounds.approval.as_ref(), &successor)?;
-                self.begin_rest(identity).await?;
-                self.hold_adopted(anchor, &successor, &grounds).await?
+            Some(hash) if hash != successor.hash() => {
+                return Err(judging::invalid("another successor may be final"));
             }
-            Some(_) => return Err(judging::invalid("another successor may be final")),
-            None => {
-                let held = self.reach(&mut slot, &choice, &grounds).await?;
-                let plan = match runner {
-                    Runner::Operator(key) => self.approved_plan(
-                        &held,
-                        (choice.end, true),
-                        key,
-                        grounds.approval.as_ref(),
-                    )?,
-                    Runner::Node(_) => None,
-                };
-                if successor.is_automatic != runner.is_automatic() {
-                    return Err(judging::invalid("it is untrue about who asked for it"));
-                }
-                let chosen = (
-                    choice.end.seqno,
-                    choice.grounds,
-                    Some(choice.completeness()),
-                );
-                judging::check_successor(&held, chosen, plan, &successor)?;
-                let mut ended = self.end_epoch(slot.take(), &choice, &grounds).await?;
-                let (disk, opening) = (self.host.setup.disk.clone(), successor.opening.clone());
-                let storing = offload(move || {
-                    let chain = ended.finished.store(&*disk, &anchor, &opening);
-                    (
-                        chain.map(|chain| ended.stored = Some((opening, chain))),
-                        ended,
-                    )
-                });
-                let (stored, ended) = storing.await;
-                *slot = Some(ended);
-                stored?;
+            None if !is_of_this_attempt => {
+                return Err(judging::invalid(
+                    "it is untrue about the attempt that made it",
+                ));
             }
+            _ => {}
         }
+        let first = judging::choice_behind(&*self.held(&identity)?, &successor)?;
+        let held = self.reach(&mut slot, &first, &grounds).await?;
+        if let Runner::Operator(key) = runner
+            && is_of_this_attempt
+        {
+            judging::check_operator(&held, first.end, key)?;
+        }
+        let approval = successor.grounds.approval.as_ref();
+        let plan = match successor.is_automatic {
+            true => None,
+            false => self.approved_plan(&held, (first.end, true), approval)?,
+        };
+        judging::check_successor(&held, &first, plan, &successor)?;
+        let mut ended = self.end_epoch(slot.take(), &first, &grounds).await?;
+        let (disk, opening) = (self.host.setup.disk.clone(), successor.opening.clone());
+        let storing = offload(move || {
+            let chain = ended.finished.store(&*disk, &anchor, &opening);
+            (
+                chain.map(|chain| ended.stored = Some((opening, chain))),
+                ended,
+            )
+        });
+        let (stored, ended) = storing.await;
+        *slot = Some(ended);
+        stored?;
         let recording = self.change_note(move |note, waking| {
             if note.standing.identity != identity {
                 return Err(Refusal::superseded());
@@ -269,9 +255,10 @@ impl Keeper {
         let drafting = own
             .as_ref()
             .and_then(|own| self.ledger.begin_draft(own, goal.end));
+        let others = self.files_of(self.others_among(&grounds.sources), &self.stopping);
         let mut finished = self
             .ledger
-            .end_epoch(goal, own, async |_| None, self.supply_from(grounds))
+            .end_epoch(goal, own, async |_| None, self.supply(others, true))
             .await?;
         finished.draft = OptionFuture::from(drafting)
             .await
@@ -284,46 +271,10 @@ impl Keeper {
         })
     }
 
-    /// Fetches and verifies what `successor` rests on, unless this keeper has stored it before.
-    async fn hold_adopted(
-        &self,
-        anchor: Anchor,
-        successor: &KeptSuccessor,
-        grounds: &KeeperGrounds,
-    ) -> Result<(), Refusal> {
-        let (opening, supply, owner) = (
-            successor.opening.clone(),
-            self.supply_from(grounds),
-            self.pledger.clone(),
-        );
-        offload(move || {
-            let logs = SegmentName::list_open(&*supply.keep_on)?;
-            if !logs
-                .iter()
-                .any(|name| name.is_open_under(&anchor.fingerprint()))
-            {
-                supply.restore(&*owner, &anchor, &opening.tail(), &Options::default())?;
-                opening.write(&*supply.keep_on)?;
-            }
-            Ok(())
-        })
-        .await
-    }
-
     fn others_among<'a>(&self, keepers: &'a [Member]) -> Vec<&'a Member> {
         keepers
             .iter()
             .filter(|one| one.key != self.host.setup.key)
             .collect()
-    }
-
-    fn supply_from(&self, grounds: &KeeperGrounds) -> Supply {
-        let others = self.others_among(&grounds.sources).into_iter();
-        self.supply(
-            others
-                .map(|one| self.files_of(one, &self.stopping))
-                .collect(),
-            true,
-        )
     }
 }

@@ -12,9 +12,9 @@ use kedge_protocol::Connections;
 use kedge_protocol::keeper::Silent;
 use kedge_protocol::steps::{Contact, KeeperReport};
 use kedge_recovery::{Plan, Unattended, recover_unattended};
-use kedge_rules::keepers::unattended::{FEWEST_SEATS, REOPENING, RUN_PATIENCE, backoff};
+use kedge_rules::keepers::unattended::{FEWEST_SEATS, RUN_PATIENCE, backoff};
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, majority};
+use kedge_trust::Anchor;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::vigil::furthest;
@@ -24,8 +24,6 @@ use crate::replica::Replica;
 const TURN: Duration = Duration::from_millis(400);
 /// How often a node looks at its reports, if no new one comes.
 const IDLE: Duration = Duration::from_millis(250);
-/// A node that has heard a leader in this time takes it to be alive.
-const LED_WITHIN: Duration = Duration::from_secs(1);
 
 impl Replica {
     pub(super) async fn take_turns(
@@ -80,7 +78,6 @@ impl Replica {
 
     /// `due_since` is since when a recovery has been due with no run at work.
     fn plan_if_own_turn(&self, anchor: &Anchor, due_since: &mut Option<Instant>) -> Option<Plan> {
-        let is_led = self.was_led_within(LED_WITHIN);
         let (signs, since) = (self.signs(), due_since.take());
         let reports = signs.due()?;
         let is_rivals = |it: &&Silent| {
@@ -111,14 +108,7 @@ impl Replica {
             .looked_at
             .lock()
             .is_some_and(|it| it.elapsed() < RUN_PATIENCE);
-        // A leader that has lost only its links to the keepers hands over within seconds.
-        let voters = live.iter().filter(|node| look.replicas.contains(node));
-        let may_hand_over = is_led
-            && voters.count() >= majority(look.replicas.len())
-            && reports.iter().all(|it| !it.word.statement.is_fenced);
-        let wait = TURN * turn_of(self.host.id, &live, look)?
-            + RUN_PATIENCE * u32::from(has_rival)
-            + REOPENING * u32::from(may_hand_over);
+        let wait = TURN * turn_of(self.host.id, &live, look)? + RUN_PATIENCE * u32::from(has_rival);
         (since.elapsed() >= wait).then_some(())?;
         let behind_fence = (reports.iter().map(|it| &it.fenced_by)).max_by_key(|it| it.len());
         let silences = (reports.iter().map(|it| &it.word)).chain(behind_fence?);

@@ -26,7 +26,7 @@ use crate::replica::Replica;
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A keeper that has reported, or has refused, is asked again after this long.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
-/// Without `recover_after`, a node asks only once it has missed its leader for this long.
+/// A node that has missed its leader for this long has none. Without `recover_after` it asks only then.
 const LED_WITHIN: Duration = Duration::from_millis(300);
 const PING_EVERY: Duration = Duration::from_millis(250);
 /// A node is dark once its answer is this much later than it should be.
@@ -180,10 +180,21 @@ impl Replica {
         nodes.chain(keepers.map(|keeper| (keeper, true))).collect()
     }
 
+    fn hears_leader_and_majority(&self) -> bool {
+        let links = self.signs().links();
+        let is_live = |id: &ReplicaId| {
+            *id == self.host.id || links.get(id).is_none_or(|it| *it == Contact::Works)
+        };
+        (self.running()).is_some_and(|it| {
+            it.engine.is_led(LED_WITHIN) && Quorum::of(&it.engine.membership()).may_elect(is_live)
+        })
+    }
+
     async fn await_reports(self: Arc<Self>, identity: Fingerprint, keeper: Arc<Connection>) {
         loop {
+            let is_led = self.hears_leader_and_majority();
             let challenges = self.signs().hearing.challenges();
-            let call = AwaitSilence { challenges }.under(identity);
+            let call = AwaitSilence { challenges, is_led }.under(identity);
             self.note_call(&keeper, AwaitSilence::LONGEST);
             let reply = keeper.ask(&call, CALL_TIMEOUT).await;
             self.note_reply(&keeper, !reply.as_ref().is_err_and(|why| why.is_silence()));
@@ -255,8 +266,7 @@ impl Replica {
 
     /// Whether one of these `keepers` has gone on under their identity, and lists this node there.
     pub(crate) async fn is_listed_by(&self, keepers: &KeeperList) -> bool {
-        let challenges = Vec::new();
-        let call = AwaitSilence { challenges }.under(keepers.identity);
+        let call = AwaitSilence::default().under(keepers.identity);
         let keepers = Vec::from_iter(keepers.keepers.iter().map(Member::from));
         (self.host.ask_any(&keepers, &call, CALL_TIMEOUT).await).is_some()
     }

@@ -52,7 +52,7 @@ impl Machine {
         keepers.cloned().collect()
     }
 
-    fn keeper_grounds(&self, kept: &Kept) -> KeeperGrounds {
+    pub(in crate::machine) fn keeper_grounds(&self, kept: &Kept) -> KeeperGrounds {
         KeeperGrounds {
             ballot: self.sources.ballot,
             words: kept.reports.values().map(|it| it.word.clone()).collect(),

@@ -28,7 +28,8 @@ pub struct Vigil {
     /// Since it heard a leader that could commit, began to count, went on under this identity, or saw
     /// a hold or a planned stop end: whichever was last.
     pub silent_for: Duration,
-    /// A replica hears enough others for an election or a roll call.
+    /// A replica hears enough others for an election or a roll call, or a node hears a leader that
+    /// has a majority, and may hand over.
     pub is_reopening: bool,
     /// A replica runs with `--hold`.
     pub is_held: bool,

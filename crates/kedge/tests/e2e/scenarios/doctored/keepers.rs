@@ -15,7 +15,7 @@ use kedge_rules::keepers::End;
 use kedge_trust::{Anchor, Code, Completeness, OwnKey, Pins, Signed};
 use serde::de::DeserializeOwned;
 
-use crate::harness::{Cluster, Node, Witness};
+use crate::harness::{Cluster, Node, Witness, eventually, kedge};
 use crate::scenarios::rights::{ask, key_at, key_of};
 
 const BALLOT: Ballot = Ballot {
@@ -83,14 +83,17 @@ impl Intruder {
         approval: Option<Proposal>,
         ends: &[End],
     ) -> Result<KeeperReport, Code> {
-        let step = KeeperFence {
+        self.ask(keeper, self.fence_step(approval, ends))
+    }
+
+    fn fence_step(&self, approval: Option<Proposal>, ends: &[End]) -> KeeperFence {
+        KeeperFence {
             ballot: BALLOT,
             approval,
             silences: Vec::new(),
             readers: self.seats().iter().map(|one| one.key).collect(),
             points: ends.iter().map(End::checkpoint).collect(),
-        };
-        self.ask(keeper, step)
+        }
     }
 
     /// Has the replicas install a successor that ends where `holder` does, and makes these changes.
@@ -153,6 +156,17 @@ impl Intruder {
             opening: minted.opening,
             lineage: minted.lineage,
             is_automatic: false,
+            grounds: self.grounds(&[]).into(),
+        }
+    }
+
+    fn grounds(&self, reports: &[KeeperReport]) -> KeeperGrounds {
+        KeeperGrounds {
+            ballot: BALLOT,
+            words: reports.iter().map(|one| one.word.clone()).collect(),
+            is_attested: true,
+            approval: None,
+            sources: self.cluster.keepers().iter().map(member).collect(),
         }
     }
 
@@ -167,17 +181,24 @@ impl Intruder {
     }
 
     fn recording(&self, reports: &[KeeperReport], successor: &KeptSuccessor) -> KeeperRecord {
-        let grounds = KeeperGrounds {
-            ballot: BALLOT,
-            words: reports.iter().map(|one| one.word.clone()).collect(),
-            is_attested: true,
-            approval: None,
-            sources: self.cluster.keepers().iter().map(member).collect(),
-        };
+        let grounds = self.grounds(reports);
         KeeperRecord {
+            successor: KeptSuccessor {
+                grounds: grounds.clone().into(),
+                ..successor.clone()
+            },
             grounds,
-            successor: successor.clone(),
         }
+    }
+
+    /// A later attempt, in which the first keeper's stolen key says that `successor` was recorded.
+    fn forged_record(&self, reports: &[KeeperReport], successor: &KeptSuccessor) -> KeeperRecord {
+        let stolen = fs::read(self.cluster.keepers()[0].data.with_file_name("node.key")).unwrap();
+        let mut step = self.recording(reports, successor);
+        let mut word = reports[0].word.statement.clone();
+        word.fence.as_mut().unwrap().record = Some((BALLOT, step.successor.hash()));
+        step.grounds.words[0] = Signed::by(&OwnKey::from_pem(&stolen).unwrap(), word);
+        step
     }
 }
 
@@ -309,19 +330,77 @@ fn keepers_judge_a_successor_that_one_keepers_key_reports_as_recorded() {
     let keepers = intruder.cluster.keepers();
     let fence = |keeper, ends: &[End]| intruder.fence(keeper, None, ends).unwrap();
     let ends = Vec::from_iter(keepers.iter().flat_map(|one| fence(one, &[]).end()));
-    let mut reports = Vec::from_iter(keepers.iter().map(|one| fence(one, &ends)));
+    let reports = Vec::from_iter(keepers.iter().map(|one| fence(one, &ends)));
     let furthest = keepers.iter().zip(ends).max_by_key(|(_, end)| *end);
     let key = OwnKey::from_seed([7; 32]).fingerprint();
     let successor = intruder.mint(furthest.unwrap(), FIVE, vec![Change::AddOperator { key }]);
 
-    let stolen = fs::read(keepers[0].data.with_file_name("node.key")).unwrap();
-    let mut word = reports[0].word.statement.clone();
-    word.fence.as_mut().unwrap().record = Some((BALLOT, successor.hash()));
-    reports[0].word = Signed::by(&OwnKey::from_pem(&stolen).unwrap(), word);
     for keeper in &keepers[1..] {
-        assert_eq!(
-            intruder.record(keeper, &reports, &successor),
-            Err(Code::OpeningInvalid)
-        );
+        let step = intruder.forged_record(&reports, &successor);
+        assert_eq!(intruder.ask(keeper, step).err(), Some(Code::OpeningInvalid));
     }
+}
+
+#[test]
+fn keepers_that_lack_the_last_payment_sign_no_record_that_drops_it() {
+    let (intruder, witness) = Intruder::of("");
+    let keepers = intruder.cluster.keepers();
+    let fence = |keeper, ends: &[End]| intruder.fence(keeper, None, ends).unwrap();
+    let early = Vec::from_iter(
+        keepers[3..]
+            .iter()
+            .map(|one| (one, fence(one, &[]).end().unwrap())),
+    );
+    witness.pay(1);
+    let all = Vec::from_iter(keepers.iter().flat_map(|one| fence(one, &[]).end()));
+    let reports = Vec::from_iter(keepers.iter().map(|one| fence(one, &all)));
+    let behind = early.into_iter().max_by_key(|(_, end)| *end).unwrap();
+    let short = intruder.mint(behind, FIVE, Vec::new());
+    for keeper in &keepers[1..] {
+        let step = intruder.forged_record(&reports, &short);
+        assert_eq!(intruder.ask(keeper, step).err(), Some(Code::OpeningInvalid));
+    }
+}
+
+#[test]
+fn the_fence_of_a_revoked_key_spreads_to_no_keeper_that_restarts() {
+    let (intruder, witness) = Intruder::of("");
+    let (cluster, keepers) = (&intruder.cluster, intruder.cluster.keepers());
+    let (away, file) = (&keepers[4], |name| cluster.dir().join(name));
+    let revoked = key_at(&file("operator"));
+    away.kill();
+    kedge("key new").arg(file("next")).ok();
+    let rotate = cluster.change("key rotate").arg(file("operator.pem"));
+    rotate.arg(file("next.pem")).ok();
+    for ending in ["pem", "key"] {
+        let [next, own] = ["next", "operator"].map(|name| file(name).with_extension(ending));
+        fs::rename(next, own).unwrap();
+    }
+    witness.pay(1);
+    cluster.crash();
+
+    // Alone, it cannot know of the revocation.
+    cluster.start(std::slice::from_ref(away));
+    let fence = || {
+        intruder
+            .fence_step(None, &[])
+            .under(intruder.anchor.fingerprint())
+    };
+    ask(&revoked, away, &fence()).unwrap();
+    cluster.start(&cluster.nodes());
+    witness.pay(1);
+    for keeper in &cluster.keepers()[..4] {
+        keeper.kill();
+        cluster.start(std::slice::from_ref(keeper));
+        assert_eq!(
+            ask(&revoked, keeper, &fence()).err(),
+            Some(Code::NotAdmitted)
+        );
+        eventually("it counts, and is not fenced", || {
+            let standing = cluster.status(keeper)?["keeper"].take();
+            assert_ne!(standing["fenced"], true, "{}", keeper.name);
+            (standing["counts"] == true).then_some(())
+        });
+    }
+    witness.pay(1);
 }

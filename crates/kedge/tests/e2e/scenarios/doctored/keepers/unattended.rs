@@ -42,6 +42,7 @@ impl Intruder {
         eventually("every keeper reports silence", || {
             let call = AwaitSilence {
                 challenges: challenges.clone(),
+                is_led: false,
             }
             .under(self.anchor.fingerprint());
             let keepers = self.cluster.keepers();
@@ -149,6 +150,10 @@ fn by_falling_silent_he_drops_no_payment_and_lists_no_node_of_his_own() {
     for successor in &false_ones {
         assert_eq!(record(&keepers[0], successor), Err(Code::OpeningInvalid));
     }
+    // Nor does a keeper's key pass his run off as the operators', who may seat anyone.
+    let step = intruder.forged_record(&reports, false_ones.last().unwrap());
+    let forged = intruder.as_replica(&keepers[2], &step.under(identity));
+    assert_eq!(forged.err(), Some(Code::OpeningInvalid));
     assert_eq!(record(&keepers[0], &whole), Ok(()));
 
     intruder.fence(&keepers[1], None, &[]).unwrap();
