@@ -30,11 +30,13 @@ enum Atomic {
     Judged(Judgement),
 }
 
+type Member<'a> = (&'a Order<'a>, PaymentClaims<'a>);
+
 /// Each of `payments` with its share of `claims`.
 fn with_claims<'a>(
     payments: &'a [Sent<'a>],
     mut claims: &'a [IdClaim],
-) -> impl Iterator<Item = (&'a Order<'a>, PaymentClaims<'a>)> {
+) -> impl Iterator<Item = Member<'a>> {
     (payments.iter()).map(move |sent| (&sent.order, PaymentClaims::take(&sent.order, &mut claims)))
 }
 
@@ -60,7 +62,7 @@ impl Draft<'_> {
         let planned = Planned { payments, plans };
         for (request, bank, own) in requests {
             let (Ok(reply) | Err(reply)) = match (bank, request) {
-                (Some(bank), Request::Payments(batch)) => self.pay_once(batch, bank, &planned, own),
+                (Some(bank), Request::Payments(batch)) => self.pay(batch, bank, &planned, own),
                 (Some(bank), Request::Cancel(cancel)) => self.cancel(cancel, bank),
                 (Some(bank), Request::Decisions(decisions)) => self.decide(decisions, bank),
                 _ => Err(Reply::UnknownBank),
@@ -69,38 +71,16 @@ impl Draft<'_> {
         }
     }
 
-    /// [`Self::pay`], where a group's member is a repeat only in the company that it had.
-    fn pay_once(
-        &mut self,
-        batch: &Batch,
-        bank: BankNumber,
-        planned: &Planned<'_>,
-        own: Range<usize>,
-    ) -> Result<Reply, Reply> {
-        let is_regrouped = batch.is_atomic() && {
-            let claims = self.claims(&batch.check)?;
-            self.is_regrouped(&planned.payments[own.clone()], claims)
-        };
-        let mut reply = self.pay(batch, bank, planned, own)?;
-        if is_regrouped && let Reply::Fates(fates) = &mut reply {
-            let is_payment =
-                |it: &&mut Fate| matches!(it, Fate::Repeated(first) if first.outcome.is_some());
-            (fates.iter_mut().filter(is_payment))
-                .for_each(|it| *it = Fate::Refused(Reason::IdConflict));
-        }
-        Ok(reply)
-    }
-
     /// Whether some of these ids are used, and not all by consecutive transactions.
     ///
     /// A hash of the ids in each leaf would tell the same, and let one payee guess the other payments.
-    fn is_regrouped(&self, payments: &[Sent<'_>], claims: &[IdClaim]) -> bool {
-        let start = |(position, (_, claims)): (u64, (_, PaymentClaims<'_>))| {
+    fn is_regrouped<'a>(&self, members: impl Iterator<Item = Member<'a>>) -> bool {
+        let start = |(position, (_, claims)): (u64, Member<'_>)| {
             let own = claims.own?;
             let start = (self.use_of(own)).map(|it| it.placed.seqno.0.wrapping_sub(position));
             (start.is_some() || !own.is_too_old).then_some(start)
         };
-        let mut starts = (0..).zip(with_claims(payments, claims)).filter_map(start);
+        let mut starts = (0..).zip(members).filter_map(start);
         starts
             .next()
             .is_some_and(|first| starts.any(|it| it != first))
@@ -121,6 +101,14 @@ impl Draft<'_> {
             &[]
         };
         let members = || with_claims(&planned.payments[own.clone()], claims);
+        // A group's member is a repeat only in the company that it had.
+        let is_regrouped = batch.is_atomic() && self.is_regrouped(members());
+        let told = |fate| match fate {
+            Fate::Repeated(first) if is_regrouped && first.outcome.is_some() => {
+                Fate::Refused(Reason::IdConflict)
+            }
+            fate => fate,
+        };
         if origin.has_channel() {
             let conflict = |expected| Err(Reply::SequenceConflict { expected });
             match self.books.standing(bank, origin.channel, origin.sequence) {
@@ -128,7 +116,10 @@ impl Draft<'_> {
                 Turn::Repeat(last) if last.digest == *batch.digest() => {
                     return Ok(match claims {
                         [] => results(last),
-                        _ => self.repeat(members(), last),
+                        _ => (self.repeat(members(), last))
+                            .map_or(Reply::Forgotten(last.first), |fates| {
+                                Reply::Fates(fates.into_iter().map(told).collect())
+                            }),
                     });
                 }
                 Turn::Repeat(last) => return conflict(last.sequence + 1),
@@ -180,7 +171,7 @@ impl Draft<'_> {
                 Some(Atomic::Judged(_)) => None,
             };
             if let Some(fate) = answer {
-                fates.push(fate);
+                fates.push(told(fate));
                 continue;
             }
             self.books.fetch_ahead(&planned.plans, position);
@@ -242,7 +233,7 @@ impl Draft<'_> {
         planned: &Planned<'_>,
         own: Range<usize>,
         first: Seqno,
-        members: impl Iterator<Item = (&'a Order<'a>, PaymentClaims<'a>)>,
+        members: impl Iterator<Item = Member<'a>>,
     ) -> Judgement {
         let members = Members {
             payments: &planned.payments[own.clone()],
@@ -254,12 +245,13 @@ impl Draft<'_> {
         self.books.settle_together(&members, self.effects)
     }
 
-    /// The answer to a faithful repeat of `last`, the last request on its channel.
+    /// The answer to a faithful repeat of `last`, the last request on its channel, unless it is
+    /// forgotten which result is whose.
     fn repeat<'a>(
         &self,
-        members: impl Iterator<Item = (&'a Order<'a>, PaymentClaims<'a>)>,
+        members: impl Iterator<Item = Member<'a>>,
         last: &Channel,
-    ) -> Reply {
+    ) -> Option<Vec<Fate>> {
         let leaves = (last.first.0..)
             .zip(&last.outcomes)
             .map(|(seqno, outcome)| Placed {
@@ -305,7 +297,7 @@ impl Draft<'_> {
             self.judge(&claims)
                 .filter(|_| unclaimed == 0 || used.placed.seqno < seqnos.end)
         });
-        Option::from_iter(fates).map_or(Reply::Forgotten(last.first), Reply::Fates)
+        fates.collect()
     }
 
     fn cancel(&mut self, cancel: &Cancel, bank: BankNumber) -> Result<Reply, Reply> {
