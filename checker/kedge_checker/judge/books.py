@@ -92,16 +92,29 @@ class Books:
             reasons = [self._shortfall(leg, spent[leg["from"]], gained[leg["to"]]) for leg in group]
         if "insufficient_funds" in reasons:
             reasons = [None if reason == "overflow" else reason for reason in reasons]
+        elif set(reasons) <= {None, "overflow"} and (payers := self._out_of_range(group)):
+            reasons = ["overflow" if leg["from"] in payers else None for leg in group]
         for blamed, reason in enumerate(reasons):
             if reason:
                 return [reason if at == blamed else "group_failed" for at in range(len(group))]
-        # Between two legs a balance may be beyond any limit, and no read shows it.
+        # Between two legs a balance may be below its limit, and no read of the present shows it.
         for account in spent.keys() | gained.keys():
             held = sum(leg["amount"] for leg in group if "hold" in leg and leg["from"] == account)
             self._accounts[account].add(group[-1]["seqno"], held - spent[account], held)
         for leg in group:
             self._note(leg)
         return reasons
+
+    def _out_of_range(self, group: list[Json]) -> set[str]:
+        """The payers whose balance would not fit after some leg."""
+        moved: Counter[str] = Counter()
+        found = set()
+        for leg in (leg for leg in group if "hold" not in leg):
+            for id, amount in (leg["from"], -leg["amount"]), (leg["to"], leg["amount"]):
+                moved[id] += amount
+                if abs(self._accounts[id].balances[-1] + moved[id]) > LARGEST:
+                    found.add(id)
+        return found & {leg["from"] for leg in group}
 
     def end(self, ending: Json) -> bool:
         """Ends a hold. Says whether it was open, with these terms."""

@@ -60,6 +60,9 @@ struct Net {
     gained: i128,
     /// Its lowest balance, if it pays.
     floor: i64,
+    /// By how much its balance has changed after the last member, and at the least and most after any.
+    moved: i128,
+    swing: [i128; 2],
 }
 
 impl IndexedState {
@@ -168,6 +171,15 @@ impl IndexedState {
                 return Err((member, Reason::InsufficientFunds));
             }
         }
+        // A statement gives the balance after each member, so that must fit too. A pays B 2^63 - 1 twice,
+        // and B pays both back: nothing has moved, yet A's second line would say that it owns 2.
+        for (member, (transfer, _)) in admitted.iter().enumerate() {
+            let (net, _, balance) = of(transfer.from);
+            let fits = |by: i128| (i128::from(balance) + by).abs() <= i64::MAX.into();
+            if !net.swing.into_iter().all(fits) {
+                return Err((member, Reason::Overflow));
+            }
+        }
         // Only what is covered may overflow. Otherwise a bank offers another's account sums that it does
         // not have, and the reasons spell out that account's balance.
         for (member, (transfer, _)) in admitted.iter().enumerate() {
@@ -186,23 +198,27 @@ fn nets<'a>(transfers: impl Iterator<Item = (&'a Transfer, bool)>) -> Vec<Net> {
         let amount = i128::from(transfer.amount);
         let moved = if is_held { 0 } else { amount };
         let legs = [
-            (transfer.from, amount, -moved, transfer.floor),
-            (transfer.to, -moved, amount, 0),
+            (transfer.from, amount, -moved, transfer.floor, -moved),
+            (transfer.to, -moved, amount, 0, moved),
         ];
-        legs.map(|(account, spent, gained, floor)| Net {
+        legs.map(|(account, spent, gained, floor, moved)| Net {
             account,
             spent,
             gained,
             floor,
+            moved,
+            swing: [moved; 2],
         })
     };
     let mut nets = Vec::from_iter(transfers.flat_map(legs));
-    nets.sort_unstable_by_key(|net| net.account);
+    nets.sort_by_key(|net| net.account);
     nets.dedup_by(|next, sum| {
         let is_same = next.account == sum.account;
         if is_same {
             (sum.spent, sum.gained) = (sum.spent + next.spent, sum.gained + next.gained);
             sum.floor = sum.floor.min(next.floor);
+            sum.moved += next.moved;
+            sum.swing = [sum.swing[0].min(sum.moved), sum.swing[1].max(sum.moved)];
         }
         is_same
     });

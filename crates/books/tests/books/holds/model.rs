@@ -123,6 +123,7 @@ impl Model {
             );
         }
         let (before, mut faults) = (self.clone(), Vec::new());
+        let mut unprintable = Vec::new();
         for (at, payment) in payments.iter().enumerate() {
             faults.extend(self.objection(bank, payment).map(|why| (at, why)));
             self.lines.push(Line {
@@ -132,12 +133,19 @@ impl Model {
                 status: payment.hold.as_ref().map_or(Settled, |_| Held),
                 expires: self.now + payment.hold.as_ref().map_or(0, |it| u64::from(it.ms)),
             });
+            let both = [&payment.from, &payment.to].into_iter();
+            unprintable.extend(both.filter(|it| self.balance(it).abs() > i64::MAX.into()));
         }
         for (at, Payment { from, .. }) in payments.iter().enumerate() {
             let [was, is] = [&before, &*self].map(|it| it.balance(from) - it.held(from));
             let limit = self.accounts.get(from).map_or(0, |it| it.limit);
             if is < was && is < -i128::from(limit) {
                 faults.push((at, InsufficientFunds));
+            }
+        }
+        for (at, Payment { from, .. }) in payments.iter().enumerate() {
+            if unprintable.contains(&from) {
+                faults.push((at, Overflow));
             }
         }
         for (at, Payment { to, .. }) in payments.iter().enumerate() {

@@ -107,11 +107,16 @@ fn a_cycle_settles_by_its_net_though_no_member_could_alone_but_holds_reserve_gro
         ("c", "n1", "n2"),
         ("d", "n1", "n2"),
     ];
-    let cycle = legs.map(|(id, from, to)| with_id(id, from, to, MAX_AMOUNT));
+    let mut cycle = legs.map(|(id, from, to)| with_id(id, from, to, MAX_AMOUNT));
     let holds = request("north", &cycle.clone().map(|it| held(it, 9000, None)), true);
     let rejected =
         [Reason::InsufficientFunds, Reason::GroupFailed].map(|why| Ok(Outcome::Rejected(why)));
     assert_eq!(outcomes(ask(&mut leader.clone(), holds))[..2], rejected);
+    // In this order the balances after the second member would not fit.
+    let rejected = [Reason::Overflow, Reason::GroupFailed].map(|why| Ok(Outcome::Rejected(why)));
+    let wide = request("north", &cycle, true);
+    assert_eq!(outcomes(ask(&mut leader.clone(), wide))[..2], rejected);
+    cycle.swap(1, 2);
     assert_eq!(
         outcomes(ask(leader, request("north", &cycle, true))),
         [Ok(Outcome::Settled); 4]
