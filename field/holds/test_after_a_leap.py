@@ -1,18 +1,42 @@
-"""Holds and deadlines work again once wrong clocks have been set right."""
+"""Holds and deadlines once clocks that were ahead have been set right."""
+
+import time
 
 from rigs.clocks import clocks_off_by, stamp
-from rigs.holds import add_payee, pay, payment, statuses
-from rigs.service import expect, known_issue
+from rigs.holds import add_payee, answer, decide, funds, hold, pay, payment, statuses
+from rigs.service import LONG, THREE, expect, known_issue, within
 
 
-@known_issue("after most clocks were ahead, deadlines go by a time that stands still")
-def test_a_deadline_in_ten_minutes_has_not_passed(site):
-    service = add_payee(site.service(names=["replica1"]), 1000)
+def after_a_leap(site, names):
+    service = add_payee(site.service(names=names), 1000)
     service.stop()
     with clocks_off_by("+1d"):
         service.start()
     pay(service, [payment("ahead")])
     service.stop()
     service.start()
+    return service
+
+
+def test_a_hold_expires_and_not_before_its_time(site):
+    service = after_a_leap(site, THREE)
+    began = time.monotonic()
+    assert statuses(pay(service, [hold("short", ms=1000), hold("long")])) == ["held"] * 2
+
+    def has_expired():
+        return answer(service, "/v1/payments/short", caller="bank")["status"] == "expired"
+
+    expect(within(LONG, has_expired), "the hold to expire", funds(service))
+    expect(time.monotonic() - began >= 1, "it to last its second", "less")
+    assert statuses(decide(service, ["long"])) == ["settled"]
+    assert funds(service) == (-2, 0)
+    # With no hold open the time stands still, so that the clocks catch up as soon as they can.
+    first, second = (pay(service, [payment(id)])[0]["time"] for id in ("first", "second"))
+    assert first == second
+
+
+@known_issue("a limit: a deadline that the ledger's time has passed stays passed")
+def test_a_deadline_in_ten_minutes_has_not_passed(site):
+    service = after_a_leap(site, ["replica1"])
     said = statuses(pay(service, [payment("due", not_after=stamp(600))]))
     expect(said == ["settled"], "a payment", said)

@@ -182,7 +182,7 @@ impl Tip {
     }
 
     fn has_late_hold(&self, core: &Core) -> bool {
-        (self.next_expiry).is_some_and(|first| first <= core.time_after(self.time).max(self.time))
+        (self.next_expiry).is_some_and(|first| first <= core.time_after(self.time, true))
     }
 }
 
@@ -350,7 +350,8 @@ async fn lead(
         let execute = move |machine: &mut Machine| {
             // A new leader's entries may have arrived meanwhile.
             let signer = core.signer().filter(|_| machine.tip() == Some(previous))?;
-            let stamp = core.stamp(machine.executor.state().time());
+            let is_hold_open = machine.executor.next_expiry().is_some();
+            let stamp = core.stamp(machine.executor.state().time(), is_hold_open);
             let now = stamp.time.max(machine.executor.state().time());
             if !is_own && machine.executor.is_expiry_due(now) {
                 batch.requests.insert(0, Request::Expire);

@@ -37,6 +37,8 @@ pub struct Stamps {
     settled: Mutex<Time>,
     /// Held while a leaf that makes a time final is on its way, so that other reads share it.
     pub settling: tokio::sync::Mutex<()>,
+    /// While a hold is open: a time of the ledger's, and when this leader first saw it.
+    paced_from: Mutex<Option<(Time, Instant)>>,
     secrets: Mutex<StdRng>,
 }
 
@@ -46,6 +48,7 @@ impl Stamps {
             readings: Mutex::default(),
             settling: Default::default(),
             settled: Mutex::new(Time::UNSET),
+            paced_from: Mutex::default(),
             secrets: Mutex::new(StdRng::from_seed((setup.entropy)())),
         }
     }
@@ -53,6 +56,24 @@ impl Stamps {
     /// Clocks that were wrong in different terms must not add up to a majority.
     pub fn forget(&self) {
         self.readings.lock().clear();
+        *self.paced_from.lock() = None;
+    }
+
+    /// The earliest time for the block after one of the time `last`, whatever the clocks read.
+    ///
+    /// Most clocks are a year ahead for one payment, and are set right. If the ledger's time stood still
+    /// until they reached it, a hold of seven seconds would keep its funds for a year. So while a hold is
+    /// open, that time goes on at half speed: no hold ends early, and the clocks still catch up.
+    fn paced(&self, last: Time, is_hold_open: bool) -> Time {
+        let reached = |(time, since): &(Time, Instant)| {
+            Time::from_millis(time.millis() + since.elapsed().as_millis() as u64 / 2)
+        };
+        let mut from = self.paced_from.lock();
+        from.take_if(|from| !is_hold_open || reached(from) < last);
+        match is_hold_open {
+            true => reached(from.get_or_insert((last, Instant::now()))),
+            false => Time::UNSET,
+        }
     }
 
     pub fn settled(&self) -> Time {
@@ -102,17 +123,18 @@ impl Core {
     }
 
     /// The stamp for a block that follows one whose time is `last`.
-    pub(super) fn stamp(&self, last: Time) -> Stamp {
+    pub(super) fn stamp(&self, last: Time, is_hold_open: bool) -> Stamp {
         Stamp {
-            time: self.time_after(last),
+            time: self.time_after(last, is_hold_open),
             secret: self.stamps.secrets.lock().random(),
         }
     }
 
     /// The time of [`Self::stamp`].
-    pub(super) fn time_after(&self, last: Time) -> Time {
+    pub(super) fn time_after(&self, last: Time, is_hold_open: bool) -> Time {
         let now = self.clocks().map_or(last, |clocks| clocks.choose(last));
         now.max(self.host.time_floor.get())
+            .max(self.stamps.paced(last, is_hold_open))
     }
 
     /// The format that a ledger in `format` must move to now: the newest, once every voter and listed

@@ -201,8 +201,8 @@ impl MaintenanceTask {
         let alarm = (latest.millis() > clock.millis() + TIME_AHEAD_MILLIS).then(|| {
             format!(
                 "the ledger's time, {latest}, is ahead of this node's clock. If that clock is wrong, \
-                 set it. Otherwise most clocks were once ahead: every payment is dated {latest} \
-                 until then, so banks must reconcile by seqno"
+                 set it. Otherwise most clocks were once ahead: payments are dated ahead \
+                 until the clocks catch up, so banks must reconcile by seqno"
             )
         });
         let before = std::mem::replace(&mut *self.shared.time_alarm.lock(), alarm.clone());
