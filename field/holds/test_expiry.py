@@ -91,3 +91,18 @@ def test_a_lost_confirmation_can_be_given_again_after_its_deadline(site, service
         answer(service, "/v1/directory", {"changes": [{"release_holds": {"epoch": epoch}}]})
     assert within(LONG, lambda: funds(service) == (-1, 0) and not is_alarmed())
     assert statuses(decide(service, ["confirmed", "undecided"])) == ["settled", "expired"]
+
+
+def test_a_decider_whose_feed_is_behind_misses_no_hold_and_is_told_each_true_ending(service):
+    add_payee(service, 1000)
+    late = [f"late{n}" for n in range(300)]
+    seqno = pay(service, [hold(id, ms=1) for id in late] + [hold("open")])[0]["seqno"]
+    assert within(LONG, lambda: funds(service) == (0, 1))
+    told = {}
+    while seqno:
+        page = answer(service, f"/v1/transactions?kinds=holds&from={seqno}&limit=50", None, "other")
+        if ids := [it["id"] for it in page["transactions"] if it["status"] == "held"]:
+            told |= zip(ids, statuses(decide(service, ids)), strict=True)
+        seqno = page.get("next")
+    assert told == dict.fromkeys(late, "expired") | {"open": "settled"}
+    assert funds(service) == (-1, 0)

@@ -18,11 +18,14 @@ use super::unread_head::Rewording;
 
 /// How long a connection may go without completing a request's head.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a reply may stand still. A caller that is paused would keep its bank's share for ever.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) async fn serve(
     connection: Arc<Connection>,
     mut stream: TlsStream<Socket>,
 ) -> io::Result<()> {
+    stream.get_ref().0.end_if_unread_for(WRITE_TIMEOUT)?;
     stream.get_mut().1.set_buffer_limit(Some(MAX_HEAD_BYTES));
     let mut stream = Rewording::new(stream);
     let served = exchange(connection, &mut stream).await;

@@ -49,12 +49,12 @@ pub use claims::Claims;
 pub use lineages::Lineages;
 pub use listener::serve;
 pub use routes::openapi;
+pub use shares::{Portion, Shares};
 
 use self::feeds::Feeds;
 use self::metrics::Metrics;
 use self::query::{Answer, Query};
 use self::service::Service;
-use self::shares::Shares;
 use self::turns::Turns;
 
 /// The bytes of requests and replies that a node holds at once, for all callers together.
@@ -74,6 +74,7 @@ struct Api {
     urgent_reads: Turns,
     searches: Turns,
     id_reads: Turns,
+    listings: Turns,
     feeds: Feeds,
     metrics: Metrics,
     lineages: Lineages,
@@ -90,6 +91,7 @@ impl Api {
             urgent_reads: Turns::default(),
             searches: Turns::default(),
             id_reads: Turns::default(),
+            listings: Turns::default(),
             feeds: Feeds::default(),
             metrics: Metrics::new(),
             lineages: Lineages::default(),

@@ -291,16 +291,23 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
         Query::State(StateQuery::Accounts { limit, .. }) => Some(*limit),
         Query::State(_) => None,
     };
-    let mut _turn = None;
-    if let Some(items) = items {
+    let turns = match &query {
         // What a bank needs before it can pay does not queue behind its statements.
-        let turns = match &query {
-            Query::History(query) if query.is_urgent() => &api.urgent_reads,
-            Query::History(HistoryQuery::Sent(..)) => &api.searches,
-            Query::History(HistoryQuery::ById(_)) => &api.id_reads,
-            _ => &api.history_reads,
-        };
-        _turn = Some(caller.unless_gone(turns.wait(&caller.principal)).await??);
+        Query::History(query) if query.is_urgent() => Some(&api.urgent_reads),
+        Query::History(HistoryQuery::Sent(..)) => Some(&api.searches),
+        Query::History(HistoryQuery::ById(_)) => Some(&api.id_reads),
+        Query::History(_) | Query::State(StateQuery::Accounts { .. }) => Some(&api.history_reads),
+        // Payments wait while the state is read, and each of these may read thousands of entries.
+        Query::State(StateQuery::Channels | StateQuery::Controls | StateQuery::Directory) => {
+            Some(&api.listings)
+        }
+        Query::State(StateQuery::Account(_) | StateQuery::Channel(_)) => None,
+    };
+    let _turn = match turns {
+        Some(turns) => Some(caller.unless_gone(turns.wait(&caller.principal)).await??),
+        None => None,
+    };
+    if let Some(items) = items {
         api.metrics.history_reads.inc();
         caller.reserve(HISTORY_READ_BYTES + items * TRANSACTION_BYTES)?;
     }

@@ -11,9 +11,9 @@ use kedge_books::Principal;
 use parking_lot::Mutex;
 
 /// Whose share something counts against. All keys that the directory does not list are `None`.
-pub(super) type Holder = Option<Principal>;
+pub type Holder = Option<Principal>;
 
-pub(super) struct Shares(Arc<Mutex<Pool>>);
+pub struct Shares(Arc<Mutex<Pool>>);
 
 struct Pool {
     total: usize,
@@ -22,14 +22,14 @@ struct Pool {
 }
 
 /// Part of a caller's share, given back when dropped.
-pub(super) struct Portion {
+pub struct Portion {
     pool: Arc<Mutex<Pool>>,
     holder: Holder,
     amount: usize,
 }
 
 impl Shares {
-    pub(super) fn new(total: usize) -> Self {
+    pub fn new(total: usize) -> Self {
         Self(Arc::new(Mutex::new(Pool {
             total,
             used: 0,
@@ -37,7 +37,7 @@ impl Shares {
         })))
     }
 
-    pub(super) fn take(&self, holder: Holder, amount: usize) -> Option<Portion> {
+    pub fn take(&self, holder: Holder, amount: usize) -> Option<Portion> {
         let mut portion = Portion {
             pool: self.0.clone(),
             holder,
@@ -76,14 +76,17 @@ impl Portion {
             return true;
         }
         let Pool { total, used, held } = &mut *self.pool.lock();
-        let held = match held.get_mut(&self.holder) {
-            Some(held) => held,
-            None => held.entry(self.holder.clone()).or_default(),
-        };
-        if !fits(*held, total.saturating_sub(*used)) {
+        let own = held.get_mut(&self.holder);
+        if !fits(
+            own.as_deref().map_or(0, |it| *it),
+            total.saturating_sub(*used),
+        ) {
             return false;
         }
-        *held += more;
+        match own {
+            Some(own) => *own += more,
+            None => _ = held.insert(self.holder.clone(), more),
+        }
         *used += more;
         self.amount += more;
         true
@@ -97,6 +100,10 @@ impl Portion {
         pool.used -= self.amount;
         if let Some(held) = pool.held.get_mut(&self.holder) {
             *held -= self.amount;
+            // A mirror may name any caller, so none is remembered for nothing.
+            if *held == 0 {
+                pool.held.remove(&self.holder);
+            }
         }
         self.amount = 0;
     }

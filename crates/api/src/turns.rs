@@ -1,4 +1,4 @@
-//! Limits how many reads of history each caller has under way.
+//! Limits how many costly reads each caller has under way.
 //!
 //! All such reads share one budget of processor time. Without a limit, one bank that polls hard
 //! would take all of it from the others.

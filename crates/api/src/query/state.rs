@@ -65,7 +65,11 @@ pub(super) fn account(view: &View, reader: Option<&str>, id: &str) -> Result<Acc
     let account = view.account(id);
     let account = account.filter(|account| reader.is_none_or(|bank| bank == account.bank));
     let account = account.ok_or_else(|| not_found(format_args!("account {id:?}")))?;
-    Ok(Account {
+    Ok(shown(view, account))
+}
+
+fn shown(view: &View, account: kedge_books::Account) -> Account {
+    Account {
         id: account.id,
         bank: account.bank,
         currency: account.currency,
@@ -74,7 +78,7 @@ pub(super) fn account(view: &View, reader: Option<&str>, id: &str) -> Result<Acc
         balance: account.balance,
         held: Some(account.held),
         as_of: view.seqno(),
-    })
+    }
 }
 
 async fn accounts(
@@ -91,9 +95,9 @@ async fn accounts(
     let is_last = ids.len() <= limit;
     ids.truncate(limit);
     let read = |view: &View| {
-        let accounts = ids.iter().map(|id| account(view, reader, id));
+        let accounts = view.accounts(&ids).into_iter();
         Ok(Accounts {
-            accounts: accounts.collect::<Result<_, _>>()?,
+            accounts: accounts.map(|it| shown(view, it)).collect(),
             next: ids.last().filter(|_| !is_last).cloned(),
         })
     };

@@ -58,42 +58,54 @@ impl<'a> View<'a> {
     }
 
     pub fn account(&self, id: &str) -> Option<Account> {
-        let (account, terms) = self
-            .books
-            .find(id.as_bytes())
-            .filter(|(account, _)| account.get() < self.account_count())?;
-        let mut changes = self
-            .uncommitted
-            .iter()
-            .flat_map(|block| &block.effects.balances);
-        let oldest = changes.find(|change| change.account == account);
-        let mut limit_changes = self
-            .uncommitted
-            .iter()
-            .flat_map(|block| &block.effects.limits);
-        let limit = match limit_changes.find(|change| change.account == account) {
-            Some(oldest) => oldest.before.unwrap_or(terms.first_limit()),
-            None => self.books.state.accounts.limit(account, &terms),
-        };
-        let holds = (self.uncommitted.iter()).flat_map(|block| &block.effects.holds);
-        let held = (holds.filter(|change| change.hold.from == account)).fold(
-            self.books.holds.reserved.of(account).outgoing,
-            |held, change| match change.is_open {
-                true => held.wrapping_sub(change.hold.amount.unsigned_abs()),
-                false => held.wrapping_add(change.hold.amount.unsigned_abs()),
-            },
-        );
-        Some(Account {
-            id: id.to_owned(),
-            bank: self.borrow_directory().bank_name(terms.bank).to_owned(),
-            currency: String::from_utf8_lossy(terms.currency).into_owned(),
-            credit_limit: limit.credit_limit,
-            frozen: limit.frozen,
-            held,
-            balance: oldest.map_or(self.books.state.accounts.balance(account), |change| {
-                change.before
-            }),
-        })
+        self.accounts(&[id]).pop()
+    }
+
+    /// Those of these different `ids` that are open, in the same order. Payments wait meanwhile, so the
+    /// journals are read once for all of them.
+    pub fn accounts(&self, ids: &[impl AsRef<str>]) -> Vec<Account> {
+        let (state, mut accounts) = (&self.books.state, Vec::with_capacity(ids.len()));
+        let mut places = BTreeMap::new();
+        for id in ids.iter().map(AsRef::as_ref) {
+            let found = self.books.find(id.as_bytes());
+            let Some((account, terms)) = found.filter(|(it, _)| it.get() < self.account_count())
+            else {
+                continue;
+            };
+            let limit = state.accounts.limit(account, &terms);
+            places.insert(account, accounts.len());
+            accounts.push(Account {
+                id: id.to_owned(),
+                bank: self.borrow_directory().bank_name(terms.bank).to_owned(),
+                currency: String::from_utf8_lossy(terms.currency).into_owned(),
+                credit_limit: limit.credit_limit,
+                frozen: limit.frozen,
+                held: self.books.holds.reserved.of(account).outgoing,
+                balance: state.accounts.balance(account),
+            });
+        }
+        // Takes back what is uncommitted, newest first.
+        for effects in self.uncommitted.iter().rev().map(|block| &block.effects) {
+            for change in effects.balances.iter().rev() {
+                if let Some(&place) = places.get(&change.account) {
+                    accounts[place].balance = change.before;
+                }
+            }
+            for change in effects.limits.iter().rev() {
+                if let Some(&place) = places.get(&change.account) {
+                    let first = state.accounts.terms(change.account).first_limit();
+                    let (account, limit) = (&mut accounts[place], change.before.unwrap_or(first));
+                    (account.credit_limit, account.frozen) = (limit.credit_limit, limit.frozen);
+                }
+            }
+            for change in effects.holds.iter().rev() {
+                if let Some(&place) = places.get(&change.hold.from) {
+                    let (held, amount) = (&mut accounts[place].held, change.hold.amount);
+                    *held = held.wrapping_add_signed(if change.is_open { -amount } else { amount });
+                }
+            }
+        }
+        accounts
     }
 
     pub fn account_origin(&self, id: &str) -> Option<Origin> {

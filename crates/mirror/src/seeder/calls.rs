@@ -4,6 +4,8 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use kedge_api::feed::ReplicaStatus;
+use kedge_api::query::Query;
+use kedge_api::{Portion, Shares};
 use kedge_books::{Member, Principal};
 use kedge_peer::tls::host_and_port;
 use kedge_peer::{self as peer, Stream};
@@ -11,7 +13,6 @@ use kedge_protocol::Refusal;
 use kedge_tasks::offload;
 use kedge_tasks::pool::Pool;
 use kedge_trust::{Admission, Code, Evidence, Fingerprint};
-use tokio::sync::SemaphorePermit;
 
 use super::{CALL_SLOTS, Visit};
 use crate::position::Position;
@@ -61,7 +62,11 @@ impl Visit {
                 Reply::Admission(Admission { mirror, challenge }.sign(&replica.signer.key))
             }
             Call::Query(caller, query) => {
-                let _room = self.room_to_read()?;
+                let reads = match &query {
+                    Query::History(query) if query.is_urgent() => &self.seeder.urgent_reads,
+                    _ => &self.seeder.forwarded_reads,
+                };
+                let _room = room_in(reads, caller.clone())?;
                 let answer = self.source.query(caller, query).await;
                 self.while_admitted().ok_or_else(|| {
                     Refusal::catching_up("the replica no longer serves this mirror")
@@ -69,7 +74,9 @@ impl Visit {
                 Reply::Answer(answer?)
             }
             Call::Manifest(evidence) => {
-                let (_room, source) = (self.room_to_read()?, self.source.clone());
+                let mirror = Principal::Mirror(self.mirror.name.clone());
+                let _room = room_in(&self.seeder.manifest_reads, mirror)?;
+                let source = self.source.clone();
                 let evidence = Evidence::decode(&evidence)?;
                 let manifest = offload(move || source.manifest(&evidence)).await;
                 let lacking = || Refusal::catching_up("the replica has no such manifest yet");
@@ -77,10 +84,6 @@ impl Visit {
             }
         };
         Ok((replica.signer.key.public().fingerprint(), reply))
-    }
-
-    fn room_to_read(&self) -> Result<SemaphorePermit<'_>, Refusal> {
-        (self.seeder.forwarded_reads.try_acquire()).map_err(|_| Refusal::overloaded())
     }
 
     async fn introduce(
@@ -116,6 +119,10 @@ fn certify(mirror: &Member, replica: &ReplicaStatus, spki: &[u8]) -> Result<Vec<
     let (host, _port) = host_and_port(&mirror.url)?;
     let certificate = replica.signer.key.issue(spki, &[host]);
     certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))
+}
+
+fn room_in(reads: &Shares, caller: Principal) -> Result<Portion, Refusal> {
+    reads.take(Some(caller), 1).ok_or_else(Refusal::overloaded)
 }
 
 fn not_admitted() -> Refusal {

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use kedge_api::Shares;
 use kedge_api::feed::{ReplicaStatus, Served, Snapshot, SnapshotState, Source, Subscriber};
 use kedge_books::Member;
 use kedge_peer::Stream;
@@ -43,7 +44,7 @@ const PIECE_SLOTS: usize = GATEWAYS + 4;
 const PACKERS: usize = 2;
 /// Connections for calls to one replica. Three replicas have room for 1,500 mirrors.
 const CALL_SLOTS: usize = 512;
-/// Reads of history that one replica answers for mirrors at once.
+/// Reads of one kind that a replica answers for mirrors at once. Their callers share them.
 const FORWARDED_READS: usize = 64;
 /// A replica stops handing over snapshots when the last mirror is revoked. After this many cuts,
 /// those in stock are not worth their memory.
@@ -76,7 +77,10 @@ pub struct Seeder {
     feed_slots: StreamSlots,
     call_slots: StreamSlots,
     donor: Donor,
-    forwarded_reads: Semaphore,
+    forwarded_reads: Shares,
+    /// What a bank needs before it can pay is not refused for its statements.
+    urgent_reads: Shares,
+    manifest_reads: Shares,
     meter: Arc<Meter>,
     closed: CancellationToken,
 }
@@ -108,7 +112,9 @@ impl Seeder {
             feed_slots: StreamSlots::default(),
             call_slots: StreamSlots::default(),
             donor: Donor::default(),
-            forwarded_reads: Semaphore::new(FORWARDED_READS),
+            forwarded_reads: Shares::new(FORWARDED_READS),
+            urgent_reads: Shares::new(FORWARDED_READS),
+            manifest_reads: Shares::new(FORWARDED_READS),
             meter: Arc::default(),
             closed: CancellationToken::new(),
         })

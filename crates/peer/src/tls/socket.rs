@@ -47,6 +47,15 @@ impl Socket {
         self.reading = Reading::Direct;
     }
 
+    /// Has the kernel end the connection once the other end has taken nothing that it is sent for so
+    /// long. Only the kernel can tell that from a reader that is slow.
+    pub fn end_if_unread_for(&self, patience: Duration) -> io::Result<()> {
+        Ok(sockopt::set_tcp_user_timeout(
+            &self.tcp,
+            patience.as_millis() as u32,
+        )?)
+    }
+
     /// Spends memory to save system calls, for a connection that will carry much.
     pub fn read_ahead(&mut self) {
         self.reading = Reading::Buffered(BytesMut::new());
