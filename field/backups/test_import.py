@@ -1,10 +1,14 @@
 """A new service takes over another's history."""
 
 import shutil
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 
+from rigs.clocks import clocks_off_by
 from rigs.descriptions import apply
+from rigs.ids import places, send, uuid7
 from rigs.operators import directory
 from rigs.service import KEEPERS, LONG, THREE, empty, expect, kedge, require, sealed_ends, within
 
@@ -86,3 +90,34 @@ def test_an_import_keeps_no_key_or_setting_of_the_other_service(site):
     assert (now["sites"], now["sites_needed"], now.get("forget_ids_after")) == (sites, 1, None)
     assert [cap["amount"] for cap in now["credit_caps"]] == [5]
     assert apply(new, "--dry-run").json["plan"]["changes"] == []
+
+
+def test_an_import_forgets_no_more_ids_and_takes_no_forgotten_uuid7_for_new(site):
+    """Under this clock an hour takes 36 ms."""
+    old = site.service(snapshot_every=5, names=["replica1"])
+    send(old, forgotten := [uuid7(), "early"])
+    old.stop()
+    with clocks_off_by("+0 x100000"):
+        old.start()
+    old.operate("policy", "--forget-ids-after", 1)
+    numbers = count()
+
+    def seal_one(service):
+        return send(service, [f"id{next(numbers)}" for _ in range(5)])
+
+    assert within(LONG, lambda: seal_one(old) and old.ask("/v1/payments/early")[0] == 404)
+    kept = places(seal_one(old))
+    old.stop()
+    new = site.machines(site.dir / "new", ["replica1"])
+    new.init(banks=["bank"], snapshot_every=5)
+    empty(new.data("replica1"))
+    with clocks_off_by("+10y x100000"):
+        new.start(flags=["--hold", "--from", old.data("replica1")])
+    imported = new.recover("--import", site.dir / "new.toml", "--identity", old.identity)
+    assert imported.ok, imported
+
+    for _ in range(30):
+        seal_one(new)
+        time.sleep(0.04)
+    assert places(send(new, kept)) == kept
+    assert send(new, forgotten[:1])[0]["reason"] == "id_too_old"

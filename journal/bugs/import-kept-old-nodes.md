@@ -8,6 +8,9 @@
 
 **Fix.** The opening first removes every spare and mirror, and resets those settings. No old replica is reported as lost, since a new node of that name would be filed as removed. Stops stay, and so do caps unless the file lists some: both only restrict.
 
+A model later suspected that resetting `forget_ids_after` lets an id be paid twice. It does not. What is forgotten is marked in the segments' manifests, which an import keeps, and that mark never goes back. So a forgotten UUIDv7
+is still refused, and no more ids are forgotten. Any other forgotten id pays again, as it did before the import and would with the setting kept.
+
 **Cost.** None.
 
 **Test.** `field/backups/test_import.py`.
