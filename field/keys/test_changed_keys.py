@@ -44,3 +44,17 @@ def test_an_operator_on_a_slow_link_hears_that_its_own_key_was_replaced(site):
         assert done.ok, done
         for kind in "pem", "key":
             shutil.move(f"{new}.{kind}", service.office / f"operator.{kind}")
+
+
+def test_what_an_unlisted_key_is_told_of_a_loss_names_no_bank(site):
+    service = site.service()
+    before = service.status("replica1")["fingerprint"]
+    (banks_key,) = service.ask("/v1/directory", caller="operator")[1]["banks"]["bank"]
+    service.new_key("stranger")
+    assert service.ask(f"/v1/succession?from={before}", caller="stranger")[0] == 403
+    go_back_to(service, image_of(service, site.dir / "backup"))
+
+    status, lineage = service.ask(f"/v1/succession?from={before}", caller="stranger")
+    assert status == 200 and banks_key not in str(lineage) and "'bank'" not in str(lineage)
+    for path in "/v1/succession", "/v1/recoveries", "/v1/checkpoint", "/v1/directory":
+        assert service.ask(path, caller="stranger")[0] == 403

@@ -1,12 +1,13 @@
-"""A bank's stop outlasts the thief of its key, and no operator alone gets past a cap on credit."""
+"""A stop or a freeze outlasts a thief, and no operator alone gets past a cap on credit."""
 
 from contextlib import closing
 
 from kedge import Payment
 from rigs.bank_programs import Desk
+from rigs.descriptions import apply, approved_plan, edit
 from rigs.holds import add_payee, decide, hold, pay
-from rigs.operators import APPROVALS, approve, change, code, kept, planned
-from rigs.service import KEEPERS, LONG, THREE, kedge, within
+from rigs.operators import APPROVALS, approve, change, code, directory, kept, planned, request_of
+from rigs.service import KEEPERS, LONG, NO_LIMIT, THREE, kedge, within
 
 
 def as_operator(service, *words):
@@ -123,3 +124,66 @@ def test_credit_that_is_on_hold_counts_towards_the_cap_until_it_is_freed(site):
     decide(service, ["confirmed"])
     decide(service, ["refused"], confirm=False)
     assert has_just(40)
+
+
+def test_one_operator_grants_no_credit_where_there_is_no_cap(site):
+    service = site.service(**APPROVALS)
+
+    def opens(name, limit):
+        terms = ("--bank", "bank", "--currency", "USD", "--credit-limit", limit)
+        return as_operator(service, "open-accounts", name, *terms)
+
+    assert opens("C", 9 * 10**18).names("over_credit_cap") and opens("C", 0).ok
+    rise = ("change-accounts", "C", "--credit-limit", 1)
+    assert as_operator(service, *rise).names("over_credit_cap")
+    change(service, "policy", "--credit-cap", f"USD={NO_LIMIT}")
+    assert as_operator(service, *rise).ok and opens("D", NO_LIMIT).ok
+
+    change(service, "policy", "--credit-cap", "USD=off")
+    assert as_operator(service, "change-accounts", "D", "--credit-limit", 5).ok
+    assert opens("C", 0).ok and opens("E", 1).names("over_credit_cap")
+
+
+def test_one_operator_can_freeze_an_account_but_not_unfreeze_it(site):
+    service = site.service(names=(*THREE, *KEEPERS[:3]), **APPROVALS)
+
+    def frozen():
+        return [service.ask(f"/v1/accounts/{id}")[1]["frozen"] for id in "AB"]
+
+    thaw = "change-accounts", "A", "B", "--unfreeze"
+    assert as_operator(service, *thaw).ok
+    assert as_operator(service, "change-accounts", "A", "--freeze").ok
+    assert as_operator(service, *thaw).names("2 operators must approve")
+    alone = {"changes": [{"unfreeze": {"account": "A"}}]}
+    assert service.ask("/v1/directory", alone, "operator")[0] == 400
+    assert frozen() == [True, False]
+
+    # An attempt that was held up undoes no later freeze.
+    late = request_of(service, thaw, site.dir / "late.json", APPROVALS)
+
+    def attempt(precondition):
+        headers = {"Kedge-Precondition": precondition}
+        return service.ask("/v1/directory", late, "operator", headers=headers)
+
+    given = attempt("new")[1]["error"]["precondition"]
+    assert as_operator(service, "change-accounts", "B", "--freeze").ok
+    assert attempt(given)[0] == 409 and frozen() == [True, True]
+
+    change(service, *thaw)
+    assert frozen() == [False, False]
+    assert service.recover("--approved", planned(service)[1]).ok
+    service.pay(1)
+    assert kept(service) == 1
+
+
+def test_one_operator_cannot_change_snapshot_every(site):
+    service = site.service(**APPROVALS)
+    alone = {"changes": [{"snapshot_every": 1}]}
+    status, reply = service.ask("/v1/directory", alone, "operator")
+    assert status == 400 and "must approve" in reply["error"]["message"]
+    assert directory(service)["snapshot_every"] == 1000
+
+    edit(service, "snapshot_every = 1000", "snapshot_every = 50")
+    assert apply(service).names("must approve")
+    assert apply(service, "--approved", approved_plan(service)).ok
+    assert directory(service)["snapshot_every"] == 50

@@ -43,3 +43,24 @@ def test_the_archive_of_a_cluster_that_opens_from_a_history(site):
     done = kedge("cluster", "up", "--replicas", 1, *source, "--dir", office)
     require(done.ok, done)
     expect_private(office / "archive")
+    (office / "archive").chmod(0o705)
+    require(kedge("cluster", "up", "--dir", office).ok, "it did not come up again")
+    expect_private(office / "archive")
+
+
+def test_an_opening_that_was_readable_by_all_waits_for_no_recovery(service):
+    service.pay(1)
+    require(service.recover().ok, "the recovery failed")
+    (opening := service.office / "service.opening").chmod(0o705)
+    service.operate("directory")
+    expect_private(opening)
+
+
+def test_a_backup_into_a_folder_that_was_readable_by_all(site):
+    service, backup = site.service(), site.dir / "backup"
+    service.pay(1500)
+    backup.mkdir(0o755)
+    done = kedge("backup", "--data", service.data(service.leader()), "--to", backup)
+    require(done.ok and any(backup.glob("ledger/*.segment")), done)
+    modes = {name: (backup / name).stat().st_mode & 0o007 for name in ("ledger", "snapshots")}
+    expect(not any(modes.values()), "no stranger to enter them", modes)

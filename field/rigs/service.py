@@ -41,6 +41,8 @@ ANSWER, UNLIKELY_ANSWER = 30, 5
 # Seconds after which a command or a stop has hung. It only ends the test; it measures nothing.
 HUNG = 600
 LAST_LINES = 15
+# As a cap on credit.
+NO_LIMIT = 2**63 - 1
 port_holders = []
 
 
@@ -101,9 +103,13 @@ def program():
     ).resolve()
 
 
+def releases():
+    return Path(os.environ.get("KEDGE_RELEASES", "target/ci/releases")).resolve()
+
+
 def released(version):
     """The folder in which a release is unpacked and built, as `.ci/run` leaves it."""
-    folder = Path(os.environ.get("KEDGE_RELEASES", "target/ci/releases")).resolve() / version
+    folder = releases() / version
     require(folder.exists(), f"{folder} is missing; run .ci/run, or set KEDGE_RELEASES")
     return folder
 
@@ -179,6 +185,9 @@ class Service:
         """Nodes whose names begin with `mirror`, `spare` or `keeper` are such."""
         self.settings = settings
         lines = [f"{key} = {json.dumps(value, default=str)}" for key, value in settings.items()]
+        # With approvals, only a cap allows credit. Earlier releases know of none.
+        if settings.get("operators_needed", 1) > 1 and not program().is_relative_to(releases()):
+            lines += ["[[credit_caps]]", 'currency = "EUR"', f"amount = {NO_LIMIT}"]
         for name, port in self.ports.items():
             listen = free_port() if proxied else port
             if proxied:

@@ -21,7 +21,7 @@ def cluster(program, tmp_path):
     cluster = Cluster(program, tmp_path / "cluster")
     flags = "--replicas 3 --banks 1 --operators 3 --operators-needed 2 --banks-follow approved"
     try:
-        cluster.do("up", *flags.split())
+        cluster.do("up", *flags.split(), "--credit-cap", "EUR=1000")
         with cluster.client("operator") as operator:
             operator.open_accounts([NewAccount(id, "bank01", "EUR", 99) for id in (PAYER, PAYEE)])
         yield cluster

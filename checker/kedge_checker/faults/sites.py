@@ -28,6 +28,8 @@ from kedge_checker.record import Followed, LossAcknowledged, Restore
 VOTERS = "aaabbcc"
 SPARES = "ddddd"
 SITES_NEEDED = 3
+CAPS = tuple(f"--credit-cap={currency}={2**63 - 1}" for currency in ("EUR", "USD", "XAU"))
+"""They set no limit. With approvals, accounts get no credit without them."""
 SHAPE = (
     *(
         "--sites",
@@ -38,6 +40,7 @@ SHAPE = (
         SITES_NEEDED,
     ),
     *("--operators", 3, "--operators-needed", 2, "--banks-follow", "approved"),
+    *CAPS,
 )
 """The flags of `kedge cluster up`."""
 

@@ -120,6 +120,7 @@ class Office:
         for key in (keys / "operator2", keys / "operator3"):
             service.new_key(key)
             change("key", "add", "--operator", key.with_suffix(".pem"))
+        change("policy", *sites.CAPS)
         change("key", "require", 2)
         self._stage.operators.change("policy", "--banks-follow", "approved")
         service.look()

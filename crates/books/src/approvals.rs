@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_trust::{
-    Approval, BanksFollow, Fingerprint, Hash, Policy, RecoveryPlan, Signature, Signed, Statement,
+    Approval, BanksFollow, Fingerprint, Format, Hash, Policy, RecoveryPlan, Signature, Signed,
+    Statement,
 };
 use serde::{Deserialize, Serialize};
 
@@ -165,20 +166,34 @@ impl Directory {
     /// approvals on may be repeated.
     pub(crate) fn needs_approval(&self, change: &Change) -> bool {
         let needed = self.threshold().needed;
-        let is_free = matches!(change, Change::SnapshotEvery(_) | Change::Stop { .. })
-            || *change == Change::OperatorsNeeded(needed);
+        let is_free =
+            matches!(change, Change::Stop { .. }) || *change == Change::OperatorsNeeded(needed);
         needed > 1 && change.says_what_holds() && !is_free
+    }
+
+    /// Whether one operator may only take rights from an account, or give it credit within a cap.
+    /// Earlier formats can record neither a cap nor an approved end to a freeze.
+    pub(crate) fn guards_accounts(&self, format: Format) -> bool {
+        self.threshold().needed > 1 && format >= Format::V4
     }
 
     /// Those of a caller's `changes` that are to be made under `identity`: all, or none if this is
     /// a resend of the plan that was just carried out. An approval comes first, and covers the rest.
+    ///
+    /// A leader moves `snapshot_every` by itself to close a full segment, so that needs no approval
+    /// unless an operator is known to have asked.
     pub(crate) fn authorize<'a>(
         &self,
         identity: Fingerprint,
         changes: &'a [Change],
+        is_an_operators: bool,
     ) -> Result<&'a [Change], String> {
         let threshold = self.threshold();
         let is_approval = |change: &Change| matches!(change, Change::Approved(_));
+        let is_guarded = |change: &Change| {
+            self.needs_approval(change)
+                && (is_an_operators || !matches!(change, Change::SnapshotEvery(_)))
+        };
         let (approval, rest) = match changes {
             [Change::Approved(approval), rest @ ..] if !rest.iter().any(is_approval) => {
                 (approval, rest)
@@ -186,7 +201,7 @@ impl Directory {
             _ if changes.iter().any(is_approval) => {
                 return Err("a request has one approval at most, before its changes".into());
             }
-            _ if changes.iter().any(|change| self.needs_approval(change)) => {
+            _ if changes.iter().any(is_guarded) => {
                 return Err(threshold.unapproved());
             }
             _ => return Ok(changes),
@@ -228,7 +243,7 @@ impl Directory {
         changes: &[Change],
     ) -> Result<Self, String> {
         let asked = Vec::from_iter(changes.iter().filter(|it| !it.is_lineage()).cloned());
-        if self.authorize(identity, &asked)?.len() < asked.len() {
+        if self.authorize(identity, &asked, false)?.len() < asked.len() {
             return Err("its approval has been used".into());
         }
         // An identity's first roster and first list of keepers need no signatures. An intruder records

@@ -399,6 +399,7 @@ impl Directory {
                     != Some(site))
             }
             Change::TimePassed | Change::Intent(_) | Change::AccountRestated(_) => Ok(true),
+            Change::Unfreeze { .. } => Ok(true),
             Change::SitesNeeded(0) => Err("sites_needed must be at least 1".to_owned()),
             Change::SitesNeeded(needed) => {
                 Ok(std::mem::replace(&mut self.placement.sites_needed, *needed) != *needed)

@@ -64,6 +64,7 @@ enum Subject {
     Paying(String),
     CreditCaps(String),
     HoldsReleased,
+    Freezes,
 }
 
 enum Effect {
@@ -107,6 +108,7 @@ impl Subject {
                 (Self::CreditCaps(currency.clone()), Effect::Sets)
             }
             Change::ReleaseHolds { .. } => (Self::HoldsReleased, Effect::Sets),
+            Change::Unfreeze { .. } => (Self::Freezes, Effect::Sets),
             Change::AcknowledgeLoss { .. }
             | Change::Approved(_)
             | Change::Roster(_)
@@ -167,6 +169,7 @@ impl Versions {
         let listing = |key, by| self.listings.get(&(key, by)).copied().unwrap_or_default();
         match (change, Subject::of(change)) {
             (Change::RevokeKey { key }, _) => listing(*key, None).max(listing(*key, Some(sender))),
+            (Change::Unfreeze { account }, _) => self.of_account(account),
             (_, Some((subject, _))) => self.of(&subject),
             (_, None) => Version::default(),
         }
@@ -229,12 +232,12 @@ impl Directory {
     /// The version since which every replica has been named, if `change` is to a node or a setting. A
     /// request that names them all speaks for the whole service, and so for the nodes that it leaves out.
     pub(crate) fn last_described(&self, change: &Change) -> Version {
-        use Subject::{HoldsReleased, Key, Node, Paying};
+        use Subject::{Freezes, HoldsReleased, Key, Node, Paying};
         let each = self
             .replicas()
             .map(|it| self.versions.of(&Node(it.name.clone())));
         match Subject::of(change) {
-            None | Some((Key(_) | Paying(_) | HoldsReleased, _)) => Version::default(),
+            None | Some((Key(_) | Paying(_) | HoldsReleased | Freezes, _)) => Version::default(),
             Some(_) => each.min().unwrap_or_default(),
         }
     }

@@ -96,11 +96,12 @@ impl Present<'_> {
     /// changes need no other, and nothing that one operator asks for can hold them back.
     ///
     /// But a stop needs no approval. A plan to lift one is held up on its way, and the bank finds a second
-    /// theft and stops again. The plan then arrives, and the thief pays.
+    /// theft and stops again. The plan then arrives, and the thief pays. The same goes for a freeze.
     fn undone_by(&self, sender: Fingerprint, request: &Request) -> Option<Version> {
         let versions = &self.directory.versions;
         let is_ordered_by_approval = |change: &Change| {
-            self.directory.needs_approval(change) && !matches!(change, Change::LiftStop { .. })
+            self.directory.needs_approval(change)
+                && !matches!(change, Change::LiftStop { .. } | Change::Unfreeze { .. })
         };
         match request {
             Request::AccountChanges(changes) => {

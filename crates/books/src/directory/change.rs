@@ -153,6 +153,10 @@ pub enum Change {
         #[schema(value_type = u64)]
         epoch: Epoch,
     },
+    /// Ends an account's freeze. Where approvals are required, nothing else does.
+    Unfreeze {
+        account: String,
+    },
 }
 
 impl Change {
@@ -182,6 +186,18 @@ impl Change {
         )
     }
 
+    /// What it does to an account.
+    pub(crate) fn of_account(&self) -> Option<AccountChange> {
+        let Self::Unfreeze { account } = self else {
+            return None;
+        };
+        Some(AccountChange {
+            id: account.clone(),
+            credit_limit: None,
+            frozen: Some(false),
+        })
+    }
+
     /// Whether a leaf has room for it.
     pub fn fits(&self) -> bool {
         wire::pack(self).len() <= MAX_CHANGE_BYTES
@@ -199,6 +215,7 @@ impl Change {
             Self::ForgetIdsAfter(_) | Self::RecoverAfter(_) => Format::V4,
             Self::Stop { .. } | Self::LiftStop { .. } => Format::V4,
             Self::CreditCap { .. } | Self::ReleaseHolds { .. } => Format::V4,
+            Self::Unfreeze { .. } => Format::V4,
             Self::TimePassed | Self::Intent(_) | Self::AccountRestated(_) => Format::V4,
             Self::AddKeeper(_) | Self::RemoveKeeper { .. } => Format::V4,
             Self::KeeperList(_) | Self::KeeperSuccession(_) => Format::V4,

@@ -15,6 +15,7 @@ use super::rules::IndexedState;
 use crate::account::AccountChange;
 use crate::directory::BankNumber;
 use crate::effects::Effects;
+use crate::limits::MAX_AMOUNT;
 use crate::record::AccountRecord;
 use crate::state::CHUNK;
 use crate::state::accounts::AccountNumber;
@@ -91,10 +92,14 @@ impl IndexedState {
         }
     }
 
+    /// Where approvals are required, no cap means no new credit. Otherwise one stolen key of an
+    /// operator's gives an account 9×10^18, in any currency that nobody thought to cap. The greatest
+    /// cap is their word that there is no limit.
     fn cap_on(&self, terms: &Terms<'_>) -> Option<i128> {
         let (directory, currency) = (&self.state.directory, str::from_utf8(terms.currency).ok()?);
         let cap = directory.credit_cap(directory.bank_name(terms.bank), currency);
-        cap.map(i128::from)
+        let unless_approved = directory.guards_accounts(self.state.format).then_some(0);
+        (cap.or(unless_approved).filter(|cap| *cap < MAX_AMOUNT)).map(i128::from)
     }
 
     /// Its limit, and what it counts with.

@@ -150,22 +150,15 @@ impl Draft<'_> {
         if let Err(refusal) = self.books.require(Format::V2) {
             return Reply::Changes(Err(refusal));
         }
+        let state = &self.books.state;
+        if state.directory.guards_accounts(state.format)
+            && let Some(change) = changes.iter().find(|it| self.books.unfreezes(it))
+        {
+            let advice = state.directory.threshold().unapproved();
+            return Reply::Changes(Err(format!("it would unfreeze {:?}. {advice}", change.id)));
+        }
         self.books.review_debts();
-        let change = |change| {
-            if self.books.change_passes_cap(change) {
-                return AccountChangeOutcome::OverCap;
-            }
-            match self.books.change_account(change, by, self.effects) {
-                Ok(record) => {
-                    let body = wire::pack(&record);
-                    self.leaves
-                        .push(Kind::AccountChange, |out| out.extend(body));
-                    AccountChangeOutcome::Changed
-                }
-                Err(outcome) => outcome,
-            }
-        };
-        let outcomes = Vec::from_iter(changes.iter().map(change));
+        let outcomes = Vec::from_iter(changes.iter().map(|it| self.change_account(it, by)));
         if let Some(mut intent) = self.intent(asked) {
             let mut records = Vec::new();
             for (change, outcome) in changes.iter().zip(&outcomes) {
@@ -185,6 +178,25 @@ impl Draft<'_> {
         Reply::AccountChanges(outcomes)
     }
 
+    fn change_account(
+        &mut self,
+        change: &AccountChange,
+        by: Option<Fingerprint>,
+    ) -> AccountChangeOutcome {
+        if self.books.change_passes_cap(change) {
+            return AccountChangeOutcome::OverCap;
+        }
+        match self.books.change_account(change, by, self.effects) {
+            Ok(record) => {
+                let body = wire::pack(&record);
+                self.leaves
+                    .push(Kind::AccountChange, |out| out.extend(body));
+                AccountChangeOutcome::Changed
+            }
+            Err(outcome) => outcome,
+        }
+    }
+
     /// What was `asked`, if the ledger's format records that.
     fn intent(&self, asked: Option<&(Fingerprint, Intent)>) -> Option<Box<Intent>> {
         let (_, intent) = asked.filter(|_| self.books.state.format >= Format::V4)?;
@@ -198,19 +210,35 @@ impl Draft<'_> {
         asked_under: Option<&PublicKey>,
     ) -> Result<(), String> {
         let directory = &self.books.state.directory;
-        let authorize = |identity: &PublicKey| directory.authorize(identity.fingerprint(), changes);
+        let by = asked.map(|(key, _)| *key);
+        let authorize = |identity: &PublicKey| {
+            directory.authorize(identity.fingerprint(), changes, by.is_some())
+        };
         let changes = asked_under.map_or(Ok(changes), authorize)?;
         // A recovery is never refused for its settings: it may have no better ones to choose from.
         if asked_under.is_some() {
             directory.after(changes)?;
+        }
+        let of_accounts = Vec::from_iter(changes.iter().filter_map(Change::of_account));
+        let is_unknown = |it: &&AccountChange| self.books.find(it.id.as_bytes()).is_none();
+        if let Some(unknown) = of_accounts.iter().find(is_unknown) {
+            return Err(format!("there is no account {:?}", unknown.id));
         }
         // The resend of a plan that was just carried out may add force to it.
         let has_news = changes.iter().any(Change::says_what_holds);
         let is_forced = |name: &String| directory.is_forced_out(name);
         let intent = (self.intent(asked))
             .filter(|intent| has_news || !intent.forced_out.iter().all(is_forced))
-            .map(Change::Intent);
-        self.record_changes(intent.iter().chain(changes), asked.map(|(key, _)| *key))
+            .map(|mut intent| {
+                let groups = of_accounts.iter().map(|it| intent::group_of(&it.id));
+                intent.account_groups.extend(groups);
+                Change::Intent(intent)
+            });
+        self.record_changes(intent.iter().chain(changes), by)?;
+        for change in &of_accounts {
+            self.change_account(change, by);
+        }
+        Ok(())
     }
 
     fn record_changes<'a>(

@@ -185,7 +185,7 @@ impl IndexedState {
         self.move_money([transfer.from, transfer.to], transfer.amount, effects);
     }
 
-    /// The caller has checked the balances. Within a group, one may wrap around and come back.
+    /// The caller has checked the balances. Only a false tally can make one wrap.
     #[inline]
     pub fn move_money(
         &mut self,
@@ -284,6 +284,11 @@ impl IndexedState {
         self.index.insert(&self.state.accounts, number);
         effects.opened.put_medium(&encoded);
         AccountOutcome::Opened
+    }
+
+    pub fn unfreezes(&self, change: &AccountChange) -> bool {
+        let is_frozen = |(account, terms)| self.state.accounts.limit(account, &terms).frozen;
+        change.frozen == Some(false) && self.find(change.id.as_bytes()).is_some_and(is_frozen)
     }
 
     /// Gives what is to be recorded, or else why nothing is.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use kedge_books::Change;
 use kedge_client::wire::{
     Account, AccountChangeResult, AccountParameters, AccountResult, AccountsParameters, MAX_ITEMS,
     MAX_PAGE, Results, parse_time,
@@ -11,6 +12,7 @@ use kedge_client::{AccountChange, Error, NewAccount};
 use kedge_trust::{Code, Seqno, Time};
 use serde::Serialize;
 
+use super::changes::Changer;
 use super::connection::Connection;
 use super::rows::{self, Row, minor_units};
 use super::table::{layout, word};
@@ -83,7 +85,7 @@ pub struct ChangeAccounts {
     #[arg(long, group = "change", conflicts_with_all = ["ids", "credit_limit", "freeze", "unfreeze"])]
     file: Option<PathBuf>,
     #[command(flatten)]
-    connection: Connection,
+    changer: Changer,
 }
 
 impl ChangeAccounts {
@@ -97,7 +99,12 @@ impl ChangeAccounts {
             Some(file) => rows::read(file)?,
             None => self.ids.into_iter().map(change).collect(),
         };
-        let client = self.connection.client()?;
+        if self.changer.only_plans() || self.changer.is_approved() {
+            let plan = Result::<Vec<_>, _>::from_iter(changes.into_iter().map(planned))?;
+            let done = format!("Unfroze {} account(s).", plan.len());
+            return self.changer.apply(&plan, &done, out).await;
+        }
+        let client = self.changer.connection.client()?;
         let results =
             in_requests(&changes, async |part| client.change_accounts(part).await).await?;
         let words = |result: &AccountChangeResult| match result {
@@ -111,6 +118,20 @@ impl ChangeAccounts {
             words,
             out,
         )
+    }
+}
+
+/// `change` as a plan has it.
+fn planned(change: AccountChange) -> Result<Change, Refusal> {
+    match (change.credit_limit, change.frozen) {
+        (None, Some(false)) => Ok(Change::Unfreeze { account: change.id }),
+        _ => Err(Refusal::new(
+            Code::BadRequest,
+            format!(
+                "a plan can only unfreeze accounts; make the change to {:?} without one",
+                change.id
+            ),
+        )),
     }
 }
 

@@ -11,7 +11,8 @@ use kedge_protocol::{AnchorFile, AnchorPath};
 use kedge_trust::Anchor;
 
 use super::nodes::find;
-use crate::admin::folder::{Folder, take_turn};
+use crate::admin::certificate::opening_beside;
+use crate::admin::folder::{Folder, shut_others_out, take_turn};
 use crate::admin::node_lists::{self, List};
 use crate::output::Output;
 
@@ -179,6 +180,8 @@ impl Connection {
 /// Settings for the replicas of an operator's folder, as one of its banks or as the operator.
 pub fn from_folder(folder: &Folder, bank: Option<&str>) -> anyhow::Result<Settings> {
     let config = OperatorConfig::load(&folder.config())?;
+    // It holds payments, and may have been made open to all. There may be none, or no way to change it.
+    _ = shut_others_out(&opening_beside(&config.identity));
     let (certificate, key) = match bank.map(|name| folder.bank(name)) {
         Some(files) => (files.certificate, files.key),
         None => (config.certificate, config.key),

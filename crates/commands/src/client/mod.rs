@@ -15,7 +15,7 @@ mod messages;
 mod nodes;
 mod pay;
 mod payment;
-mod policy;
+pub mod policy;
 mod recoveries;
 pub mod rows;
 mod site_losses;

@@ -52,7 +52,7 @@ fn site(text: &str) -> Result<Change, &'static str> {
     Ok(Change::Site { name, site })
 }
 
-fn credit_cap(text: &str) -> Result<Change, String> {
+pub fn credit_cap(text: &str) -> Result<Change, String> {
     let (whose, amount) = (text.rsplit_once('=')).ok_or("write it as EUR=1000 or BANK:EUR=1000")?;
     let (bank, currency) = match whose.rsplit_once(':') {
         Some((bank, currency)) => (Some(bank.into()), currency),

@@ -49,12 +49,7 @@ impl Cluster {
             // A wrong certificate or folder is refused here, before anything is made.
             kedge_restore::own_log(&LocalDisk::new(&data), &anchor)?;
             let mut description = self.describe(shape)?;
-            let own_archive = self
-                .folder
-                .path()
-                .join("archive")
-                .into_os_string()
-                .into_string();
+            let own_archive = self.own_archive().into_os_string().into_string();
             let own_archive = own_archive
                 .ok()
                 .context("the cluster's path is not UTF-8")?;

@@ -18,9 +18,9 @@ use anyhow::bail;
 use bytesize::ByteSize;
 pub use command::Command;
 pub use import::Source;
-use kedge_books::Member;
+use kedge_books::{Change, Member};
 use kedge_client::{Client, Settings};
-use kedge_node::config::{ClusterConfig, Machine, NodeRole, RecoverAfter};
+use kedge_node::config::{CapSetting, ClusterConfig, Machine, NodeRole, RecoverAfter};
 use kedge_trust::{BanksFollow, Code};
 pub use listing::{Listing, Node};
 pub use process::Launch;
@@ -75,6 +75,24 @@ pub struct Shape {
     /// How many of them must approve a recovery or a change of keys or replicas [default: 1]
     #[arg(long, value_name = "N")]
     pub operators_needed: Option<NonZeroU32>,
+    /// The most credit that one bank, or each, may have in a currency. With approvals, no cap means none
+    #[arg(long, value_name = "[BANK:]CURRENCY=AMOUNT", value_parser = cap)]
+    pub credit_cap: Vec<CapSetting>,
+}
+
+fn cap(text: &str) -> Result<CapSetting, String> {
+    match crate::client::policy::credit_cap(text)? {
+        Change::CreditCap {
+            bank,
+            currency,
+            amount: Some(amount),
+        } => Ok(CapSetting {
+            bank,
+            currency,
+            amount,
+        }),
+        _ => Err("a new cluster has no cap to take off".into()),
+    }
 }
 
 impl Default for Shape {
@@ -95,6 +113,7 @@ impl Default for Shape {
             disk_budget: None,
             operators: None,
             operators_needed: None,
+            credit_cap: Vec::new(),
         }
     }
 }
@@ -122,6 +141,8 @@ impl Cluster {
         if !self.exists() {
             self.create(shape)?;
         }
+        // It holds payments, and may have been made open to all. Only an imported cluster has one.
+        _ = folder::shut_others_out(&self.own_archive());
         self.start(&self.listing()?.all_names(), &Launch::Serve)
             .await?;
         self.until_all_open().await
@@ -215,6 +236,10 @@ impl Cluster {
         self.folder.path().join("cluster.toml")
     }
 
+    fn own_archive(&self) -> PathBuf {
+        self.folder.path().join("archive")
+    }
+
     fn describe(&self, shape: &Shape) -> anyhow::Result<ClusterConfig> {
         let nodes = shape.replicas + shape.spares + shape.keepers + shape.mirrors;
         let mut addresses = ports::free(nodes.into())?.into_iter();
@@ -236,7 +261,7 @@ impl Cluster {
             sites_needed: shape.sites_needed,
             without_keepers: false,
             recover_after: shape.recover_after,
-            credit_caps: None,
+            credit_caps: Some(shape.credit_cap.clone()).filter(|caps| !caps.is_empty()),
             replicas: machines(NodeRole::Replica, shape.replicas),
             spares: machines(NodeRole::Spare, shape.spares),
             keepers: machines(NodeRole::Keeper, shape.keepers),

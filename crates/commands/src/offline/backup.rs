@@ -10,7 +10,7 @@ use kedge_store::LocalDisk;
 use kedge_trust::Code;
 
 use super::{FOLDERS, check_data_directory, gauge, with_warnings};
-use crate::admin::folder::create_private;
+use crate::admin::folder::{create_private, shut_others_out};
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Args)]
@@ -28,6 +28,11 @@ impl Arguments {
         check_data_directory(&self.data)?;
         let _lock = lock(&self.to)?;
         self.check_apart()?;
+        // `--to` may have been there, and open to all. It is not this command's to change.
+        for folder in FOLDERS.map(|folder| self.to.join(folder)) {
+            let shut = fs::create_dir_all(&folder).and_then(|()| shut_others_out(&folder));
+            shut.with_context(|| format!("cannot use {}", folder.display()))?;
+        }
         let (from, to) = (LocalDisk::new(&self.data), LocalDisk::new(&self.to));
         let progress = Arc::default();
         let backup = gauge::showing(&progress, || {

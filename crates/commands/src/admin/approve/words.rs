@@ -156,6 +156,9 @@ fn change(change: &Change, proposal: &Proposal) -> String {
             "let holds from before the loss accepted at epoch {epoch} expire, although a lost \
              transaction may have confirmed them"
         ),
+        Change::Unfreeze { account } => {
+            format!("let the frozen account {account:?} pay and be paid again")
+        }
         Change::BanksFollow(which) => format!("have banks follow {which} recoveries by themselves"),
         Change::OperatorsNeeded(needed) => {
             format!("from then on, need {needed} operators' approval")

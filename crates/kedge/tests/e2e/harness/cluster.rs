@@ -39,7 +39,11 @@ impl Cluster {
     /// Runs `cluster up` with `flags`, such as `--replicas 3 --banks 2`.
     pub fn up(flags: &str) -> Self {
         let cluster = Self::empty();
-        cluster.command("up").words(flags).ok();
+        let mut up = cluster.command("up").words(flags);
+        if flags.contains("--operators-needed") {
+            up = up.with("--credit-cap", format!("EUR={}", i64::MAX));
+        }
+        up.ok();
         cluster
     }
 

@@ -12,6 +12,7 @@ use crate::harness::{Witness, kedge};
 fn with_spares() -> (Site, Witness) {
     let mut site = Site::new(7);
     let mut text = "# Ours.\nbanks = ['bank01']\noperators = 3\noperators_needed = 2\n".to_owned();
+    text += "[[credit_caps]]\ncurrency = 'EUR'\namount = 1_000_000_000\n";
     for (number, url) in site.urls.iter().enumerate() {
         let (table, listen) = (
             ["replicas", "spares"][number / 5],

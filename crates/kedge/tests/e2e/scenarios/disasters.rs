@@ -239,7 +239,7 @@ fn empty_machines_get_what_the_archive_lacks_from_the_one_mirror_that_is_neither
     fs::create_dir(&archive).unwrap();
     (cluster.command("up").with("--archive", &archive))
         .words(&format!(
-            "--replicas 3 --mirrors 5 --snapshot-every 50 {APPROVALS}"
+            "--replicas 3 --mirrors 5 --snapshot-every 50 --credit-cap EUR=1000000 {APPROVALS}"
         ))
         .ok();
     let witness = Witness::of(&cluster);

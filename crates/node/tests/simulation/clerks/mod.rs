@@ -91,7 +91,7 @@ impl World {
     pub fn hire_clerks(&mut self, nodes: Option<Nodes>) {
         use Subject::*;
         let everyone = Vec::from_iter(0..self.machines.len());
-        self.change(&everyone, vec![subjects::bank()]);
+        self.change(&everyone, vec![subjects::bank(), subjects::cap()]);
         self.insist(everyone, |it| async move {
             it.submit(OPERATOR, subjects::account()).await
         });
@@ -182,7 +182,7 @@ impl Clerks {
             }
         } else if self.is_writing && random.random_ratio(1, rest) {
             clerk.write = subjects::write_after(clerk.write, random);
-            match subjects::request(clerk.write, self.nodes.as_ref()) {
+            match subjects::request(clerk.write, self.nodes.as_ref(), self.needs_approvals) {
                 Request::Changes(changes) if self.needs_approvals && is_guarded(clerk.write) => {
                     let machine = machines.choose(random).unwrap();
                     clerk.line.begin(now, have_approved(machine, changes));
@@ -237,9 +237,11 @@ impl Clerk {
         let is_approved = needs_approvals && is_guarded(self.write);
         match reply {
             Reply::TurnedBack(TurnedBack::Stale(given) | TurnedBack::Overtaken(given)) => {
-                // A stop needs no approval, so only a precondition keeps an older plan from lifting it.
+                // A stop or a freeze needs no approval, so only a precondition keeps an older plan from lifting it.
                 assert!(
-                    !is_approved || sent == Precondition::NEW || self.write.0 == Subject::Stopped,
+                    !is_approved
+                        || sent == Precondition::NEW
+                        || matches!(self.write.0, Subject::Stopped | Subject::Frozen),
                     "{:?} was approved, and is held back",
                     self.write
                 );

@@ -54,6 +54,15 @@ pub fn bank() -> Change {
     }
 }
 
+/// Where approvals are required, no limit can rise without one.
+pub fn cap() -> Change {
+    Change::CreditCap {
+        bank: None,
+        currency: "EUR".into(),
+        amount: Some(i64::MAX.unsigned_abs()),
+    }
+}
+
 fn key(number: u32) -> Fingerprint {
     let mut bytes = [0xC1; 32];
     bytes[..4].copy_from_slice(&number.to_le_bytes());
@@ -72,7 +81,7 @@ pub fn write_after(last: Write, random: &mut StdRng) -> Write {
     }
 }
 
-pub fn request((subject, value): Write, nodes: Option<&Nodes>) -> Request {
+pub fn request((subject, value): Write, nodes: Option<&Nodes>, needs_approvals: bool) -> Request {
     use Subject::*;
     let account = |credit_limit, frozen| {
         let id = ACCOUNT.into();
@@ -95,6 +104,9 @@ pub fn request((subject, value): Write, nodes: Option<&Nodes>) -> Request {
     let name = node.name.clone();
     Request::Changes(vec![match (subject, value) {
         (Limit, _) => return account(Some(value), None),
+        (Frozen, 0) if needs_approvals => Change::Unfreeze {
+            account: ACCOUNT.into(),
+        },
         (Frozen, _) => return account(None, Some(value == 1)),
         (SnapshotEvery, _) => Change::SnapshotEvery(value),
         (RecoverAfter, _) => Change::RecoverAfter(NonZeroU32::new(value as u32)),
@@ -126,7 +138,7 @@ pub fn request((subject, value): Write, nodes: Option<&Nodes>) -> Request {
 /// Whether one operator may not ask for it alone, where two are needed.
 pub fn is_guarded(write: Write) -> bool {
     use Subject::*;
-    !matches!(write, (Limit | Frozen | SnapshotEvery, _) | (Stopped, 1))
+    !matches!(write, (Limit, _) | (Frozen | Stopped, 1))
 }
 
 /// What `transaction` sets.

@@ -167,7 +167,10 @@ fn replicas_that_return_with_more_than_an_accepted_loss_kept_raise_an_alarm() {
         world.come_to_rest();
         let last = world.status(0).commit;
         let backups = Vec::from_iter(world.machines[..3].iter().map(|one| one.disk.backup()));
-        let committed = world.commit_changes(&[0, 1, 2], 8, 0);
+        // An approved change would make the recovery's plan lapse.
+        world.change(&[0, 1, 2], vec![Change::OperatorsNeeded(2); 8]);
+        world.run_for(SECOND / 2);
+        let committed = world.status(0).commit;
         world.machines.iter_mut().for_each(Machine::kill);
         (world.machines.iter_mut().zip(backups)).for_each(|(one, disk)| one.swap_disk(disk));
         world.start(0..3);

@@ -27,7 +27,7 @@ use self::machines::Machines;
 use self::network::Network;
 use self::report::{Report, Series};
 use super::Traffic;
-use crate::synth::workload::{BANKS, bank_name};
+use crate::synth::workload::{BANKS, CURRENCY, bank_name};
 
 /// For anything that a run waits for.
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
@@ -141,7 +141,9 @@ impl Arguments {
         };
         format!(
             "banks = {banks:?}\noperators = 3\noperators_needed = 2\narchive = 'archive'\n\
+             credit_caps = [{{ currency = '{CURRENCY}', amount = {} }}]\n\
              snapshot_every = {}\n{protection}\n",
+            i64::MAX,
             self.snapshot_every
         )
     }

@@ -280,9 +280,14 @@ impl Disasters {
         };
         self.note("a leader is deposed");
         self.world.isolate(&[leader]);
+        let needed = self.listing.operators_needed;
+        let needs_no_approval = |count| match needed {
+            1 => Change::SnapshotEvery(500 + count),
+            _ => Change::OperatorsNeeded(needed),
+        };
         let mut requests = Vec::from_iter(
-            (0..self.random.random_range(0..60))
-                .map(|count| Request::Changes(vec![Change::SnapshotEvery(500 + count)])),
+            (0..self.random.random_range(0..60u64))
+                .map(|count| Request::Changes(vec![needs_no_approval(count)])),
         );
         if self.random.random_ratio(1, 3) {
             let others = self.listing.operator.iter().copied();
