@@ -1,11 +1,13 @@
 """A recovery that cannot rest on the keepers alone keeps what it can reach, and admits the rest."""
 
 import shutil
+import time
 
+from rigs.archives import archived_service
 from rigs.disasters import destroy, expect_nothing_lost, kept_service, lose_everything
 from rigs.keepers import copy_machines
-from rigs.operators import code, kept, loss_after, settle
-from rigs.service import KEEPERS, LONG, SAMPLE, THREE, expect, kedge
+from rigs.operators import await_archive, code, kept, loss_after, settle
+from rigs.service import KEEPERS, LONG, SAMPLE, THREE, expect, kedge, require
 
 
 def give_keepers(service, names):
@@ -93,3 +95,18 @@ def test_sites_take_the_place_of_the_keepers_that_a_recovery_leaves(site):
     assert (recovery := service.recover_as_advised("--without-keepers")).ok, recovery
     listed = kedge("directory", "--dir", service.office, "--timeout", LONG)
     expect(listed.json["sites_needed"] == 3, "three sites for each payment", listed)
+
+
+def test_a_keeper_that_can_get_no_ledger_is_not_waited_for(site):
+    service, _ = archived_service(site, names=[*THREE, *KEEPERS])
+    service.kill("keeper5")
+    require((first := service.recover()).ok, first)
+    service.pay(10)
+    await_archive(service)
+    destroy(service, *KEEPERS[:4])
+    lose_everything(service)
+    service.start("keeper5")
+    began = time.monotonic()
+    require((recovery := service.recover_as_advised("--without-keepers")).ok, recovery)
+    took = time.monotonic() - began
+    expect(took < 100, "less than a keeper gets to load a ledger", f"{took:.0f} s")

@@ -2,6 +2,8 @@
 
 import pytest
 
+from rigs.disasters import approval_of
+from rigs.disks import slow_disks, use_faulty_disks
 from rigs.operators import (
     APPROVALS,
     CLEAN,
@@ -11,7 +13,7 @@ from rigs.operators import (
     planned,
     seats,
 )
-from rigs.service import THREE
+from rigs.service import KEEPERS, LONG, THREE, expect, require, within
 from rigs.unattended import SPARES, await_spares, pay_as_bank, roles, standing_by
 
 
@@ -68,3 +70,34 @@ def test_a_drill_follows_an_unattended_recovery_too(site):
     await_spares(service, THREE)
     drill = service.recover("--drill", "--onto", ",".join(THREE))
     assert drill.ok and drill.json["seqno"] >= service.seqno, drill
+
+
+@pytest.mark.parametrize("step", ["record", "publish"])
+def test_a_rerun_finishes_a_plan_from_before_an_unattended_recovery(site, step):
+    service = standing_by(site, **APPROVALS)
+    flags = approval_of(service, "--onto", ",".join(SPARES))
+    service.kill(*THREE)
+    pay_as_bank(service)
+    killed_recovery(service, step, *flags)
+    expect((again := service.recover(*flags)).ok, "the rerun to finish", again)
+    pay_as_bank(service)
+
+
+def test_a_used_plan_does_not_fence_an_unattended_successor_that_has_yet_to_open(site):
+    def is_recorded():
+        return sum(service.log(name).count("going on under") > 1 for name in KEEPERS) >= 3
+
+    use_faulty_disks(site)
+    service = standing_by(site, **APPROVALS)
+    flags = approval_of(service)
+    require((first := service.recover(*flags)).ok, first)
+    pay_as_bank(service)
+    require(service.opens(), "some node is behind")
+    slow_disks(service, 300, *SPARES)
+    service.kill(*THREE)
+    require(within(LONG, is_recorded), "no unattended recovery")
+    service.kill(*SPARES)
+    service.start(*THREE)
+
+    expect(not (again := service.recover(*flags)).ok, "a refusal", again)
+    pay_as_bank(service)

@@ -67,10 +67,12 @@ impl Directory {
         for signed in self.lineage().keeper_successions().iter().rev() {
             let (step, child) = (&signed.statement, ancestors.last().unwrap_or(&identity));
             let made = Anchor::from_pem(step.certificate.as_bytes());
-            if !(step.automatic && made.is_ok_and(|it| it.fingerprint() == *child)) {
-                break;
+            match made.is_ok_and(|it| it.fingerprint() == *child) {
+                true if step.automatic => ancestors.push(step.parent),
+                // It came after `identity`.
+                false if ancestors.is_empty() => {}
+                _ => break,
             }
-            ancestors.push(step.parent);
         }
         ancestors
     }

@@ -125,9 +125,12 @@ pub fn subject(
 /// A run is killed after its record, and a site is then lost. The new plan must publish the recorded
 /// identity and recover it in turn. If that used its approvals up, no plan could lead the banks on.
 /// It has not lapsed if it is for the version that the opening moved on from, or names that plan.
+///
+/// No plan goes through an identity that `is_automatic`. Its opening moves no version, so the plan of a
+/// recovery that opened long ago would still be the last, and one operator could stop the service with it.
 pub fn goes_through(
     proposal: &Proposal,
-    parent: Option<Fingerprint>,
+    (parent, is_automatic): (Option<Fingerprint>, bool),
     threshold: &Threshold,
 ) -> bool {
     let (Some(last), Plan::Recovery(plan)) = (threshold.last, &proposal.plan) else {
@@ -135,7 +138,8 @@ pub fn goes_through(
     };
     let is_as_new = proposal.version.checked_add(1) == Some(threshold.version)
         || plan.supersedes.contains(&Fingerprint(last.0));
-    last == proposal.plan.hash() || (parent == Some(proposal.identity) && is_as_new)
+    !is_automatic
+        && (last == proposal.plan.hash() || parent == Some(proposal.identity) && is_as_new)
 }
 
 /// The identity that a machine has chosen for one approval.

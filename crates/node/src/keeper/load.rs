@@ -16,6 +16,7 @@ use kedge_rules::keepers::{Disk, End};
 use kedge_store::{FileSource, Log, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code, Seqno};
+use tokio::time::Instant;
 
 use super::Keeper;
 use super::supervisor::Job;
@@ -105,7 +106,10 @@ impl Keeper {
         }
         let mut peers = self.files_of(&contacts, &job.cancelled);
         let (donors, own_anchor) = (peers[..donors].to_vec(), anchor.clone());
-        let (place, copy) = offload(move || first_copy(&donors, &own_anchor, least)).await?;
+        let found = offload(move || first_copy(&donors, &own_anchor, least)).await;
+        let (place, copy) = found.inspect_err(|_| {
+            (self.life.lock().unsupplied_since).get_or_insert_with(Instant::now);
+        })?;
         peers[..=place].rotate_right(1);
         self.restore(anchor, copy, self.supply(peers, true), job)
             .await
@@ -119,6 +123,7 @@ impl Keeper {
         job: &Job,
     ) -> Result<Loaded, Refusal> {
         self.wait_because("this keeper is verifying its ledger".into());
+        self.life.lock().unsupplied_since = None;
         let (host, pledger, anchor) = (self.host.clone(), self.pledger.clone(), anchor.clone());
         let options = Options {
             progress: job.progress.clone(),

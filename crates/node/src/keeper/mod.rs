@@ -89,6 +89,8 @@ struct Life {
     waiting: Option<String>,
     /// Why the last load failed, unless that was for want of other nodes.
     unloadable: Option<String>,
+    /// Since when no other node has had a log for it to copy.
+    unsupplied_since: Option<Instant>,
     /// A verified list that its log has yet to reach.
     later_list: Option<KeeperList>,
     /// Why it has not followed a recovery that it has heard of.

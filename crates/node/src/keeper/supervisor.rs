@@ -180,6 +180,7 @@ impl Keeper {
         .await?;
         tracing::info!("going on under identity {}", anchor.fingerprint());
         self.life.lock().has_just_followed |= is_new;
+        self.life.lock().unsupplied_since = None;
         self.anchor.store(Arc::new(anchor));
         self.recovering.forget();
         self.signs().forget();

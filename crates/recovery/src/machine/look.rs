@@ -323,15 +323,14 @@ impl Machine {
             let why = "a drill's plan goes with --drill, and no other plan does";
             return Err(Refusal::new(Code::NotApproved, why));
         }
+        let continued = (choice.kept.as_ref()).map_or(&[][..], |it| &it.holder().continued);
         let is_for_it = |proposal: &Proposal| {
-            let mut continued = choice.kept.iter().flat_map(|it| &it.holder().continued);
-            proposal.identity == plan.anchor.fingerprint()
-                || continued.any(|it| *it == proposal.identity)
+            proposal.identity == plan.anchor.fingerprint() || continued.contains(&proposal.identity)
         };
         // The plan of an earlier disaster would accept a loss from that day on.
         if let Some(proposal) = &plan.approval
             && !is_for_it(proposal)
-            && self.has_opened()
+            && (self.has_opened() || !continued.is_empty())
         {
             return Err(Refusal::new(Code::NotApproved, approvals::used(proposal)));
         }

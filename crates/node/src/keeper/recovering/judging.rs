@@ -50,11 +50,12 @@ impl Keeper {
             .links()
             .last()
             .map(|it| it.claims().previous.fingerprint());
+        let origin = (parent, parent.is_some_and(|it| self.continues(it)));
         let subject = match approval {
             Some(one) if one.identity == ledger.identity || self.continues(one.identity) => {
                 Subject::Same
             }
-            Some(one) if is_unopened && approvals::goes_through(one, parent, &threshold) => {
+            Some(one) if is_unopened && approvals::goes_through(one, origin, &threshold) => {
                 Subject::UnopenedSuccessor
             }
             _ => Subject::Other,

@@ -23,6 +23,8 @@ use crate::keeper::{HUNG_DISK, Held, Keeper};
 
 /// How long a step waits for a keeper that has just started to verify its ledger.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(100);
+/// The same, once it has found no node that could give it the ledger. Others may be just starting.
+const SUPPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// An old point may lie in an archive that hangs.
 const COMPARE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -94,7 +96,11 @@ impl Keeper {
             if let Some(why) = self.life.lock().unloadable.clone() {
                 return Err(Refusal::new(Code::LedgerDamaged, why));
             }
-            if timeout_at(deadline, news).await.is_err() {
+            let in_vain = (self.life.lock().unsupplied_since).map(|since| since + SUPPLY_TIMEOUT);
+            if timeout_at(deadline.min(in_vain.unwrap_or(deadline)), news)
+                .await
+                .is_err()
+            {
                 return Err(self
                     .life
                     .lock()

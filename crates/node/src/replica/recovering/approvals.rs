@@ -96,9 +96,8 @@ impl Replica {
                 true => identity,
                 false => proposal.identity,
             };
-            let subject = |saw_open| {
-                approvals::subject(named, identity, state.fences.contains_key(&named), saw_open)
-            };
+            let is_fenced = state.fences.keys().any(|it| self.continues(named, *it));
+            let subject = |saw_open| approvals::subject(named, identity, is_fenced, saw_open);
             let check_version = |threshold| {
                 approvals::check_version(proposal, subject(false), threshold).map_err(not_approved)
             };
@@ -133,7 +132,10 @@ impl Replica {
         let noted = state.lineages.get(&identity);
         match self.known_directory() {
             Some(directory) => directory.with_successions(noted).continues(named, identity),
-            None => (noted.and_then(|it| it.since(named))).is_some_and(|it| it.is_unattended()),
+            None => {
+                named == identity
+                    || (noted.and_then(|it| it.since(named))).is_some_and(|it| it.is_unattended())
+            }
         }
     }
 
@@ -216,12 +218,13 @@ impl Replica {
         // Several runs may have been killed since the identity that the banks hold.
         let directory = finished.executor.committed().directory();
         let origin = (directory.lineage().unopened_plan()).map(|it| it.approval.statement.identity);
+        let whole = directory.with_successions(&step.lineages);
+        let is_automatic = !whole.automatic_ancestors(identity).is_empty();
         let goes_through = |plan| {
             [parent, origin]
                 .iter()
-                .any(|it| approvals::goes_through(plan, *it, &threshold))
+                .any(|it| approvals::goes_through(plan, (*it, is_automatic), &threshold))
         };
-        let whole = directory.with_successions(&step.lineages);
         let subject = match &proposal {
             Some(one) if whole.continues(one.identity, identity) => Subject::Same,
             Some(one) if last_term == Some(Term(0)) && goes_through(one) => {
