@@ -2,12 +2,13 @@
 
 import pytest
 
+from rigs.alterations import in_second_segment, lose_disks, newest_run
 from rigs.archives import archived_service, pay_into_archive, runs
 from rigs.disasters import machine_images
 from rigs.gaps import pay_to_an_archived_snapshot, remove_snapshots, sealed
 from rigs.mirrors import rot
-from rigs.operators import code, kept, loss_after
-from rigs.service import THREE, expect, known_issue
+from rigs.operators import kept, loss_after
+from rigs.service import THREE, expect
 
 
 def size(file):
@@ -33,7 +34,7 @@ def expect_its_loss(service, recovery):
 
 @pytest.mark.parametrize("flags", [[], ["--disks-intact"]], ids=["plain", "attested"])
 @pytest.mark.parametrize("harm", ["rotten", "missing"])
-def test_a_damaged_run_does_not_make_the_archive_agree(request, site, harm, flags):
+def test_a_damaged_run_does_not_make_the_archive_agree(site, harm, flags):
     """A later run is signed, and so contradicts the operator too."""
     service, archive, put_back, _ = imaged_service(site)
     pay_into_archive(service, 250)
@@ -42,10 +43,71 @@ def test_a_damaged_run_does_not_make_the_archive_agree(request, site, harm, flag
     largest = max(runs(archive), key=size)
     rot(largest) if harm == "rotten" else largest.unlink()
     service.start(flags=["--hold"])
-    recovery = service.recover_as_advised(*flags)
-    if runs(archive)[0] == largest and code(recovery) == "too_few_ledgers":
-        request.applymarker(known_issue("rot in the newest run makes two searches end differently"))
-    expect_its_loss(service, recovery)
+    expect_its_loss(service, service.recover_as_advised(*flags))
+
+
+def block_with(run, seqno):
+    entries = list(run.entries)
+    found = run.end_at(seqno)
+    run.entries = entries
+    return found
+
+
+@pytest.mark.parametrize("harm", ["a transaction", "a term", "an entry is dropped"])
+def test_a_signed_run_that_does_not_follow_on_contradicts_the_operator(site, harm):
+    """The archive's one run fails just where the disks end, and its checksums are right."""
+    service, archive = in_second_segment(site)
+    put_back, paid = machine_images(service, *THREE), service.paid
+    service.pay(1)
+    first_lost = service.seqno
+    pay_into_archive(service, 50)
+    put_back()
+    run = newest_run(archive)
+    block = block_with(run, first_lost)
+    if harm == "an entry is dropped":
+        run.entries.remove(block)
+    else:
+        block[-1 if harm == "a transaction" else 0] ^= 1
+    run.save()
+    service.start(flags=["--hold"])
+    recovery = service.recover_as_advised("--disks-intact")
+    expect(recovery.ok and loss_after(recovery) is not None, "a recorded loss", recovery.text)
+    assert kept(service) == paid
+
+
+@pytest.mark.parametrize("harm", ["rot", "a forgery", "a rotten header", "a rotten head"])
+@pytest.mark.parametrize("older_run", [True, False], ids=["beside an older run", "alone"])
+def test_damage_in_a_run_costs_only_what_no_other_run_has(site, harm, older_run):
+    """The older run ends with the damaged block. No disk is left that knows any of it."""
+    service, archive = in_second_segment(site)
+    service.pay(20)
+    paid = service.paid
+    service.pay(1)
+    harmed = service.seqno
+    pay_into_archive(service, 30)
+    lose_disks(service)
+    run = newest_run(archive)
+    run.save()
+    whole, content = run.file, bytearray(run.file.read_bytes())
+    block = run.end_at(harmed)
+    run.save()
+    older = run.file.read_bytes()
+    if harm == "a forgery":
+        block[-1] ^= 1
+        run.save()
+        content[: len(older)] = run.file.read_bytes()
+    else:
+        at = {"rot": len(older) - 1, "a rotten header": len(older) - len(block) - 9}.get(harm, 20)
+        content[at] ^= 1
+    run.file.write_bytes(older) if older_run else run.file.unlink()
+    whole.write_bytes(content)
+    service.start()
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and recovery.names(whole.name), "the file to be named", recovery.text)
+    if older_run:
+        assert kept(service) == service.paid
+    elif harm != "a rotten head":
+        assert kept(service) == paid
 
 
 def test_runs_of_which_none_can_be_read_do_not_agree(site):

@@ -11,6 +11,7 @@
 mod ahead;
 mod choose;
 mod disputed;
+mod joining;
 mod known;
 mod lacking;
 mod mirror;

@@ -2,7 +2,7 @@
 
 use kedge_books::State;
 use kedge_store::{Entry, Head, Index, Tail, Terms};
-use kedge_trust::merkle::CompactRange;
+use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{Anchor, BlockHeader, Format, Seqno};
 use rayon::prelude::*;
 
@@ -44,6 +44,17 @@ pub(crate) fn check_blocks_after(
     if verified == entries.len() {
         return Ok(());
     }
+    follow_blocks(head, head.start.clone(), entries, verified, terms).map(drop)
+}
+
+/// The same, where `entries` go on from `tree` in the segment of `head`. Gives the tree at their end.
+pub(crate) fn follow_blocks(
+    head: &Head,
+    mut tree: Frontier,
+    entries: &[Entry],
+    verified: usize,
+    terms: Terms,
+) -> Result<Frontier, FalseBlock> {
     let hashed = entries.par_iter().enumerate().filter_map(|(place, entry)| {
         let block = entry.block()?;
         let range = CompactRange::of_leaves(block.first.index(), &block.leaf_hashes());
@@ -57,7 +68,6 @@ pub(crate) fn check_blocks_after(
             },
         ))
     });
-    let mut tree = head.start.clone();
     let mut follow = |entry: &Entry, range, header: Result<BlockHeader, String>| {
         let header = header?;
         (tree.append(&range)).map_err(|_| "a block does not follow the one before")?;
@@ -70,7 +80,7 @@ pub(crate) fn check_blocks_after(
             problem,
         })?;
     }
-    Ok(())
+    Ok(tree)
 }
 
 /// A block's header, if the identity of `head` signed it for that ledger and epoch.

@@ -4,7 +4,7 @@
 //! reader can find the frames that follow damage. Checksums catch accidents; only signatures and
 //! hashes under them catch tampering.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use kedge_trust::Format;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -178,6 +178,14 @@ pub(crate) fn take(bytes: &mut Bytes, kind: Kind) -> Result<Bytes, FrameError> {
         return Err(FrameError::malformed(format!("it is no {kind:?} frame")));
     }
     Ok(bytes.split_to(length).slice(HEADER..))
+}
+
+/// Drops the start of `bytes`, which is no sound frame, up to where the next may begin.
+pub(crate) fn skip(bytes: &mut Bytes) {
+    let is_header = |at: &usize| declared_length(&bytes[*at..]).is_ok();
+    let declared = declared_length(bytes).ok().filter(|it| *it <= bytes.len());
+    let length = declared.or_else(|| (1..bytes.len()).find(is_header));
+    bytes.advance(length.unwrap_or(bytes.len()));
 }
 
 /// The body of the one frame that fills `bytes`.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Miss,
-    entry::{Entry, EntryId, Membership},
+    entry::{Entry, EntryId, Index, Membership},
     error::{Error, InFile, Result, if_present},
     frame::{self, FrameError},
     hole,
@@ -343,26 +343,30 @@ impl OpenSegment {
 
     /// Adds those of `new` that come after the last one here, or none if they do not follow on.
     pub fn extend(&mut self, mut new: Vec<Entry>) -> Result<()> {
-        let mut position = self.end();
-        let next = position.next_index();
+        let next = self.next_index();
         new.drain(..new.partition_point(|entry| entry.id.index < next));
-        new.iter().try_for_each(|entry| position.advance(entry))?;
-        if self
-            .entries
-            .last()
-            .into_iter()
-            .chain(&new)
-            .rev()
-            .skip(1)
-            .any(Entry::closes)
-        {
-            return Err(Error::OutOfOrder(
-                "an entry follows the closing block".into(),
-            ));
-        }
+        self.admits(&new).map_err(|(_, error)| error)?;
         match self.entries.is_empty() {
             true => self.entries = new.into(),
             false => self.entries.append(&mut new),
+        }
+        Ok(())
+    }
+
+    /// The index of the entry that comes next.
+    pub fn next_index(&self) -> Index {
+        Index::after((self.entries.last().map(|last| last.id)).or(self.head.previous))
+    }
+
+    /// Checks that `new` can come next, or gives the place of the first that cannot.
+    pub fn admits(&self, new: &[Entry]) -> Result<(), (usize, Error)> {
+        let (mut position, mut last) = (self.end(), self.entries.last());
+        for (at, entry) in new.iter().enumerate() {
+            if last.replace(entry).is_some_and(Entry::closes) {
+                let problem = "an entry follows the closing block";
+                return Err((at, Error::OutOfOrder(problem.into())));
+            }
+            position.advance(entry).map_err(|error| (at, error))?;
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use kedge_trust::{Epoch, Hash, Seqno};
 use crate::{
     entry::{Entry, Index},
     error::{Error, InFile, Result},
+    frame,
     segment::{
         Head, Prefix,
         bounds::{Allowance, swelling},
@@ -36,6 +37,16 @@ pub struct Unsealed {
     pub entries: Vec<Entry>,
 }
 
+/// What can be read of a run's file.
+#[derive(Debug, Default)]
+pub struct Remains {
+    pub head: Option<Head>,
+    /// In order, with holes where the file is damaged.
+    pub entries: Vec<Entry>,
+    /// The first thing that is wrong with it.
+    pub damage: Option<Error>,
+}
+
 /// What a run's name claims. It displays as its name on a source.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct UnsealedName {
@@ -52,13 +63,8 @@ impl Unsealed {
     pub fn name(&self) -> String {
         let first = self.entries.first().map(|entry| entry.id.index);
         let start = first.unwrap_or(Index::after(self.head.previous)).0;
-        let name = UnsealedName {
-            epoch: self.head.epoch,
-            identity: (&self.head.key.fingerprint()).into(),
-            first: self.head.first(),
-            indexes: start..start.saturating_add(self.entries.len() as u64),
-        };
-        name.to_string()
+        let indexes = start..start.saturating_add(self.entries.len() as u64);
+        UnsealedName::of(&self.head, indexes).to_string()
     }
 
     /// Its name as an unconfirmed end. Two logs may differ at the same indexes, so it has a hash.
@@ -77,30 +83,74 @@ impl Unsealed {
 
     /// Reads a run, and checks its checksums and its name.
     pub fn read(source: &dyn FileSource, name: &UnsealedName) -> Result<Self> {
-        Self::read_from(source, name.to_string(), name)
+        let Remains { head, entries, damage } = Remains::read(source, &name.to_string(), name);
+        damage.map_or(Ok(()), Err)?;
+        let head = head.expect("a run without its head is damaged");
+        Ok(Self { head, entries })
+    }
+}
+
+impl Remains {
+    /// Reads the file `name`, which `claims` to hold a run. Damage costs only the frames that it is in.
+    pub fn read(source: &dyn FileSource, name: &str, claims: &UnsealedName) -> Self {
+        let mut remains = Self::default();
+        if let Err(error) = remains.take_frames(source, name) {
+            remains.damage.get_or_insert(error);
+        }
+        let Self { head, entries, damage } = &mut remains;
+        let stray = head.take_if(|head| UnsealedName::of(head, claims.indexes.clone()) != *claims);
+        let indexes = entries.iter().map(|entry| entry.id.index.0);
+        let is_as_named = match head.as_ref().filter(|_| entries.is_empty()) {
+            Some(head) => [claims.indexes.start, claims.indexes.end] == [Index::after(head.previous).0; 2],
+            None => indexes.eq(claims.indexes.clone()),
+        };
+        if stray.is_some() || !is_as_named {
+            damage.get_or_insert(Error::damaged(name, "it does not hold what its name says"));
+            entries.sort_unstable_by_key(|entry| entry.id.index);
+        }
+        remains
     }
 
-    /// The same for the file `name`, which `claims` to hold a run.
-    pub fn read_from(source: &dyn FileSource, name: String, claims: &UnsealedName) -> Result<Self> {
-        let mut bytes = source.read(&name, 0..LONGEST_RUN).in_file(&name)?;
+    fn take_frames(&mut self, source: &dyn FileSource, name: &str) -> Result<()> {
+        let mut bytes = source.read(name, 0..LONGEST_RUN).in_file(name)?;
         let length = bytes.len() as u64;
-        let head = Head::take(&mut bytes).in_file(&name)?;
-        let entries = if length < LONGEST_RUN {
-            Entry::decode_all(bytes).in_file(&name)?
-        } else {
+        let head = Head::take(&mut bytes).in_file(name);
+        self.head = head.map_err(|error| self.damage = Some(error)).ok();
+        if length >= LONGEST_RUN {
             let start = length - bytes.len() as u64;
             drop(bytes);
-            Allowance::new(LONGEST_RUN + swelling()).read(source, &name, start..u64::MAX)?
-        };
-        let run = Self { head, entries };
-        if run.name() != claims.to_string() {
-            return Err(Error::damaged(&name, "it does not hold what its name says"));
+            let allowance = Allowance::new(LONGEST_RUN + swelling());
+            self.entries = allowance.read(source, name, start..u64::MAX)?;
+            return Ok(());
         }
-        Ok(run)
+        self.entries.reserve_exact(frame::count(&bytes));
+        while !bytes.is_empty() {
+            let mut rest = bytes.clone();
+            match Entry::take(&mut rest) {
+                Ok(entry) => {
+                    self.entries.push(entry);
+                    bytes = rest;
+                }
+                Err(error) => {
+                    self.damage = self.damage.take().or_else(|| Err::<(), _>(error).in_file(name).err());
+                    frame::skip(&mut bytes);
+                }
+            }
+        }
+        Ok(())
     }
 }
 
 impl UnsealedName {
+    fn of(head: &Head, indexes: Range<u64>) -> Self {
+        Self {
+            epoch: head.epoch,
+            identity: (&head.key.fingerprint()).into(),
+            first: head.first(),
+            indexes,
+        }
+    }
+
     /// Parses a name as a listing gives it.
     pub fn parse(name: &str) -> Option<Self> {
         let file = name.strip_prefix(UNSEALED)?.strip_prefix('/')?;

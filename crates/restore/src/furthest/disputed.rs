@@ -36,7 +36,7 @@ impl Disputed {
             Some(Rival {
                 file: place(&**archive, name),
                 points: block_ends(&run.head, run.entries.iter()),
-                end: signed_end_of(&run, anchor)?,
+                end: signed_end_of(&run.entries, anchor)?,
             })
         });
         Some(Self {

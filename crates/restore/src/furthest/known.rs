@@ -53,7 +53,7 @@ impl Known {
     /// Checks that the identity of `segment` signed those of its blocks that are not known, and that
     /// it has not been refuted.
     pub fn check(&self, segment: &OpenSegment) -> Result<(), FalseBlock> {
-        self.refuted.iter().try_for_each(|it| it.check(segment))?;
+        self.check_unrefuted(segment)?;
         let OpenSegment { head, entries } = segment;
         let all = self.segments.lock().clone();
         let shared = all.iter().filter(|known| known.head == *head).map(|known| {
@@ -61,6 +61,10 @@ impl Known {
             pairs.take_while(|(known, entry)| known == entry).count()
         });
         check_blocks_after(head, entries, shared.max().unwrap_or(0), Terms::Signed)
+    }
+
+    pub fn check_unrefuted(&self, segment: &OpenSegment) -> Result<(), FalseBlock> {
+        self.refuted.iter().try_for_each(|it| it.check(segment))
     }
 
     /// The longest copy at hand of the segment that begins at `first`. It is yet to be checked.

@@ -1,4 +1,4 @@
-//! Puts an open segment together from the runs of unsealed entries in an archive.
+//! Finds the runs of unsealed entries in an archive that lead furthest, or to a given end.
 
 use std::collections::HashMap;
 use std::io;
@@ -6,15 +6,15 @@ use std::iter::{once, repeat_n};
 use std::ops::Range;
 
 use bytes::Bytes;
-use kedge_reader::{place, read_all};
+use kedge_reader::read_all;
 use kedge_store::{
     Entry, FileSource, InFile, Index, LONGEST_RUN, OpenSegment, Prefix, SET_ASIDE, UNSEALED,
     Unsealed, UnsealedName,
 };
-use kedge_trust::{Anchor, BlockHeader, Checkpoint, Seqno};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint};
 
 use super::known::{Known, as_far_as, from_last_block};
-use super::{Cure, Fault, Search};
+use super::Search;
 use crate::Error;
 use crate::signed::check_head;
 
@@ -24,8 +24,8 @@ const PAGE: usize = 1000;
 pub(super) const FIRST_PAGE: usize = 64;
 /// The most pages that are read, whatever has been put in the folder.
 const MOST_PAGES: usize = 256;
-/// The most runs that are tried on the way back from one that a replica has noted.
-const MOST_STEPS: usize = 64;
+/// The most runs that are tried on the way back from one that is noted, or that lies beyond a hole.
+pub(super) const MOST_STEPS: usize = 64;
 
 /// What the folder of runs shows.
 #[derive(Default)]
@@ -80,78 +80,11 @@ impl Runs {
     }
 }
 
-/// As much of one segment as its runs give without a hole, all of it signed by the anchor, and the
-/// run in which it ends. A run that fails is reported and leaves `names`, and others take its place.
-pub(super) fn assemble(
-    source: &dyn FileSource,
-    (anchor, known): (&Anchor, &Known),
-    names: &mut Vec<UnsealedName>,
-    faults: &mut Vec<Fault>,
-) -> Option<(OpenSegment, UnsealedName)> {
-    let newest = names.first()?.clone();
-    if let Some(segment) = beyond_known(source, known, names)
-        && segment.head.key == anchor.key()
-        && known.check(&segment).is_ok()
-    {
-        return Some((segment, newest));
-    }
-    let (mut read, faults_before) = (HashMap::new(), faults.len());
-    let found = loop {
-        let start = names.iter().map(|name| name.indexes.start).min();
-        let chosen = cover(names, start.unwrap_or_default());
-        let unread: Vec<_> = chosen
-            .iter()
-            .filter(|name| !read.contains_key(*name))
-            .cloned()
-            .collect();
-        let runs = read_all(&unread, |name| {
-            Unsealed::read(source, name).map_err(|error| Error::reading(source, name.first, error))
-        });
-        read.extend(unread.into_iter().zip(runs));
-        let (bad, error) = match join(source, (anchor, known), &chosen, &mut read) {
-            Ok(segment) => break segment.zip(chosen.last().cloned()),
-            Err(failure) => failure,
-        };
-        names.retain(|name| name != bad);
-        faults.push(Fault {
-            error: *error,
-            cure: cure_of(bad),
-        });
-    };
-    let reaches = |(_, last): &(_, UnsealedName)| last.indexes.end >= newest.indexes.end;
-    if !found.as_ref().is_some_and(reaches) && faults.len() == faults_before {
-        let problem = "a run of the entries before it is missing";
-        faults.push(Fault {
-            error: Error::damaged(place(source, &newest), newest.first, problem),
-            cure: cure_of(&newest),
-        });
-    }
-    found
-}
-
-/// The last block that the anchor signed in those of a segment's runs which lead beyond `reached`.
-pub(super) fn end_beyond(
-    source: &dyn FileSource,
-    anchor: &Anchor,
-    names: &[UnsealedName],
-    reached: Option<&UnsealedName>,
-) -> Option<Checkpoint> {
-    let is_beyond =
-        |name: &&UnsealedName| reached.is_none_or(|last| name.indexes.end > last.indexes.end);
-    names
-        .iter()
-        .filter(is_beyond)
-        .take(MOST_STEPS)
-        .find_map(|name| {
-            let run = Unsealed::read(source, name).ok()?;
-            signed_end_of(&run, anchor)
-        })
-}
-
-pub(super) fn signed_end_of(run: &Unsealed, anchor: &Anchor) -> Option<Checkpoint> {
-    let last = run.entries.iter().rev().find_map(Entry::block)?;
+/// The last of a run's blocks whose header the anchor signed.
+pub(super) fn signed_end_of(entries: &[Entry], anchor: &Anchor) -> Option<Checkpoint> {
+    let mut blocks = entries.iter().rev().filter_map(Entry::block);
     let BlockHeader { size, root, .. } =
-        BlockHeader::verify(&last.signature, &anchor.key()).ok()?;
+        blocks.find_map(|block| BlockHeader::verify(&block.signature, &anchor.key()).ok())?;
     Some(Checkpoint { seqno: size, root })
 }
 
@@ -166,15 +99,24 @@ pub(super) fn leading_to(
     let known = Known::new(&Search::default());
     for _ in 0..MOST_STEPS {
         let chain = chains.pop()?;
-        for name in &chain {
-            let failed = |error| Error::reading(source, name.first, error);
-            (read.entry(name.clone()))
-                .or_insert_with(|| Unsealed::read(source, name).map_err(failed));
+        let first = (read.entry(chain[0].clone()))
+            .or_insert_with(|| Unsealed::read(source, &chain[0]).ok());
+        let Some(Unsealed { head, .. }) = first.as_ref() else {
+            continue;
+        };
+        if check_head(head, anchor).is_err() {
+            continue;
         }
-        match join(source, (anchor, &known), &chain, &mut read) {
-            Ok(None) => {}
-            Ok(whole) => return whole,
-            Err(_) => continue,
+        if chain[0].indexes.start == Index::after(head.previous).0 {
+            let (head, entries) = (head.clone(), Default::default());
+            let mut segment = OpenSegment { head, entries };
+            let mut runs = chain.iter().filter_map(|name| read[name].as_ref());
+            if runs.all(|run| segment.extend(run.entries.clone()).is_ok())
+                && known.check(&segment).is_ok()
+            {
+                return Some(segment);
+            }
+            continue;
         }
         let end = chain[0].indexes.start;
         let ending = |indexes| UnsealedName {
@@ -235,25 +177,16 @@ impl FileSource for Overwritten<'_> {
     }
 }
 
-fn cure_of(run: &UnsealedName) -> Cure {
-    match run.indexes.end.checked_sub(1) {
-        Some(last) => Cure::ReachingEntry(Index(last)),
-        None => Cure::Unneeded,
-    }
-}
-
 /// The segment to the end of the newest run, with only those runs read that add to what is known.
 /// `None` if that fails in any way, as it does where the archive holds another history.
-fn beyond_known(
+pub(super) fn beyond_known(
     source: &dyn FileSource,
     known: &Known,
     names: &[UnsealedName],
 ) -> Option<OpenSegment> {
     let newest = names.first().filter(|newest| !newest.indexes.is_empty())?;
     let mut segment = known.segment(newest.first)?;
-    let next = |segment: &OpenSegment| {
-        Index::after((segment.entries.last().map(|last| last.id)).or(segment.head.previous)).0
-    };
+    let next = |segment: &OpenSegment| segment.next_index().0;
     if newest.indexes.end <= next(&segment) {
         (segment, _) = as_far_as(source, &newest.to_string(), segment)?;
     } else {
@@ -274,7 +207,7 @@ fn beyond_known(
 }
 
 /// The fewest runs that lead furthest from the entry `next`.
-fn cover(names: &[UnsealedName], mut next: u64) -> Vec<UnsealedName> {
+pub(super) fn cover(names: &[UnsealedName], mut next: u64) -> Vec<UnsealedName> {
     let mut chosen: Vec<UnsealedName> = Vec::new();
     loop {
         let adds = |name: &&UnsealedName| {
@@ -290,51 +223,4 @@ fn cover(names: &[UnsealedName], mut next: u64) -> Vec<UnsealedName> {
         next = best.indexes.end;
         chosen.push(best.clone());
     }
-}
-
-/// Joins the runs, or gives the first that is at fault. It is `None` if the first is missing.
-/// The runs that it joins are moved out of `read`, so that no entry is held twice.
-fn join<'a>(
-    source: &dyn FileSource,
-    (anchor, known): (&Anchor, &Known),
-    chosen: &'a [UnsealedName],
-    read: &mut HashMap<UnsealedName, Result<Unsealed, Error>>,
-) -> Result<Option<OpenSegment>, (&'a UnsealedName, Box<Error>)> {
-    let blame = |name: &'a UnsealedName, seqno: Seqno, problem: &dyn ToString| {
-        let error = Error::damaged(place(source, name), seqno, problem.to_string());
-        (name, Box::new(error))
-    };
-    if let Some(name) = chosen.iter().find(|name| read[*name].is_err()) {
-        let failure = read.remove(name).and_then(Result::err);
-        return Err((name, Box::new(failure.expect("it is an error"))));
-    }
-    let mut segment: Option<OpenSegment> = None;
-    for name in chosen {
-        let Unsealed { head, .. } = read[name].as_ref().expect("it is no error");
-        check_head(head, anchor).map_err(|problem| blame(name, name.first, &problem))?;
-        if segment.is_none() && name.indexes.start != Index::after(head.previous).0 {
-            return Ok(None);
-        }
-        let Unsealed { head, entries } = read.remove(name).and_then(Result::ok).expect("as above");
-        let segment = segment.get_or_insert_with(|| OpenSegment {
-            head,
-            entries: Default::default(),
-        });
-        segment
-            .extend(entries)
-            .map_err(|error| blame(name, name.first, &error))?;
-    }
-    if let Some(segment) = &segment
-        && let Err(block) = known.check(segment)
-    {
-        let holder = chosen
-            .iter()
-            .find(|name| name.indexes.contains(&block.index.0));
-        return Err(blame(
-            holder.unwrap_or(&chosen[0]),
-            block.seqno,
-            &block.problem,
-        ));
-    }
-    Ok(segment)
 }

@@ -14,7 +14,7 @@ use super::choose::headers;
 use super::known::Known;
 use super::mirror::Mirrored;
 use super::runs::{self, Runs};
-use super::{Cure, Fault, Unreached, is_before, unconfirmed};
+use super::{Cure, Fault, Unreached, is_before, joining, unconfirmed};
 use crate::branches::Trunk;
 use crate::history::History;
 use crate::identities::{Identity, names_on, open_names};
@@ -148,11 +148,11 @@ impl<'a> Scan<'a> {
             }
             None => names_on(source)?,
         };
-        for mut names in runs.own {
-            let joined = runs::assemble(source, (anchor, known), &mut names, &mut self.faults);
-            let reached = joined.as_ref().map(|(_, last)| last);
-            (self.stranded).extend(runs::end_beyond(source, anchor, &names, reached));
-            match joined {
+        for names in runs.own {
+            let joined = joining::join(source, (anchor, known), names);
+            self.faults.extend(joined.faults);
+            self.stranded.extend(joined.stranded);
+            match joined.segment {
                 Some((segment, last)) => self.offers.push(Offer {
                     origin: Origin::Runs(Tail::new(segment.head, segment.entries)),
                     file: place(source, last),
@@ -177,14 +177,14 @@ impl<'a> Scan<'a> {
         if source.is_archive() || source.is_object_store() {
             self.rival_runs(anchor);
         }
-        self.unconfirmed_end(known)
+        self.unconfirmed_end((anchor, known))
     }
 
     /// Offers what closed replicas have added to the newest runs, whose end is then a commit point.
-    fn unconfirmed_end(&mut self, known: &Known) -> Result<(), Error> {
+    fn unconfirmed_end(&mut self, trusted: (&Anchor, &Known)) -> Result<(), Error> {
         let newest = (self.offers.iter()).find(|offer| matches!(offer.origin, Origin::Runs(_)));
         if let Some(runs) = newest.and_then(Offer::log)
-            && let Some(offer) = unconfirmed::beyond(self.source, known, runs, &mut self.faults)?
+            && let Some(offer) = unconfirmed::beyond(self.source, trusted, runs, &mut self.faults)?
         {
             let end = block_ends(runs.head(), runs.entries()).pop();
             (self.committed).push(end.unwrap_or_else(|| Checkpoint::of(&runs.head().start)));

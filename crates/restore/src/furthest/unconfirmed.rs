@@ -5,18 +5,19 @@
 use std::cmp::Reverse;
 
 use kedge_reader::{place, read_all};
-use kedge_store::{FileSource, InFile, Index, Tail, UNCONFIRMED, UNSEALED, Unsealed, UnsealedName};
+use kedge_store::{Entry, FileSource, InFile, Index, Remains, Tail, UNCONFIRMED, UNSEALED, UnsealedName};
+use kedge_trust::Anchor;
 
 use super::known::Known;
 use super::runs::FIRST_PAGE;
-use super::scan::{Offer, Origin};
+use super::scan::{Offer, Origin, keep_signed};
 use super::{Cure, Fault};
 use crate::Error;
 
 /// The verified history with the latest term, and then the longest, that an end makes of `runs`.
 pub(super) fn beyond(
     source: &dyn FileSource,
-    known: &Known,
+    trusted: (&Anchor, &Known),
     runs: &Tail,
     faults: &mut Vec<Fault>,
 ) -> Result<Option<Offer>, Error> {
@@ -34,35 +35,41 @@ pub(super) fn beyond(
             .then_some((file, name))
     };
     let files = Vec::from_iter(files.into_iter().filter_map(leads_on));
-    let ends = read_all(&files, |(file, name)| {
-        Unsealed::read_from(source, file.clone(), name)
-    });
+    let ends = read_all(&files, |(file, name)| Remains::read(source, file, name));
     let mut logs = Vec::new();
     for ((file, name), end) in files.iter().zip(ends) {
-        match end {
-            Ok(end) => logs.extend(join(runs, end).map(|log| (log, file))),
-            Err(error) => faults.push(Fault {
-                error: Error::reading(source, name.first, error),
-                cure: Cure::Unneeded,
-            }),
-        }
+        faults.extend(end.damage.map(|error| Fault {
+            error: Error::reading(source, name.first, error),
+            cure: Cure::Unneeded,
+        }));
+        logs.extend(join(source, trusted, runs, end.entries).map(|log| (log, file)));
     }
-    logs.sort_by_key(|(log, _)| Reverse(log.last_id()));
-    let is_signed = |log: &Tail| log.segments.iter().all(|it| known.check(it).is_ok());
-    let best = logs.into_iter().find(|(log, _)| is_signed(log));
+    let best = logs.into_iter().min_by_key(|(log, _)| Reverse(log.last_id()));
     Ok(best.map(|(log, file)| Offer {
         origin: Origin::Unconfirmed(log),
         file: place(source, file),
     }))
 }
 
-/// `None` if other entries were committed in the place of those of `end`.
-fn join(runs: &Tail, end: Unsealed) -> Option<Tail> {
-    let (mut log, mut passed) = (runs.clone(), end.entries);
-    let next = Index::after(runs.last_id());
-    let new = passed.split_off(passed.partition_point(|entry| entry.id.index < next));
+/// `runs`, and then as much of `end` as verifies. `None` if that is no block, as where other entries were
+/// committed in their place.
+fn join(
+    source: &dyn FileSource,
+    trusted: (&Anchor, &Known),
+    runs: &Tail,
+    mut end: Vec<Entry>,
+) -> Option<Tail> {
+    let (mut log, next) = (runs.clone(), Index::after(runs.last_id()));
+    let passed = end.partition_point(|entry| entry.id.index < next);
+    let last = end.drain(..passed).next_back().map(|entry| entry.id);
+    if Index::after(last) == next && last != runs.last_id() {
+        return None;
+    }
+    // Each of these stops before the first entry that fails.
+    let _ = log.extend(end);
+    let _ = keep_signed(source, trusted, &mut log);
     // Only a block's term is signed.
-    new.last()?.block()?;
-    let agrees = passed.last().is_none_or(|it| Some(it.id) == runs.last_id());
-    (agrees && log.extend(new).is_ok()).then_some(log)
+    let last = log.entries().rfind(|entry| entry.block().is_some())?.id;
+    log.truncate_after(last);
+    (last.index >= next).then_some(log)
 }
