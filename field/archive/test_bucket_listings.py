@@ -92,7 +92,7 @@ def test_a_silent_bucket_holds_up_no_recovery_without_the_archive(site, bucket, 
     await_evidence(service, *service.names)
     await_signed(service, *service.names)
     await_archive(service)
-    backup = service.back_up(site.dir / "backup")
+    backup = service.back_up(site.dir / "backup", "reach")
     # The last cut's evidence may have followed the last payment.
     last = service.offline("rehearse", backup).json["seqno"]
     require(last >= service.seqno, "the backup lacks payments")

@@ -11,7 +11,7 @@ def test_snapshot_newer_than_the_ledger(site):
     """A sound snapshot proves that the ledger went further: use it, or tell the operator."""
     service = site.service()
     service.pay(1250)
-    backup = service.back_up(site.dir / "backup")
+    backup = service.back_up(site.dir / "backup", "reach")
     service.pay(2500)
     await_evidence(service, "replica1")
     later = service.back_up(site.dir / "later")
@@ -74,7 +74,7 @@ def test_backup_of_a_linked_ledger(site):
     ledger.symlink_to(second_disk)
     service.start("replica1")
     service.pay(2500)
-    backup = service.back_up(site.dir / "backup")
+    backup = service.back_up(site.dir / "backup", "reach")
     require((backup / "ledger").is_symlink(), "the copy followed the link")
     drill = service.offline("rehearse", backup)
     expect(
@@ -91,7 +91,7 @@ def test_old_and_new_certificate_in_one_file(site):
     old = service.identity.read_text()
     require(service.recover().ok, "a plain recovery failed")
     service.pay(500)
-    backup = service.back_up(site.dir / "backup")
+    backup = service.back_up(site.dir / "backup", "reach")
     service.identity.write_text(old + service.identity.read_text())
     drill = service.offline("rehearse", backup)
     several = r"bundle|(\b2|two|several|multiple|than one|second|first|exactly one) (\w+ )?certif"

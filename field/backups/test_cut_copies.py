@@ -9,7 +9,7 @@ from rigs import ids
 from rigs.gaps import sealed
 from rigs.mirrors import rot
 from rigs.operators import warnings
-from rigs.service import LONG, expect, kedge, open_segment, require, within
+from rigs.service import LONG, expect, kedge, open_segment, release, require, within
 
 
 @pytest.mark.parametrize("harm", ["deleted", "cut in half", "left empty"])
@@ -63,12 +63,27 @@ def backed_up(site, service):
     return site.dir / "copy"
 
 
-def test_a_copy_that_is_cut_short_before_both_its_notes_does_not_pass_for_whole(site):
+def test_a_copy_that_is_cut_short_before_both_its_notes_fails_the_drill(site):
     service = site.service(names=["replica1"])
+    service.pay(100)
+    service.stop()
+    length = open_segment(service.data("replica1")).stat().st_size
+    service.start()
     service.pay(100)
     copy = backed_up(site, service)
     for note in "contents", "reach":
         (copy / note).unlink()
+    for cut in length, length - 1:
+        os.truncate(open_segment(copy), cut)
+        drill = service.offline("rehearse", copy)
+        expect(not drill.ok and drill.names("not whole"), "a refusal", drill)
+
+
+def test_a_plain_copy_of_an_earlier_releases_files_passes_the_drill_with_a_warning(site):
+    with release("0.4.0"):
+        service = site.service(names=["replica1"])
+        service.pay(100)
+        copy = service.back_up(site.dir / "copy")
     drill = service.offline("rehearse", copy)
     expect("not_checked" in warnings(drill) and drill.names("cut short"), "a warning", drill.text)
     os.truncate(open_segment(copy), open_segment(copy).stat().st_size - 1)

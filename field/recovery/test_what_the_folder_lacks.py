@@ -78,6 +78,13 @@ def restart_with_archive(service, place):
     service.start()
 
 
+def add_archive(service, name, place):
+    service.stop(name)
+    settings = service.node(name) / "node.toml"
+    settings.write_text(f'archive = "{place}"\n{settings.read_text()}')
+    service.start(name)
+
+
 def move_archive(service, old, new):
     await_archive(service)
     service.stop()
@@ -137,15 +144,39 @@ def test_an_archive_that_is_where_the_operators_files_say_is_not_doubted(site, h
     expect(recovery.ok and kept(new) == service.paid, "every archived payment", recovery)
 
 
-@known_issue("nothing that outlasts the nodes names an archive that was first set on them alone")
-def test_an_archive_that_was_first_set_without_the_operators_files_is_missed(site):
-    service, store = backed_up(site), site.dir / "store"
+@pytest.mark.parametrize("survivor", [None, "spare2"], ids=["no survivor", "a spare without it"])
+def test_an_archive_that_was_first_set_without_the_operators_files_is_not_missed(site, survivor):
+    service, store = backed_up(site, *filter(None, [survivor])), site.dir / "store"
     store.mkdir()
     require(kedge("archive", "init", "--archive", store, "--identity", service.identity).ok, "init")
-    settings = service.node("replica1") / "node.toml"
-    settings.write_text(f'archive = ""\n{settings.read_text()}')
-    restart_with_archive(service, store)
+    add_archive(service, "replica1", store)
+    if survivor:
+        require(within(LONG, (service.data(survivor) / "archive-was").exists), "it is not told")
+        service.stop(survivor)
+        service.names.remove(survivor)
     pay_and_lose_all(service)
+    new = new_machine(site, service, "spare1")
+    new.start()
+    if survivor:
+        service.start(survivor)
+    words = "recover", "--config", service.office / "operator.toml", "--onto", "spare1"
+    for flags in [], ["--dry-run", "--accept-loss", "--plan", site.dir / "plan.json"]:
+        refusal = kedge(*words, *flags)
+        expect(code(refusal) == "archive_unread", "a refusal", refusal)
+        expect(not refusal.names("--accept-loss-after"), "no offer of a loss", refusal)
+    add_archive(new, "spare1", store)
+    require((recovery := service.recover_as_advised("--onto", "spare1")).ok, recovery)
+    expect(kept(new) == service.paid, "every archived payment", kept(new))
+
+
+@known_issue("an archive's old place that could never be told of the move passes for the archive")
+def test_an_archive_that_moved_from_a_place_out_of_reach_is_missed(site):
+    service, store, moved = archiving(site), site.dir / "store", site.dir / "moved"
+    move_archive(service, store, moved)
+    away = store.rename(site.dir / "away")
+    service.start()
+    pay_and_lose_all(service)
+    away.rename(store)
     new = new_machine(site, service, "spare1")
     new.start()
     recovery = service.recover_as_advised("--onto", "spare1")

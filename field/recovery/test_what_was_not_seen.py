@@ -10,19 +10,22 @@ import subprocess
 import pytest
 
 from rigs.archives import archived_service, pay_into_archive
+from rigs.disasters import destroy
 from rigs.images import flip
 from rigs.mirrors import await_mirror
 from rigs.operators import (
     CLEAN,
+    await_evidence,
     await_signed,
     code,
     copy_office,
     kept,
+    killed_recovery,
     loss_after,
     put_office_back,
     settle,
 )
-from rigs.service import LONG, THREE, empty, expect, kedge, program, require, within
+from rigs.service import LONG, THREE, empty, expect, kedge, open_segment, program, require, within
 
 
 def segments_with(folder, seqno):
@@ -65,6 +68,8 @@ def one_copy_beside_a_clones_archive(site, harm, copy):
 
     require(within(LONG, has_a_later_snapshot), "no snapshot is archived")
     require(within(LONG, lambda: segments_with(archive, shared)), "no segment is archived")
+    made = kedge("backup", "--data", service.data("replica1"), "--to", site.dir / "clones-backup")
+    require(made.ok, made)
     service.kill()
     (segment,) = segments_with(archive, shared)
     segment.unlink() if harm == "missing" else flip(segment, segment.read_bytes().index(b"clone"))
@@ -72,8 +77,16 @@ def one_copy_beside_a_clones_archive(site, harm, copy):
     real.rename(nodes)
     for name in THREE[copy == "disk" :]:
         empty(service.data(name))
-    if copy == "backup":
+    if copy.startswith("backup"):
         shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    if copy.startswith("backup with"):
+        for part in "ledger", "snapshots":
+            shutil.copytree(archive / part, service.data("replica1") / part, dirs_exist_ok=True)
+        for run in archive.glob("unsealed/*"):
+            run.unlink()
+    if copy.endswith("its log"):
+        log = open_segment(site.dir / "clones-backup")
+        shutil.copy(log, service.data("replica1") / "ledger")
     service.start(flags=["--hold"])
     if mirrors:
         service.start(*mirrors)
@@ -88,6 +101,8 @@ def one_copy_beside_a_clones_archive(site, harm, copy):
         ("disk", "missing", "the longer history"),
         ("backup", "missing", "replica1's"),
         ("backup", "rotten", "the longer history"),
+        ("backup with the clone's segments", "missing", "replica1's"),
+        ("backup with the clone's segments and its log", "missing", "replica1's"),
         ("mirror", "missing", "mirror1's"),
     ],
 )
@@ -172,6 +187,18 @@ def test_superseding_a_plan_that_never_ran_loses_nothing(site):
     expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
 
 
+def list_silent_mirrors(site, service, count):
+    dark = site.enter_context(socket.create_server(("127.0.0.1", 0), backlog=1024))
+    settings, url = service.office / "operator.toml", f"https://127.0.0.1:{dark.getsockname()[1]}"
+    tables = (
+        f'[[mirrors]]\nname = "m{n}"\nurl = "{url}"\nkey = "{n:04x}{0:060}"\n' for n in range(count)
+    )
+    settings.write_text(
+        settings.read_text().replace("[[mirrors]]", "".join(tables) + "[[mirrors]]")
+    )
+    return settings
+
+
 @pytest.mark.parametrize("may_raise_it", [True, False])
 def test_a_command_that_is_short_of_descriptors_takes_no_mirror_for_silent(site, may_raise_it):
     service = site.service(names=[*THREE, "mirror1"])
@@ -181,14 +208,7 @@ def test_a_command_that_is_short_of_descriptors_takes_no_mirror_for_silent(site,
     for name in THREE:
         empty(service.data(name))
     service.start(*THREE)
-    dark = site.enter_context(socket.create_server(("127.0.0.1", 0), backlog=1024))
-    settings, url = service.office / "operator.toml", f"https://127.0.0.1:{dark.getsockname()[1]}"
-    tables = (
-        f'[[mirrors]]\nname = "m{n}"\nurl = "{url}"\nkey = "{n:02x}{0:062}"\n' for n in range(99)
-    )
-    settings.write_text(
-        settings.read_text().replace("[[mirrors]]", "".join(tables) + "[[mirrors]]")
-    )
+    settings = list_silent_mirrors(site, service, 99)
 
     def limit():
         resource.setrlimit(resource.RLIMIT_NOFILE, (64, 1024 if may_raise_it else 64))
@@ -206,3 +226,44 @@ def test_a_command_that_is_short_of_descriptors_takes_no_mirror_for_silent(site,
         expect(is_found, "the mirror's payments", dry_run())
     else:
         expect("ulimit" in str(said := dry_run()), "a refusal that names the limit", said)
+
+
+def test_a_segment_that_another_machine_has_is_not_called_missing(site):
+    """The killed run leaves each new replica the newest segments, and not those before."""
+    service = site.service(names=[*THREE, "spare1"], snapshot_every=250)
+    service.pay(600)
+    await_signed(service, "spare1")
+    service.kill(service.names.pop())
+    service.pay(2000)
+    await_evidence(service, *THREE)
+    await_signed(service, "replica1")
+    backup = site.dir / "backup"
+    require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
+    destroy(service, *THREE)
+    service.names.append("spare1")
+    service.prepare(*CLEAN[:2])
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start()
+    last = service.recover("--dry-run").json["error"]["last"]
+    killed_recovery(service, "mint", "--accept-loss-after", last)
+    recovery = service.recover("--accept-loss-after", last)
+    expect(recovery.ok and loss_after(recovery) == last, f"a loss after {last}", recovery)
+    assert kept(service) == service.paid
+
+
+def test_a_lost_archive_does_not_hide_the_way_back(site):
+    """The only backup is from before the last recovery."""
+    service, archive = archived_service(site, snapshot_every=250)
+    pay_into_archive(service, 600)
+    backup = service.back_up(site.dir / "backup")
+    require((recovery := service.recover()).ok, recovery)
+    destroy(service, *THREE)
+    empty(archive)
+    service.prepare(*CLEAN)
+    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start()
+    expect(code(refusal := service.recover("--dry-run")) == "archive_unread", "it first", refusal)
+    refusal = service.recover("--dry-run", "--without-archive")
+    (earlier,) = service.office.glob("service.before-*.pem")
+    expect(refusal.names(earlier.name), "the earlier certificate to be named", refusal.text)
+    assert service.recover_as_advised("--without-archive", "--identity", earlier).ok

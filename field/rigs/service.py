@@ -25,6 +25,7 @@ import pytest
 from rigs.link import Link
 
 PR_CAPBSET_DROP, CAP_DAC_OVERRIDE = 24, 1
+ASKS_OF_AN_ARCHIVE = "whether the service had an archive"
 THREE = ("replica1", "replica2", "replica3")
 KEEPERS = ("keeper1", "keeper2", "keeper3", "keeper4", "keeper5")
 # The replicas and spares of deploy/cluster.toml.
@@ -416,13 +417,16 @@ class Service:
             count, seqno = count + len(page.get("transactions", [])), page.get("next")
         return count, status
 
-    def back_up(self, folder):
-        """Copies a stopped replica's `ledger/` and `snapshots/`. Deletes nothing; keeps links."""
+    def back_up(self, folder, *notes):
+        """Copies a stopped replica's `ledger/` and `snapshots/`. Deletes nothing; keeps links.
+
+        A drill also needs the note `reach`.
+        """
         require(self.opens(LONG), "the replicas are not all current")
         name = self.names[0]
         self.stop(name)
         folder.mkdir(exist_ok=True)
-        parts = [self.data(name) / part for part in ("ledger", "snapshots")]
+        parts = [self.data(name) / part for part in ("ledger", "snapshots", *notes)]
         subprocess.run(["cp", "-a", *filter(Path.exists, parts), folder], check=True)
         self.start(name)
         require(self.opens(LONG), f"{name} did not come back from its backup")
@@ -438,7 +442,11 @@ class Service:
         self.start()
 
     def recover(self, *flags, **options):
-        return kedge("recover", "--config", self.office / "operator.toml", *flags, **options)
+        """Asked whether the service had an archive that no file names, it says that it had none."""
+        words = "recover", "--config", self.office / "operator.toml", *flags
+        done = kedge(*words, **options)
+        is_asked = not done.ok and done.names(ASKS_OF_AN_ARCHIVE)
+        return kedge(*words, "--without-archive", **options) if is_asked else done
 
     def recover_as_advised(self, *flags):
         """Recovers, accepting a loss if a refusal offers one. `text` is that of both runs."""

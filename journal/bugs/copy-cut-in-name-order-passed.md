@@ -11,7 +11,9 @@ made with `cp`. Nothing named the snapshots.
 **Fix.** A backup has the note `contents`, which sorts first. A copy with it must have `reach`, and the newest snapshot with every piece.
 By reading, a failed read of a full open segment also passed for its absence, which turned off the check for a missing next one.
 
-**Limit.** A copy that is cut before both notes, in some other order, is refused if its log is torn. Otherwise its files are just those of a
-backup made with `cp`, so it passes with a warning. Refusing every such copy of a later format was not tried.
+**A copy that is cut before both notes,** in some other order, has just the files of a backup made with `cp`. No manual of a release that writes format 4
+offers such backups, so in that format the drill refuses any copy without `reach`. One in an earlier format is refused if its log is torn, and otherwise passes with a warning.
 
-**Test.** `test_a_copy_that_is_cut_short_in_the_order_of_its_names_fails_the_drill`.
+**Cost.** Whoever still makes backups with `cp` must use `kedge backup` for a drill to pass.
+
+**Test.** `field/backups/test_cut_copies.py`.

@@ -14,12 +14,19 @@ compared is not held.
 
 **Rejected.** Always taking the disk. One that is merely behind looks the same, and all later payments would go.
 
-Also rejected: setting a backup's old log against its own newer segments. A refresh that is cut short leaves both, with a gap between,
-and the recovery from it was refused (`field/backups/test_backup_full_disk.py`).
+**A backup's own files** were then taken for one history, even across a gap, because a refresh that is cut short leaves the old log beside newer
+segments. But so does a copy of a clone's files, and nothing in them tells the two apart. So a refresh now keeps the note `refreshing` until it is done, and without that the operator chooses. Making him
+choose after a killed refresh too was tried first, and broke the promise that such a backup serves a recovery. The open segments before a
+backup's log are offered and compared as well, since a clone's log would otherwise hide the backup's own.
 
-**What remains.** The files of one backup are taken for one history, even across a gap. If enough disks count, a witness other than the floor that ends inside a lost segment is taken to be behind.
+**What remains.** Only the four newest of those are read. A refresh cannot compare across a gap either, so it believes the replica that it is given. If enough disks count, a witness other than the floor that ends inside a lost segment is taken to be behind.
 
-**Cost.** With a disk, a backup or a mirror that ends inside a lost segment, the operator must choose. The longer history's loss is then dated from the
+**Cost.** With a disk, a backup or a mirror that ends inside a lost segment, the operator must choose. So he must if release 0.4.0 was killed in a refresh across a gap. The longer history's loss is then dated from the
 identity's start.
 
 **Test.** `field/recovery/test_what_was_not_seen.py`.
+
+## A segment that only the holder lacked
+
+A model then killed a recovery after its mint, which leaves each new replica the newest segments alone. The rerun compared on such a machine, and called a segment missing
+that the backup's machine had. A comparison now reads from every machine that answers. **Test:** `test_a_segment_that_another_machine_has_is_not_called_missing`.

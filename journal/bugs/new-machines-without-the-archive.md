@@ -12,8 +12,11 @@ left, and keeps a note there that names the new one. A search that finds the not
 **Tried and dropped.** A note that holds for ever would let a clone with an archive of its own block the real service's recovery. So a later upload to the old place voids it,
 and the nodes that left write it again within 5 s.
 
-**What is left.** An archive that was first set on the nodes alone leaves no trace outside them, and neither does a move from a place that they cannot write to. Asking for
-`--without-archive` whenever only new machines answer would close the first. It changes every such recovery of a service with no archive, and was not attempted.
+**An archive that was first set on the nodes alone** leaves no trace outside them. So if no machine that answers has served, and none has an archive, a loss needs
+`--without-archive`. A machine that has served without an archive reports the one that its peers told it of.
 
-**Cost.** Release 0.4.0 cannot read an `operator.toml` with the new setting. A search reads one more note. A node that has moved its archive makes five small requests every 5 s.
+**No fix exists** for a move from a place that no node could write to again. Take a service that was destroyed at the moment of the move. Its old place,
+its backups and the operator's old files are byte for byte those of the service that went on, and its recovery must succeed.
+
+**Cost.** A service with no archive needs the flag to recover onto new machines alone. Release 0.4.0 cannot read an `operator.toml` with the new setting. A search reads one more note. A node that has moved its archive makes five small requests every 5 s.
 **Test.** `field/recovery/test_what_the_folder_lacks.py`, which also shows what is left.

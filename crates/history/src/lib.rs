@@ -13,7 +13,7 @@ pub use index::{AccountIndex, FILE_CHANNELS, Shape, Sought, compared};
 pub use kedge_reader::Error;
 pub use maintenance::{
     ArchiveTurn, Arrival, ClosedStatus, ClosedUpload, Coverage, FORMER_ARCHIVE, Holdings,
-    Maintenance, MaintenanceStatus, PROMISED, Pace, Peer, Settings, Worker,
+    Maintenance, MaintenanceStatus, PROMISED, Pace, Peer, Settings, Worker, former_archive,
 };
 pub use seqnos::Seqnos;
 pub use view::{Consistency, History, Page, Past, Present, Subject, Vetted};

@@ -55,7 +55,7 @@ pub use self::derived::ArchiveTurn;
 pub use arrears::PROMISED;
 pub(crate) use backlog::{Wanted, with_evidence};
 pub use closed::{ClosedStatus, ClosedUpload};
-pub use former::FORMER_ARCHIVE;
+pub use former::{FORMER_ARCHIVE, former_archive};
 pub use inventory::{Arrival, Holdings};
 pub use status::{Coverage, MaintenanceStatus};
 

@@ -131,6 +131,10 @@ pub struct Searched {
     pub disowned: Option<Disowned>,
     /// What the archive shows beyond what was found. A machine of 0.4.0 does not say.
     pub unreached: Option<Unreached>,
+    /// How far the open segments go that lie before the searcher's own log.
+    pub leftovers: Vec<SignedEnd>,
+    /// Whether its disk is a backup whose last refresh did not finish.
+    pub is_half_refreshed: bool,
 }
 
 /// What a search took. Requests and bytes are those to the archive, mirrors and other machines.
@@ -165,6 +169,8 @@ pub struct CompareRoots {
     pub anchor: String,
     pub end: Checkpoint,
     pub points: Vec<Checkpoint>,
+    /// The machines that may have a segment which this one lacks.
+    pub sources: Vec<Member>,
 }
 
 /// Asks for a history that a [`Search`] has found: its head, and some entries from `skip` on.
@@ -555,6 +561,8 @@ pub struct DiskDetails {
     pub broken_pledge: Option<Pledge>,
     /// What it knows of its links to the listed nodes, if a service with keepers has stopped.
     pub links: BTreeMap<ReplicaId, Contact>,
+    /// Where it has noted the ledger to have an archive.
+    pub former_archive: Option<String>,
 }
 
 /// What became of one node's latest call to another.

@@ -97,38 +97,53 @@ impl Detector {
             .and_modify(|signs| signs.has_failed = true);
     }
 
-    /// The next machine whose health is not what was last said of it.
-    pub fn change(&mut self, now: Duration) -> Option<(ReplicaId, Health)> {
-        let changed = |(id, signs): (&ReplicaId, &Signs)| {
-            let health = self.health(signs, now).0;
-            (health != signs.reported || signs.has_restarted).then_some((*id, health))
-        };
-        let (id, health) = self.machines.iter().find_map(changed)?;
-        let signs = self.machines.get_mut(&id)?;
-        (signs.reported, signs.has_restarted) = (health, false);
-        Some((id, health))
+    /// The machines whose health is not what was last said of it. One that has restarted is gone first.
+    pub fn changes(&mut self, now: Duration) -> Vec<(ReplicaId, Health)> {
+        let (limits, mut changes) = (self.limits(), Vec::new());
+        for (id, signs) in &mut self.machines {
+            if std::mem::take(&mut signs.has_restarted) {
+                signs.reported = Health::Gone;
+                changes.push((*id, Health::Gone));
+            }
+            let health = signs.health(limits, now).0;
+            if std::mem::replace(&mut signs.reported, health) != health {
+                changes.push((*id, health));
+            }
+        }
+        changes
     }
 
     /// When silence alone will next change a machine's health.
     pub fn deadline(&self, now: Duration) -> Option<Duration> {
-        let deadline = |signs| self.health(signs, now).1;
+        let deadline = |signs: &Signs| signs.health(self.limits(), now).1;
         self.machines.values().filter_map(deadline).min()
     }
 
-    /// With the time until which it lasts.
-    fn health(&self, signs: &Signs, now: Duration) -> (Health, Option<Duration>) {
-        let since = signs.heard.unwrap_or(signs.first_called);
+    /// After how long a machine is dark, and after how long quiet.
+    fn limits(&self) -> (Duration, Duration) {
         // While nobody has answered, the fault may be the operator's own link.
         let dark_after = (self.slowest).map_or(GONE_AFTER, |slowest| {
             self.dark_after.max(slowest * DARK_FACTOR).min(GONE_AFTER)
         });
-        let (early, limit, late) = match signs.heard {
-            Some(_) => (Health::Live, self.quiet_after, Health::Quiet),
+        (dark_after, self.quiet_after)
+    }
+}
+
+impl Signs {
+    /// With the time until which it lasts.
+    fn health(
+        &self,
+        (dark_after, quiet_after): (Duration, Duration),
+        now: Duration,
+    ) -> (Health, Option<Duration>) {
+        let since = self.heard.unwrap_or(self.first_called);
+        let (early, limit, late) = match self.heard {
+            Some(_) => (Health::Live, quiet_after, Health::Quiet),
             None => (Health::Unheard, dark_after, Health::Dark),
         };
-        if signs.has_restarted || now >= since + GONE_AFTER {
+        if now >= since + GONE_AFTER {
             (Health::Gone, None)
-        } else if signs.has_failed || now >= since + limit {
+        } else if self.has_failed || now >= since + limit {
             (late, Some(since + GONE_AFTER))
         } else {
             (early, Some(since + limit))
@@ -150,9 +165,9 @@ mod tests {
     fn after_one_answer(at: u64) -> Detector {
         let mut detector = Detector::new(ms(250), ms(800));
         assert!(detector.watch(NEAR, ms(0)) && detector.watch(FAR, ms(0)));
-        assert_eq!(detector.change(ms(at)), None);
+        assert_eq!(detector.changes(ms(at)), []);
         detector.heard(NEAR, ms(at), Some(Start(1)));
-        assert_eq!(detector.change(ms(at)), Some((NEAR, Health::Live)));
+        assert_eq!(detector.changes(ms(at)), [(NEAR, Health::Live)]);
         detector
     }
 
@@ -161,8 +176,8 @@ mod tests {
         for (first, dark) in [(10, 250), (300, 900)] {
             let mut detector = after_one_answer(first);
             assert_eq!(detector.deadline(ms(first)), Some(ms(dark)));
-            assert_eq!(detector.change(ms(dark - 1)), None);
-            assert_eq!(detector.change(ms(dark)), Some((FAR, Health::Dark)));
+            assert_eq!(detector.changes(ms(dark - 1)), []);
+            assert_eq!(detector.changes(ms(dark)), [(FAR, Health::Dark)]);
         }
     }
 
@@ -173,8 +188,8 @@ mod tests {
         detector.heard(FAR, ms(10), None);
         for call in [10, 60_000] {
             detector.watch_anew(FAR, ms(call));
-            assert_eq!(detector.change(ms(call)), Some((FAR, Health::Live)));
-            assert_eq!(detector.change(ms(call + 800)), Some((FAR, Health::Quiet)));
+            assert_eq!(detector.changes(ms(call)), [(FAR, Health::Live)]);
+            assert_eq!(detector.changes(ms(call + 800)), [(FAR, Health::Quiet)]);
         }
     }
 
@@ -182,7 +197,9 @@ mod tests {
     fn a_restart_ends_a_machines_calls_and_then_it_is_live_again() {
         let mut detector = after_one_answer(10);
         detector.heard(NEAR, ms(20), Some(Start(2)));
-        assert_eq!(detector.change(ms(20)), Some((NEAR, Health::Gone)));
-        assert_eq!(detector.change(ms(20)), Some((NEAR, Health::Live)));
+        assert_eq!(
+            detector.changes(ms(20)),
+            [(NEAR, Health::Gone), (NEAR, Health::Live)]
+        );
     }
 }

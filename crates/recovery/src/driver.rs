@@ -1,5 +1,6 @@
 //! Drives a [`Machine`] over the network, by the clock. It decides nothing.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -176,7 +177,15 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
     let mut needs_every_node = !matches!(run, Run::Unattended(..));
     loop {
         let event = match machine.poll() {
-            None => attempt.next_event().await,
+            None => loop {
+                match attempt.next_event().await {
+                    // Each judgement looks at every mirror, and thousands may fall silent at once.
+                    event if is_silence(&event) && !attempt.events.is_empty() => {
+                        machine.note(event)
+                    }
+                    event => break event,
+                }
+            },
             Some(Action::CheckCertificate) => Event::Saved(run.check()),
             Some(Action::Publish {
                 parent,
@@ -226,6 +235,14 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
     }
 }
 
+/// Whether `event` says no more than who answers.
+fn is_silence(event: &Event) -> bool {
+    match event {
+        Event::Reply(_, reply) => reply.as_ref().is_err_and(|why| Obstacle::Silent.is(why)),
+        other => matches!(other, Event::Health(..)),
+    }
+}
+
 fn name_of(milestone: Milestone) -> &'static str {
     match milestone {
         Milestone::Look => "look",
@@ -247,8 +264,8 @@ struct Attempt {
     shortage: Arc<OnceLock<String>>,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
     detector: Detector,
-    /// It waits behind the change of health that it has caused.
-    next: Option<Event>,
+    /// What has come, behind the changes of health that it has caused.
+    events: VecDeque<Event>,
     began: Instant,
     /// When the operator was last told of progress.
     told: Instant,
@@ -277,7 +294,7 @@ impl Attempt {
             shortage,
             work: FuturesUnordered::new(),
             detector,
-            next: None,
+            events: VecDeque::new(),
             began,
             told: Instant::now(),
         }
@@ -323,34 +340,43 @@ impl Attempt {
     }
 
     async fn next_event(&mut self) -> Event {
+        let mut first = None;
         loop {
-            // What has arrived comes before what silence suggests, in case this process was paused.
-            while let Ok(id) = self.handshakes.try_recv() {
-                self.detector.heard(id, self.began.elapsed(), None);
-            }
-            let now = self.began.elapsed();
-            if let Some((id, health)) = self.detector.change(now) {
-                return Event::Health(id, health);
-            }
-            if let Some(event) = self.next.take() {
+            if let Some(event) = self.events.pop_front() {
                 return event;
             }
+            // What has arrived comes before what silence suggests, in case this process was held up.
+            let mut arrived = Vec::new();
+            while let Some(done) = first.take().or_else(|| self.work.next().now_or_never()?) {
+                arrived.extend(self.take(done));
+            }
+            self.take_handshakes();
+            let now = self.began.elapsed();
+            let changes = self.detector.changes(now).into_iter();
+            (self.events).extend(changes.map(|(id, it)| Event::Health(id, it)).chain(arrived));
+            if !self.events.is_empty() {
+                continue;
+            }
             let deadline = self.detector.deadline(now).unwrap_or(now + GONE_AFTER);
-            let done = tokio::select! {
+            tokio::select! {
                 biased;
-                Some(id) = self.handshakes.recv() => {
-                    self.detector.heard(id, self.began.elapsed(), None);
-                    continue;
-                }
-                Some(done) = self.work.next() => done,
-                () = sleep_until(self.began + deadline) => continue,
-            };
-            self.next = self.take(done);
+                Some(id) = self.handshakes.recv() => self.detector.heard(id, self.began.elapsed(), None),
+                Some(done) = self.work.next() => first = Some(done),
+                () = sleep_until(self.began + deadline) => {}
+            }
+        }
+    }
+
+    fn take_handshakes(&mut self) {
+        while let Ok(id) = self.handshakes.try_recv() {
+            self.detector.heard(id, self.began.elapsed(), None);
         }
     }
 
     fn take(&mut self, done: Done) -> Option<Event> {
         let now: Duration = self.began.elapsed();
+        // A handshake came before the end of its call.
+        self.take_handshakes();
         match done {
             Done::Timer(timer) => Some(Event::Elapsed(timer)),
             Done::Call(id, has_answered, event) => {
@@ -401,13 +427,13 @@ async fn ask(connection: &Connection, call: &Call, limit: Duration) -> kedge_pro
     }
     let reply = connection.ask_encoded(call, limit).await?;
     Ok(match step {
-        // These replies of 0.4.0 end before their last field, which is empty. A whole one is not read that far.
+        // These replies of 0.4.0 end before their last fields, which are empty. A whole one is not read that far.
         Some(
             RecoveryStep::Look(_)
             | RecoveryStep::Fence(_)
             | RecoveryStep::Search(_)
             | RecoveryStep::Rehearse(_),
-        ) => [&reply[..], &[0]].concat().into(),
+        ) => [&reply[..], &[0; 3]].concat().into(),
         _ => reply,
     })
 }

@@ -288,6 +288,12 @@ impl Machine {
     }
 
     pub fn handle(&mut self, event: Event) {
+        self.note(event);
+        self.advance();
+    }
+
+    /// Takes in `event`, and leaves acting on it to the next [`Self::handle`].
+    pub fn note(&mut self, event: Event) {
         match event {
             Event::Reply(ticket, reply) => self.take(ticket, reply),
             Event::Health(id, health) => {
@@ -300,7 +306,6 @@ impl Machine {
             Event::Elapsed(timer) => _ = self.timers.insert(timer, true),
             Event::Saved(result) => self.saved = Some(result),
         }
-        self.advance();
     }
 
     pub fn poll(&mut self) -> Option<Action> {

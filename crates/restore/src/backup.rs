@@ -13,6 +13,7 @@ mod guard;
 mod ids;
 mod opening;
 mod recheck;
+mod refreshing;
 mod snapshots;
 mod unbroken;
 
@@ -83,6 +84,7 @@ pub fn back_up(
         warnings: Vec::new(),
         set_aside: Vec::new(),
     };
+    copy.begin_refresh()?;
     copy.sealed_segments(Seqno(u64::MAX), progress)?;
     let runs = copy.id_runs()?;
     let mut attempts = 0;
@@ -119,6 +121,7 @@ pub fn back_up(
     copy.note_contents(&snapshots, &runs)?;
     copy.thin_snapshots(&snapshots, unbroken)?;
     copy.remove_outdated(&tail)?;
+    copy.end_refresh()?;
     copy.remove_merged(&runs)?;
     let (bytes_rechecked, bytes_kept) = copy.recheck(progress)?;
     if let Some((_, damage)) = copy.damaged.pop_first() {

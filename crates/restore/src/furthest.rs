@@ -14,6 +14,7 @@ mod disputed;
 mod joining;
 mod known;
 mod lacking;
+mod leftovers;
 mod mirror;
 mod mirror_snapshot;
 mod refuted;
@@ -66,6 +67,8 @@ pub struct Furthest {
     /// How far each source leads, if it holds anything of the anchor's. An archive's unconfirmed end
     /// is left out.
     pub ends: Vec<(String, Seqno)>,
+    /// How far the open segments go that lie before each source's log.
+    pub leftovers: Vec<(String, SignedEnd)>,
     /// The sources that may hold more. Mirrors are never among them.
     pub unread: Vec<Unread>,
     pub unreached: Unreached,
@@ -173,7 +176,9 @@ pub fn furthest_with(
         (scans.iter().flat_map(|scan| scan.mark)).any(|mark| mark.identity == anchor.fingerprint());
     let mut warnings = Vec::from_iter(chosen.forks.iter().map(Fork::warning));
     let (mut faults, mut unreached) = (Vec::new(), Unreached::default());
+    let mut leftovers = Vec::new();
     for mut scan in scans {
+        leftovers.extend(scan.leftovers.iter().map(|end| (scan.source.label(), *end)));
         let others = scan.check_not_superseded(&trunk)?;
         warnings.extend(others.warnings);
         chosen.forks.extend(others.forks);
@@ -206,6 +211,7 @@ pub fn furthest_with(
         place: chosen.place,
         ends: chosen.ends,
         forks: chosen.forks,
+        leftovers,
         unread,
         unreached,
         warnings,

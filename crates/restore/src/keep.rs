@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kedge_reader::{ProvenSegment, Reader, read_all};
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Disk, FileSource, SegmentName, write_atomic};
+use kedge_trust::Code;
 
 use crate::anchored::in_batches;
 use crate::progress::Phase;
@@ -122,11 +123,18 @@ fn is_among(source: &dyn FileSource, disk: &dyn Disk, durable: &[Arc<dyn FileSou
         .any(|label| label == source.label())
 }
 
-/// A sound copy, or failing that one whose transactions are.
+/// A sound copy, or failing that one whose transactions are. The restore may have needed only its
+/// delta or its slice, so the last resort is the one whose summary it used.
 fn best_file(reader: &Reader, segment: &ProvenSegment) -> Result<bytes::Bytes, Error> {
     if let Ok(file) = reader.file(segment, |_, _| Ok(())) {
         return Ok(file.bytes);
     }
-    let (copy, _) = reader.all_entries(segment, |_, _| Ok(()))?;
-    Ok(copy.read_all()?)
+    match reader
+        .all_entries(segment, |_, _| Ok(()))
+        .map_err(Error::from)
+    {
+        Ok((copy, _)) => Ok(copy.read_all()?),
+        Err(error) if error.code() == Code::LedgerDamaged => Ok(segment.copy().read_all()?),
+        Err(error) => Err(error),
+    }
 }

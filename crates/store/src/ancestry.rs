@@ -1,9 +1,9 @@
 //! The sealed segments that lead up to a log on one source, followed by their roots. A source may
 //! also hold those of a lost branch, with the same seqnos.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Range};
 
-use kedge_trust::{BlockHeader, Checkpoint, Seqno};
+use kedge_trust::{BlockHeader, Checkpoint, Fingerprint, Seqno};
 
 use crate::{
     entry::Entry,
@@ -12,6 +12,9 @@ use crate::{
     source::FileSource,
     tail::Tail,
 };
+
+/// No more files are opened to find one that is sound, whatever a source lists.
+const MOST_TRIED: usize = 256;
 
 pub struct Ancestry<'a> {
     source: &'a dyn FileSource,
@@ -32,11 +35,22 @@ impl<'a> Ancestry<'a> {
     /// The sealed segment that ends where `head` starts, unless it is missing or cannot be read.
     pub fn before(&self, head: &Head) -> Option<Sealed> {
         let end = (head.start.seqno(), (&head.start.root()).into());
-        let open = |file: &SegmentFile| {
-            Sealed::open(self.source, &file.name.to_string(), file.length).ok()
-        };
-        let mut segments = self.by_end.get(&end)?.iter().filter_map(open);
+        let mut segments = self.by_end.get(&end)?.iter().filter_map(|it| self.open(it));
         segments.find(|segment| segment.first() < head.first())
+    }
+
+    /// The newest sealed segment of `identity` that begins within `firsts`, and can be read.
+    pub fn newest(&self, identity: &Fingerprint, firsts: Range<Seqno>) -> Option<Sealed> {
+        let files = self.by_end.values().flatten();
+        let mut files = Vec::from_iter(files.filter(|it| firsts.contains(&it.name.first())));
+        files.sort_by_cached_key(|file| file.name.to_string());
+        let tried = files.into_iter().rev().take(MOST_TRIED);
+        (tried.filter_map(|file| self.open(file)))
+            .find(|it| it.head().key.fingerprint() == *identity)
+    }
+
+    fn open(&self, file: &SegmentFile) -> Option<Sealed> {
+        Sealed::open(self.source, &file.name.to_string(), file.length).ok()
     }
 
     /// Whether a block ends at `end` in `log` or the segments before it. `None` if the segments that

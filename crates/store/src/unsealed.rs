@@ -83,7 +83,11 @@ impl Unsealed {
 
     /// Reads a run, and checks its checksums and its name.
     pub fn read(source: &dyn FileSource, name: &UnsealedName) -> Result<Self> {
-        let Remains { head, entries, damage } = Remains::read(source, &name.to_string(), name);
+        let Remains {
+            head,
+            entries,
+            damage,
+        } = Remains::read(source, &name.to_string(), name);
         damage.map_or(Ok(()), Err)?;
         let head = head.expect("a run without its head is damaged");
         Ok(Self { head, entries })
@@ -97,11 +101,17 @@ impl Remains {
         if let Err(error) = remains.take_frames(source, name) {
             remains.damage.get_or_insert(error);
         }
-        let Self { head, entries, damage } = &mut remains;
+        let Self {
+            head,
+            entries,
+            damage,
+        } = &mut remains;
         let stray = head.take_if(|head| UnsealedName::of(head, claims.indexes.clone()) != *claims);
         let indexes = entries.iter().map(|entry| entry.id.index.0);
         let is_as_named = match head.as_ref().filter(|_| entries.is_empty()) {
-            Some(head) => [claims.indexes.start, claims.indexes.end] == [Index::after(head.previous).0; 2],
+            Some(head) => {
+                [claims.indexes.start, claims.indexes.end] == [Index::after(head.previous).0; 2]
+            }
             None => indexes.eq(claims.indexes.clone()),
         };
         if stray.is_some() || !is_as_named {
@@ -132,7 +142,10 @@ impl Remains {
                     bytes = rest;
                 }
                 Err(error) => {
-                    self.damage = self.damage.take().or_else(|| Err::<(), _>(error).in_file(name).err());
+                    self.damage = self
+                        .damage
+                        .take()
+                        .or_else(|| Err::<(), _>(error).in_file(name).err());
                     frame::skip(&mut bytes);
                 }
             }

@@ -15,7 +15,8 @@ use crate::History;
 /// The note that names that place. Peers may read it.
 pub const FORMER_ARCHIVE: &str = "archive-was";
 
-pub(super) fn recall(source: &dyn FileSource) -> Option<String> {
+/// The place that a node has noted.
+pub fn former_archive(source: &dyn FileSource) -> Option<String> {
     read_note(source, FORMER_ARCHIVE).ok().flatten()
 }
 
@@ -49,7 +50,7 @@ impl Worker for Inquirer {
                 state.former_members.pop(),
             )
         };
-        if let Some(place) = heard.or_else(|| recall(unasked.as_deref()?)) {
+        if let Some(place) = heard.or_else(|| former_archive(unasked.as_deref()?)) {
             self.0.remember_archive(place);
         }
         Pace::Idle

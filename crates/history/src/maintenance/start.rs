@@ -20,7 +20,7 @@ impl Maintenance {
         let is_newcomer = note.is_none() && !(settings.counts && settings.is_first_epoch);
         let inventory = recall(history, note, fresh, settings);
         if !history.chain().is_drill() {
-            let former = former::recall(&**history.disk());
+            let former = former::former_archive(&**history.disk());
             if let Some(archive) = history.archive() {
                 self.note_move(former.clone(), &archive.label());
             }

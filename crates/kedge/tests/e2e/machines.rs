@@ -208,6 +208,9 @@ fn a_backup_alone_brings_the_service_back_once_the_loss_is_accepted() {
     backup.restore(&site.machine(3).join("data"));
     site.start(3);
     let refusal = site.recover("--onto r3,r4,r5").refused();
+    assert_eq!(refusal.code, "archive_unread", "{refusal:?}");
+    let flags = "--onto r3,r4,r5 --without-archive";
+    let refusal = site.recover(flags).refused();
     // The backup need not show that its last request was committed, and keeps it all the same.
     let (_, after) = refusal.message.rsplit_once("--accept-loss-after ").unwrap();
     assert!(
@@ -215,7 +218,7 @@ fn a_backup_alone_brings_the_service_back_once_the_loss_is_accepted() {
         "{refusal:?}"
     );
     let report = site
-        .recover(&format!("--onto r3,r4,r5 --accept-loss-after {after}"))
+        .recover(&format!("{flags} --accept-loss-after {after}"))
         .ok();
     assert_eq!(report["seqno"], seqno);
     witness.move_to(site.urls[3..].to_vec());

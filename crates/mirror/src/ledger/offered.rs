@@ -10,7 +10,7 @@ use kedge_store::{
     Ancestry, COMMIT, Disk, Entry, FileSource, InFile, LEDGER, Miss, MovedLog, Result, SegmentName,
     Tail, has_forked, if_present, if_sound,
 };
-use kedge_trust::Fingerprint;
+use kedge_trust::{Fingerprint, Seqno};
 
 use super::Store;
 
@@ -40,6 +40,10 @@ impl Store {
                 None => (Ancestry::list(disk)?.before(log.head()))
                     .map(|sealed| sealed.summary().signature.clone()),
             };
+        }
+        if header.is_none() {
+            let newest = Ancestry::list(disk)?.newest(identity, Seqno(0)..Seqno(u64::MAX));
+            header = newest.map(|sealed| sealed.summary().signature.clone());
         }
         Ok((header, signed_commit(disk)?))
     }

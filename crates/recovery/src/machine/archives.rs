@@ -4,8 +4,8 @@
 //! the old ones return, with last month's copy of the operator's folder. Every disk counts, and only
 //! the archive knows that to reopen them loses all that came since.
 
-use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Found, Searched};
+use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::Warning;
 use kedge_rules::disks::LogSummary;
 use kedge_store::Disowned;
@@ -26,6 +26,36 @@ fn is_doubtful(searched: &Searched) -> bool {
 impl Machine {
     fn heeds_archives(&self) -> bool {
         !(self.plan.without_archive || self.plan.drill || self.plan.import.is_some())
+    }
+
+    /// What to say if the service is known to have an archive, and no machine is set to use any.
+    pub(super) fn unset_archive(&self) -> Option<String> {
+        let looks = &self.rounds.looks.answers;
+        let mut details = looks.values().filter_map(DiskReport::details);
+        let noted = details.find_map(|it| it.former_archive.as_ref());
+        let place = self.plan.archive.as_ref().or(noted)?;
+        (!looks.is_empty() && looks.values().all(|it| it.archive.is_none())).then(|| {
+            format!("the service has the archive {place}, and no machine that answers has `archive` in its node.toml")
+        })
+    }
+
+    /// Refuses a loss while nothing here could know of an archive.
+    ///
+    /// The archive is set in the nodes' own settings, and those machines are lost. New ones are
+    /// prepared without it, and given last night's backup. The archive holds every payment since.
+    pub(super) fn check_archive_is_known(&self) -> Result<(), Refusal> {
+        let would_know = |report: &DiskReport| {
+            // That note lies beside its settings, and does not come with a copy of a disk.
+            report.archive.is_some() || report.details().is_none_or(|it| it.operators.is_some())
+        };
+        if !self.heeds_archives() || self.rounds.looks.answers.values().any(would_know) {
+            return Ok(());
+        }
+        let message = "no machine that answers has ever served, and none has `archive` in its \
+                       node.toml, so nothing shows whether the service had an archive. No loss is \
+                       named.\nIf it had one, set it there and restart the machines. If it had none, \
+                       add --without-archive";
+        Err(Refusal::new(Code::ArchiveUnread, message))
     }
 
     /// Has one machine read each archive, or another if that one has failed.

@@ -256,6 +256,7 @@ impl Machine {
         } else if !is_whole {
             self.check_unlisted(&chosen.members, is_fenced)?;
             self.ask_listed_mirrors()?;
+            self.check_archive_is_known()?;
             self.check_compared(&chosen, is_fenced)?;
             chosen.completeness = self.accept_loss(&chosen, &fate, is_fenced)?;
             chosen.abandons = self.abandoned(&fate);

@@ -76,7 +76,8 @@ impl Machine {
     /// Asks the mirrors that a directory lists and the operator's file lacks, and has the
     /// history chosen again. One that was added since the file was copied may hold the last payments.
     pub(super) fn ask_listed_mirrors(&mut self) -> Step<()> {
-        let is_new = |one: &&Member| self.plan.mirrors.iter().all(|known| known.key != one.key);
+        let known = BTreeSet::from_iter(self.plan.mirrors.iter().map(|it| it.key));
+        let is_new = |one: &&Member| !known.contains(&one.key);
         let loaded =
             (self.rounds.looks.answers.values()).filter_map(|it| it.details()?.outlook.as_ref());
         let listed = (self.outlook().into_iter().chain(loaded)).flat_map(|it| &it.mirrors);

@@ -173,14 +173,6 @@ impl Machine {
         archives.into_values().filter_map(Result::err).collect()
     }
 
-    /// What to say if the operator's files name an archive, and no machine is set to use any.
-    fn unset_archive(&self) -> Option<String> {
-        let (place, looks) = (self.plan.archive.as_ref()?, &self.rounds.looks.answers);
-        (!looks.is_empty() && looks.values().all(|it| it.archive.is_none())).then(|| {
-            format!("your files name the archive {place}, and no machine that answers has `archive` in its node.toml")
-        })
-    }
-
     /// A source that could not be read is not an empty source.
     ///
     /// The archive's mount is missing. The search ends at a stale disk, and the operator accepts the

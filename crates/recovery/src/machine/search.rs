@@ -360,6 +360,7 @@ impl Machine {
                 anchor: self.plan.anchor.pem().into(),
                 end,
                 points: unknown,
+                sources: self.live_machines(is_fenced),
             };
             self.ask(Topic::Compare, [holder], step);
             require(self.rounds.comparisons.pending.is_empty())?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kedge_books::Member;
 use kedge_protocol::DiskReport;
 use kedge_protocol::steps::{Merge, Search, SearchTerms, Searched};
 use kedge_store::ReplicaId;
@@ -118,6 +119,13 @@ impl Machine {
         newest
             .and_then(DiskReport::found)
             .is_some_and(|found| found.log.counts)
+    }
+
+    /// Those whose files can be read just now.
+    pub(super) fn live_machines(&self, is_fenced: bool) -> Vec<Member> {
+        let live = (self.reports(is_fenced).answers.keys()).filter(|id| self.is_live(id));
+        live.filter_map(|id| self.plan.machine(id).cloned())
+            .collect()
     }
 
     pub(super) fn search_step(&self, merge: Option<Merge>, terms: SearchTerms) -> Search {

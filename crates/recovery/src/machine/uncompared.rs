@@ -23,6 +23,8 @@ pub(super) struct LedgerCopy {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
+    /// An earlier log among a backup's files.
+    Leftover,
     Backup,
     Mirror,
     /// A disk that has served the identity.
@@ -61,30 +63,45 @@ impl Machine {
                 end: None,
             })
         });
-        on_disks.chain(on_mirrors).collect()
+        let left = (self.rounds.searches.answers.iter()).flat_map(|(id, searched)| {
+            searched.leftovers.iter().map(|signed| LedgerCopy {
+                node: *id,
+                kind: Kind::Leftover,
+                committed: signed.committed,
+                end: Some(signed.end),
+            })
+        });
+        on_disks.chain(on_mirrors).chain(left).collect()
     }
 
     /// The furthest copy at whose commit point `found` cannot be read, unless one that goes as far bears
-    /// `found` out. A backup does not speak for a disk that has served.
+    /// `found` out. A backup speaks neither for a disk that has served, nor for its own earlier log.
     pub(super) fn uncompared(&self, found: &Choice, is_fenced: bool) -> Option<LedgerCopy> {
         let (end, copies) = (found.signed?.end, self.copies(is_fenced));
         let is_held = |point: &Checkpoint| self.compared(end, *point) == Some(Some(true));
         let is_borne_out = |copy: &LedgerCopy| {
-            let may_speak = |it: &&LedgerCopy| (it.kind, copy.kind) != (Kind::Backup, Kind::Served);
+            let may_speak = |it: &&LedgerCopy| {
+                use Kind::{Backup, Leftover, Served};
+                !matches!(
+                    (it.kind, copy.kind),
+                    (Backup | Leftover, Served) | (Backup, Leftover)
+                )
+            };
             let points = copies.iter().filter(may_speak).flat_map(LedgerCopy::points);
             points
                 .filter(is_held)
                 .any(|it| it.seqno >= copy.committed.seqno)
         };
         // A refresh that was cut short leaves the old log beside the newer segments. They are one copy.
-        let offers = self.offers(is_fenced);
         let goes_on = |copy: &LedgerCopy| {
-            let own = offers
-                .iter()
-                .filter(|(id, it)| *id == copy.node && it.is_on_disk);
-            let mut ends = own.map(|(_, it)| it.signed.end);
-            copy.kind == Kind::Backup
-                && ends.any(|it| it.seqno > copy.committed.seqno && is_held(&it))
+            let searched = self.rounds.searches.answers.get(&copy.node);
+            let searched = searched.filter(|it| it.is_half_refreshed && copy.kind != Kind::Served);
+            let own = searched.and_then(|it| it.found.as_ref().ok());
+            own.is_some_and(|it| {
+                it.is_on_disk
+                    && it.signed.end.seqno > copy.committed.seqno
+                    && is_held(&it.signed.end)
+            })
         };
         let unread = (copies.iter()).filter(|it| self.compared(end, it.committed) == Some(None));
         let open = unread.filter(|copy| !is_borne_out(copy) && !goes_on(copy));
@@ -106,8 +123,9 @@ impl Machine {
         let floor = |point: Checkpoint| format!("--floor {}:{}", point.seqno, point.root);
         let message = format!(
             "{name}'s disk is committed up to seqno {0}. A longer history reaches seqno {1}, but its \
-             segment with seqno {0} is missing or damaged, so it may be a clone's.\nPut that segment \
-             back, or choose. To keep the longer history, add {2}. To keep {name}'s, add {3}",
+             segment with seqno {0} is missing or damaged, so it may be a clone's.\nPut that \
+             segment back, or choose. To keep the longer history, add {2}. To keep {name}'s, \
+             add {3}",
             own.seqno,
             end.seqno,
             floor(end),

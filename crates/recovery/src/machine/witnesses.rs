@@ -93,6 +93,7 @@ impl Machine {
             anchor: self.plan.anchor.pem().into(),
             end,
             points: unknown,
+            sources: self.live_machines(is_fenced),
         };
         self.ask(Topic::Witness, [best.holder], step);
         self.is_borne_out(best, is_fenced)

@@ -333,6 +333,8 @@ impl Nodes<'_> {
             cost: Default::default(),
             disowned: None,
             unreached: None,
+            leftovers: Vec::new(),
+            is_half_refreshed: false,
             archived: step.reads_archive.then(|| {
                 if is_unread {
                     Err("unread".into())

@@ -82,6 +82,7 @@ impl Scenario {
         Plan {
             spares: spares.map(member).collect(),
             mirrors: world.mirror.iter().map(|_| member(MIRROR)).collect(),
+            without_archive: world.archive.is_none(),
             ..Plan::new(
                 KEYS[world.newest].1.clone(),
                 (0..world.replicas)

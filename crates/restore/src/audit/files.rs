@@ -41,6 +41,7 @@ const NOTES: &[&str] = &[
     "older-segments",
     "operators-after-rollback",
     "parent",
+    "refreshing",
     "seen",
     "standing",
     "time-floor",

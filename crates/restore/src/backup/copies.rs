@@ -6,7 +6,7 @@
 
 use kedge_reader::{place, prefetch, read_all};
 use kedge_store::{FileSource, HighWaterMark, Miss, Sealed, SegmentName, Tail, read_note};
-use kedge_trust::{Code, Seqno};
+use kedge_trust::{Code, Format, Seqno};
 
 use super::contents::{Contents, check_contents};
 use super::unbroken::{OLDER, Stretches};
@@ -90,12 +90,13 @@ impl Backup {
     }
 }
 
-/// What to say of a copy that has no `reach`. The first release's backups were made with `cp`, and have none.
+/// What to say of a copy that has no `reach`. The first release's backups were made with `cp`, and have
+/// none, so the formats that such a habit may have stored pass with a warning.
 fn unknown_end(data: &dyn FileSource, log: &Tail) -> Result<Warning, Error> {
-    if let Some(torn) = &log.torn {
-        let problem = "it ends in the middle of an entry, and no note `reach` shows that its original \
-                       did, so this copy is not whole";
-        return Err(Error::damaged(place(data, &torn.file), torn.after, problem));
+    if log.torn.is_some() || log.segments.iter().any(|it| it.head.format > Format::V3) {
+        let problem = "its note `reach` is missing, which says where the log ends, so this copy is not \
+                       whole; copy all of a folder that `kedge backup` has made";
+        return Err(Error::damaged(data.label(), log.last_seqno(), problem));
     }
     let message = format!(
         "{} has no note `reach`, so it may be a copy that was cut short after seqno {}. If `kedge \

@@ -164,11 +164,15 @@ impl Joiner<'_> {
     fn fetch(&mut self, names: &[UnsealedName]) {
         let (source, anchor) = (self.source, self.anchor);
         let unread = Vec::from_iter(names.iter().filter(|it| !self.read.contains_key(it)));
-        let files = read_all(&unread, |name| Remains::read(source, &name.to_string(), name));
+        let files = read_all(&unread, |name| {
+            Remains::read(source, &name.to_string(), name)
+        });
         for (name, file) in unread.into_iter().zip(files) {
             let forged = (file.head.as_ref()).and_then(|head| check_head(head, anchor).err());
-            let damage = (file.damage.map(|why| Error::reading(source, name.first, why)))
-                .or_else(|| Some(Error::damaged(place(source, name), name.first, forged?)));
+            let damage = (file
+                .damage
+                .map(|why| Error::reading(source, name.first, why)))
+            .or_else(|| Some(Error::damaged(place(source, name), name.first, forged?)));
             let run = Run {
                 name: name.clone(),
                 head: file.head.filter(|_| forged.is_none()),

@@ -4,8 +4,6 @@
 //! joins the others' history or rests on [its own snapshot](super::mirror_snapshot), and nothing that
 //! is wrong with it is more than a warning.
 
-use std::cell::LazyCell;
-
 use kedge_reader::{Reader, Tree, place};
 use kedge_store::{Ancestry, FileSource, Head, Tail};
 use kedge_trust::{Anchor, Checkpoint, Seqno};
@@ -52,17 +50,22 @@ impl Mirrored {
         });
         names.retain(|name| name.is_open_under(&anchor.fingerprint()));
         let (mut newest, mut reached, mut bytes) = (None::<Tail>, None::<Head>, 0);
-        let sealed = LazyCell::new(|| Ancestry::list(mirror).ok());
+        let (sealed, mut lowest) = (Ancestry::list(mirror).ok(), Seqno(u64::MAX));
         for _ in 0..MOST_FILES {
             let has_snapshot = |log| !mirror_snapshot::under(mirror, log).is_empty();
-            let is_enough = bytes > SEALED_BYTES && newest.as_ref().is_some_and(has_snapshot);
-            let head = reached
-                .take()
-                .filter(|it| it.previous.is_some() && !is_enough);
-            let read = match head.and_then(|head| sealed.as_ref()?.before(&head)) {
+            let is_enough = bytes > SEALED_BYTES
+                && (!found.offers.is_empty() || newest.as_ref().is_some_and(has_snapshot));
+            let goes_on = !is_enough && reached.as_ref().is_none_or(|it| it.previous.is_some());
+            // A file that is lost or damaged does not hide the sealed segments before it.
+            let unread = names.last().map_or(Seqno(0), |it| it.first().next())..lowest;
+            let before = sealed.as_ref().filter(|_| goes_on).and_then(|sealed| {
+                (reached.as_ref().and_then(|head| sealed.before(head)))
+                    .or_else(|| sealed.newest(&anchor.fingerprint(), unread))
+            });
+            let read = match before {
                 Some(before) => {
                     names.retain(|name| name.first() < before.first());
-                    bytes += before.length();
+                    (lowest, bytes) = (before.first(), bytes + before.length());
                     before.entries(mirror).and_then(|entries| {
                         let mut file = Tail::new(before.head().clone(), Vec::new());
                         file.extend(entries).map(|()| file)
@@ -74,6 +77,7 @@ impl Mirrored {
                 },
             };
             reached = read.as_ref().ok().map(|file| file.head().clone());
+            lowest = reached.as_ref().map_or(lowest, Head::first).min(lowest);
             let Some(file) = found.signed_part(mirror, (anchor, known), read) else {
                 continue;
             };

@@ -13,8 +13,8 @@ use kedge_store::{
 };
 use kedge_trust::{Anchor, BlockHeader, Checkpoint};
 
-use super::known::{Known, as_far_as, from_last_block};
 use super::Search;
+use super::known::{Known, as_far_as, from_last_block};
 use crate::Error;
 use crate::signed::check_head;
 

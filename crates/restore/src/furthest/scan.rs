@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use kedge_reader::{Reader, Tree, place, read_all, segment_names};
+use kedge_rules::histories::SignedEnd;
 use kedge_store::snapshot::{self, Listed};
 use kedge_store::{
     Conflict, FileSource, Head, HighWaterMark, InFile, LEDGER, Sealed, SegmentName, Tail,
@@ -10,11 +11,11 @@ use kedge_store::{
 };
 use kedge_trust::{Anchor, BlockHeader, Checkpoint, Code, Seqno};
 
-use super::choose::headers;
+use super::choose::{headers, signed_end};
 use super::known::Known;
 use super::mirror::Mirrored;
 use super::runs::{self, Runs};
-use super::{Cure, Fault, Unreached, is_before, joining, unconfirmed};
+use super::{Cure, Fault, Unreached, is_before, joining, leftovers, unconfirmed};
 use crate::branches::Trunk;
 use crate::history::History;
 use crate::identities::{Identity, names_on, open_names};
@@ -57,6 +58,8 @@ pub(super) struct Scan<'a> {
     pub snapshots: Vec<Listed>,
     /// A mirror's signed commit point, or the ends of an archive's rival runs.
     pub committed: Vec<Checkpoint>,
+    /// How far the open segments go that lie before its log.
+    pub leftovers: Vec<SignedEnd>,
     pub is_mirror: bool,
     /// Whether an offer failed, and older names that were not listed may give another.
     pub needs_listing: bool,
@@ -106,6 +109,7 @@ impl<'a> Scan<'a> {
         Scan {
             source,
             committed: Vec::new(),
+            leftovers: Vec::new(),
             is_mirror: false,
             offers: Vec::new(),
             faults: Vec::new(),
@@ -138,7 +142,8 @@ impl<'a> Scan<'a> {
         self.snapshots = snapshot::list(source).unwrap_or_default();
         let runs = Runs::list(source, anchor, if lists_all { MOST_SEGMENTS } else { 1 })?;
         let from = (runs.own.first().map(|names| names[0].first)).or(from);
-        let from = self.start_of_noted_log(anchor)?.or(from);
+        let noted = self.start_of_noted_log(anchor)?;
+        let from = noted.or(from);
         self.other_runs = runs.others;
         self.names = match from.filter(|_| !lists_all) {
             Some(from) => {
@@ -160,7 +165,10 @@ impl<'a> Scan<'a> {
                 None => self.needs_listing |= !self.has_all_names,
             }
         }
-        self.has_log = self.open_segments(anchor, known);
+        self.open_segments(anchor, known);
+        self.has_log = (self.offers.iter()).any(|it| matches!(it.origin, Origin::Open(_)));
+        // The names begin with a log that is of no use, and the sealed segments before it may be sound.
+        self.needs_listing |= noted.is_some() && !self.has_log && !self.has_all_names;
         self.sealed_tips(anchor, gap);
         let sealed = self
             .offers
@@ -246,8 +254,8 @@ impl<'a> Scan<'a> {
             .map(|name| name.first()))
     }
 
-    /// Offers the anchor's log as far as it is sound, and says whether there is one.
-    fn open_segments(&mut self, anchor: &Anchor, known: &Known) -> bool {
+    /// Offers the anchor's log as far as it is sound.
+    fn open_segments(&mut self, anchor: &Anchor, known: &Known) {
         let (source, identity) = (self.source, anchor.fingerprint());
         let own = self
             .names
@@ -256,7 +264,7 @@ impl<'a> Scan<'a> {
         let unreadable = own.map_or(Cure::Impossible, |name| Cure::Sealing(name.first()));
         let is_noted = self.mark.filter(|mark| mark.identity == identity);
         if own.is_none() && is_noted.is_none() {
-            return false;
+            return;
         }
         let mut tail = match Tail::read(source, &identity) {
             Ok(Some(tail)) => tail,
@@ -274,11 +282,11 @@ impl<'a> Scan<'a> {
                 };
                 let known = is_noted.map_or(last, |mark| mark.seqno.max(last));
                 self.fault(error, Cure::Reaching(known));
-                return false;
+                return;
             }
             Err(error) => {
                 self.fault(Error::reading(source, Seqno(0), error), unreadable);
-                return false;
+                return;
             }
         };
         match check_whole(source, &tail, self.mark) {
@@ -300,12 +308,15 @@ impl<'a> Scan<'a> {
             self.fault(error, unreadable);
         }
         if let Some(last) = tail.segments.last() {
+            let left = leftovers::before(&tail, (source, &self.names), (anchor, known));
+            let ends = left.iter().filter_map(|offer| signed_end(offer.log()?));
+            self.leftovers = ends.collect();
             self.offers.push(Offer {
                 file: place(source, last.head.open_name()),
                 origin: Origin::Open(tail),
             });
+            self.offers.extend(left);
         }
-        true
     }
 
     /// Offers the last sealed segment of each branch that leads beyond the source's logs, and does not
@@ -362,7 +373,7 @@ impl<'a> Scan<'a> {
         self.names.iter().filter(precedes).copied().collect()
     }
 
-    /// Notes why an offer did not hold up. In place of a sealed segment, it offers the one before.
+    /// Notes why an offer did not hold up. In place of a source's own segment, it offers the one before.
     pub fn reject(&mut self, offer: &Offer, anchor: &Anchor, error: Error) {
         self.needs_listing |= !self.has_all_names;
         if !self.is_mirror {
@@ -370,7 +381,7 @@ impl<'a> Scan<'a> {
         } else if offer.is_on_snapshot() {
             self.warnings.push(Warning::new(Code::SourceUnread, error));
         }
-        if offer.log().is_none() {
+        if !self.is_mirror && matches!(offer.origin, Origin::Sealed(..) | Origin::Open(_)) {
             self.offer_sealed(anchor, self.sealed_before(&[offer.head().first()]), None);
         }
     }

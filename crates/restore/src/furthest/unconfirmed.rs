@@ -5,7 +5,9 @@
 use std::cmp::Reverse;
 
 use kedge_reader::{place, read_all};
-use kedge_store::{Entry, FileSource, InFile, Index, Remains, Tail, UNCONFIRMED, UNSEALED, UnsealedName};
+use kedge_store::{
+    Entry, FileSource, InFile, Index, Remains, Tail, UNCONFIRMED, UNSEALED, UnsealedName,
+};
 use kedge_trust::Anchor;
 
 use super::known::Known;
@@ -44,7 +46,9 @@ pub(super) fn beyond(
         }));
         logs.extend(join(source, trusted, runs, end.entries).map(|log| (log, file)));
     }
-    let best = logs.into_iter().min_by_key(|(log, _)| Reverse(log.last_id()));
+    let best = logs
+        .into_iter()
+        .min_by_key(|(log, _)| Reverse(log.last_id()));
     Ok(best.map(|(log, file)| Offer {
         origin: Origin::Unconfirmed(log),
         file: place(source, file),

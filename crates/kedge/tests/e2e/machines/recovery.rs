@@ -264,8 +264,10 @@ fn a_plan_seats_the_live_machine_with_the_only_backup_and_no_dead_one() {
     for number in [0, 1, 2] {
         site.destroy(number);
     }
-    let last = offered_loss(&site.recover("").refused().message);
-    let report = site.recover(&format!("--accept-loss-after {last}")).ok();
+    let last = offered_loss(&site.recover("--without-archive").refused().message);
+    let report = site
+        .recover(&format!("--without-archive --accept-loss-after {last}"))
+        .ok();
     let onto = Vec::from_iter(
         report["onto"]
             .as_array()

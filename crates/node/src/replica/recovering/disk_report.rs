@@ -120,6 +120,7 @@ impl Replica {
             marked: self.host.marks.committed(&identity).filter(|_| is_suspect),
             time_floor: Some(self.host.time_floor.get()),
             links: self.known_links(),
+            former_archive: kedge_history::former_archive(&*self.host.setup.disk),
             ..DiskDetails::default()
         };
         if report.replaced_by.is_some() {

@@ -14,7 +14,7 @@ use kedge_protocol::steps::{CompareRoots, Cost, FetchFound, Found, Search, Searc
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_reader::Meter;
 use kedge_restore::{
-    Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Refuted, Sources, Unread,
+    Backup, Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Refuted, Sources, Unread,
     furthest_with, holds, verify_blocks,
 };
 use kedge_store::{
@@ -297,7 +297,18 @@ impl Replica {
         let on_disk = end_on(&disk);
         let archived =
             (archive.as_ref()).map(|it| unread.map_or(Ok(end_on(it).unwrap_or_default()), Err));
+        // That is told above. An operator who goes on without the archive needs the disks' own reason.
+        if found
+            .as_ref()
+            .is_err_and(|why| why.code() == Code::ArchiveUnread)
+        {
+            let sources = disks.into_iter().chain([set_aside]).collect();
+            found = furthest_with(&Sources { sources }, &anchor, &wanted);
+        }
         let unreached = found.as_ref().ok().map(|found| found.unreached.clone());
+        let leftovers = found.iter().flat_map(|found| &found.leftovers);
+        let own = leftovers.filter(|(place, _)| *place == disk.label());
+        let leftovers = own.map(|(_, end)| *end).collect();
         let found = (found.map(|found| self.keep_found(&identity, found))).map_err(Refusal::from);
         let cost = Cost {
             seconds: began.elapsed().as_secs_f64(),
@@ -317,6 +328,8 @@ impl Replica {
             cost,
             disowned,
             unreached,
+            leftovers,
+            is_half_refreshed: Backup::is_half_refreshed(&*self.host.setup.disk),
         })
     }
 
@@ -358,7 +371,10 @@ impl Replica {
 
     /// Blocks.
     pub(crate) fn compare_roots(&self, step: &CompareRoots) -> Result<Vec<Option<bool>>, Refusal> {
-        let (anchor, sources) = (Anchor::from_pem(step.anchor.as_bytes())?, self.near());
+        let (anchor, sources) = (
+            Anchor::from_pem(step.anchor.as_bytes())?,
+            self.near_and(&step.sources),
+        );
         let log = match self.searches.get(step.end) {
             Some(found) => found,
             None => Arc::new(self.read_log(&anchor)?),

@@ -28,6 +28,7 @@ pub struct Operator {
     pub keepers: Vec<Member>,
     /// The keepers' word for each identity that was published to it.
     successions: Arc<Mutex<BTreeMap<Fingerprint, Lineage>>>,
+    has_archive: bool,
     net: Net,
     random: StdRng,
     commands: Vec<Command>,
@@ -53,8 +54,15 @@ struct Command {
 }
 
 impl Operator {
-    pub fn new(anchor: Anchor, contacts: Vec<Member>, net: Net, seed: u64) -> Self {
+    pub fn new(
+        anchor: Anchor,
+        contacts: Vec<Member>,
+        has_archive: bool,
+        net: Net,
+        seed: u64,
+    ) -> Self {
         Self {
+            has_archive,
             certificate: Arc::new(Certificate::new(anchor)),
             key: OPERATOR,
             gathers_approvals: false,
@@ -86,6 +94,7 @@ impl Operator {
                 Ok(())
             }),
             keepers: self.keepers.clone(),
+            without_archive: !self.has_archive,
             succession: self.successions.lock().get(&anchor.fingerprint()).cloned(),
             ..Plan::new(anchor, contacts, self.random.random())
         }

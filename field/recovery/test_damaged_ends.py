@@ -1,0 +1,86 @@
+"""The only copy of the last segments has lost its end. The sound ones are kept all the same."""
+
+import os
+import shutil
+
+import pytest
+
+from rigs.disasters import destroy
+from rigs.gaps import await_segments, pay_a_segment, sealed, snapshots
+from rigs.images import flip
+from rigs.mirrors import await_mirror, await_whole, mirrored, rot
+from rigs.operators import CLEAN, await_evidence, await_signed, kept
+from rigs.service import THREE, expect, kedge, open_segment, require, sealed_ends
+
+HARMS = {
+    "deleted": lambda file: file.unlink(),
+    "rot in its head": lambda file: flip(file, 100),
+    "emptied": lambda file: os.truncate(file, 0),
+}
+
+
+def pay_beyond_a_backup(site, service):
+    service.pay(300)
+    made = kedge("backup", "--data", service.data("replica1"), "--to", site.dir / "backup")
+    require(made.ok, made)
+    service.pay(2000)
+    await_evidence(service, *THREE)
+    service.pay(10)
+    require(service.opens(), "a replica lags")
+
+
+def expect_a_recovery_to(seqno, site, service, has_backup=True):
+    if has_backup:
+        shutil.copytree(site.dir / "backup", service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start()
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and recovery.json["seqno"] >= seqno, f"seqno {seqno}", recovery)
+
+
+@pytest.mark.parametrize("has_backup", [False, True], ids=["alone", "with an old backup"])
+@pytest.mark.parametrize("harm", ["rot in its head", "emptied"])
+def test_a_disks_damaged_open_segment_costs_only_itself(site, harm, has_backup):
+    service = site.service(snapshot_every=250)
+    pay_beyond_a_backup(site, service)
+    service.kill()
+    destroy(service, "replica2", "replica3")
+    disk = service.data("replica1")
+    HARMS[harm](open_segment(disk))
+    service.prepare(*CLEAN[:2])
+    expect_a_recovery_to(max(sealed_ends(disk)), site, service, has_backup)
+
+
+@pytest.mark.parametrize("harm", [*HARMS, "a gap before it"])
+def test_a_mirrors_sealed_segments_count_without_its_open_one(site, harm):
+    service = mirrored(site, snapshot_every=250)
+    pay_beyond_a_backup(site, service)
+    await_mirror(service)
+    mirror = service.data("mirror1")
+    await_segments(mirror, ends := sorted(sealed_ends(service.data("replica1"))))
+    await_whole(service)
+    service.kill()
+    destroy(service, *THREE)
+    if harm in HARMS:
+        HARMS[harm](open_segment(mirror))
+    else:
+        sealed(mirror)[ends.pop()].unlink()
+        shutil.rmtree(mirror / "snapshots")
+    service.prepare(*CLEAN)
+    expect_a_recovery_to(ends[-1], site, service)
+
+
+def test_rot_that_the_restore_gets_past_does_not_stop_it_behind_the_fence(site):
+    """The newest snapshot is gone, and its segment is crossed by its delta."""
+    service = site.service(snapshot_every=250)
+    for _ in range(4):
+        end = pay_a_segment(service)
+        await_evidence(service, *THREE)
+    service.pay(10)
+    await_signed(service, "replica1")
+    service.kill()
+    destroy(service, "replica2", "replica3")
+    snapshots(service.data("replica1"))[end].unlink()
+    rot(sealed(service.data("replica1"))[end])
+    service.prepare(*CLEAN[:2])
+    expect_a_recovery_to(service.seqno, site, service, has_backup=False)
+    assert kept(service) == service.paid
