@@ -3,12 +3,13 @@
 import shutil
 import time
 import tomllib
+from signal import SIGCONT, SIGSTOP
 
 import pytest
 
 from rigs.disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
 from rigs.outages import WATCH, expect_payments, leader_first, lose, replicas, takes_payments
-from rigs.service import LONG, SAMPLE, expect, require, within
+from rigs.service import KEEPERS, LONG, SAMPLE, expect, require, within
 
 
 def test_a_leader_that_reaches_a_minority_gives_way(isolated_site):
@@ -87,6 +88,21 @@ def test_a_roll_calls_winner_that_reaches_too_few_sites_gives_way(isolated_site)
     network.cut(service.ports_of(winner), service.ports_of(*far))
     service.start()
     expect_payments(service, *replicas(7), seconds=WATCH)
+
+
+@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("needed", [("spare1",), KEEPERS], ids=["a site", "keepers"])
+def test_a_roll_calls_winner_that_then_loses_its_links_gives_way(isolated_site, needed, count):
+    voters = replicas(count)
+    names = dict.fromkeys(voters, "north") | dict.fromkeys(needed, "south")
+    service = isolated_site.service(names=names, sites_needed=1 if needed == KEEPERS else 2)
+    service.kill(*voters)
+    service.signal(SIGSTOP, *needed)
+    service.start(*voters)
+    require(winner := service.leader(), "no roll call")
+    isolated_site.network.cut(service.ports_of(winner), service.ports_of(*needed))
+    service.signal(SIGCONT, *needed)
+    expect_payments(service, *voters)
 
 
 def test_a_leader_whose_disk_hangs_gives_way(site):

@@ -3,12 +3,14 @@
 import pytest
 
 from rigs.bank_programs import APPROVALS
+from rigs.descriptions import apply, approved_plan, edit, strike
 from rigs.disks import hang_disks, use_faulty_disks
-from rigs.operators import approve
+from rigs.operators import approve, code
 from rigs.outages import leader_first, lose, replicas, takes_payments
-from rigs.service import LONG, SAMPLE, expect, kedge, within
+from rigs.service import LONG, SAMPLE, THREE, expect, kedge, require, within
 
 WEST, SOUTH = ("replica6", "replica7"), ("spare1", "spare2", "spare3")
+TWO_SITES = {**dict.fromkeys(THREE, "north"), "spare1": "south"}
 
 
 def lower(service, number):
@@ -57,3 +59,63 @@ def test_sites_needed_is_lowered_after_a_restart(site, settings):
     service.stop(*replicas(5))
     service.start(*replicas(5))
     expect_two_sites_to_do(service)
+
+
+@pytest.mark.parametrize("settings", [{}, APPROVALS], ids=["alone", "approved"])
+@pytest.mark.parametrize("remedy", ["lower", "replace"])
+def test_apply_does_without_a_needed_site_that_is_down(site, remedy, settings):
+    service = site.service(names=TWO_SITES, sites_needed=2, **settings)
+    service.kill("spare1")
+    if remedy == "lower":
+        edit(service, "sites_needed = 2", "sites_needed = 1")
+    else:
+        service.sites["spare2"] = "west"
+        service.prepare("spare2")
+        service.start("spare2")
+        strike(service, "spare1")
+    applied = apply(service, *(["--approved", approved_plan(service)] if settings else []))
+    # The change waits for the new site, which on a busy machine takes longer than one request may.
+    if remedy == "replace" and code(applied) == "outcome_unknown":
+        applied = apply(service)
+    expect(applied.ok, "success", applied)
+    expect(service.try_to_pay(), "a payment", "none")
+
+
+def short_of_sites(site):
+    service = site.service(names=TWO_SITES, sites_needed=2)
+    service.kill("spare1")
+    require(
+        within(LONG, lambda: any(service.status(it).get("too_few_sites") for it in THREE)),
+        "no want",
+    )
+    return service
+
+
+def test_every_replica_names_the_want_of_sites(site):
+    service = short_of_sites(site)
+    for name in THREE:
+
+        def names_it(name=name):
+            return "needs 2 sites" in str(service.call(name, "/v1/directory", caller="operator"))
+
+        expect(within(LONG, names_it), f"{name} to name the cause", "another")
+
+
+def test_only_an_operator_is_shown_an_unconfirmed_directory(site):
+    service = short_of_sites(site)
+    path = "/v1/directory?unconfirmed=true"
+    assert [service.ask(path, caller=it)[0] for it in ("operator", "banks/bank")] == [200, 403]
+
+
+def test_a_leader_that_may_have_been_replaced_refuses_no_change_for_good(site):
+    """The other site may have gone on by a recovery, with replicas that this one does not know."""
+    service, answers = short_of_sites(site), []
+    removals = [{"remove_replica": {"name": name}} for name in THREE]
+    request = {"changes": [{"sites_needed": 1}, *removals]}
+
+    def is_judged():
+        answers.append(service.call(service.leader(), "/v1/directory", request, "operator"))
+        return "no replica" in str(answers[-1])
+
+    require(within(LONG, is_judged), answers[-1])
+    expect(answers[-1][0] == 503, "no final answer", answers[-1])

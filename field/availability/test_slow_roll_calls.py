@@ -19,6 +19,19 @@ def test_the_service_reopens_on_slow_disks_after_a_crash(site):
     expect(service.opens(LONG), "an open service", service.status("replica1"))
 
 
+@pytest.mark.parametrize("slow", ["a longer log's", "the shorter log's"])
+def test_the_service_reopens_with_unequal_logs_and_one_slow_disk(site, slow):
+    use_faulty_disks(site)
+    service = site.service()
+    service.kill("replica2")
+    service.pay(1)
+    settle(service, "replica1", "replica3")
+    service.kill()
+    slow_disks(service, 1000, "replica2" if slow == "the shorter log's" else "replica1")
+    service.start()
+    expect(service.try_to_pay(seconds=40), "a payment", service.status("replica1"))
+
+
 @pytest.mark.parametrize("choose", [min, max], ids=["the candidate's", "a voter's"])
 def test_the_service_reopens_although_one_needed_disk_is_slow(site, choose):
     use_faulty_disks(site)

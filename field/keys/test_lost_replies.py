@@ -6,7 +6,8 @@ import pytest
 
 from kedge import Client, OutcomeUnknown, Refused
 from rigs.link import Link
-from rigs.service import LONG, expect, kedge, require
+from rigs.operators import APPROVALS, approve, request_of
+from rigs.service import HUNG, LONG, expect, kedge, require, within
 
 
 class Forgetful(Link):
@@ -88,3 +89,48 @@ def test_a_refused_repeat_leaves_the_first_attempt_in_doubt(service, add):
     with losing_the_reply(service, lambda now: now["auditors"], {"operators_needed": 2}):
         code = add(service, auditor)
     expect(code == "outcome_unknown", "outcome_unknown", code)
+
+
+def test_an_approved_change_that_was_made_just_before_a_power_cut_succeeds(site, monkeypatch):
+    monkeypatch.setattr("rigs.service.Link", Forgetful)
+    service = site.service(names=["replica1"], proxied=True, **APPROVALS)
+    link, plan = service.links["replica1"], site.dir / "plan.json"
+    service.ports["replica1"] = link.node_port
+    words = "key", "add", "--auditor", service.new_key("auditor")
+    service.operate(*words, "--plan", plan)
+    approve(service, plan)
+
+    def cuts_the_power():
+        if not (made := directory(service))["auditors"]:
+            return False
+        service.kill()
+        service.start()
+        return within(LONG, lambda: directory(service)["version"] > made["version"])
+
+    link.loses = cuts_the_power
+    added = kedge(*words, "--approved", plan, "--dir", service.office, "--timeout", HUNG)
+    require(not link.loses, "no reply was lost")
+    expect(added.ok, "success", added)
+
+
+def test_only_the_approval_that_was_used_passes_for_a_repeat_after_a_reopening(site):
+    service = site.service(names=["replica1"], **APPROVALS)
+    words = "key", "add", "--auditor", service.new_key("auditor")
+
+    def reopen():
+        version = directory(service)["version"]
+        service.kill()
+        service.start()
+        require(within(LONG, lambda: directory(service)["version"] > version), "no reopening")
+
+    def send(request):
+        return service.ask("/v1/directory", request, "operator")[0]
+
+    before = request_of(service, words, site.dir / "plan.json", approvals=True)
+    reopen()
+    used = request_of(service, words, site.dir / "plan.json", approvals=True)
+    require(send(used) == 200, "it was refused")
+    after = request_of(service, words, site.dir / "plan.json", approvals=True)
+    reopen()
+    answers = [send(request) == 200 for request in (before, used, after)]
+    expect(answers == [False, True, False], "only the used one to pass", answers)

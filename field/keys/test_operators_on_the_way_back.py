@@ -1,14 +1,15 @@
 """A machine's note of the operators counts if it is from after the history that is recovered."""
 
+import json
 import shutil
 
 import pytest
 
 from rigs.identities import recover
 from rigs.keys import operators
-from rigs.operators import APPROVALS, change, copy_office, settle
+from rigs.operators import APPROVALS, approve, change, copy_office, settle
 from rigs.outages import replicas
-from rigs.service import THREE, empty, expect, kedge, require
+from rigs.service import LONG, THREE, empty, expect, kedge, require
 
 
 def lose_all(service, names, backup, holder):
@@ -192,3 +193,46 @@ def test_the_way_back_keeps_a_revocation_from_a_branch_that_is_shorter_than_its_
     flags = "--identity", first, "--supersede", left.json["fingerprint"]
     require((way_back := service.recover_as_advised(*flags)).ok, way_back)
     expect(leaver not in operators(service), "the revoked key to stay out", "it listed")
+
+
+@pytest.mark.parametrize("operators_needed", [1, 2])
+def test_the_way_back_keeps_a_rotation_without_which_too_few_operators_remain(
+    site, operators_needed
+):
+    settings = {"operators": 2, "operators_needed": 2} if operators_needed == 2 else {}
+    service, plan = site.service(**settings), site.dir / "plan.json"
+    office = service.office
+
+    def approved(run, *words):
+        """By both of the keys that are in force."""
+        if not settings:
+            return run(*words)
+        plan.unlink(missing_ok=True)
+        require((dry_run := run(*words, "--dry-run", "--plan", plan)).ok, dry_run)
+        approve(service, plan, by=("operator1", "operator2"))
+        after = json.loads(plan.read_text())["plan"].get("recovery", {}).get("accept_loss_after")
+        return run(*words, "--approved", plan, *(["--accept-loss-after", after] if after else []))
+
+    service.pay(100)
+    older = service.back_up(site.dir / "older")
+    service.pay(2000)
+    newer = service.back_up(site.dir / "newer")
+    first = shutil.copy(service.identity, site.dir / "first.pem")
+    service.restore(older)
+    require((left := approved(service.recover_as_advised)).ok, left)
+    service.operate("follow", "--once", "--accept", left.json["fingerprint"])
+    service.new_key("next")
+    words = "key", "rotate", office / "operator.pem", office / "next.pem", "--dir", office
+    approved(kedge, *words, "--timeout", LONG)
+    for kind in ("pem", "key"):
+        shutil.copy(office / f"next.{kind}", office / f"operator.{kind}")
+        if settings:
+            shutil.copy(office / f"next.{kind}", office / f"operators/operator1.{kind}")
+    rotated = operators(service)
+    service.pay(1)
+    settle(service)
+    service.restore(newer)
+    flags = "--identity", first, "--supersede", left.json["fingerprint"]
+    way_back = approved(service.recover_as_advised, *flags)
+    expect(way_back.ok, "the present key to recover", way_back)
+    expect(operators(service) == rotated, rotated, operators(service))

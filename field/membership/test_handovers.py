@@ -5,15 +5,16 @@ import subprocess
 
 import pytest
 
-from rigs.descriptions import apply, listed, strike
-from rigs.operators import await_evidence
+from rigs.descriptions import apply, description, listed, strike, voters
+from rigs.keys import change
+from rigs.operators import await_evidence, directory, settle
 from rigs.service import (
+    HUNG,
     LONG,
     THREE,
     expect,
     free_port,
     kedge,
-    known_issue,
     program,
     release,
     require,
@@ -52,8 +53,26 @@ def upgraded_from_0_1_0(site, **settings):
         service = site.service(names=THREE[:1], **settings)
         service.stop()
     service.start()
-    require(service.opens(), "the upgrade failed")
+    is_upgraded = within(LONG, lambda: service.status("replica1").get("storage_format") == 4)
+    require(is_upgraded and service.opens(), "the upgrade failed")
     return service
+
+
+def ask_for_replacement(service, old, site="elsewhere"):
+    """In one request, by a newcomer that never starts."""
+    newcomer = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
+    changes = [{"add_replica": newcomer}, {"site": {"name": "new", "site": site}}]
+    request = {"changes": [*changes, {"remove_replica": {"name": old}}]}
+    replaced = service.ask("/v1/directory", request, "operator", LONG, {"Kedge-Force": "true"})
+    require(replaced[0] == 200, replaced)
+    service.pay(1)
+
+
+def expect_erasure(service, name):
+    has_ended = within(LONG, lambda: not service.is_running(name))
+    kept = [key.name for key in service.node(name).glob("*.key") if b"PRIVATE" in key.read_bytes()]
+    kept += [key.name for key in service.node(name).glob("service-*.key")]
+    expect(has_ended and not kept, "it to end with no key", (kept, service.status(name)))
 
 
 def test_a_forced_removal_takes_the_vote_at_once_and_the_history_still_follows(site):
@@ -112,6 +131,46 @@ def test_apply_waits_for_the_history_of_a_replica_that_the_others_do_not_watch(s
         expect(applied.ok and are_whole, "history_incomplete", applied)
 
 
+@pytest.mark.parametrize("began_under", ["this release", "0.1.0"])
+def test_apply_waits_for_a_replica_that_was_filed_as_removed_before_a_recovery(site, began_under):
+    if began_under == "0.1.0":
+        service = upgraded_from_0_1_0(site, proxied=True)
+    else:
+        service = site.service(names=THREE[:1], proxied=True)
+    slow_history(site, service)
+    for name in THREE[1:]:
+        add_replica(service, name)
+    service.stop("replica1")
+    removal = begin(site, service, "replica", "remove", "replica1")
+    require(within(LONG, lambda: "replica1" not in description(service).read_text()), "not filed")
+    removal.kill()
+    require((recovery := service.recover()).ok, recovery)
+    service.operate("follow", "--once", "--accept", recovery.json["fingerprint"])
+    applied = apply(service)
+    # On a very slow machine the others have fetched it all meanwhile.
+    are_whole = any(service.status(name).get("history_complete") for name in THREE[1:])
+    expect(applied.names("history_incomplete") or are_whole, "history_incomplete", applied)
+    service.operate("replica", "remove", "replica1", "--force", "--timeout", LONG)
+    expect((applied := apply(service)).ok, "success once its disk is given up", applied)
+
+
+def test_a_hand_over_is_not_asked_for_again_after_a_recovery(site):
+    service = site.service()
+    service.pay(2500)
+    service.operate("replica", "remove", "replica3", "--timeout", LONG)
+    service.names.remove("replica3")
+
+    def is_recorded():
+        page = service.ask(f"/v1/transactions?from={service.seqno}", caller="operator")[1]
+        return "handed_over" in str(page)
+
+    expect(within(LONG, is_recorded), "the hand-over in the ledger", "none")
+    require((recovery := service.recover()).ok, recovery)
+    require(service.opens(), "closed")
+    leaving = [service.status(name).get("leaving") for name in service.names]
+    expect(not any(leaving), "nobody leaving", leaving)
+
+
 def test_a_silent_replica_of_0_1_0_is_not_removed_with_the_only_copy_of_some_history(site):
     service = upgraded_from_0_1_0(site, proxied=True)
     slow_history(site, service)
@@ -126,7 +185,7 @@ def test_a_silent_replica_of_0_1_0_is_not_removed_with_the_only_copy_of_some_his
 
 
 @pytest.mark.parametrize("is_down", [False, True], ids=["running", "down"])
-def test_a_removed_replica_of_0_1_0_erases_the_service_key(site, is_down):
+def test_a_removed_replica_of_0_1_0_erases_its_keys(site, is_down):
     service = upgraded_from_0_1_0(site)
     add_replica(service, "replica2")
     if is_down:
@@ -136,18 +195,43 @@ def test_a_removed_replica_of_0_1_0_erases_the_service_key(site, is_down):
     service.operate("replica", "remove", "replica2", "--force", "--timeout", LONG)
     if is_down:
         service.start("replica2")
-    is_erased = within(10, lambda: not any(service.node("replica2").glob("service-*.key")))
-    expect(is_erased, "no service key", "one")
+    expect_erasure(service, "replica2")
 
 
-@known_issue("a replica that is being replaced in one request no longer counts for its site")
+@pytest.mark.parametrize("is_down", [False, True], ids=["running", "down"])
+def test_a_removed_replica_that_still_voted_at_a_recovery_erases_its_keys(site, is_down):
+    service = site.service()
+    ask_for_replacement(service, "replica3")
+    settle(service)
+    require("replica3" in voters(service), "it has left")
+    if is_down:
+        service.stop("replica3")
+    require((recovery := service.recover("--onto", "replica1,replica2")).ok, recovery)
+    if is_down:
+        service.start("replica3")
+    expect_erasure(service, "replica3")
+
+
 def test_payments_flow_while_a_needed_sites_replica_waits_for_its_replacement(site):
     sites = {"replica1": "north", "replica2": "north", "replica3": "east", "spare1": "south"}
     service = site.service(names=sites, sites_needed=2)
-    newcomer = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
-    changes = [{"add_replica": newcomer}, {"site": {"name": "new", "site": "east"}}]
-    request = {"changes": [*changes, {"remove_replica": {"name": "replica3"}}]}
-    replaced = service.ask("/v1/directory", request, "operator", LONG, {"Kedge-Force": "true"})
-    require(replaced[0] == 200, replaced)
+    ask_for_replacement(service, "replica3", "east")
     service.kill("spare1")
-    expect(service.try_to_pay(seconds=10), "a payment in north and east", "none")
+    expect(service.try_to_pay(), "a payment in north and east", "none")
+
+
+@pytest.mark.parametrize("verb", ["add", "remove"])
+def test_a_command_ends_when_its_change_is_undone(site, verb):
+    service = site.service(operators=2, operators_needed=1)
+    service.prepare("replica4")
+    name = "replica4" if verb == "add" else "replica3"
+    member = [node for node in directory(service)["replicas"] if node["name"] == name]
+    if verb == "remove":
+        ask_for_replacement(service, name)
+    words = "replica", verb, name, "--dir", service.office, "--timeout", str(HUNG)
+    command = site.enter_context(subprocess.Popen([program(), *words], stderr=subprocess.PIPE))
+    site.callback(command.kill)
+    require(b"Waiting" in command.stderr.readline(), "it does not wait")
+    change(service, {"add_replica": member[0]} if member else {"remove_replica": {"name": name}})
+    expect(within(LONG, lambda: command.poll() is not None), "an end", "none")
+    assert b"overtaken" in command.stderr.read()

@@ -9,10 +9,12 @@ now needed two. And both clients passed on `change_refused` as final, although i
 **Fix.** Those two repeats change nothing, and need no approval. Both clients give `outcome_unknown` for a `change_refused` that follows an
 attempt with no answer.
 
-**Tried and dropped.** An approved change, made just before a power cut, is refused on its repeat since the reopening moved the version.
-Taking any older approval of the last plan for a repeat would answer 200 to a second, lapsed approval of the same changes, which was never
-carried out. That case stays `outcome_unknown`.
+An approved change, made just before a power cut, was still refused on its repeat, since the reopening had moved the version. From format 4 the
+ledger keeps the version for which the last plan was approved, and knows its repeat by that.
+
+**Tried and dropped.** Taking any older approval of the last plan for a repeat would answer 200 to a second, lapsed approval of the same changes,
+which was never carried out.
 
 **Cost.** A change that is really refused during an election may be reported as unknown. Running it again says why.
 
-**Tests.** `field/keys/test_lost_replies.py`, all of which fail without the fix.
+**Tests.** `field/keys/test_lost_replies.py`.

@@ -19,14 +19,16 @@ None of these changes who may vote or what is committed.
 Raft's library can make a leader without a majority fall silent. We did not use that: it begins after 350 ms, and so would turn
 every stall of a busy machine into an election.
 
-**Waits that stay.** Three that crash beside one that is down, for the reason in [roll-call.md](../decisions/roll-call.md). The last running node of a
-needed site, even after a clean stop: its site may have been fenced whole, and its machine put back from an image.
+**Waits that stay.** Three that crash beside one that is down, for the reason in [roll-call.md](../decisions/roll-call.md).
 
 **Not mended.** Followers call only an idle leader, so one whose own site keeps it busy behind a firewall stays. A model found that too late; its test is expected to fail.
 
 A replica that lacks its links to two sites wins the roll call after a total restart. It releases nothing, so nobody is cleared, and only a cleared
-replica can take over. Such a candidate now waits nine seconds, so that the others pass it over, and so does one that reaches too few keepers. If the sites are
-really gone it then stands, to take the change of `sites_needed`. No rule changes, since a candidate may always be slow. Links that fail between the roll call and the first release still need that replica stopped.
+replica can take over. Such a candidate now waits nine seconds, so that the others pass it over, and so does one that reaches too few keepers. It does so only if another voter says
+that it reaches enough. If the sites are really gone it stands at once, to take the change of `sites_needed`. No rule changes, since a candidate may always be slow.
+
+One whose links failed just after it had won kept the service closed. It now asks the same question after four seconds, and restarts its engine, which is as safe as a crash. Among three replicas
+nobody could be passed over, since every promise is needed. There the next candidate is now one with as good a log, and the first still promises.
 
 **Cost.** A hand-over takes about ten seconds from the fault.
 

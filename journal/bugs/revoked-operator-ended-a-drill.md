@@ -6,8 +6,10 @@
 
 **Fix.** Such a machine ends a drill only for a key that the drill's ledger lists, or that the real service lists now.
 
-**What is left.** With no drill it has no ledger to ask, and still takes a recovery's first steps from those keys. The restored ledger refuses them.
+With no drill it still took a recovery's first steps from those keys, such as a search of the archive. Now it asks one of its peers every second which of them are no operators', and notes the answer on its disk. For machines that are prepared once the service is gone, `kedge key` notes in `operator.toml` which of the folder's keys it has revoked, and `init --add` leaves those out.
 
-**Cost.** A key that was revoked within the drill cannot end it while the real service is out of reach.
+**What is left.** A machine that is prepared from an older copy of the folder, and never reaches the service, has the same bytes whether or not the key was revoked. The restored ledger refuses that key. A new keeper does not ask.
 
-**Test.** `test_new_machines_do_not_let_a_revoked_operator_end_a_drill`.
+**Cost.** A key that was revoked within the drill cannot end it while the real service is out of reach. Each waiting machine costs the service one read a second. Anyone can ask whether a fingerprint is an operator's. Release 0.4.0 cannot read an `operator.toml` with the new setting.
+
+**Tests.** `test_new_machines_do_not_let_a_revoked_operator_end_a_drill`, `field/keys/test_prepared_machines.py`.

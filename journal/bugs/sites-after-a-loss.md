@@ -8,6 +8,8 @@ put the replica back in its old site, so that one real site counted as two. A sp
 **Fix.** Where they disagree on a node that stays listed, the dry run and the run refuse before the fence. `--site NODE=SITE` settles it, for a spare too, and is
 part of the plan. Afterwards `operator.toml` gets the sites that the recovery recorded.
 
-**Cost.** One more dry run, where they disagree. If both have missed the same move, nothing shows it.
+**What is left.** If both have missed the same move, nothing shows it. A site is only the operator's word: no node is configured with one, or can measure it. Take two runs that differ only in a `policy --site` which lies in the lost part, given from a folder that was lost too. If the machines that had it are gone, the recovery reads the same bytes in both, and so places the node alike. Machines that lost only their data directories could note the sites beside their keys, as they do the operators; we did not build that.
+
+**Cost.** One more dry run, where they disagree.
 
 **Test.** `test_a_loss_puts_no_node_back_in_a_site_that_it_has_left`. It replaces one that wanted the file's site to be taken unasked.

@@ -15,12 +15,13 @@ certificate. The tests are in `field/rollbacks/test_abandoned_identities.py`.
 | The way back listed a revoked operator again if a clean machine minted, or if the replicas had been given the earlier certificate; and the plan showed other operators than the run. Known from reading, and then shown by a model | a note did not say which branch it was of, so only the minter's own counted, by the epoch of its certificate | a note lists the identities that had ended. It counts for those, at the minter, from a peer and in the dry run, and for no other branch |
 | A note of the branch that was left had the highest seqno, and undid a revocation of the history that was kept, or of another branch. A model found it, attacking the fix above | seqnos do not order branches | where a note outranks the ledger, every key that any witness has seen revoked stays out, if enough operators remain |
 | The way back listed an operator again whom the branch that was left had revoked, if that branch was the shorter. Known from reading, and then shown by a model | its note was passed over by its seqno, revocations and all | a witness says whether its note is a later identity's. Those revocations also count against the ledger, if enough operators remain |
+| The same, if too few operators remained without that key, as after any rotation of the only one. The present key was refused. Known from reading, and then shown by a model | the shorter branch's note added no key | if too few remain, a later identity's note gives the operators and how many must approve |
 
-The last three rows' tests are in `field/keys/test_operators_on_the_way_back.py`.
+The last four rows' tests are in `field/keys/test_operators_on_the_way_back.py`.
 
 **What is left.** An identity that the operator's folder does not show, and no disk has recorded, is ended only by `--supersede`. A branch is seen
 in the archive only by the runs on the pages that a search lists anyway. A note from release 0.3.0 lists no identities, and is still judged by the minter's certificate.
-A later identity's note from no later a seqno than the recovered end adds no key, so a revoked one stays listed if too few would be left without it.
+If abandoned branches have revoked each other's operators, so that no note has enough left, nothing orders them and the newest by seqno stands.
 
 **Cost.** A plan that passes over a successor now supersedes it unasked, and says so. A search without enough disks reads one run of each other identity that it lists,
 but for the parent's and the first. The note of the operators has grown a last field. A recovery beside an unfinished branch looks at every machine twice more.

@@ -1,8 +1,10 @@
 //! What a replica or a mirror offers to its listener.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
-use kedge_books::{Precondition, Principal, Request};
+use kedge_books::{Directory, Precondition, Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
 use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
@@ -112,6 +114,15 @@ pub trait Service: Send + Sync + 'static {
 
     /// Answers from committed state that reflects everything acknowledged before the call.
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal>;
+
+    /// For the operator `key`, the directory that a change would meet at a leader which has too few
+    /// sites to answer a `query`, and the last seqno that it has released.
+    async fn unconfirmed_directory(
+        &self,
+        _key: &Fingerprint,
+    ) -> Result<(Arc<Directory>, Seqno), Refusal> {
+        Err(Refusal::no_leader())
+    }
 
     /// Returns once `principal` reflects everything acknowledged before the call.
     async fn refresh(&self) -> Result<(), Refusal>;

@@ -214,7 +214,13 @@ impl Directory {
                 "the approval is not of these changes under identity {identity}"
             ));
         }
-        if threshold.last == Some(plan) && threshold.version.checked_sub(1) == Some(version) {
+        let last_approved = [
+            threshold.version.checked_sub(1),
+            self.versions.last_approved,
+        ];
+        if threshold.last == Some(plan)
+            && last_approved.into_iter().flatten().min() == Some(version)
+        {
             return Ok(&[]);
         }
         if version != threshold.version {

@@ -400,6 +400,9 @@ impl Directory {
             }
             Change::TimePassed | Change::Intent(_) | Change::AccountRestated(_) => Ok(true),
             Change::Unfreeze { .. } => Ok(true),
+            Change::HandedOver { key } => {
+                Ok((self.versions.leavers.get(key)).is_some_and(|it| !it.has_handed_over))
+            }
             Change::SitesNeeded(0) => Err("sites_needed must be at least 1".to_owned()),
             Change::SitesNeeded(needed) => {
                 Ok(std::mem::replace(&mut self.placement.sites_needed, *needed) != *needed)

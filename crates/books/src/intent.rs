@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kedge_trust::{Fingerprint, Hash, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::leavers::Leavers;
 use crate::{Change, Directory};
 
 /// Accounts share versions, so that the state does not grow with their changes. Two in one group
@@ -120,6 +121,7 @@ impl Subject {
             | Change::KeeperList(_)
             | Change::KeeperSuccession(_)
             | Change::TimePassed
+            | Change::HandedOver { .. }
             | Change::Intent(_)
             | Change::AccountRestated(_) => return None,
         })
@@ -142,6 +144,9 @@ pub(crate) struct Versions {
     /// never forgotten, so no flood of other changes holds a revocation back.
     listings: BTreeMap<(Fingerprint, Option<Fingerprint>), Version>,
     pub forced_out: BTreeSet<String>,
+    pub leavers: Leavers,
+    /// The version of the directory for which the last plan was approved. Reopenings move on from it.
+    pub last_approved: Option<u64>,
 }
 
 impl Versions {
@@ -203,6 +208,7 @@ impl Versions {
                     .retain(|(listed, by), _| listed != key && *by != Some(*key));
             }
             Change::AddReplica(node) => _ = self.forced_out.remove(&node.name),
+            Change::Approved(approval) => self.last_approved = Some(approval.statement.version),
             _ => {}
         }
         let Some((subject, effect)) = Subject::of(change) else {
@@ -250,6 +256,11 @@ impl Directory {
     /// Whether the replica of that name was removed by force, and not taken back.
     pub fn is_forced_out(&self, name: &str) -> bool {
         self.versions.forced_out.contains(name)
+    }
+
+    /// The names of all such.
+    pub fn forced_out(&self) -> impl Iterator<Item = &String> {
+        self.versions.forced_out.iter()
     }
 
     /// Whether the ledger may have begun in an earlier format. Thousands of removals hide that it did not.

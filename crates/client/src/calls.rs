@@ -115,6 +115,14 @@ impl Client {
             .map(drop)
     }
 
+    /// The directory at the end of the log of such a leader.
+    pub async fn directory_at(&self, url: &str) -> Result<Listing, Error> {
+        let path = "/v1/directory?unconfirmed=true";
+        Ok(kedge_wire::from_json(
+            &self.call_once(url, path, None).await?,
+        )?)
+    }
+
     /// Says again what holds, so that no earlier attempt can undo it. If some of it no longer holds,
     /// this changes nothing, and gives `false`.
     pub async fn restate(&self, changes: &[Change]) -> Result<bool, Error> {

@@ -3,6 +3,7 @@
 //! A stream for them begins with [`MARK`], which begins no frame of another protocol. The answers
 //! about the lineage and the checkpoint are those of the HTTPS API, and prove themselves.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,8 @@ enum Question {
     ListsForDrill(Fingerprint, Principal, Signed<DrillPass>),
     /// No question, but the word of a former replica on what was lost of its identity.
     Lost(Fingerprint, (Seqno, Seqno)),
+    /// Which of these keys are no operators' now, for a machine that is only prepared.
+    NoOperators(BTreeSet<Fingerprint>),
 }
 
 type Answer = Result<Bytes, Refusal>;
@@ -94,6 +97,15 @@ async fn answer(
             let role = service.principal(&key)?;
             let is_listed = matches!(role, Some(Principal::Replica(_) | Principal::Spare(_)));
             Ok(is_listed.to_string().into())
+        }
+        (Question::NoOperators(mut keys), _) => {
+            service.refresh().await?;
+            keys.retain(|key| {
+                service
+                    .principal(key)
+                    .is_ok_and(|it| it != Some(Principal::Operator))
+            });
+            Ok(serde_json::to_vec(&keys).expect("keys are strings").into())
         }
         (Question::Holds(earlier, seen), _) => {
             let is_held = holds(&*service, (key, earlier), seen).await?;
@@ -256,6 +268,13 @@ impl Inquiry {
 
     pub(super) async fn lists_asker(&self) -> Option<bool> {
         self.ask(Question::ListsAsker).await.ok()
+    }
+
+    pub(super) async fn no_operators(
+        &self,
+        keys: BTreeSet<Fingerprint>,
+    ) -> Option<BTreeSet<Fingerprint>> {
+        self.ask(Question::NoOperators(keys)).await.ok()
     }
 
     pub(super) async fn holds(&self, earlier: Fingerprint, seen: Checkpoint) -> Option<bool> {

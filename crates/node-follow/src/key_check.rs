@@ -1,6 +1,6 @@
 //! Asks the service whether it lists a key, for a node that does not follow its log.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,4 +92,14 @@ pub async fn is_listed(network: &Arc<dyn Network>, nodes: Vec<Member>) -> Option
     };
     let asked = FuturesUnordered::from_iter(nodes.into_iter().map(ask));
     pin!(asked.filter_map(std::future::ready)).next().await
+}
+
+/// Those of `keys` that are no operators' now, if `node` has caught up since this call.
+pub async fn no_operators(
+    network: &Arc<dyn Network>,
+    node: Member,
+    keys: &BTreeSet<Fingerprint>,
+) -> Option<BTreeSet<Fingerprint>> {
+    let inquiry = Inquiry::of_holder(network.clone(), node);
+    Some(&inquiry.no_operators(keys.clone()).await? & keys)
 }

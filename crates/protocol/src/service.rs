@@ -38,8 +38,13 @@ requests! {
         SignFirstList(SignFirstList) -> Signature,
         MayBeVouchedFor(MayBeVouchedFor) -> bool,
         LogEnd(LogEnd) -> Option<EntryId>,
+        CouldRelease(CouldRelease) -> bool,
     }
 }
+
+/// Asks whether the replica reaches enough sites or keepers to lead. Release 0.4.0 does not know it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CouldRelease;
 
 /// Asks for the last entry in the leader's log, committed or not. From format 4 on.
 #[derive(Debug, Serialize, Deserialize)]

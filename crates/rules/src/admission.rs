@@ -3,6 +3,7 @@
 //! The recovered ledger decides. A replica's note of the operators only stands in for it until it
 //! is restored, and outranks it only by being from later in the same history.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use kedge_books::{Change, Member, Threshold};
@@ -107,8 +108,8 @@ pub fn newest_operators<'a>(
     newest
 }
 
-/// `newest` without the keys that any witness has seen `revoked`, if enough remain. Against the ledger
-/// itself, only a later identity's witness counts.
+/// `newest` without the keys that any witness has seen revoked. Against the ledger itself, only a later
+/// identity's witness counts. If too few remain, that witness's note says who took their places.
 ///
 /// The operators go back behind a recovery. A note of the branch that they leave has the highest seqno,
 /// and lists a key that was revoked on another; or it has the lowest, and alone knows of a revocation.
@@ -116,14 +117,27 @@ pub fn newest_operators<'a>(
 pub fn without_revoked<'a>(
     newest: OperatorsAt,
     recovered: &OperatorsAt,
-    revoked: impl IntoIterator<Item = &'a Revoked>,
+    witnesses: impl IntoIterator<Item = (&'a OperatorsAt, &'a Revoked)>,
 ) -> OperatorsAt {
-    let heeded = (revoked.into_iter()).filter(|it| it.is_later || newest.seqno > recovered.seqno);
-    let keys = &newest.keys - &heeded.flat_map(|it| &it.keys).copied().collect();
-    match keys.len() >= newest.threshold.needed as usize {
-        true => OperatorsAt { keys, ..newest },
-        false => newest,
-    }
+    let is_heeded = |(_, it): &(_, &Revoked)| it.is_later || newest.seqno > recovered.seqno;
+    let heeded = Vec::from_iter(witnesses.into_iter().filter(is_heeded));
+    let revoked = BTreeSet::from_iter(heeded.iter().flat_map(|(_, it)| &it.keys).copied());
+    let if_enough_remain = |of: &OperatorsAt| {
+        let (keys, needed) = (&of.keys - &revoked, of.threshold.needed);
+        (keys.len() >= needed as usize).then_some(OperatorsAt {
+            keys,
+            threshold: Threshold {
+                needed,
+                ..newest.threshold
+            },
+            ..newest
+        })
+    };
+    let later = heeded.iter().filter(|(_, it)| it.is_later);
+    let mut later = Vec::from_iter(later.map(|(note, _)| *note));
+    later.sort_by_key(|note| Reverse((note.threshold.version, note.seqno, &note.keys)));
+    let mut candidates = [&newest].into_iter().chain(later);
+    (candidates.find_map(if_enough_remain)).unwrap_or_else(|| newest.clone())
 }
 
 /// Whether the notes of new replicas that the recovered ledger does not list count too. That ledger has

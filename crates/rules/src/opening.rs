@@ -147,6 +147,7 @@ fn check_change(change: &Change, plan: Option<&RecoveryPlan>) -> Result<(), Obje
         Change::RemoveSpare { name } => plan.is_none_or(|plan| !plan.sites.contains_key(name)),
         Change::Site { name, site } => plan.is_none_or(|plan| plan.sites.get(name) == Some(site)),
         Change::Plan(approved) => plan == Some(&approved.plan),
+        Change::HandedOver { .. } => false,
         change if change.is_lineage() => true,
         _ => return Err(Objection::ChangesRights),
     };

@@ -153,6 +153,30 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
     }
 }
 
+/// The roll call to hold if the candidates `passed` call none, should there be one. They are left out
+/// if the rest are enough. Otherwise their promises are needed, and so is a log as good as the best.
+pub fn pass_over(
+    answers: &BTreeMap<ReplicaId, Presence>,
+    passed: &BTreeSet<ReplicaId>,
+) -> Option<Verdict> {
+    let mut rest = answers.clone();
+    rest.retain(|id, _| !passed.contains(id));
+    if let call @ Verdict::Call { .. } = decide(&rest) {
+        return Some(call);
+    }
+    let mut call = decide(answers);
+    let Verdict::Call { candidacy, .. } = &mut call else {
+        return None;
+    };
+    let best = answers[&candidacy.replica].log_summary.as_ref()?;
+    let is_as_good = |id: &&ReplicaId| {
+        (rest[id].log_summary.as_ref())
+            .is_some_and(|log| log.counts && log.last == best.last && log.quorum.contains(id))
+    };
+    candidacy.replica = *rest.keys().find(is_as_good)?;
+    Some(call)
+}
+
 /// The end of the best log among `answers`, whether or not its disk counts.
 pub fn furthest(answers: &BTreeMap<ReplicaId, Presence>) -> Option<EntryId> {
     let logs = answers.values().filter_map(|it| it.log_summary.as_ref());

@@ -31,10 +31,16 @@ impl Sites {
         }
     }
 
+    /// A replica that is being replaced counts for its site until the roster drops it.
     pub fn of(directory: &Directory) -> Self {
-        let nodes = directory.log_holders();
-        let nodes = nodes.map(|node| (ReplicaId::of(&node.key), directory.site_of(&node.name)));
-        Self::new(nodes, directory.sites_needed())
+        let leavers = (directory.leavers())
+            .filter_map(|it| Some((ReplicaId::of(&it.member.key), it.site.as_deref()?)));
+        Self::new(listed(directory).chain(leavers), directory.sites_needed())
+    }
+
+    /// As they will be once all have left.
+    pub fn of_listed(directory: &Directory) -> Self {
+        Self::new(listed(directory), directory.sites_needed())
     }
 
     pub fn needed(&self) -> u32 {
@@ -99,18 +105,15 @@ impl Sites {
         self.suffice(is_witness) || self.mates(returning).is_none_or(has_word)
     }
 
-    /// Whether `node` is a site by itself, and so can have no witness there. The token of a planned
-    /// stop then stands in for one: a fence voids it.
-    pub fn is_lone(&self, node: ReplicaId) -> bool {
-        self.mates(node).is_some_and(|site| site.len() == 1)
-    }
-
     /// Whether payments would wait for a token of `stopping`, given who has answered since its stop.
+    /// It stands in for a witness: a fence voids it, and is not counted on while it is out.
     pub fn need_token(&self, stopping: ReplicaId, answers: impl Fn(&ReplicaId) -> bool) -> bool {
-        self.is_lone(stopping)
-            && !self.may_vouch(stopping, &answers)
-            && self.suffice(|id| *id == stopping || answers(id))
+        !self.may_vouch(stopping, &answers) && self.suffice(|id| *id == stopping || answers(id))
     }
+}
+
+fn listed(directory: &Directory) -> impl Iterator<Item = (ReplicaId, &str)> {
+    (directory.log_holders()).map(|node| (ReplicaId::of(&node.key), directory.site_of(&node.name)))
 }
 
 /// How far each node has synced one leader's log, by its answers in that leader's term.

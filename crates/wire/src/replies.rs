@@ -277,6 +277,9 @@ pub struct Listing {
     /// False if there may be more of those, as from before format 4.
     #[serde(default)]
     pub removed_nodes_complete: bool,
+    /// The replicas that were removed by force, for whose history `kedge apply` does not wait.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forced_out: Vec<String>,
     /// The identities from which only unattended recoveries lead to this one, newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]

@@ -28,7 +28,7 @@ pub use self::cursor::{Cursor, Loss, Place};
 pub use self::history::{Committed, Ledger};
 pub use self::ids::IdQuery;
 pub use self::news::{Interest, News};
-pub use self::state::{ReadState, from_state};
+pub use self::state::{ReadState, from_state, listing};
 pub use self::urgent::FarReads;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

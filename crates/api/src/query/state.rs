@@ -1,8 +1,9 @@
 //! Answers from the committed state.
 
-use kedge_books::{Principal, View};
+use kedge_books::{Directory, Principal, View};
 use kedge_protocol::Refusal;
 use kedge_tasks::offload;
+use kedge_trust::Seqno;
 use kedge_wire::{
     Account, Accounts, ChannelPosition, Channels, Controls, Listing, MAX_PAGE, NamedChannel,
 };
@@ -48,7 +49,9 @@ pub async fn from_state(
         (StateQuery::Channel(_) | StateQuery::Channels | StateQuery::Controls, None) => {
             Err(forbidden(caller, "banks"))
         }
-        (StateQuery::Directory, None) => answer(state, |view| Ok(listing(view))).await,
+        (StateQuery::Directory, None) => {
+            answer(state, |view| Ok(listing(&view.directory(), view.seqno()))).await
+        }
         (StateQuery::Directory, Some(_)) => Err(forbidden(caller, "auditors and the operator")),
     }
 }
@@ -114,8 +117,7 @@ fn controls(view: &View, bank: &str) -> Controls {
     }
 }
 
-fn listing(view: &View) -> Listing {
-    let directory = view.directory();
+pub fn listing(directory: &Directory, as_of: Seqno) -> Listing {
     let banks = directory.banks().iter();
     let roster = directory.lineage().last_roster();
     let list = roster.and_then(|roster| directory.keeper_list(&roster.identity));
@@ -155,11 +157,12 @@ fn listing(view: &View) -> Listing {
         credit_caps: caps.collect(),
         removed_nodes,
         removed_nodes_complete,
+        forced_out: directory.forced_out().cloned().collect(),
         automatic_ancestors: roster
             .map_or(Vec::new(), |it| directory.automatic_ancestors(it.identity)),
         operators_needed: directory.threshold().needed,
         version: directory.threshold().version,
-        as_of: view.seqno(),
+        as_of,
     };
     for (key, holder) in directory.keys() {
         match holder {

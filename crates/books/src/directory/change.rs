@@ -157,6 +157,12 @@ pub enum Change {
     Unfreeze {
         account: String,
     },
+    /// The others have the history of the removed replica with that key. Only the service itself
+    /// records this.
+    HandedOver {
+        #[schema(value_type = String)]
+        key: Fingerprint,
+    },
 }
 
 impl Change {
@@ -171,6 +177,7 @@ impl Change {
                 | Self::Opened(_)
                 | Self::Reopened
                 | Self::TimePassed
+                | Self::HandedOver { .. }
                 | Self::Intent(_)
                 | Self::AccountRestated(_)
                 | Self::KeeperList(_)
@@ -217,7 +224,7 @@ impl Change {
             Self::CreditCap { .. } | Self::ReleaseHolds { .. } => Format::V4,
             Self::Unfreeze { .. } => Format::V4,
             Self::TimePassed | Self::Intent(_) | Self::AccountRestated(_) => Format::V4,
-            Self::AddKeeper(_) | Self::RemoveKeeper { .. } => Format::V4,
+            Self::AddKeeper(_) | Self::RemoveKeeper { .. } | Self::HandedOver { .. } => Format::V4,
             Self::KeeperList(_) | Self::KeeperSuccession(_) => Format::V4,
             _ => Format::V1,
         }

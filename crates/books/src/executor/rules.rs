@@ -355,10 +355,13 @@ impl IndexedState {
                 }
                 _ => None,
             };
+            let leaver = by.and_then(|_| directory.leaver_by(change));
             let has_altered = directory.apply(change)?;
             if has_altered || has_versions && by.is_some() && change.says_what_holds() {
                 if has_versions {
                     Arc::make_mut(&mut directory.versions).note(change, by, has_altered);
+                    let leavers = directory.leavers_after(change, leaver);
+                    Arc::make_mut(&mut directory.versions).leavers = leavers;
                 }
                 made.push(ChangeRecord {
                     change: change.clone(),

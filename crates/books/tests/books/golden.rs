@@ -254,7 +254,7 @@ fn the_same_requests_still_give_the_golden_bytes() {
         (replayed("v2/"), "v2/"),
         (with_ids(), "v4/"),
         (with_holds(), "v4/holds/"),
-        // A real service wrote these. They have every change to the directory that format 4 adds.
+        // A real service wrote these. They have every change that format 4 adds but `HandedOver`.
         (replayed("v4/keepers/"), "v4/keepers/"),
     ] {
         let leaves = leader.blocks.iter().flat_map(Block::leaves);

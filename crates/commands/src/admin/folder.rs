@@ -7,6 +7,7 @@
 //! nodes/NAME/     node.toml  node.pem  node.key  service.pem  operator.pem  data/
 //! ```
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -79,6 +80,16 @@ impl Folder {
             certificate: file("pem"),
             key: file("key"),
         }
+    }
+
+    /// The keys of the operators whose certificates are here and can be read.
+    pub fn operator_keys(&self) -> BTreeSet<Fingerprint> {
+        let others = fs::read_dir(self.0.join("operators")).into_iter().flatten();
+        let files = others.filter_map(|entry| Some(entry.ok()?.path()));
+        (files.chain([self.operator().certificate]))
+            .filter(|path| path.extension().is_some_and(|it| it == "pem"))
+            .flat_map(|path| keys_in_certificates(&path).unwrap_or_default())
+            .collect()
     }
 
     pub fn bank(&self, name: &str) -> KeyFiles {

@@ -122,6 +122,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         key: folder::OPERATOR_KEY.into(),
         description: None,
         archive: cluster.archive.clone(),
+        revoked_operators: Default::default(),
         replicas: Vec::new(),
         spares: Vec::new(),
         keepers: Vec::new(),
@@ -136,7 +137,14 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
 pub fn add_nodes(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Member>> {
     let operator = OperatorConfig::load(&folder.config())?;
     let anchor = folder::anchor_in(&operator.identity)?;
-    folder::usable_key_in(&operator.certificate)?;
+    if (operator.revoked_operators).contains(&folder::usable_key_in(&operator.certificate)?) {
+        let message = format!(
+            "the key of {} has been revoked, and new machines would obey it. Put an operator's \
+             present certificate and key in its place",
+            operator.certificate.display()
+        );
+        bail!(Refusal::new(Code::KeyInvalid, message));
+    }
     // A file of new machines alone says nothing of the archive. Without it they could not recover from there.
     let mut cluster = cluster.clone();
     if cluster.archive.is_none()
@@ -275,7 +283,8 @@ fn prepare_nodes(
         }
     }
     let certificate = folder::read(&folder.path().join(&operator.certificate))?;
-    let other_operators = other_operators(folder, cluster)?;
+    let mut other_operators = other_operators(folder, cluster)?;
+    other_operators.retain(|key| !operator.revoked_operators.contains(key));
     machines.par_iter().try_for_each(|&(role, machine)| {
         let node = folder.node(&machine.name);
         fs::create_dir_all(node.data())?;

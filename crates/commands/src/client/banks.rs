@@ -78,7 +78,7 @@ impl Bank {
                     let (name, key) = (name.clone(), new_key(key)?);
                     changes.push(Change::AddBank { name, key });
                 }
-                changes.extend(revocations(&changer, &revoke).await?);
+                changes.extend(revocations(&changer, &revoke, out).await?);
                 let text = format!("The bank {name} may pay again, under each of its listed keys.");
                 let version = stop_to_lift(&name, &changer).await?;
                 changes.push(Change::LiftStop {

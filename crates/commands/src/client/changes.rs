@@ -12,8 +12,10 @@ use kedge_client::wire::Listing;
 use kedge_client::{Client, Error};
 use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::connection::Connection;
+use super::waits::POLL_GAP;
 use crate::admin::approve::{self, Notes, PlanFile};
 use crate::admin::settings;
 use crate::output::{Output, Refusal};
@@ -154,34 +156,68 @@ impl Changer {
     async fn request(&self, changes: &[Change], may_repeat: bool) -> anyhow::Result<()> {
         let client = self.connection.client()?.forcing(self.is_forced);
         let short = self.leader_short_of_sites(&client, changes).await?;
-        let mut request = changes.to_vec();
+        let (mut request, mut used) = (changes.to_vec(), None);
         if let Some((path, PlanFile { proposal, .. })) = self.approved()? {
             let now = match &short {
                 Some((_, version)) => *version,
                 None => client.directory().await?.version,
             };
-            let used = Refusal::new(Code::NotApproved, outdated(proposal.version, now));
-            let is_repeat = may_repeat && now.checked_sub(1) == Some(proposal.version);
-            ensure!(proposal.version == now || is_repeat, used);
+            // Only the service knows whether its reopenings alone have moved the version since.
+            let why = || Refusal::new(Code::NotApproved, outdated(proposal.version, now));
+            used = (proposal.version != now).then(why);
+            ensure!(
+                proposal.version == now || may_repeat && proposal.version < now,
+                why()
+            );
             let is_same = proposal.plan == Plan::Changes(changes.to_vec());
             ensure!(is_same, approve::differs(path, &proposal));
             request.insert(0, Change::Approved(proposal.approval().into()));
         }
-        Ok(match short {
+        let made = match short {
             Some((url, _)) => client.change_at(&url, &request).await,
             None => client.change(&request).await,
-        }?)
+        };
+        match (made, used) {
+            (Err(error), Some(used)) if error.code() == Code::ChangeRefused => Err(used.into()),
+            (made, _) => Ok(made?),
+        }
     }
 
-    /// The URL and the directory's version of a leader that answers no read for want of sites, if
-    /// `changes` could mend that. A plan for a version that is out of date is only refused.
+    /// The directory that a change would meet, and whether the service has confirmed it.
+    pub async fn directory(&self, client: &Client) -> anyhow::Result<(Listing, bool)> {
+        // A leader takes a moment to notice that a site has gone.
+        let unconfirmed = async {
+            loop {
+                sleep(POLL_GAP).await;
+                if let Some((url, _)) = self.short_leader(client).await?
+                    && let Ok(listing) = client.directory_at(&url).await
+                {
+                    return Ok((listing, false));
+                }
+            }
+        };
+        tokio::select! {
+            confirmed = client.directory() => Ok((confirmed?, true)),
+            unconfirmed = unconfirmed => unconfirmed,
+        }
+    }
+
+    /// [`Self::short_leader`], if `changes` could mend its want.
     async fn leader_short_of_sites(
         &self,
         client: &Client,
         changes: &[Change],
     ) -> anyhow::Result<Option<(String, u64)>> {
-        let mut urls = self.connection.settings()?.urls;
-        urls.retain(|_| changes.iter().any(Change::moves_sites));
+        match changes.iter().any(Change::moves_sites) {
+            true => self.short_leader(client).await,
+            false => Ok(None),
+        }
+    }
+
+    /// The URL and the directory's version of a leader that answers no read for want of sites. A plan
+    /// for a version that is out of date is only refused.
+    async fn short_leader(&self, client: &Client) -> anyhow::Result<Option<(String, u64)>> {
+        let urls = self.connection.settings()?.urls;
         let ask = async |url: String| Some((client.status(&url).await.ok()?, url));
         let mut answers = FuturesUnordered::from_iter(urls.into_iter().map(ask));
         while let Some(answer) = answers.next().await {

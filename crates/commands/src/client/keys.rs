@@ -6,11 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use kedge_books::Principal;
 use kedge_client::Change;
+use kedge_node::config::OperatorConfig;
 use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
 use super::changes::{Changer, holders};
 use crate::admin::folder::{KeyFiles, keys_in_certificates, usable_key_in};
+use crate::admin::init::write_operator_config;
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Subcommand)]
@@ -92,9 +94,8 @@ impl Key {
                     None if auditor => Principal::Auditor,
                     None => Principal::Operator,
                 };
-                changer
-                    .apply(&[grant(holder, key)], &format!("Added the key {key}."), out)
-                    .await
+                let done = format!("Added the key {key}.");
+                change_keys(&changer, (Some((key, holder)), &[]), &done, out).await
             }
             Self::Rotate { old, new, changer } => {
                 let (old, new) = (keys_named(&old)?, new_key(&new)?);
@@ -102,16 +103,14 @@ impl Key {
                     !old.contains(&new),
                     "the old key and the new one are the same"
                 );
-                let held = held_keys(&changer, &[old]).await?;
+                let held = held_keys(&changer, &[old], out).await?;
                 let holder = &held[0].1;
                 anyhow::ensure!(
                     held.iter().all(|(_, its)| its == holder),
                     "the old file has keys of several holders, and one key cannot replace them all"
                 );
-                let granted = [grant(holder.clone(), new)].into_iter();
-                let changes = Vec::from_iter(granted.chain(revoking(&held)));
                 let done = format!("The key {new} has replaced {}.", fingerprints(&held));
-                changer.apply(&changes, &done, out).await
+                change_keys(&changer, (Some((new, holder.clone())), &held), &done, out).await
             }
             Self::Require { operators, changer } => {
                 let done = format!("Operators who must approve: {operators}.");
@@ -120,15 +119,58 @@ impl Key {
                     .await
             }
             Self::Revoke { keys, changer } => {
-                let held = held_keys(&changer, &keys_of_each(&keys)?).await?;
+                let held = held_keys(&changer, &keys_of_each(&keys)?, out).await?;
                 let done = format!("Revoked {}.", fingerprints(&held));
-                changer.apply(&revoking(&held), &done, out).await
+                change_keys(&changer, (None, &held), &done, out).await
             }
         }
     }
 }
 
-fn grant(holder: Principal, key: Fingerprint) -> Change {
+/// Grants one key and revokes others.
+async fn change_keys(
+    changer: &Changer,
+    (granted, revoked): (Option<Held>, &[Held]),
+    done: &str,
+    out: Output,
+) -> anyhow::Result<()> {
+    let changes = granted.clone().map(grant).into_iter();
+    let changes = Vec::from_iter(changes.chain(revoking(revoked)));
+    changer.apply(&changes, done, out).await?;
+    note_operators(changer, &changes, out).await;
+    Ok(())
+}
+
+/// Has `operator.toml` say which of the operators' keys in its folder are out, now that `changes` hold.
+async fn note_operators(changer: &Changer, changes: &[Change], out: Output) {
+    let folder = changer.connection.folder();
+    let own = folder.map_or(BTreeSet::new(), |it| it.operator_keys());
+    let is_revoked = |change: &Change| match change {
+        Change::AddOperator { key } => Some((*key, false)),
+        Change::RevokeKey { key } if own.contains(key) => Some((*key, true)),
+        _ => None,
+    };
+    let news = Vec::from_iter(changes.iter().filter_map(is_revoked));
+    let note = |config: &Path| {
+        let mut operator = OperatorConfig::load(config)?;
+        let mut is_changed = false;
+        for (key, is_revoked) in &news {
+            is_changed |= match is_revoked {
+                true => operator.revoked_operators.insert(*key),
+                false => operator.revoked_operators.remove(key),
+            };
+        }
+        match is_changed {
+            true => write_operator_config(config, operator),
+            false => Ok(()),
+        }
+    };
+    if !changer.only_plans() && !news.is_empty() {
+        changer.connection.update_files(note, out).await;
+    }
+}
+
+fn grant((key, holder): Held) -> Change {
     match holder {
         Principal::Bank(name) => Change::AddBank { name, key },
         Principal::Operator => Change::AddOperator { key },
@@ -137,8 +179,14 @@ fn grant(holder: Principal, key: Fingerprint) -> Change {
 }
 
 /// The changes that revoke `keys`, each a file of certificates or a fingerprint.
-pub async fn revocations(changer: &Changer, keys: &[String]) -> anyhow::Result<Vec<Change>> {
-    Ok(revoking(&held_keys(changer, &keys_of_each(keys)?).await?))
+pub async fn revocations(
+    changer: &Changer,
+    keys: &[String],
+    out: Output,
+) -> anyhow::Result<Vec<Change>> {
+    Ok(revoking(
+        &held_keys(changer, &keys_of_each(keys)?, out).await?,
+    ))
 }
 
 type Held = (Fingerprint, Principal);
@@ -153,7 +201,11 @@ fn fingerprints(held: &[Held]) -> String {
 
 /// Those keys of `arguments` that somebody holds, each once. A file may have others too, such as its
 /// issuer's. An argument with none is refused: a mistyped fingerprint must not pass for a revocation.
-async fn held_keys(changer: &Changer, arguments: &[Vec<Fingerprint>]) -> anyhow::Result<Vec<Held>> {
+async fn held_keys(
+    changer: &Changer,
+    arguments: &[Vec<Fingerprint>],
+    out: Output,
+) -> anyhow::Result<Vec<Held>> {
     let holders = holders(&changer.connection.client()?.directory().await?);
     let is_held = |key: &Fingerprint| holders.contains_key(key);
     let mut seen = BTreeSet::new();
@@ -161,6 +213,8 @@ async fn held_keys(changer: &Changer, arguments: &[Vec<Fingerprint>]) -> anyhow:
     let (held, unheld): (Vec<_>, Vec<_>) = keys.filter(|key| seen.insert(*key)).partition(is_held);
     let revocations = Vec::from_iter(unheld.into_iter().map(|key| Change::RevokeKey { key }));
     changer.restate(&revocations).await?;
+    // An earlier run may have died before it could.
+    note_operators(changer, &revocations, out).await;
     if let Some(keys) = arguments.iter().find(|keys| !keys.iter().any(is_held)) {
         let message = format!(
             "no bank, auditor or operator holds the key {}; see `kedge directory`",

@@ -14,9 +14,7 @@ use serde_json::json;
 
 use super::changes::Changer;
 use super::rows;
-use super::waits::{
-    naming_the_archive, removal_known_in, wait_for_history, wait_for_leader, watch,
-};
+use super::waits::{naming_the_archive, removal_known_in, wait_for_history, wait_for_vote, watch};
 use crate::admin::node_lists::List;
 use crate::output::{Output, Refusal};
 
@@ -154,7 +152,7 @@ impl Replica {
                 "Waiting for {name} to catch up; it must be running."
             ));
             tokio::select! {
-                leader = wait_for_leader(&client, |it| it.voters.contains(name)) => voters = leader?.voters,
+                leader = wait_for_vote(&client, name, true) => voters = leader?.voters,
                 silent = watch(&client, newcomer, patience, |_| false) => silent?,
             }
             connection
@@ -172,7 +170,7 @@ impl Replica {
                 }
             };
             out.say(format_args!("Waiting until {name} no longer votes.{first}"));
-            let unseated = wait_for_leader(&client, |it| !it.voters.contains(name));
+            let unseated = wait_for_vote(&client, name, false);
             let leader = naming_the_archive(&client, out, unseated).await?;
             connection
                 .refile(std::slice::from_ref(name), List::Removed, out)

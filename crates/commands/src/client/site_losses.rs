@@ -55,10 +55,7 @@ pub fn foresee(
     let is_listed = |id: &ReplicaId| listed().any(|name| name == nodes[id]);
     let site_of = |id: &ReplicaId| listing.sites.get(nodes[id]).unwrap_or(nodes[id]);
     let ids = || nodes.keys().copied();
-    let sites = Sites::new(
-        ids().filter(is_listed).map(|id| (id, &**site_of(&id))),
-        listing.sites_needed,
-    );
+    let sites = Sites::new(ids().map(|id| (id, &**site_of(&id))), listing.sites_needed);
     let quorum = Quorum::new([ids().filter(|id| voters.contains(nodes[id])).collect()]);
     let placed = || listed().chain(&listing.listed_keepers);
     let named = BTreeSet::from_iter(placed().filter_map(|name| listing.sites.get(name)));
@@ -95,7 +92,7 @@ pub fn foresee(
     };
     Foresight {
         losses: losses.into_iter().map(judge).collect(),
-        failures_survived: sites.failures_survived(|id| works(nodes[id])),
+        failures_survived: sites.failures_survived(|id| is_listed(id) && works(nodes[id])),
     }
 }
 

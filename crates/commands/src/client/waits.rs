@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::output::{Output, Refusal};
 
 pub const POLL_GAP: Duration = Duration::from_millis(100);
+pub const RECHECK_GAP: Duration = Duration::from_secs(1);
 const ARCHIVE_GAP: Duration = Duration::from_secs(2);
 /// A removed replica that may hold history which the others lack is waited for this long.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
@@ -48,9 +49,28 @@ pub async fn wait_for_leader(
     }
 }
 
+/// Waits until `name` `votes`, or no longer does, and gives the leader's status. Another operator or
+/// an unattended recovery may undo the change meanwhile, which ends the wait.
+pub async fn wait_for_vote(client: &Client, name: &String, votes: bool) -> anyhow::Result<Status> {
+    let overtaken = async {
+        while (listed_replicas(client).await?.iter()).any(|it| it.name == *name) == votes {
+            sleep(RECHECK_GAP).await;
+        }
+        let message = format!(
+            "the change was made, but another operator or a recovery has since changed the role of \
+             {name}. See `kedge directory`, and repeat this command if you still mean it"
+        );
+        Err(Refusal::new(Code::Overtaken, message).into())
+    };
+    tokio::select! {
+        leader = wait_for_leader(client, |it| it.voters.contains(name) == votes) => leader,
+        overtaken = overtaken => overtaken,
+    }
+}
+
 /// The epoch whose replicas know of a removal, if a command began under `anchor`.
 ///
-/// Replicas know who has left only from their own identity's rosters. One from release 0.1.0 has
+/// Before format 4, replicas know who has left only from their own identity's rosters. One from release 0.1.0 has
 /// none, and a removal that is repeated may be an earlier identity's.
 pub fn removal_known_in(anchor: &Anchor, was_listed: bool) -> Option<Epoch> {
     let (_, epoch) = anchor.roster().and(anchor.minted_for())?;
@@ -112,7 +132,7 @@ pub async fn wait_for_history(
     };
     let message = format!(
         "{name} no longer votes, but {state}may hold history that the others lack. Keep its disk, \
-         start it, and {advice}. If its disk is lost, nothing is left to do"
+         start it, and {advice}. If its disk is lost, give it up with `kedge replica remove {name} --force`"
     );
     Err(Refusal::new(Code::HistoryIncomplete, message).into())
 }

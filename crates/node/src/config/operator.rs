@@ -1,9 +1,10 @@
 //! What the operator's commands need to reach the service.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use kedge_books::{Change, Member};
+use kedge_trust::Fingerprint;
 use serde::{Deserialize, Serialize};
 
 use super::{ConfigError, Settings, check_node, load, settle_archive};
@@ -22,6 +23,9 @@ pub struct OperatorConfig {
     /// The service's archive. New machines get it, and no loss is accepted while no machine has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<String>,
+    /// The operators' keys that were revoked from this folder. New machines are not given them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_operators: BTreeSet<Fingerprint>,
     /// Every replica that has been prepared and not removed, whether or not it votes yet.
     pub replicas: Vec<Member>,
     /// Machines that a recovery may put in the places of lost replicas.

@@ -40,7 +40,9 @@ impl Handover {
             return leavers.to_vec();
         }
         self.end.take_if(|(_, since)| since.elapsed() > END_LASTS);
-        let sealed = engine.sealed_end().unzip().1.unwrap_or_default();
+        // Until this epoch has a sealed segment, the history is that of the earlier ones.
+        let inherited = engine.core.chain.links().last().map(|it| it.claims().last);
+        let sealed = (engine.sealed_end().unzip().1.or(inherited)).unwrap_or_default();
         let (sealed, _) = *self.end.get_or_insert((sealed, Instant::now()));
         let (leaving, reaches) = tokio::join!(
             biased;

@@ -1,11 +1,11 @@
 //! Puts successions and changes of the roster into the ledger, and dismisses the replicas that left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kedge_books::{Change, Member, Reply, Request};
+use kedge_books::{Change, Leaver, Member, Reply, Request};
 use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::{self as protocol, Dismiss, Request as _, ServiceCall, SignRoster};
@@ -99,6 +99,11 @@ pub async fn dismiss(engine: Arc<Engine>) {
         let due = engine.dismissible();
         let ready = (handover.done_by(&engine, &Vec::from_iter(&due), &staying)).await;
         (engine.handed_over.lock()).extend(ready.iter().map(|member| member.key));
+        for Leaver { member, .. } in directory.leavers().filter(|it| !it.has_handed_over) {
+            if engine.is_leading() && ready.contains(&member) {
+                let _tried_again = engine.record(Change::HandedOver { key: member.key }).await;
+            }
+        }
         let tell = async |member: &Member| {
             let connection = engine.core.host.connection(member);
             let _told_again = connection.ask(call, DISMISS_TIMEOUT).await;
@@ -146,19 +151,27 @@ impl Engine {
         rosters.iter().any(|roster| roster.keys().contains(own))
     }
 
-    /// The replicas that the committed roster and directory have dropped.
+    /// The replicas that operators have removed, and those that this identity's rosters have dropped.
+    /// A drill goes by its rosters alone: its copy of a leaver may still vote in the real service.
     fn departed(&self) -> Vec<Member> {
         let directory = self.core.directory.load();
         let rosters = directory.lineage().rosters_of(&self.core.identity);
         let listed = Vec::from_iter(directory.log_holders().map(RosterEntry::from));
-        let departed = succession::departed(&rosters, &listed).into_iter().cloned();
-        (departed.map(|RosterEntry { name, url, key }| Member { name, url, key })).collect()
+        let dropped = succession::departed(&rosters, &listed).into_iter();
+        let removed = directory.leavers().filter(|_| !self.core.chain.is_drill());
+        let all = (removed.map(|it| it.member.clone())).chain(dropped.map(Member::from));
+        let mut seen = BTreeSet::new();
+        all.filter(|member| seen.insert(member.key)).collect()
     }
 
     /// The names of those that may still hold history which the others lack.
     pub fn leaving(&self) -> Vec<String> {
-        let mut departed = self.departed();
-        departed.retain(|member| !self.handed_over.lock().contains(&member.key));
+        let (directory, mut departed) = (self.core.directory.load(), self.departed());
+        let is_done = |Member { key, .. }: &Member| {
+            self.handed_over.lock().contains(key)
+                || (directory.leavers()).any(|it| it.member.key == *key && it.has_handed_over)
+        };
+        departed.retain(|member| !is_done(member));
         departed.into_iter().map(|member| member.name).collect()
     }
 
@@ -177,7 +190,8 @@ impl Engine {
         if !self.core.chain.is_drill() {
             departed.extend(self.departed_earlier());
         }
-        departed.retain(|member| !self.is_member(&member.key));
+        let mut seen = BTreeSet::new();
+        departed.retain(|member| !self.is_member(&member.key) && seen.insert(member.key));
         let is_change = |entry: &Entry| matches!(entry.payload, Payload::Members(_));
         if departed.is_empty() || self.entries_after(applied).iter().any(is_change) {
             return Vec::new();

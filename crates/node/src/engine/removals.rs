@@ -58,8 +58,10 @@ impl Engine {
         let mut listed = newest()?;
         while let Request::Changes(changes) = &request {
             if let Err(why) = self.check_removals(&listed, changes).await {
+                let tip = self.log_summary().last.ok_or_else(Refusal::no_leader)?;
+                self.confirm_refusal(&why, tip).await?;
                 let (reply, checkpoint) = (Reply::Changes(Err(why)), None);
-                return newest().map(|_| Acknowledgement { reply, checkpoint });
+                return Ok(Acknowledgement { reply, checkpoint });
             }
             // A forced removal may have been made while a dark replica kept the roll waiting.
             let checked = std::mem::replace(&mut listed, newest()?);
@@ -89,7 +91,7 @@ impl Engine {
 
     /// A node that is added counts if it runs, since it is fed at once.
     async fn check_sites(&self, listed: &Directory, after: &Directory) -> Result<(), String> {
-        let (now, next) = (Sites::of(listed), Sites::of(after));
+        let (now, next) = (Sites::of(listed), Sites::of_listed(after));
         // The executor refuses to leave too few sites on the list.
         if next.needed() <= 1 || !next.suffice(|_| true) {
             return Ok(());

@@ -9,7 +9,7 @@ use kedge_protocol::{
 };
 
 use crate::host::Host;
-use kedge_books::{Member, Precondition, Reply, Request};
+use kedge_books::{Directory, Member, Precondition, Reply, Request};
 use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::machine::Responder;
-use super::sequencer::{POLL_INTERVAL, Proposal, Sender};
+use super::sequencer::{POLL_INTERVAL, Proposal, Sender, is_current};
 use super::{Applied, Engine, forward, types};
 
 /// How long a request waits for its commit before its outcome is declared unknown.
@@ -104,7 +104,7 @@ impl Engine {
         let replies = replies.unwrap_or_else(|refusal| vec![Err(refusal); count]);
         let for_the_caller = |refusal: Refusal| match refusal.code {
             Code::NoReply => Refusal::outcome_unknown(),
-            Code::OutcomeUnknown | Code::Overloaded | Code::UnknownKey => refusal,
+            Code::OutcomeUnknown | Code::Overloaded | Code::UnknownKey | Code::NoLeader => refusal,
             Code::CatchingUp if has_ids => refusal,
             _ => Refusal::no_leader(),
         };
@@ -159,7 +159,10 @@ impl Engine {
         loop {
             let again = matches!(request, Request::Payments(_)).then(|| request.clone());
             let proposal = |responder| Proposal::Request(Some(sender), request, responder);
-            let (done, _) = self.enqueue(proposal).await?;
+            let (done, tip) = self.enqueue(proposal).await?;
+            if let Reply::Changes(Err(why)) = &done.reply {
+                Box::pin(self.confirm_refusal(why, tip)).await?;
+            }
             if !matches!(done.reply, Reply::AfterExpiries) {
                 return Ok(done);
             }
@@ -167,6 +170,17 @@ impl Engine {
             request = again.ok_or_else(Refusal::overloaded)?;
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// A refusal is a read of the log up to `tip`. A deposed leader would otherwise call a change
+    /// impossible that its successor would make.
+    pub(super) async fn confirm_refusal(&self, why: &str, tip: EntryId) -> Result<(), Refusal> {
+        if timeout(COMMIT_TIMEOUT, is_current(self, tip)).await == Ok(true) {
+            return Ok(());
+        }
+        let cause = self.shortfall().unwrap_or_else(Refusal::no_leader).message;
+        let message = format!("{cause}. By this replica's own log, the change is refused: {why}");
+        Err(Refusal::new(Code::NoLeader, message))
     }
 
     /// The reply leaves just before the directory is published, and no policy is due until then.
@@ -281,7 +295,24 @@ impl Engine {
             return self.confirm().await;
         }
         let asked = self.ask_leader(Confirm(None), Host::connection, READ_TIMEOUT);
-        Ok(asked.await.map_err(|_| Refusal::no_leader())?.0)
+        let for_the_caller = |why: Refusal| match why.code {
+            Code::NoLeader => why,
+            _ => Refusal::no_leader(),
+        };
+        Ok(asked.await.map_err(for_the_caller)?.0)
+    }
+
+    /// The directory at the end of the log, and its last released seqno, while this replica has too
+    /// few sites to confirm a read. A majority has taken it for the leader since the call.
+    pub async fn unconfirmed_directory(&self) -> Result<(Arc<Directory>, Seqno), Refusal> {
+        let quorum = self.log_summary().quorum;
+        let leads = self.until_answered(|_, answered| quorum.may_commit(answered));
+        let leads = self.is_leading() && timeout(READ_TIMEOUT, leads).await.is_ok();
+        let directory = self.unreleased_directory().filter(|_| leads);
+        Ok((
+            directory.ok_or_else(Refusal::no_leader)?,
+            self.core.applied.borrow().seqno,
+        ))
     }
 
     /// Where the leader's log ends. Release 0.4.0 cannot be asked, so this replica's must do then.

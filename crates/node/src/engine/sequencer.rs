@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub(super) use self::changes::Sender;
 use self::closing::Closing;
+pub(super) use self::unchanged::is_current;
 use super::edit::Edit;
 use super::types::{self, RaftBlock};
 use super::{Core, Ending, Engine};

@@ -3,6 +3,7 @@
 
 mod alarms;
 mod chosen;
+mod disowned;
 pub(crate) mod durable_state;
 mod holders;
 mod marks;
@@ -112,6 +113,7 @@ impl Host {
             failure: watch::Sender::new(None),
             setup,
         };
+        host.recall_disowned();
         if let Some(damage) = &host.durable_state.damage {
             host.alarm(damage.clone());
         }

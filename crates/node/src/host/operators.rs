@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use kedge_books::{Directory, Principal, Threshold};
 use kedge_local::Owner;
 use kedge_protocol::Refusal;
@@ -71,6 +71,8 @@ pub struct Operators {
     /// Never ahead of the vault's.
     note: ArcSwapOption<OperatorsNote>,
     writing: Mutex<()>,
+    /// Those of the configured keys that the service has said are no operators'. A note overrules it.
+    disowned: ArcSwap<BTreeSet<Fingerprint>>,
 }
 
 impl Operators {
@@ -84,13 +86,24 @@ impl Operators {
             vault,
             note: ArcSwapOption::from_pointee(note),
             writing: Mutex::new(()),
+            disowned: ArcSwap::default(),
         })
     }
 
     pub fn admits(&self, key: &Fingerprint) -> bool {
-        let note = self.note.load();
-        note.as_ref()
-            .map_or(*key == self.configured, |note| note.keys.contains(key))
+        match &*self.note.load() {
+            Some(note) => note.keys.contains(key),
+            None => *key == self.configured && !self.is_disowned(key),
+        }
+    }
+
+    pub fn is_disowned(&self, key: &Fingerprint) -> bool {
+        self.note.load().is_none() && self.disowned.load().contains(key)
+    }
+
+    /// Takes the service's word on the configured keys. Says whether that is news.
+    pub fn disown(&self, keys: &BTreeSet<Fingerprint>) -> bool {
+        *self.disowned.swap(Arc::new(keys.clone())) != *keys
     }
 
     /// The identity that the note was made under, and what it says.

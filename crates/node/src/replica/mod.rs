@@ -60,6 +60,10 @@ struct Lasting {
     not_following: Option<String>,
     /// The former replicas whose word of a loss has raised its alarm.
     unseated: BTreeSet<Fingerprint>,
+    /// Whether it has compared its log with the ledger of a recovery that it has not followed.
+    has_compared: bool,
+    /// The replicas that have told it to leave.
+    dismissed_by: BTreeSet<Fingerprint>,
 }
 
 pub struct Replica {

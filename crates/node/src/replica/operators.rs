@@ -72,9 +72,10 @@ impl Replica {
     /// Whether to take a recovery's steps from `key`, by what the replica knows already.
     pub(super) fn may_recover(&self, key: &Fingerprint) -> bool {
         let identity = self.anchor.load().fingerprint();
-        (self.known_operators()).map_or(self.host.operators.admits(key), |own| {
-            admission::may_recover(key, &own, &self.views_of_peers(&identity))
-        })
+        !self.host.operators.is_disowned(key)
+            && (self.known_operators()).map_or(self.host.operators.admits(key), |own| {
+                admission::may_recover(key, &own, &self.views_of_peers(&identity))
+            })
     }
 
     /// This replica's own view, unless the machine's administrator has overruled it.
@@ -204,9 +205,11 @@ impl Replica {
         let notes = own.iter().chain(peers.iter().map(|peer| &peer.committed));
         let signed = mirrored.and_then(|lineage| signed_policy(lineage, anchor));
         let newest = admission::newest_operators(&recovered, notes, signed.as_ref());
-        let own = self.host.operators.revoked_since(&anchor.fingerprint());
-        let revoked = peers.iter().map(|it| &it.revoked).chain([&own]);
-        let newest = admission::without_revoked(newest, &recovered, revoked);
+        let own = self.host.operators.noted();
+        let revoked = self.host.operators.revoked_since(&anchor.fingerprint());
+        let witnesses = (peers.iter().map(|it| (&it.committed, &it.revoked)))
+            .chain(own.iter().map(|(_, note)| (note, &revoked)));
+        let newest = admission::without_revoked(newest, &recovered, witnesses);
         let logged = peers.iter().cloned().chain(self.known_operators());
         let witnessed = (logged.map(|view| view.threshold.version))
             .max()

@@ -70,7 +70,9 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
         let telling = (job.cancelled).run_until_cancelled(loss::spread_hidden(&replica));
         let leaving =
             (job.cancelled).run_until_cancelled(replica.leave_if_emptied_and_removed(&anchor));
+        let asking = (job.cancelled).run_until_cancelled(replica.host.ask_after_operators());
         tokio::join!(
+            asking,
             pulsing,
             telling,
             serving,

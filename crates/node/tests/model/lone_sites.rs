@@ -23,8 +23,8 @@ const BACK_AFTER_A_CRASH: &str = "it is back after a crash";
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Word {
     /// The product's rule.
-    OfALoneNodesToken,
-    OfAnyToken,
+    OfAToken,
+    Never,
     ItsOwn,
 }
 
@@ -112,7 +112,7 @@ impl Model for Restart {
             Action::Stop if !state.is_at_work() => return None,
             Action::Stop => {
                 next.was_stopped = state.is_far_site_down;
-                if self.sites.need_token(NODE, state.answers()) || self.word == Word::OfAnyToken {
+                if self.sites.need_token(NODE, state.answers()) {
                     (next.deposit, next.machine.token) = (Some(state.runs), Some(state.runs));
                 }
             }
@@ -131,8 +131,8 @@ impl Model for Restart {
                 let has_token = state.deposit.is_some() && state.deposit == state.machine.token;
                 let is_taken = self.sites.may_vouch(NODE, state.answers())
                     || match self.word {
-                        Word::OfALoneNodesToken => has_token && self.sites.is_lone(NODE),
-                        Word::OfAnyToken => has_token,
+                        Word::OfAToken => has_token,
+                        Word::Never => false,
                         Word::ItsOwn => true,
                     };
                 is_taken.then_some(())?;
@@ -185,13 +185,15 @@ const LONE: &[&str] = &["a", "b", "c", "d"];
 const WITH_A_MATE: &[&str] = &["a", "b", "c", "d", "d"];
 
 #[test]
-fn a_lone_node_is_back_after_a_planned_stop_and_no_firm_fence_is_undone() {
-    let found = |rollback| found(LONE, Word::OfALoneNodesToken, rollback);
-    assert_eq!(found(Rollback::DataDirectory), [BACK_AFTER_A_STOP]);
-    assert_eq!(
-        found(Rollback::WholeMachine),
-        [STAYS_SHUT, BACK_AFTER_A_STOP]
-    );
+fn a_sites_last_node_is_back_after_a_planned_stop_and_no_firm_fence_is_undone() {
+    for sites in [LONE, WITH_A_MATE] {
+        let found = |rollback| found(sites, Word::OfAToken, rollback);
+        assert_eq!(found(Rollback::DataDirectory), [BACK_AFTER_A_STOP]);
+        assert_eq!(
+            found(Rollback::WholeMachine),
+            [STAYS_SHUT, BACK_AFTER_A_STOP]
+        );
+    }
 }
 
 #[test]
@@ -201,8 +203,6 @@ fn a_lone_node_that_is_taken_back_after_a_crash_undoes_any_fence() {
 }
 
 #[test]
-fn a_site_of_several_nodes_stays_shut_only_if_no_token_stands_in_for_them() {
-    let found = |word| found(WITH_A_MATE, word, Rollback::WholeMachine);
-    assert!(found(Word::OfALoneNodesToken).is_empty());
-    assert_eq!(found(Word::OfAnyToken), [STAYS_SHUT, BACK_AFTER_A_STOP]);
+fn every_fence_holds_only_if_a_planned_stop_closes_the_site() {
+    assert!(found(WITH_A_MATE, Word::Never, Rollback::WholeMachine).is_empty());
 }

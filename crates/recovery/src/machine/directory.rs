@@ -35,7 +35,8 @@ fn newest_operators(
 ) -> OperatorsAt {
     let notes = machines.iter().filter_map(|it| it.operators.as_ref());
     let newest = admission::newest_operators(listed, notes, signed);
-    admission::without_revoked(newest, listed, machines.iter().map(|it| &it.revoked))
+    let witnesses = (machines.iter()).filter_map(|it| Some((it.operators.as_ref()?, &it.revoked)));
+    admission::without_revoked(newest, listed, witnesses)
 }
 
 impl Machine {

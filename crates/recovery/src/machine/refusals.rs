@@ -8,6 +8,7 @@ use kedge_protocol::{Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::choice;
 use kedge_rules::disks::LogSummary;
+use kedge_rules::planned_stop::is_fence_firm;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::safeguards::Safeguard::RemovedReplicasHaveNoVeto;
 use kedge_rules::sites::Sites;
@@ -538,15 +539,21 @@ impl Machine {
         }
     }
 
-    /// Whether `sites_needed` let nothing be acknowledged without one of the logs that are here.
+    /// Whether `sites_needed` let nothing be acknowledged without one of the logs that are here, nor
+    /// will once they are fenced. A voter that is listed no more may count for any site.
     fn have_whole_sites(&self, is_fenced: bool) -> bool {
-        let (settings, logs) = (
-            self.settings(),
-            log_summaries(&self.reports(is_fenced).answers),
-        );
-        let nodes = settings.sites.iter().map(|(id, site)| (*id, site.as_str()));
-        Sites::new(nodes, settings.sites_needed)
-            .meet_every_release(|id| logs.get(id).is_some_and(|log| log.counts))
+        let (settings, reports) = (self.settings(), &self.reports(is_fenced).answers);
+        let logs = log_summaries(reports);
+        let mut nodes = BTreeMap::from_iter(settings.sites);
+        for voter in logs.values().flat_map(|log| log.quorum.voters()) {
+            nodes.entry(voter).or_insert_with(|| voter.0.to_string());
+        }
+        let is_shut = |id: &ReplicaId| {
+            logs.get(id).is_some_and(|log| log.counts)
+                && is_fence_firm(reports[id].token_holder, |it| reports.contains_key(it))
+        };
+        let nodes = nodes.iter().map(|(id, site)| (*id, site.as_str()));
+        Sites::new(nodes, settings.sites_needed).meet_every_release(is_shut)
     }
 
     /// The successor that an interrupted run recorded has a bare majority of its disks left.

@@ -42,6 +42,7 @@ const NOTES: &[&str] = &[
     "operators-after-rollback",
     "parent",
     "refreshing",
+    "revoked-operators",
     "seen",
     "standing",
     "time-floor",

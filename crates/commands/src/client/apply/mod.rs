@@ -7,8 +7,6 @@
 mod differences;
 mod settling;
 
-use std::time::Duration;
-
 use anyhow::{Context, ensure};
 use kedge_books::{Plan, Proposal};
 use kedge_client::wire::Listing;
@@ -20,12 +18,10 @@ use tokio::time::sleep;
 
 use self::differences::{Difference, Goal, removed_by};
 use super::changes::Changer;
-use super::waits::naming_the_archive;
+use super::waits::{RECHECK_GAP, naming_the_archive};
 use crate::admin::approve::{self, Notes, PlanFile};
 use crate::admin::node_lists;
 use crate::output::{Output, Refusal};
-
-const RECHECK_GAP: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Apply {
@@ -44,7 +40,8 @@ impl Apply {
                 Refusal::new(Code::BadSettings, message)
             })?;
         let (cluster, client) = (ClusterConfig::load(&path)?, connection.client()?);
-        let (now, began_under) = (client.directory().await?, client.anchor());
+        let (now, is_confirmed) = self.changer.directory(&client).await?;
+        let began_under = client.anchor();
         let goal =
             Goal::new(&cluster, &prepared, &now).with_context(|| path.display().to_string())?;
         let mut differences = goal.differences(&now);
@@ -67,7 +64,8 @@ impl Apply {
         }
 
         let request = self.allowed(&goal, &differences, &now)?;
-        if now.operators_needed == 1 {
+        let turns_back = now.operators_needed == 1;
+        if turns_back && is_confirmed {
             turn_back_earlier_attempts(&client, &now).await?;
         }
         if let Some(changes) = &request {
@@ -81,6 +79,10 @@ impl Apply {
             .filter(|_| !differences.is_empty())
             .unwrap_or_default();
         let (before, now) = (now, while_it_matches(&goal, &client).await?);
+        // A leader that was short of sites took nothing but the change that ends that.
+        if turns_back && !is_confirmed {
+            turn_back_earlier_attempts(&client, &now).await?;
+        }
         let overtaken = async {
             loop {
                 sleep(RECHECK_GAP).await;
@@ -168,7 +170,7 @@ impl Apply {
 async fn turn_back_earlier_attempts(client: &Client, now: &Listing) -> anyhow::Result<()> {
     let replicas = Vec::from_iter(now.replicas.iter().cloned().map(Change::AddReplica));
     let message =
-        "nothing was changed, since the replicas have changed just now; apply the file again";
+        "the replicas have changed just now, so this command went no further; apply the file again";
     ensure!(
         client.restate(&replicas).await?,
         Refusal::new(Code::Overtaken, message)

@@ -121,11 +121,11 @@ pub async fn until_settled<'a>(
         leader = joined => leader,
         silent = silence => silent,
     }?;
-    // A recovery makes the leader forget who is leaving, but `operator.toml` has them until this ends.
+    // The ledger does not name those that a recovery left out, but `operator.toml` has them until this ends.
     let filed = connection.prepared()?;
     let earlier = || before.replicas.iter().chain(&filed.replicas);
     let mut leaving = BTreeSet::from_iter(earlier().map(|it| &it.name).chain(&leader.leaving));
-    leaving.retain(|name| !leader.voters.contains(name));
+    leaving.retain(|name| !leader.voters.contains(name) && !before.forced_out.contains(name));
     for name in leaving {
         out.say(format_args!(
             "Waiting until the others have the history of {name}."

@@ -35,7 +35,7 @@ pub fn answer(engine: Arc<Engine>, tip: EntryId, mut replies: Vec<(Responder, Re
 
 /// Whether `tip` is released, and its leader still led after the call. A deposed leader would
 /// otherwise call a request out of turn when its successor has taken the one before.
-async fn is_current(engine: &Engine, tip: EntryId) -> bool {
+pub async fn is_current(engine: &Engine, tip: EntryId) -> bool {
     let confirmed = engine.commit_points.call().await;
     if !confirmed.is_ok_and(|point| point.term == tip.term) {
         return false;

@@ -1,14 +1,16 @@
-//! Has a roll call's candidate let the others go first, if it could release nothing.
+//! Has a roll call's candidate, or its winner, make way for a replica that could release what it cannot.
 //!
 //! It lacks its links to two sites, and wins. Nothing is released, so nobody is cleared, and only a
-//! cleared replica can take over. To abstain is as safe as to be slow. It stands in the end, since the
-//! sites may be gone for all, and only a leader can lower their number.
+//! cleared replica can take over. To abstain is as safe as to be slow, and to resign as safe as to
+//! crash. It stands in the end, since the others may need its log before they can. If the sites are
+//! gone for all, it leads: only a leader can lower their number.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kedge_books::{Directory, Member};
 use kedge_local::changes_in;
+use kedge_protocol::{CouldRelease, Request as _, Roll};
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use kedge_tasks::gather;
@@ -16,8 +18,9 @@ use kedge_trust::majority;
 use tokio::time::{Instant, timeout};
 
 use super::campaign::PATIENCE;
-use super::roll::Rolls;
+use super::roll::{RollWatch, Rolls, SYNC_TIMEOUT};
 use crate::engine::Engine;
+use crate::replica::Replica;
 
 /// Time for the others to pass over this candidate, and one more in its site.
 const LONGEST: Duration = PATIENCE
@@ -34,8 +37,49 @@ impl Abstention {
     pub async fn lasts(&mut self, engine: &Engine, rolls: &Rolls) -> bool {
         let (since, directory) =
             (self.0).get_or_insert_with(|| (Instant::now(), last_directory(engine)));
-        since.elapsed() < LONGEST && !reaches_enough(engine, directory, rolls).await
+        since.elapsed() < LONGEST && is_outdone(engine, directory, rolls).await
     }
+}
+
+/// Whether this replica has won a roll call, and should give the lead up for another.
+pub async fn has_won_in_vain(replica: &Replica, engine: &Engine) -> bool {
+    engine.shortfall().is_some() && {
+        let rolls = RollWatch::new(replica, engine.core.identity)
+            .once(|_| false)
+            .await;
+        is_outdone(engine, &last_directory(engine), &rolls).await && engine.shortfall().is_some()
+    }
+}
+
+/// Answers [`CouldRelease`].
+pub async fn could_release(replica: &Replica, engine: &Engine) -> bool {
+    let directory = last_directory(engine);
+    let watch = RollWatch::new(replica, engine.core.identity);
+    let rolls = (watch.once(|rolls| has_sites(engine, &directory, rolls))).await;
+    reaches_enough(engine, &directory, &rolls).await
+}
+
+/// Whether this replica reaches too few, and some other voter reaches enough.
+async fn is_outdone(engine: &Engine, directory: &Directory, rolls: &Rolls) -> bool {
+    if reaches_enough(engine, directory, rolls).await {
+        return false;
+    }
+    let (host, call) = (&engine.core.host, &CouldRelease.under(engine.core.identity));
+    let ask = async |(id, (member, _)): (&ReplicaId, &(Member, Roll))| {
+        (*id, host.connection(member).ask(call, SYNC_TIMEOUT).await)
+    };
+    let quorum = engine.log_summary().quorum;
+    let voters = rolls.iter().filter(|(id, _)| quorum.contains(id));
+    let could = |answers: &BTreeMap<_, bool>| answers.values().any(|could| *could);
+    could(
+        &gather(Vec::from_iter(voters.map(ask)), could, Duration::ZERO)
+            .await
+            .answers,
+    )
+}
+
+fn has_sites(engine: &Engine, directory: &Directory, rolls: &Rolls) -> bool {
+    Sites::of(directory).suffice(|id| *id == engine.core.host.id || rolls.contains_key(id))
 }
 
 fn last_directory(engine: &Engine) -> Directory {
@@ -50,7 +94,7 @@ fn last_directory(engine: &Engine) -> Directory {
 async fn reaches_enough(engine: &Engine, directory: &Directory, rolls: &Rolls) -> bool {
     let host = &engine.core.host;
     let Some(list) = directory.keeper_list(&engine.core.identity) else {
-        return Sites::of(directory).suffice(|id| *id == host.id || rolls.contains_key(id));
+        return has_sites(engine, directory, rolls);
     };
     let connect = async |keeper: Member| {
         (

@@ -19,8 +19,8 @@ use kedge_tasks::offload;
 use kedge_trust::{Code, Fingerprint, Seqno};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::abstaining::Abstention;
-use super::campaign::Deferred;
+use super::abstaining::{Abstention, has_won_in_vain};
+use super::campaign::{Deferred, PATIENCE};
 use super::roll::{self, RollWatch, Rolls, SYNC_TIMEOUT};
 use super::{campaign, loss, lost_operators, planned_stop};
 use crate::engine::{Ending, Engine};
@@ -51,8 +51,8 @@ pub fn fenced(identity: &Fingerprint) -> Refusal {
     ))
 }
 
-/// Runs as long as the engine does, or until a loss is known. The replica that is `first` in a new
-/// epoch calls its roll at once.
+/// Runs as long as the engine does, until a loss is known, or until the replica resigns, which takes a
+/// new engine. The replica that is `first` in a new epoch calls its roll at once.
 pub async fn run(replica: &Replica, running: &Running, is_from_recovery: bool, first: bool) {
     let clearing = Clearing {
         replica,
@@ -218,6 +218,14 @@ impl Clearing<'_> {
                 (watch, first) = (None, first && clearance != Clearance::Cleared);
                 abstention = Abstention::default();
                 if clearance != Clearance::Cleared && since.max(explained).elapsed() > SILENCE {
+                    if since.elapsed() > PATIENCE
+                        && has_won_in_vain(self.replica, self.engine).await
+                    {
+                        tracing::info!(
+                            "this replica reaches too few sites or keepers, and resigns"
+                        );
+                        return self.change(|_| Clearance::Suspect);
+                    }
                     self.replica.wait_because(self.waiting_for_release().await);
                     explained = Instant::now();
                 }
@@ -307,15 +315,15 @@ impl Clearing<'_> {
         let is_behind_mark = !self.engine.may_promise(roll_call::furthest(&answers));
         let is_under_way =
             everyone().any(|roll| roll.promised_ago.is_some_and(|ago| ago < ROLL_CALL_TIME));
-        let (mut verdict, mut able) = (roll_call::decide(&answers), answers.clone());
+        let (mut verdict, mut passed) = (roll_call::decide(&answers), BTreeSet::new());
         while let Verdict::Call { candidacy, .. } = verdict
             && candidacy.replica != host.id
             && deferred.is_in_vain(self.engine, candidacy.replica, is_under_way)
         {
-            able.remove(&candidacy.replica);
-            match roll_call::decide(&able) {
-                call @ Verdict::Call { .. } => verdict = call,
-                _ => break,
+            passed.insert(candidacy.replica);
+            match roll_call::pass_over(&answers, &passed) {
+                Some(call) => verdict = call,
+                None => break,
             }
         }
         let reopening = match verdict {
@@ -358,14 +366,7 @@ impl Clearing<'_> {
                 let may_come = (!all_present || is_anothers)
                     && everyone().any(|roll| roll.serving_for < START_SPREAD);
                 let is_due = first || (candidacy.replica == host.id && !may_come && !is_under_way);
-                // Where every voter is needed, nobody can be passed over.
-                let has_rival = || {
-                    self.engine
-                        .log_summary()
-                        .quorum
-                        .outlasts_a_rollback(|id| *id != host.id)
-                };
-                if is_due && !is_new && has_rival() && abstention.lasts(self.engine, rolls).await {
+                if is_due && !is_new && abstention.lasts(self.engine, rolls).await {
                     self.replica.wait_because(Refusal::catching_up(
                         "this replica reaches too few sites or keepers, and lets another lead if one can",
                     ));
@@ -540,19 +541,15 @@ impl Clearing<'_> {
         }
     }
 
-    /// Returns whether the leader knows this replica's planned stop. It has then vouched for it, or
-    /// said what it waits for.
+    /// Returns whether the leader has vouched for this replica, on the strength of its planned stop.
     async fn resume(&self, leader: &Member, roll: &Roll) -> bool {
         if self.clearance() != Clearance::Suspect || roll.presence.term != self.engine.term() {
             return false;
         }
-        match planned_stop::redeem(self.engine, leader).await {
-            Some(Ok(entry)) => self.take_word(entry),
-            Some(Err(why)) if why.message.starts_with(planned_stop::NO_WITNESS) => {
-                self.replica.wait_because(why);
-            }
-            _ => return false,
-        }
+        let Some(Ok(entry)) = planned_stop::redeem(self.engine, leader).await else {
+            return false;
+        };
+        self.take_word(entry);
         true
     }
 

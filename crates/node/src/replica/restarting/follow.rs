@@ -50,6 +50,7 @@ impl Replica {
     pub(crate) async fn follow(self: &Arc<Self>, anchor: &Anchor) -> Infallible {
         let (search, mut applied) = (self.search_for_successor(anchor), None);
         let (mut has_compared, mut has_noted) = (false, false);
+        self.lasting.lock().has_compared = false;
         for turn in 1.. {
             sleep(LOOK_EVERY).await;
             let mut commits = false;
@@ -115,6 +116,7 @@ impl Replica {
                     if is_due || has_compared {
                         has_noted = true;
                         self.set_aside_beyond(links, held).await;
+                        self.lasting.lock().has_compared = has_compared;
                     }
                 }
             }

@@ -1,6 +1,6 @@
 //! From a start to an open replica under the same identity, or to the discovery that it has ended.
 
-mod abstaining;
+pub(super) mod abstaining;
 pub(super) mod campaign;
 pub(super) mod clearing;
 pub(super) mod follow;

@@ -12,6 +12,7 @@ use kedge_protocol::Refusal;
 use kedge_protocol::{LeaveToken, Redeem, Request};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::planned_stop::{self, Token};
+use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_tasks::offload;
 use parking_lot::Mutex;
@@ -34,7 +35,7 @@ const LAST_VOTE_TIMEOUT: Duration = Duration::from_secs(12);
 /// Enough for an election on slow disks.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub const NO_WITNESS: &str = "too few sites are at work without this node, and no other node of its \
+const NO_WITNESS: &str = "too few sites are at work without this node, and no other node of its \
     site says that no recovery has fenced it. Start another node of its site, if it has one, or bring \
     another site back";
 
@@ -167,12 +168,11 @@ async fn is_needed(engine: &Engine, stopping: ReplicaId) -> bool {
         };
         let others_do = engine.until_answered(|_, has| {
             note(has);
-            quorum.may_commit(others)
-                && (!sites.is_lone(stopping) || sites.may_vouch(stopping, others))
+            quorum.may_commit(others) && sites.may_vouch(stopping, others)
         });
         let _not_with_three_down = timeout(ANSWER_TIMEOUT, others_do).await;
         let with_it = |id: &ReplicaId| *id == stopping || others(id);
-        if !quorum.may_commit(others) || sites.is_lone(stopping) {
+        if !quorum.may_commit(others) || !sites.may_vouch(stopping, others) {
             let late = engine.until_answered(|_, has| {
                 note(has);
                 quorum.may_commit(with_it) && sites.suffice(with_it)
@@ -220,10 +220,11 @@ pub async fn check_site(
     engine: &Engine,
     returning: ReplicaId,
 ) -> Result<(), Refusal> {
-    // Until a released block of this identity lists the node, no recovery can have counted on it.
-    let is_it = |node: &Member| ReplicaId::of(&node.key) == returning;
-    let is_listed = engine.core.directory.load().log_holders().any(is_it);
-    let is_new = !is_listed || !engine.committed_replicas().0.is_own();
+    // Until a released block of this identity gives the node a site, no recovery can have counted on it.
+    let has_site = Sites::of(&engine.core.directory.load())
+        .mates(returning)
+        .is_some();
+    let is_new = !has_site || !engine.committed_replicas().0.is_own();
     // A leader that has restarted has applied less than was released, until it is cleared.
     let has_applied_all = engine.core.clearance() == Clearance::Cleared
         || replica.host.durable_state.get().opened != Some(engine.core.identity);
@@ -298,9 +299,6 @@ pub async fn honour(
         && !is_confirmed(&RollWatch::new(replica, identity).once(is_confirmed).await)
     {
         return Err(void());
-    }
-    if !engine.sites().await.is_lone(returning) {
-        check_site(replica, engine, returning).await?;
     }
     let mut deposits = engine.deposits.lock();
     let deposit = redeemed(deposits.get(&returning)).ok_or_else(void)?;

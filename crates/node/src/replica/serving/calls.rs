@@ -5,15 +5,14 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_history::Maintenance;
-use kedge_node_follow::members;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::FetchFound;
 use kedge_protocol::{
     Append, AskChecked, AskHoldings, AskLeanedOn, AskOperators, AskReplay, Call, CallRoll, Certify,
-    CommitTime, Compare, Confirm, Dismiss, FetchEntries, FetchKey, FileCall, Inclusion, LeaveToken,
-    LogEnd, LogStart, MayBeVouchedFor, OwnEvidence, Permit, Ping, PreVote, Promise, Redeem,
-    ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignFirstList, SignOpened,
-    SignPolicy, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
+    CommitTime, Compare, Confirm, CouldRelease, Dismiss, FetchEntries, FetchKey, FileCall,
+    Inclusion, LeaveToken, LogEnd, LogStart, MayBeVouchedFor, OwnEvidence, Permit, Ping, PreVote,
+    Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignFirstList,
+    SignOpened, SignPolicy, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
@@ -23,7 +22,8 @@ use kedge_trust::Fingerprint;
 
 use super::files;
 use crate::replica::job::Runner;
-use crate::replica::{Replica, Running, restarting::loss, restarting::planned_stop};
+use crate::replica::restarting::{abstaining, loss, planned_stop};
+use crate::replica::{Replica, Running};
 
 type Work = BoxFuture<'static, Reply>;
 
@@ -49,10 +49,8 @@ impl Replica {
             Call::Service(identity, ServiceCall::Dismiss(_))
                 if identity != self.anchor.load().fingerprint() =>
             {
-                let roster = self.successors_roster();
                 let replica = self.clone();
-                (roster.filter(|it| it.identity == identity && it.keys().contains(&caller)))
-                    .map(|it| async move { replica.leave(identity, &members(&it)).await }.boxed())
+                Some(async move { replica.hear_successor(identity, caller).await }.boxed())
             }
             Call::Service(identity, call) => match self.peer(caller) {
                 Some(peer) => Some(self.accept_for_service(peer, identity, call).await),
@@ -322,10 +320,15 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::SignOpened(SignOpened(word)) => {
             SignOpened::reply(engine.sign_opened(&word).await)
         }
-        ServiceCall::Dismiss(Dismiss(rosters)) => replica.hear_dismissal(engine, &rosters).await,
+        ServiceCall::Dismiss(Dismiss(rosters)) => {
+            replica.hear_dismissal((engine, peer.key()), &rosters).await
+        }
         ServiceCall::Certify(Certify(spki)) => Certify::reply(engine.certify(&spki, &peer.key())),
         ServiceCall::SignEvidence(inclusion) => Inclusion::reply(engine.sign_evidence(inclusion)),
         ServiceCall::LogEnd(_) => LogEnd::reply(Ok(engine.log_summary().last)),
+        ServiceCall::CouldRelease(_) => {
+            CouldRelease::reply(Ok(abstaining::could_release(replica, engine).await))
+        }
         ServiceCall::Ping(_) => Ping::reply(engine.ping()),
         ServiceCall::CommitTime(_) => CommitTime::reply(engine.commit_time().await),
         ServiceCall::Confirm(Confirm(time)) => {

@@ -1,9 +1,10 @@
 //! When a replica that was removed erases its keys, and ends.
 //!
-//! Invariants: signed rosters must show that it was dropped, or the thief of one key could have every
-//! other erased. It must still be out. And if it has a ledger, one that stayed must say that its
+//! Invariants: a majority must have dropped it, or the thief of one key could have every other erased.
+//! Signed rosters show that, or else the dismissals of so many. It must still be out. And if it has a ledger, one that stayed must say that its
 //! history is handed over.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use kedge_node_follow::{members, roster_without};
 use kedge_protocol::{Dismiss, Refusal, Reply, Request as _};
 use kedge_rules::succession::last_roster_without;
 use kedge_store::{InFile, LEDGER, if_present};
-use kedge_trust::{Anchor, Fingerprint, Roster, Signed};
+use kedge_trust::{Anchor, Fingerprint, Roster, Signed, majority};
 use tokio::time::sleep;
 
 use crate::engine::Engine;
@@ -24,17 +25,57 @@ impl Replica {
     /// Answers a [`Dismiss`] under the identity that it serves.
     pub(super) async fn hear_dismissal(
         &self,
-        engine: &Engine,
+        (engine, caller): (&Engine, Fingerprint),
         rosters: &[Signed<Roster>],
     ) -> Reply {
-        match engine.is_dropped_by(rosters) {
+        let (quorum, mut others) = (engine.log_summary().quorum, engine.membership().members);
+        others.retain(|id, _| *id != self.host.id && quorum.after_change().contains(id));
+        // Under a certificate from 0.1.0 there are no rosters.
+        let is_dropped = match self.anchor.load().roster() {
+            Some(_) => engine.is_dropped_by(rosters),
+            None => self.is_dismissed_by_most(caller, others.values().map(|it| it.key).collect()),
+        };
+        match is_dropped {
             true => self.leave(engine.core.identity, &self.contacts()).await,
             false => Dismiss::reply(Ok(())),
         }
     }
 
+    /// Answers one under a later `identity`, if the caller is a replica of that.
+    ///
+    /// No roster drops one that still voted when the recovery came. It stays if it may hold payments
+    /// that the recovery lost, since it must tell of them.
+    pub(super) async fn hear_successor(&self, identity: Fingerprint, caller: Fingerprint) -> Reply {
+        let (own, noted) = (
+            self.anchor.load().fingerprint(),
+            self.host.durable_state.get(),
+        );
+        let newest = (noted.onward(&own, &self.host.setup.key))
+            .and_then(|onward| Some(onward.rosters.last()?.statement.clone()))
+            .filter(|it| it.identity == identity && it.keys().contains(&caller))
+            .ok_or_else(|| self.stranger(&caller))?;
+        let has_nothing_to_tell = self.lasting.lock().has_compared && self.host.alarms().is_empty();
+        match self.successors_roster().is_some()
+            || has_nothing_to_tell && self.is_dismissed_by_most(caller, newest.keys())
+        {
+            true => self.leave(identity, &members(&newest)).await,
+            false => Dismiss::reply(Ok(())),
+        }
+    }
+
+    /// Notes the dismissal by `caller`, and says whether it completes a majority of `voters`. Each
+    /// dismissal serves once.
+    fn is_dismissed_by_most(&self, caller: Fingerprint, voters: BTreeSet<Fingerprint>) -> bool {
+        let heard = &mut self.lasting.lock().dismissed_by;
+        heard.insert(caller);
+        heard.retain(|key| voters.contains(key));
+        let is_majority = heard.len() >= majority(voters.len());
+        heard.retain(|_| !is_majority);
+        is_majority
+    }
+
     /// The newest roster that it has verified, if its own identity dropped it and has since ended.
-    pub(super) fn successors_roster(&self) -> Option<Roster> {
+    fn successors_roster(&self) -> Option<Roster> {
         let (anchor, setup) = (self.anchor.load(), &self.host.setup);
         let (identity, noted) = (anchor.fingerprint(), self.host.durable_state.get());
         let rosters = &noted.onward(&identity, &setup.key)?.rosters;
@@ -76,7 +117,7 @@ impl Replica {
     }
 
     /// Ends this replica, if `replicas` of `identity` say that it is still out.
-    pub(super) async fn leave(&self, identity: Fingerprint, replicas: &[Member]) -> Reply {
+    async fn leave(&self, identity: Fingerprint, replicas: &[Member]) -> Reply {
         if !self.is_still_out(identity, replicas).await {
             return Err(Refusal::catching_up("it is not sure that it is out"));
         }

@@ -317,6 +317,18 @@ impl Service for Replica {
         running.answer(caller, query).await
     }
 
+    async fn unconfirmed_directory(
+        &self,
+        key: &Fingerprint,
+    ) -> Result<(Arc<Directory>, Seqno), Refusal> {
+        let running = self.running().ok_or_else(Refusal::no_leader)?;
+        let (directory, released) = running.engine.unconfirmed_directory().await?;
+        let refusal = || Refusal::new(Code::Forbidden, "only an operator may ask for this");
+        (directory.principal(key) == Some(Principal::Operator))
+            .then_some((directory, released))
+            .ok_or_else(refusal)
+    }
+
     async fn refresh(&self) -> Result<(), Refusal> {
         self.open()?.engine.catch_up().await.map(drop)
     }
