@@ -6,14 +6,14 @@ from contextlib import suppress
 import pytest
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from kedge import KedgeError
-from rigs.bank_programs import Desk, checkpoint_of, pays, running
+from kedge import KedgeError, Payment
+from rigs.bank_programs import Desk, checkpoint_of, running
 from rigs.disasters import approval_of, destroy, kept_service
 from rigs.forgeries import made_up, own_operators, true_plan
 from rigs.liars import lying
 from rigs.link import Link
 from rigs.operators import APPROVALS, approve, change, rotate_operator, settle
-from rigs.service import KEEPERS, LONG, THREE, expect, known_issue, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, require, within
 
 
 @pytest.mark.parametrize("client", ["python", "follow"])
@@ -63,7 +63,7 @@ def test_the_replicas_keys_lead_no_bank_away(site, follows, operators, client):
     ],
     ids=["without keepers", "without later keepers", "attested"],
 )
-def test_rotated_operators_lead_banks_and_a_mirror_that_slept(request, site, listed, flags):
+def test_rotated_operators_lead_banks_and_a_mirror_that_slept(site, listed, flags):
     if listed == "at first":
         service = kept_service(site, (*THREE, "mirror1"), **APPROVALS)
     else:
@@ -90,9 +90,7 @@ def test_rotated_operators_lead_banks_and_a_mirror_that_slept(request, site, lis
     approve(service, plan, by=("operator2", "../next"))
     require((done := service.recover("--approved", plan)).ok, done)
 
-    if (said := pays(bank)) == "disks_attested":
-        request.applymarker(known_issue("a bank may halt at an approved, attested recovery"))
-    expect(said == "settled", "a payment", said)
+    assert bank.pay([Payment("A", "B", 1, "EUR")])[0].settled
     done = desk.run("follow", "--once", "--checkpoint", seen)
     assert done.json.get("changed"), done
     service.start("mirror1")

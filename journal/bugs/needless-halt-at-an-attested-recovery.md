@@ -2,10 +2,14 @@
 
 **Found by** a test, run many times on starved cores with uneven syncs.
 
-**How it showed.** A running Python client that paid within half a second of the opening halted with `disks_attested`.
+**How it showed.** A running Python client that paid within half a second of the opening halted with `disks_attested`, in 3 of 20 runs.
 
-**Cause.** Not known. We guessed that a replica gave its lineage before it had the keepers' succession, and made it wait for that. The halt came again.
+**Cause.** A node withholds its lineage until the plan's replicas have said that the identity opened. It did not wait if the last step had a succession. But keepers also sign one for an attested recovery, and a bank follows that only by the approval.
 
-**Fix.** None yet.
+**Fix.** A node waits for that word unless every step is both signed and lossless.
 
-**Test.** `test_rotated_operators_lead_banks_and_a_mirror_that_slept`, which excuses that halt alone.
+**Tried in vain.** We first guessed that the keepers' succession was what came late, and made a replica wait for that. The test had shown only the halt's code. Its message named the missing word.
+
+**Cost.** After such a recovery, a node gives its lineage one round trip later.
+
+**Test.** `test_rotated_operators_lead_banks_and_a_mirror_that_slept`.

@@ -102,10 +102,14 @@ impl Lead {
         *self.anchor() != self.held
     }
 
-    /// Whether `identity` is one of the successors on the way.
+    /// Whether `identity` is one of the successors on the way, or an approved step has superseded it.
     pub fn passes(&self, identity: Fingerprint) -> bool {
-        let mut links = self.lineage().into_iter().flat_map(|it| &it.links);
-        links.any(|link| link.signer().fingerprint() == identity)
+        self.lineage().is_some_and(|lineage| {
+            let mut steps = (self.forsaken().iter())
+                .filter_map(|(left, _)| lineage.plan_for(left.fingerprint()));
+            (lineage.links.iter()).any(|link| link.signer().fingerprint() == identity)
+                || steps.any(|it| it.plan.supersedes.contains(&identity))
+        })
     }
 
     /// Whether some step rests on the operators' approval, and so may have lost something.

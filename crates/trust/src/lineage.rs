@@ -97,6 +97,11 @@ impl Lineage {
         policies.rfind(|policy| policy.identity == *identity)
     }
 
+    /// The last plan that was approved for a recovery of `identity`.
+    pub fn plan_for(&self, identity: Fingerprint) -> Option<&ApprovedPlan> {
+        (self.plans.iter()).rfind(|one| one.approval.statement.identity == identity)
+    }
+
     /// The word of `approved`'s replicas on what opened under it.
     pub fn opened_under(&self, approved: &ApprovedPlan) -> Option<&Signed<Opened>> {
         let approval = approved.approval.statement.hash();
@@ -116,9 +121,12 @@ impl Lineage {
         })
     }
 
-    /// Whether the last identity has nobody's word yet, and a plan under which it may get one.
+    /// Whether some step can be followed only by an approval, and the last plan still lacks its
+    /// replicas' word. Keepers also sign for a recovery that admits a possible loss.
     pub fn awaits_opened(&self) -> bool {
-        self.links.iter().any(|link| !self.has_succession_by(link))
+        let is_signed =
+            |link: &Link| link.claims().may_be_followed() && self.has_succession_by(link);
+        !self.links.iter().all(is_signed)
             && (self.plans.last()).is_some_and(|last| self.opened_under(last).is_none())
     }
 

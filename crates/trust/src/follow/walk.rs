@@ -140,11 +140,7 @@ impl<'a> Walk<'a> {
     fn approved_step(&self) -> Result<ApprovedStep<'a>, String> {
         let (identity, lineage) = (self.anchor.fingerprint(), self.lineage);
         let policy = self.policy.as_ref().ok_or(NO_POLICY)?;
-        let plans = lineage.plans.iter();
-        let approved = (plans
-            .rev()
-            .find(|one| one.approval.statement.identity == identity))
-        .ok_or("the operators approved no plan")?;
+        let approved = (lineage.plan_for(identity)).ok_or("the operators approved no plan")?;
         // A plan is approved and never used. Weeks later one operator carries it out on a backup.
         // A later version only means that its policy was lost, or never signed: the plan's machines
         // take none but the recovered directory's.
