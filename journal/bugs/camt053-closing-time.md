@@ -4,8 +4,8 @@
 
 **Cause.** The closing time was read from the desk's clock after the balance.
 
-**Fix.** The time is chosen first, and the balance is read at it. At first it came from the desk's clock, and a model, testing the fixes to the clients, found that a desk whose clock was off then got no statement. It now comes from the service, which names its time only in the message that refuses a later one.
+**Fix.** The time is chosen first, and the balance is read at it. At first it came from the desk's clock, and a model, testing the fixes to the clients, found that a desk whose clock was off then got no statement. It now comes from the service, which gives its time as `error.now` when it refuses a later one. We first read it out of that refusal's text.
 
-**Cost.** One more request, and that message must go on naming the time.
+**Cost.** One more request.
 
 **Test.** `field/gateway/test_statements.py`.

@@ -9,7 +9,7 @@ use kedge_protocol::Refusal;
 use kedge_trust::Code;
 use kedge_wire::{Problem, ProblemBody};
 
-use super::query::Loss;
+use super::query::{Loss, TooEarly};
 
 /// Parsers quote what they could not read, which can be most of a request.
 const MAX_MESSAGE_BYTES: usize = 1024;
@@ -66,6 +66,7 @@ impl From<Refusal> for ApiError {
             after: None,
             epoch: None,
             precondition: None,
+            now: None,
         })
     }
 }
@@ -96,6 +97,14 @@ impl From<Loss> for ApiError {
         );
         let mut error = Self::new(Code::HistoryLost, message);
         (error.0.after, error.0.epoch) = (Some(after), Some(epoch));
+        error
+    }
+}
+
+impl From<TooEarly> for ApiError {
+    fn from(early: TooEarly) -> Self {
+        let mut error = Self::from(Refusal::from(early));
+        error.0.now = Some(early.now.into());
         error
     }
 }

@@ -333,5 +333,8 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
     caller.release();
     // Even a refusal says something about the books.
     caller.confirm(api)?;
-    Ok(answer?)
+    match answer? {
+        Answer::TooEarly(early) => Err(early.into()),
+        answer => Ok(answer),
+    }
 }

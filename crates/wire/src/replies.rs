@@ -33,7 +33,11 @@ pub struct Problem {
     /// With `precondition_needed` and `overtaken`: the value of `Kedge-Precondition` for the next attempt.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
-    pub precondition: Option<Box<str>>,
+    pub precondition: Option<Box<String>>,
+    /// For a balance at a time that is still to come: the time by the service's clocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub now: Option<Box<Time>>,
 }
 
 /// One result for each item of a request, in the same order.
@@ -304,6 +308,8 @@ pub struct CreditCap {
 /// What limits the calling bank.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Controls {
+    /// Its name.
+    pub bank: String,
     /// Whether its new payments are rejected.
     pub stopped: bool,
     /// The most credit that its accounts may have together, by currency.

@@ -252,6 +252,9 @@ impl Ledger {
             }
             Moment::After(seqno) => seqno,
             Moment::Before(time) => {
+                if let Some(early) = self.too_early(time) {
+                    return Ok(Answer::TooEarly(early));
+                }
                 self.check_settled(time)?;
                 let first = self.first_at(time, Seqno(1))?;
                 Seqno(first.index()).min(now.as_of)

@@ -29,6 +29,7 @@ pub use self::history::{Committed, Ledger};
 pub use self::ids::IdQuery;
 pub use self::news::{Interest, News};
 pub use self::state::{ReadState, from_state, listing};
+pub use self::times::TooEarly;
 pub use self::urgent::FarReads;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,6 +196,7 @@ pub enum Answer {
     },
     HistoryLost(Loss),
     News(News),
+    TooEarly(TooEarly),
 }
 
 impl Answer {
@@ -211,7 +213,7 @@ impl Answer {
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         match self {
             Self::Checkpointed { checkpoint, .. } => *checkpoint,
-            Self::Body(_) | Self::HistoryLost(_) | Self::News(_) => None,
+            Self::Body(_) | Self::HistoryLost(_) | Self::News(_) | Self::TooEarly(_) => None,
         }
     }
 
@@ -219,7 +221,7 @@ impl Answer {
         match self {
             Self::Body(body) | Self::Checkpointed { body, .. } => Ok(body),
             Self::HistoryLost(loss) => Err(loss),
-            Self::News(_) => Ok(Bytes::new()),
+            Self::News(_) | Self::TooEarly(_) => Ok(Bytes::new()),
         }
     }
 }

@@ -111,6 +111,7 @@ fn controls(view: &View, bank: &str) -> Controls {
     let directory = view.directory();
     let cap = |currency: &str| Some((currency.into(), directory.credit_cap(bank, currency)?));
     Controls {
+        bank: bank.into(),
         stopped: directory.is_stopped(bank),
         credit_caps: directory.credit_caps().filter_map(|it| cap(it.0)).collect(),
         as_of: view.seqno(),

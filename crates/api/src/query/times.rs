@@ -6,6 +6,7 @@
 use kedge_books::Transaction;
 use kedge_protocol::{Horizon, Refusal};
 use kedge_trust::{Code, Seqno, Time};
+use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::history::unreadable;
@@ -15,19 +16,16 @@ const LEAP: u64 = 3600 * 1000;
 /// A time that is no more milliseconds ahead comes while a client repeats its call.
 const AHEAD: u64 = 60 * 1000;
 
-impl Ledger {
-    /// Refuses a time before which a transaction may yet be dated.
-    pub(super) fn check_settled(&self, time: Time) -> Result<(), Refusal> {
-        let Horizon { now, settled } = self.horizon();
-        if time <= settled {
-            return Ok(());
-        }
-        if time <= now {
-            return Err(Refusal::catching_up(format!(
-                "payments may yet be dated before {time}; try again, or try another node"
-            )));
-        }
-        let code = match time.millis() - now.millis() {
+/// The answer about a time that is still to come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TooEarly {
+    time: Time,
+    pub(crate) now: Time,
+}
+
+impl From<TooEarly> for Refusal {
+    fn from(TooEarly { time, now }: TooEarly) -> Self {
+        let code = match time.millis().saturating_sub(now.millis()) {
             ..=AHEAD => Code::CatchingUp,
             _ => Code::BadRequest,
         };
@@ -35,7 +33,24 @@ impl Ledger {
             "{time} is still to come: by the service's clocks it is {now}. Ask once it has passed, \
              or give no time for how things stand now"
         );
-        Err(Refusal::new(code, message))
+        Self::new(code, message)
+    }
+}
+
+impl Ledger {
+    /// Refuses a time before which a transaction may yet be dated.
+    pub(super) fn check_settled(&self, time: Time) -> Result<(), Refusal> {
+        if time <= self.horizon().settled {
+            return Ok(());
+        }
+        Err(Refusal::catching_up(format!(
+            "payments may yet be dated before {time}; try again, or try another node"
+        )))
+    }
+
+    pub(super) fn too_early(&self, time: Time) -> Option<TooEarly> {
+        let Horizon { now, settled } = self.horizon();
+        (time > now.max(settled)).then_some(TooEarly { time, now })
     }
 
     /// Where pages `until` a time end. One that is still to come is a feed's, and ends them nowhere yet.

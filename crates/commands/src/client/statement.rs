@@ -118,17 +118,15 @@ impl Statement {
     }
 }
 
-/// The service names its time only in refusing one that is still to come. Failing that, this
-/// machine's will do: the service checks it like any other.
+/// The service gives its time in refusing one that is still to come. Release 0.4.0 does not, and
+/// then this machine's will do: the service checks it like any other.
 async fn service_time(client: &Client, account: &str) -> Result<Time, Error> {
     let never = AccountParameters {
         as_of: None,
         at: Some(Time::MAX),
     };
     let named = match client.account_then(account, &never).await {
-        Err(Error::Refused { problem, .. }) => (problem.message.split(' '))
-            .filter_map(|word| word.trim_end_matches('.').parse().ok())
-            .find(|time: &Time| *time < Time::MAX),
+        Err(Error::Refused { problem, .. }) => problem.now.map(|now| *now),
         Err(error) => return Err(error),
         Ok(_) => None,
     };
