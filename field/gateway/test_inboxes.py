@@ -39,7 +39,8 @@ def test_no_attachment_spoils_a_page(site, service):
         '<Note xmlns:p="" p:a="1"/>',
         "<N\U00010000/>",
         '<Note a\U00010000="1"/>',
-        '<Note xmlns="a}b c"/>',
+        *(f'<Note xmlns="{it}"/>' for it in ("a}b c", "urn:x:100%", "urn:x:a#b#c", ":x", "1:x")),
+        *(f'<Note xmlns="http://{it}/"/>' for it in ("a:b", "a:", "a@b@c", "a/b&amp;c#d")),
     ]
     pay(service, [with_note(it) for it in (*odd, sound)])
     (*notices, last), _ = Gateway(site, service, "other").inbox("payments")

@@ -123,13 +123,44 @@ pub(crate) fn check_names(document: Node) -> Result<(), Fault> {
 }
 
 fn is_plain(namespace: Option<&str>, name: &str) -> bool {
-    let has_only = |text: &str, marks: &str| {
-        !text.is_empty()
-            && (text.chars()).all(|it| it.is_ascii_alphanumeric() || marks.contains(it))
-    };
     name.starts_with(|it: char| it.is_ascii_alphabetic() || it == '_')
         && has_only(name, "-._")
-        && namespace.is_none_or(|it| it != NS_XML_URI && has_only(it, "-._~:/?#@!$&'()*+,;=%"))
+        && namespace.is_none_or(|it| it != NS_XML_URI && is_uri(it))
+}
+
+/// By RFC 3986, less `&` and IP literals, which some readers stumble over.
+fn is_uri(text: &str) -> bool {
+    let (text, fragment) = text.split_once('#').unwrap_or((text, ""));
+    let is_escape = |it: &str| {
+        it.get(..2)
+            .is_some_and(|it| it.bytes().all(|it| it.is_ascii_hexdigit()))
+    };
+    let is_text =
+        |it: &str| has_only(it, "-._~:/?@!$'()*+,;=%") && it.split('%').skip(1).all(is_escape);
+    let (is_scheme, rest) = match text.split_once(':') {
+        Some((scheme, rest)) if !scheme.contains(['/', '?']) => {
+            let begins_well = scheme.starts_with(|it: char| it.is_ascii_alphabetic());
+            (begins_well && has_only(scheme, "+-."), rest)
+        }
+        _ => (true, text),
+    };
+    let authority = rest
+        .strip_prefix("//")
+        .and_then(|it| it.split(['/', '?']).next());
+    let is_authority = |it: &str| {
+        let address = it.split_once('@').map_or(it, |(_, address)| address);
+        let (host, port) = address.split_once(':').unwrap_or((address, "0"));
+        !host.contains('@') && !port.starts_with('+') && port.parse::<u16>().is_ok()
+    };
+    !text.is_empty()
+        && is_text(text)
+        && is_text(fragment)
+        && is_scheme
+        && authority.is_none_or(is_authority)
+}
+
+fn has_only(text: &str, marks: &str) -> bool {
+    (text.chars()).all(|it| it.is_ascii_alphanumeric() || marks.contains(it))
 }
 
 fn kind_of<'a>(node: Node<'a, 'a>) -> Option<&'a str> {
