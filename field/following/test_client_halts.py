@@ -202,15 +202,24 @@ def test_a_halt_at_a_loss_says_that_an_earlier_payment_is_gone(site, is_rolled_b
 
 
 def test_a_halt_does_not_vouch_for_what_lies_before_a_lost_checkpoint(site):
+    def expect_a_halt_after(seqno):
+        words = "has not shown that it holds what this caller was told up to seqno"
+        with desk.client() as bank, pytest.raises(Halted) as halted:
+            bank.account("B")
+        for text in desk.run("accounts").text, str(halted.value):
+            assert words in text and int(re.search(r"after seqno (\d+)", text)[1]) == seqno, text
+
     service = site.service()
-    desk, backup = Desk(service, site.dir / "desk"), image_of(service, site.dir / "backup")
+    desk = Desk(service, site.dir / "desk")
+    paid = desk.run(*PAY).json["results"][0]["seqno"]
+    service.pay(50)
+    backup = image_of(service, site.dir / "backup")
+    service.pay(50)
     require(desk.pay("command") == "settled", "no payment")
     go_back_to(service, backup)
+    expect_a_halt_after(paid)
     (desk.dir / "service.pem.state.past").unlink()
-    words = "has not shown that it holds what this caller was told up to seqno"
-    assert desk.run("accounts").names(words)
-    with desk.client() as bank, pytest.raises(Halted, match=words):
-        bank.account("B")
+    expect_a_halt_after(0)
 
 
 def test_a_halt_dates_the_loss_before_a_deposed_leaders_tail(site):
@@ -218,14 +227,13 @@ def test_a_halt_dates_the_loss_before_a_deposed_leaders_tail(site):
     service = site.service(names=FIVE)
     service.pay(100)
     settle(service)
-    desks = {by: Desk(service, site.dir / by) for by in BOTH}
-    require(all(desk.run("balance", "B").ok for desk in desks.values()), "no checkpoints")
     shared, leader = service.seqno, service.leader()
     others = [name for name in FIVE if name != leader]
     payments = [{"from": "A", "to": "B", "amount": 7, "currency": "EUR"}] * 300
     pay_while_pausing(service, leader, others, payments)
     service.kill()
     service.start(*others)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
     lost = desks["command"].run(*PAY).json["results"][0]["seqno"]
     require(desks["python"].pay("python") == "settled", "no payment")
     service.kill(*others)

@@ -7,10 +7,20 @@ outside the folders.
 import random
 import re
 import shutil
+from contextlib import nullcontext
 
 import pytest
 
-from rigs.bank_programs import APPROVALS, Desk, checkpoint_of, go_back_to, image_of, pays, running
+from rigs.bank_programs import (
+    APPROVALS,
+    Desk,
+    checkpoint_of,
+    forgetting,
+    go_back_to,
+    image_of,
+    pays,
+    running,
+)
 from rigs.mishaps import RECORD_BYTES, drafts, pay_once
 from rigs.service import require
 
@@ -28,7 +38,8 @@ class Program:
         self.image = shutil.copytree(self.desk.dir, site.dir / f"{name}.image", ignore=drafts)
 
     def pay(self, mishap=None):
-        return pay_once(self.desk, self.rng.choice(["command", "python"]), self.state, mishap)
+        with forgetting(self.desk.dir) if mishap == "unstored" else nullcontext():
+            return pay_once(self.desk, self.rng.choice(["command", "python"]), self.state, mishap)
 
     def suffer(self, mishap, followed_to):
         """`followed_to` is the certificate of a stack that lost nothing."""
@@ -59,7 +70,11 @@ def test_after_an_approved_loss_nobody_who_was_told_pays_until_a_person_accepts(
     programs = [Program(site, service, f"desk{number}", rng) for number in range(FOLDERS)]
     stack, kept = Desk(service, site.dir / "stack"), checkpoint_of(service)
     backup = image_of(service, site.dir / "backup")
-    told = pay_through(programs, [None, "full disk", "held lock", None], rng)
+    balance = service.balance()
+    for each in programs:
+        assert each.pay("read only").get("error", {}).get("code") == "unavailable"
+    assert service.balance() == balance, "a folder that can store nothing has paid"
+    told = pay_through(programs, [None, "full disk", "held lock", "unstored"], rng)
     go_back_to(service, backup)
     require(stack.run("follow", "--once", "--checkpoint", kept).ok, "the stack did not follow")
 

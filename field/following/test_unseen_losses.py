@@ -12,6 +12,7 @@ from rigs.bank_programs import (
     APPROVALS,
     PAY,
     Desk,
+    checkpoint_of,
     forgetting,
     go_back_to,
     image_of,
@@ -22,7 +23,7 @@ from rigs.bank_programs import (
     running,
 )
 from rigs.operators import printed
-from rigs.service import LONG, expect, known_issue, require, within
+from rigs.service import LONG, expect, kedge, known_issue, require, within
 
 
 @pytest.fixture
@@ -113,6 +114,66 @@ def test_a_deployed_certificate_accepts_no_loss(site, service, desk, by):
         assert each.identity.read_text() == other.identity.read_text()
         each.accept(service)
         assert each.pay(by) == "settled"
+
+
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_a_copy_of_the_operators_folder_accepts_no_loss(site, service, desk, by):
+    def copy_to(folder, *left_out):
+        ignore = shutil.ignore_patterns("nodes", *left_out)
+        shutil.copytree(service.office, folder, ignore=ignore, dirs_exist_ok=True)
+
+    service.operate("balance", "B")
+    desks = {it: Desk(service, site.dir / f"desk{it}") for it in ("none", ".*", "*.state*")}
+    gateway, backup = running(site, desk), image_of(service, site.dir / "backup")
+    lost = min(pay(each) for each in desks.values())
+    require(pays(gateway) == "settled", "no payment")
+    go_back_to(service, backup)
+    require(service.opens(LONG), "the replicas are not level")
+    recover_approved(service)
+    assert service.as_bank("balance", "B").ok
+
+    copy_to(desk.dir)
+    assert pays(gateway) == "loss_accepted"
+    for left_out, each in desks.items():
+        copy_to(each.dir, left_out)
+        assert [each.pay(by), each.pay(by)] == ["loss_accepted"] * 2
+        expect_a_halt_before(each, lost)
+        each.accept(service)
+        assert each.pay(by) == "settled"
+    copy_to(moved := site.dir / "moved")
+    assert kedge("balance", "B", "--dir", moved, "--timeout", LONG).ok
+
+
+def test_a_deployed_certificate_that_is_superseded_stops_no_running_bank(site, service, desk):
+    gateway, seen = running(site, desk), checkpoint_of(service)
+    stack, backup = Desk(service, site.dir / "stack"), image_of(service, site.dir / "backup")
+    require(stack.run("follow", "--once").ok, "no pins")
+    service.stop()
+    machines = shutil.copytree(service.office, site.dir / "machines")
+    go_back_to(service, backup)
+    abandoned = service.ask("/v1/status", seconds=LONG)[1]["fingerprint"]
+    service.stop()
+    for each in desk, stack:
+        shutil.copy(service.identity, each.identity)
+    shutil.rmtree(service.office)
+    shutil.copytree(machines, service.office)
+    service.restore(backup)
+    recover_approved(service, "--accept-loss", "--supersede", abandoned)
+    assert pays(gateway) == "settled"
+    assert (done := stack.run("follow", "--once", "--checkpoint", seen)).ok, done
+
+
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_a_halt_dates_a_loss_that_took_the_folders_first_checkpoint(site, service, by):
+    service.pay(600)
+    with rolled_back_afterwards(service):
+        kept = service.seqno
+        service.pay(300)
+        require((desk := Desk(service, site.dir / "desk")).pay(by) == "settled", "no payment")
+    service.pay(100)
+    service.pay(1, "shows that those were committed")
+    go_back_to(service, image_of(service, site.dir / "backup"))
+    assert expect_a_halt_before(desk, kept + 1) == 512
 
 
 @pytest.mark.parametrize("by", ["command", "python"])

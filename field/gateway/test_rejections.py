@@ -4,11 +4,14 @@ import pytest
 
 from rigs.bank_programs import Desk, go_back_to, image_of
 from rigs.clocks import clocks_off_by, stamp
-from rigs.holds import add_payee, decide, funds, pay, payment, statuses
+from rigs.holds import add_payee, answer, decide, funds, pay, payment, statuses
 from rigs.iso20022 import (
     AGENTS,
+    BANK,
+    OTHER,
     OTHER_HELD,
     Gateway,
+    agents,
     agents_file,
     new_uetr,
     pacs008,
@@ -104,3 +107,70 @@ def test_a_hold_that_only_the_inbox_gave_as_rejected_stays_so_after_a_loss(site,
     go_back_to(service, backup)
     gateway.replace()
     assert gateway.send(message) == ["RJCT DS02"]
+
+
+@pytest.mark.parametrize("is_accepted", [False, True], ids=["at its folder", "at any"])
+def test_a_duplicate_stays_rejected_after_a_loss_and_its_original_settles(
+    site, service, is_accepted
+):
+    def instructed(payee):
+        header = agents(InstgAgt=BANK, InstdAgt=payee) + "</GrpHdr>"
+        return pacs008(transfer(uetr)).replace("</GrpHdr>", header)
+
+    desk, backup = Desk(service, site.dir / "desk"), image_of(service, site.dir / "backup")
+    stale = Gateway(site, service, "bank", *(["--identity", desk.identity] * is_accepted))
+    uetr, day = new_uetr(), "<IntrBkSttlmDt>today</IntrBkSttlmDt></GrpHdr>"
+    duplicates = [
+        *(pacs008(transfer(uetr, **it)) for it in ({"amount": "2"}, {"payee": NEW})),
+        instructed(OTHER_HELD),
+    ]
+    misdated = pacs008(transfer(uetr, "3"))
+    require(stale.send(instructed(OTHER)) == ["ACSC"], "the payment")
+    said = [stale.send(it)[0] for it in (*duplicates, misdated.replace("</GrpHdr>", day))]
+    require(said == ["RJCT AM05", "RJCT RC01", "RJCT AM05", "RJCT DT01"], said)
+    stale.kill()
+    go_back_to(service, backup)
+    if is_accepted:
+        desk.accept(service)
+    mended = Gateway(site, service, "bank", agents=f"{AGENTS}{NEW},other,other,EUR,\n")
+    for _ in range(2):
+        assert [mended.send(it) for it in (*duplicates, misdated)] == [["RJCT AM05"]] * 4
+        assert mended.send(instructed(OTHER)) == ["ACSC"]
+    assert funds(service) == (-100, 0)
+
+
+@pytest.mark.parametrize("caller", ["operator", "other"])
+def test_accepting_a_loss_with_another_key_fails_until_the_bank_has_too(site, service, caller):
+    desk, backup = Desk(service, site.dir / "desk"), image_of(service, site.dir / "backup")
+    gateway = Gateway(site, service, "bank", "--identity", desk.identity)
+    require(gateway.send(message := pacs008(transfer(new_uetr(), payee=NEW))) != ["ACSC"], "RJCT")
+    gateway.kill()
+    go_back_to(service, backup)
+    another = Desk(service, site.dir / "another", caller=caller)
+    another.identity = desk.identity
+    words = "follow", "--once", "--accept", answer(service, "/v1/status")["fingerprint"]
+    done = another.run(*words)
+    assert not done.ok and done.names("could still settle"), done
+    assert desk.run(*words).ok and another.run(*words).ok
+    mended = Gateway(site, service, "bank", agents=f"{AGENTS}{NEW},other,other,EUR,\n")
+    assert mended.send(message) == ["RJCT DS02"]
+
+
+def test_one_stays_rejected_after_a_loss_of_its_banks_accounts(site):
+    service = site.service(names=["replica1"])
+    added = {"add_bank": {"name": "other", "key": service.new_key("other")}}
+    answer(service, "/v1/directory", {"changes": [added]})
+    terms = {"currency": "EUR", "credit_limit": 1000}
+    accounts = {"accounts": [{"id": it, "bank": it, **terms} for it in ("bank", "other")]}
+    desk = Desk(service, site.dir / "desk", caller="other")
+    backup = image_of(service, site.dir / "backup")
+    answer(service, "/v1/accounts", accounts)
+    gateway = Gateway(site, service, "other", "--identity", desk.identity)
+    message = pacs008(transfer(new_uetr(), payer=OTHER, payee=NEW))
+    require(gateway.send(message) == ["RJCT RC01"], "the rejection")
+    gateway.kill()
+    go_back_to(service, backup)
+    desk.accept(service)
+    answer(service, "/v1/accounts", accounts)
+    mended = Gateway(site, service, "other", agents=f"{AGENTS}{NEW},bank,bank,EUR,\n")
+    assert mended.send(message) == ["RJCT DS02"]

@@ -3,9 +3,10 @@
 import time
 from datetime import datetime
 
+from rigs.bank_programs import PAY, Desk, go_back_to, image_of
 from rigs.clocks import clocks_off_by
 from rigs.ids import send, uuid7
-from rigs.service import LONG, within
+from rigs.service import LONG, require, within
 
 
 def test_a_forgotten_uuid7_is_refused_and_any_other_forgotten_id_is_new(site):
@@ -48,3 +49,28 @@ def test_a_forgotten_uuid7_is_refused_and_any_other_forgotten_id_is_new(site):
     assert mixed == repeated and [it[0] for it in mixed] == ["refused", "settled", "settled"]
     service.stop()
     assert service.offline("audit", service.data("replica1")).ok
+
+
+def test_a_forgotten_id_is_new_in_a_folder_that_once_retried_it(site):
+    service = site.service(snapshot_every=5, names=("replica1",))
+    desk, backup = Desk(service, site.dir / "desk"), image_of(service, site.dir / "first")
+    for id in "X", "Y":
+        require(desk.run(*PAY, "--id", f"{id}~retry1").ok, "the retry")
+    # The rejections that are put back have other seqnos.
+    go_back_to(service, backup)
+    service.pay(3)
+    desk.accept(service)
+    service.stop()
+    with clocks_off_by("+0 x100000"):
+        service.start()
+    service.operate("policy", "--forget-ids-after", 1)
+
+    def are_forgotten():
+        send(service, [f"{time.time_ns()}-{n}" for n in range(5)])
+        return all(service.ask(f"/v1/payments/{id}")[0] == 404 for id in "XY")
+
+    require(within(LONG, are_forgotten), "the ids are kept")
+    service.operate("policy", "--forget-ids-after", "off")
+    assert (done := desk.run(*PAY, "--id", "X")).ok, done
+    desk.accept(service)
+    assert (done := desk.run(*PAY, "--id", "Y")).ok, done

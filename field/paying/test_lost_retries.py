@@ -5,7 +5,8 @@ import pytest
 from rigs.bank_programs import go_back_to, image_of
 from rigs.desk import Desk, code
 from rigs.holds import add_payee, decide, funds, pay, payment, statuses
-from rigs.service import LONG, require
+from rigs.iso20022 import agents_file, new_uetr, pacs008, transfer
+from rigs.service import LONG, expect, known_issue, require
 
 
 @pytest.fixture
@@ -21,6 +22,11 @@ def rows(site):
         return "--file", path
 
     return write
+
+
+def accept(service, desk):
+    identity = service.ask("/v1/status", seconds=LONG)[1]["fingerprint"]
+    require((done := desk.start("follow", "--once", "--accept", identity).outcome()).ok, done)
 
 
 def told(done):
@@ -94,8 +100,7 @@ def test_a_return_finds_a_retried_row_whose_first_file_was_paid_first(
     require(statuses(pay(service, [refund], "other")) == ["settled"], "the funds are back")
     require(desk.pay(*rows(*last), *flags).ok, "the retry")
     go_back_to(service, backup)
-    identity = service.ask("/v1/status", seconds=LONG)[1]["fingerprint"]
-    require((done := desk.start("follow", "--once", "--accept", identity).outcome()).ok, done)
+    accept(service, desk)
 
     another = Desk(site, service, "another")
     assert code(another.pay(*rows(*files[0]), *flags)) == "payment_rejected"
@@ -103,3 +108,38 @@ def test_a_return_finds_a_retried_row_whose_first_file_was_paid_first(
     back = payment("R", 100, to="bank", returns={"bank": "bank", "id": last[0]}) | {"from": "other"}
     assert statuses(pay(service, [back], "other")) == ["settled"]
     assert funds(service) == (-100, 0)
+
+
+@known_issue("a lost rejection is put back only from the folder that noted it")
+def test_a_return_finds_a_retried_row_though_no_folder_has_its_rejection(service, desk, rows):
+    for id in "X", "X~retry1":
+        assert told(desk.pay(*rows(id))) == (None, [("X", "settled")])
+    assert funds(service) == (-100, 0)
+    back = payment("R", to="bank", returns={"bank": "bank", "id": "X~retry1"}) | {"from": "other"}
+    said = statuses(pay(service, [back], "other"))
+    expect(said == ["settled"], "the return to settle", said)
+
+
+@pytest.mark.parametrize("kind", ["row", "group", "message"])
+def test_a_rejection_that_was_paid_under_a_new_id_stays_one_after_a_loss(
+    site, service, desk, rows, kind
+):
+    def file(at):
+        if kind != "message":
+            return *rows(*ids[at]), *["--atomic"] * (kind == "group")
+        (path := site.dir / "day.xml").write_text(pacs008(*map(transfer, ids[at])))
+        return "--file", path, "--agents", agents_file(site)
+
+    ids = [[new_uetr(), new_uetr()], [new_uetr()]]
+    backup = image_of(service, site.dir / "backup")
+    require(statuses(pay(service, [payment("all", 10_000)])) == ["settled"], "the funds are used")
+    require(code(desk.pay(*file(0))) == "payment_rejected", "the rejection")
+    refund = payment("refund", 200, to="bank") | {"from": "other"}
+    require(statuses(pay(service, [refund], "other")) == ["settled"], "the funds are back")
+    require(desk.pay(*file(1)).ok, "the new id")
+    go_back_to(service, backup)
+    accept(service, desk)
+
+    another = Desk(site, service, "another")
+    assert code(another.pay(*file(0), "--resume")) == "payment_rejected"
+    assert another.pay(*file(1), "--resume").ok and funds(service) == (-100, 0)

@@ -18,6 +18,7 @@ We read every other error that a payment can get, and changed these:
 | Rust's `Unresolved` | "resolve it first" led to `resolve`, and then to `pay` for the same payments | it says not to pay them too |
 | a 401 or 403 from `Channel::resolve` | it read as a definite no, though the first attempt may have paid | `OutcomeUnknown` |
 | Python's `pay`, for payments with no id | the message said to send it again, which gave them new ids | it says to send the error's `payments` |
+| `kedge pay --atomic`, for a group of which a row was sent before | it advised new ids unless that row had settled, and so held a held row twice | it says to take out a row that is held too |
 | a 408, in both clients | it was final, though the API says to send the request again | it is sent again |
 
 Two ways were not taken. Matching a repeated `pay` to the kept request would merge two payments that happen to be equal.
@@ -25,4 +26,4 @@ Giving every batched payment an id would fail against replicas that still run 0.
 
 **Cost.** `Error` has two more variants. Each batch takes one uncontended lock.
 
-**Tests.** `field/paying/test_advice.py`, `crates/client/tests/calls/advice.rs`, `python/tests/test_ids.py` and `python/tests/test_retry_rules.py`.
+**Tests.** `field/paying/test_advice.py` and `test_refused_files.py`, `crates/client/tests/calls/advice.rs`, `python/tests/test_ids.py` and `python/tests/test_retry_rules.py`.

@@ -8,8 +8,16 @@
 
 Refusing every message from before the loss would not do: those that had settled must be sent again.
 
+Models that tested this found three gaps:
+
+| how it showed | fix |
+| --- | --- |
+| A row that `kedge pay` had rejected was paid under a new id, as it advised. After a loss both settled | `pay` notes every rejection before it reports it, and not only before a retry |
+| The loss took all of a bank's accounts, from which a client learnt the bank's name, so nothing was put back | `/v1/controls` gives the name |
+| `--accept` with the operator's key, or another bank's, put nothing back and succeeded | it fails until each bank with notes there has run it |
+
 **What no fix can do.** If that folder is gone too, two histories leave the same bytes everywhere: the message was rejected, or it settled and is due again. The manual has a step for that.
 
 **Cost.** A sync for each batch of rejections, up to 32 MiB of files, and memory for them. Only the newest 250,000 or so are sure to be kept.
 
-**Test.** `field/gateway/test_rejections.py`.
+**Test.** `field/gateway/test_rejections.py` and `field/paying/test_lost_retries.py`.

@@ -213,9 +213,7 @@ class Check:
             newest, owed = proved.newest, proved.owed
         # A bank is handed the new certificate, or a drill's. It would pay at the old replicas,
         # whose addresses it has pinned.
-        if held.handed and not (
-            successor and follower.passes(self._ask, held.handed, _anchor(identity))
-        ):
+        if held.handed and not (successor and follower.passes(self._ask, held.handed, successor)):
             why = f"this node has not come by way of identity {held.handed}"
             halted = Halted("succession_invalid", f"{why}, which {self._file} holds", held.handed)
             raise Disqualified(self.url, self._advised(halted), is_credible=False, ends=None)
@@ -235,6 +233,10 @@ class Check:
         # Without this, a bank that is told nothing more before a disaster could not follow.
         is_first = not trust.folder.is_answered and (self.link.is_replica or not held.checkpoints)
         first = newest if is_first and self.link.offers_checkpoints else None
+        if first and not held.checkpoints:
+            earlier = follower.before(self._ask, _anchor(identity), first[0])
+            with suppress(OSError):
+                past.note_before_first(trust.folder.files.past, earlier)
         with suppress(Withheld):
             trust.folder.deliver(trust.folder.ticket(era), first, self.link.is_replica)
             return True

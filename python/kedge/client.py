@@ -43,7 +43,7 @@ from kedge.model import (
     Statement,
 )
 from kedge.places import Places
-from kedge.route import Route
+from kedge.route import Route, is_write
 from kedge.transport import Answered, Broken, Credentials, NotSent, Response, encode, segment
 from kedge.trust import Trust
 from kedge.trust.files import Files
@@ -327,7 +327,7 @@ class Client(ById):
                     # These say nothing about the earlier attempt, which may have caused them.
                     is_new = response.status in (401, 403, 405)
                     is_new |= response.code == "change_refused"
-                    if in_doubt and data is not None and is_new:
+                    if in_doubt and is_write(path, data) and is_new:
                         raise OutcomeUnknown(str(_refusal(response)))
                     raise _refusal(response)
                 in_doubt |= response.leaves_doubt
@@ -337,7 +337,7 @@ class Client(ById):
         gravest = route.failures(began)[0]
         if isinstance(gravest, Disqualified) and gravest.ends:
             self._trust.remember(gravest.ends, gravest.url, gravest.halted)
-        raise _given_up(gravest, in_doubt and data is not None)
+        raise _given_up(gravest, in_doubt and is_write(path, data))
 
 
 class Channel:

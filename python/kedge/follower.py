@@ -15,7 +15,7 @@ from kedge.model import Checkpoint, Json
 from kedge.sharing import shared
 from kedge.transport import Answered, NotSent, Response
 from kedge.verifier import Anchor, Rejected
-from kedge.verifier.checkpoint import holds, verified
+from kedge.verifier.checkpoint import holds, prefixes, verified
 from kedge.verifier.formats import MALFORMED, Link
 from kedge.verifier.succession import Followed, loss_in, verify
 
@@ -63,9 +63,10 @@ def trace(ask: Ask, held: Anchor, pins: Json, is_vouched: bool) -> Followed | No
         raise _if_open(ask, halted) from why
 
 
-def passes(ask: Ask, identity: str, own: Anchor) -> bool:
-    """Whether the node's `own` identity is `identity`, or has come by way of it."""
-    if identity == own.fingerprint:
+def passes(ask: Ask, identity: str, successor: Followed) -> bool:
+    """Whether `successor` is `identity`, has come by way of it, or has superseded it."""
+    own = Anchor.from_pem(successor.certificate.encode())
+    if identity in (own.fingerprint, *successor.superseded):
         return True
     response = ask(f"/v1/succession?from={identity}")
     return response.code != "not_found" and bool(_json(response, "certificate").get("links"))
@@ -147,6 +148,15 @@ def shortfall(
             lacks = "the node has not shown that it holds"
         return f"{lacks} seqno {unproved[0]} as this caller saw it", kept
     return None
+
+
+def before(ask: Ask, anchor: Anchor, first: int) -> list[Checkpoint]:
+    """Some checkpoints of this history from before `first`, for a caller that has no others."""
+    if old := next((it for it in range(first - 1, 0, -1) if it.bit_count() > 1), None):
+        with suppress(Answered, NotSent, Halted):
+            response = ask(f"/v1/checkpoint?from={old}")
+            return prefixes(signed_in(response, anchor), old, response.json().get("proof", []))
+    return []
 
 
 def unread(seqno: int, identity: str) -> Halted:

@@ -35,6 +35,11 @@ GRAVEST_FIRST = [
 ]
 
 
+def is_write(path: str, body: bytes | None) -> bool:
+    """Whether only a replica may answer. A look-up by id has a body, but changes nothing."""
+    return body is not None and path != "/v1/payments/lookup"
+
+
 @dataclass
 class Node:
     check: Check
@@ -166,11 +171,12 @@ class Route:
 
         watch = is_futile if trust.newest().names_roster else None
         response = on.send(path, body, hold, watch, trust.claim() if claims else None, precondition)
-        if body is None and not on.is_replica:
+        writes = is_write(path, body)
+        if not writes and not on.is_replica:
             self._caller.admit_again(on)
         if response.status != 200:
             # A thief of a mirror's key could say `sequence_conflict` of a payment that has settled.
-            if body is not None and not on.is_replica and response.code != "read_only":
+            if writes and not on.is_replica and response.code != "read_only":
                 kind = Broken if response.leaves_doubt else NotSent
                 raise kind(f"{on.url} is no listed replica: HTTP status {response.status}")
             # A refusal has no checkpoint. A mirror that has gone on with a rolled-back history
@@ -180,7 +186,7 @@ class Route:
             return response
         # A thief has a mirror's key, and its certificate outlasts its revocation. A bank turns to
         # it while the replicas are down. It says "settled", and no ledger ever saw the payment.
-        if body is not None and not on.is_replica:
+        if writes and not on.is_replica:
             raise Broken(f"{on.url} acknowledged a write, but no roster lists it as a replica")
         is_due = response.versions != self._pinned[0] or sent_at > self._pinned[1] + PIN_GAP
         if watch and is_due and trust.lacks(response.versions):

@@ -16,6 +16,7 @@ use kedge_wire::{
 use serde::de::{DeserializeOwned, Error as _};
 
 use crate::calls::{json, segment};
+use crate::write::LOOKUP;
 use crate::{Client, Error};
 
 const ANOTHER: &str = "the answer is to another request";
@@ -140,7 +141,7 @@ impl Client {
         let mut all = Vec::with_capacity(ids.len());
         while let Some(ids) = ids[all.len()..].chunks(MAX_ITEMS).next() {
             let body = json(&LookupRequest { ids: ids.into() });
-            let reply = match self.call("/v1/payments/lookup", Some(body)).await {
+            let reply = match self.call(LOOKUP, Some(body)).await {
                 // It has a body, but changes nothing.
                 Err(Error::OutcomeUnknown { last }) => Err(Error::Unavailable { last }),
                 reply => reply,

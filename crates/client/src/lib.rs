@@ -68,7 +68,7 @@ pub use kedge_wire as wire;
 pub use own_stack::{OwnStack, Supplied};
 pub use rejections::{Rejection, Rejections};
 pub use statement::{Movement, Statement};
-pub use trust::published_beside;
+pub use trust::{publish, published_beside};
 
 use crate::places::Places;
 use crate::route::Route;
@@ -95,6 +95,8 @@ pub struct Settings {
     pub sync_checkpoints: bool,
     /// For [`Client::catch_up`] on behalf of a program that makes its calls by other means.
     pub own_stack: Option<OwnStack>,
+    /// Whether the caller is the operator, whose recoveries are his decisions in any copy of his folder.
+    pub is_operator: bool,
     /// The caller's PEM certificate.
     pub certificate: PathBuf,
     /// The caller's PEM private key.
@@ -125,6 +127,7 @@ impl Settings {
             follow: None,
             sync_checkpoints: false,
             own_stack: None,
+            is_operator: false,
             certificate: certificate.into(),
             key: key.into(),
             patience: Duration::from_secs(60),
@@ -143,6 +146,8 @@ pub struct Client {
     is_forced: bool,
     /// Whether its writes take no precondition, and so can alter nothing.
     only_restates: bool,
+    /// Whether only a replica may answer a look-up by id.
+    trusts_no_mirror: bool,
 }
 
 impl Client {
@@ -156,6 +161,7 @@ impl Client {
             patience: settings.patience,
             is_forced: false,
             only_restates: false,
+            trusts_no_mirror: false,
         })
     }
 
@@ -164,6 +170,16 @@ impl Client {
     #[must_use]
     pub fn forcing(self, is_forced: bool) -> Self {
         Self { is_forced, ..self }
+    }
+
+    /// For a program that pays by what it finds: only replicas answer its look-ups by id. A mirror
+    /// that has been taken over could say that a settled payment was rejected.
+    #[must_use]
+    pub fn trusting_no_mirror(self) -> Self {
+        Self {
+            trusts_no_mirror: true,
+            ..self
+        }
     }
 
     /// The service's certificate as this client has it now.

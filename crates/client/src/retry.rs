@@ -27,7 +27,7 @@ use crate::connection::{Failure, LONG_BYTES};
 use crate::pulse::{LONGEST_SILENCE, Length};
 use crate::route::{self, Node, NodeShowed};
 use crate::transport::Checked;
-use crate::write::Write;
+use crate::write::{LOOKUP, Write, is_write};
 use crate::{Client, Error, Halted};
 
 /// An attempt that takes this long makes the client look for a newer leader.
@@ -87,11 +87,15 @@ impl Client {
         body: Option<Bytes>,
         hold: Duration,
     ) -> Result<(Bytes, bool), Error> {
-        let (started, writes) = (Instant::now(), body.is_some());
+        let mut body = body.map(|json| Write::new(path, json, self.is_forced));
+        if let Some(body) = &mut body {
+            body.is_read = path == LOOKUP && !self.trusts_no_mirror;
+        }
+        let (started, writes) = (Instant::now(), is_write(body.as_ref()));
         let (mut in_doubt, mut pauses) = (false, Pauses::default());
         let mut request = Request {
             path,
-            body: body.map(|json| Write::new(path, json, self.is_forced)),
+            body,
             hold,
             grace: Duration::ZERO,
             stay: Duration::ZERO,
@@ -269,7 +273,7 @@ impl Client {
         request: &Request<'_>,
         limit: Duration,
     ) -> (Node, Result<Checked, Failure>) {
-        let (writes, unable) = (request.body.is_some(), &request.unable);
+        let (writes, unable) = (is_write(request.body.as_ref()), &request.unable);
         let deadline = tokio::time::Instant::now() + limit;
         loop {
             let node = self.route.preferred(writes);
@@ -303,10 +307,10 @@ impl Client {
             unable,
         } = request.clone();
         let stay = if is_blind { LONGEST_SILENCE } else { stay };
-        let (transport, writes) = (&self.route.transport, body.is_some());
+        let (transport, writes) = (&self.route.transport, is_write(body.as_ref()));
         let (pulse, length) = (on.pulse(), Length::default());
         let sent = body.as_ref().map_or(0, |it| it.json.len());
-        let is_moving = || match writes && length.load(Relaxed) <= sent {
+        let is_moving = || match sent > 0 && length.load(Relaxed) <= sent {
             true => sent > LONG_BYTES && pulse.is_excused(),
             false => pulse.is_streaming(),
         };

@@ -20,7 +20,7 @@ use crate::follow::Pass;
 use crate::pulse::{Length, Pulse};
 use crate::route::parse;
 use crate::trust::{Era, Rank, Trust};
-use crate::write::Write;
+use crate::write::{Write, is_write};
 use crate::{Error, Settings, follow, tls};
 
 /// A node that names a version which it cannot give is asked no more often than this.
@@ -111,7 +111,7 @@ impl Transport {
             &on.link.connection,
             claims.then(|| self.trust.claim()).flatten(),
         );
-        let writes = body.is_some();
+        let writes = is_write(body.as_ref());
         let reply = node.request(path, body, claim, usize::MAX, length).await;
         if let Ok(_) | Err(Failure::Answered { .. }) = reply {
             self.coalescer.lock().note_latency(left.elapsed());

@@ -9,11 +9,20 @@ use crate::connection::Failure;
 /// The writes that say what should hold. The others are numbered, or can undo nothing.
 const CONDITIONAL: [&str; 2] = ["/v1/account-changes", "/v1/directory"];
 
+pub(crate) const LOOKUP: &str = "/v1/payments/lookup";
+
+/// Whether a request with this body is one that only a replica may answer.
+pub(crate) fn is_write(body: Option<&Write>) -> bool {
+    body.is_some_and(|it| !it.is_read)
+}
+
 #[derive(Clone)]
 pub(crate) struct Write {
     pub(crate) json: Bytes,
     precondition: Option<Precondition>,
     pub(crate) is_forced: bool,
+    /// Whether it changes nothing, and so goes by the rules of a read.
+    pub(crate) is_read: bool,
 }
 
 impl Write {
@@ -23,6 +32,7 @@ impl Write {
             json,
             precondition,
             is_forced,
+            is_read: false,
         }
     }
 

@@ -15,6 +15,7 @@ use kedge_iso20022::{Body, Fault, Item, Query, Transfer, Verdict};
 use tokio::time::timeout;
 
 use crate::agents::{id_of, id_of_uetr};
+use crate::bars::Bars;
 use crate::gather::Unanswered;
 use crate::inbox::attached;
 use crate::{Gateway, check_due, reasons};
@@ -69,8 +70,12 @@ impl Gateway {
         let Some(id) = uetr.map(|uetr| id_of(&item.names, uetr)) else {
             return Err(payment.expect_err("a sound one has its ids").into());
         };
-        self.rejections.restore(vec![id]).await?;
+        let bars = Bars::of(item);
+        let noted = [id].into_iter().chain(bars.both());
+        self.rejections.restore(noted.collect()).await?;
+        let is_barred = self.bars.ask(bars).await?;
         let fault = match payment {
+            Ok(_) if is_barred => reasons::fault(Reason::IdConflict),
             Ok(payment) => match self.payments.ask(payment).await? {
                 PaymentResult {
                     reason: Some(why @ Reason::IdConflict),
@@ -82,24 +87,33 @@ impl Gateway {
         };
         // A payment settles, and its answer is lost. It comes again under a new MsgId, or to a
         // gateway whose file of agents has changed. A rejection would say that it was never paid.
-        let earlier = self.use_up(id).await?;
+        let earlier = match is_barred {
+            true => self.lookups.ask(id).await?.ok_or_else(|| fault.clone())?,
+            false => self.use_up(id).await?,
+        };
         let result = PaymentResult::of(&earlier).ok_or_else(|| fault.clone())?;
         let result = self.noted(id, result).await?;
         let first = earlier.payment().and_then(attached);
-        match first.is_some_and(|first| item.repeats(&first)) {
-            true => Ok(result),
-            false => Err(fault.into()),
+        if first.as_ref().is_some_and(|first| item.repeats(first)) {
+            return Ok(result);
         }
+        if !has_failed(result) {
+            self.note(bars.sparing(first.as_ref())).await?;
+        }
+        Err(fault.into())
     }
 
     /// Gives `result` back once a loss can no longer turn it from a rejection into a payment.
     async fn noted(&self, id: PaymentId, result: PaymentResult) -> Done {
-        use PaymentStatus::{Cancelled, Expired, Rejected, Released};
-        if matches!(result.status, Rejected | Released | Expired | Cancelled) {
-            let rejection = Rejection { id, stand_in: None };
-            self.notes.ask(rejection).await?;
+        if has_failed(result) {
+            self.note(id).await?;
         }
         Ok(result)
+    }
+
+    /// Has `id` cancelled after any loss.
+    async fn note(&self, id: PaymentId) -> Result<(), Unanswered> {
+        self.notes.ask(Rejection { id, stand_in: None }).await
     }
 
     /// The payment with that id, or else its cancellation.
@@ -139,6 +153,11 @@ impl Gateway {
         };
         Ok(self.decisions.ask(decision).await?)
     }
+}
+
+fn has_failed(result: PaymentResult) -> bool {
+    use PaymentStatus::{Cancelled, Expired, Rejected, Released};
+    matches!(result.status, Rejected | Released | Expired | Cancelled)
 }
 
 async fn each<'a, T, F: Future<Output = Done>>(

@@ -65,8 +65,7 @@ impl Gateway {
     }
 
     async fn own_name(&self) -> Result<String, Error> {
-        let none = || Error::Settings("this bank has no account yet".into());
-        self.client.own_bank().await?.ok_or_else(none)
+        Ok(self.client.controls().await?.bank)
     }
 
     /// By the ledger, since the file of agents may lack an account. A bank can read only its own.

@@ -5,6 +5,7 @@
 
 mod agents;
 mod answer;
+mod bars;
 mod gather;
 mod http;
 mod inbox;
@@ -26,6 +27,7 @@ use tokio::sync::OnceCell;
 pub use agents::{Agents, Route, check_due};
 pub use listen::{Tls, serve};
 
+use crate::bars::Bars;
 use crate::gather::Gatherer;
 
 /// Of one batch. The service takes each in a request of its own.
@@ -40,6 +42,7 @@ pub struct Gateway {
     patience: Duration,
     /// Asked for when it is first needed, so that a gateway can start while the service is away.
     bank: OnceCell<String>,
+    bars: Gatherer<Bars, bool>,
     payments: Gatherer<Payment, PaymentResult>,
     decisions: Gatherer<Decision, PaymentResult>,
     lookups: Gatherer<PaymentId, Option<Transaction>>,
@@ -49,6 +52,7 @@ pub struct Gateway {
 impl Gateway {
     /// It must be made within a runtime. `patience` is the client's.
     pub fn new(client: Client, agents: Agents, patience: Duration) -> Result<Self, Error> {
+        let client = client.trusting_no_mirror();
         let rejections = Arc::new(Rejections::open(&client)?);
         Ok(Self {
             notes: Gatherer::new(&rejections, |rejections, all| async move {
@@ -56,6 +60,7 @@ impl Gateway {
                 rejections.note(all).await.map(|()| each)
             }),
             rejections,
+            bars: Gatherer::new(&client, bars::are_set),
             payments: Gatherer::new(&client, |client, mut all| async move {
                 client.pay_by_id(&mut all).await
             }),

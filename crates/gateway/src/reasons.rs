@@ -61,10 +61,7 @@ pub(crate) fn fault(reason: Reason) -> Fault {
         ),
         Reason::AlreadyReturned => ("ARDT", "OrgnlUETR has been returned already"),
         Reason::BankStopped => ("AG01", "this bank's payments are stopped"),
-        Reason::IdConflict => (
-            "AM05",
-            "its UETR or RtrId is that of another payment, which stands",
-        ),
+        Reason::IdConflict => ("AM05", "its UETR or RtrId is that of another payment"),
         Reason::IdFromTheFuture | Reason::IdTooOld => {
             ("DT01", "the date in its id is out of range")
         }

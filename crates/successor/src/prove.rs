@@ -146,7 +146,7 @@ impl Lead {
         }
     }
 
-    fn verified<E>(&self, answer: &SignedCheckpoint) -> Result<Checkpoint, Stop<E>> {
+    pub(crate) fn verified<E>(&self, answer: &SignedCheckpoint) -> Result<Checkpoint, Stop<E>> {
         Checkpoint::verify(&answer.signed, self.anchor())
             .map_err(|why| self.halt(Halt::SuccessionInvalid(why.to_string()), None))
     }

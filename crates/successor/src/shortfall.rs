@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use kedge_trust::merkle::prefixes;
 use kedge_trust::{Checkpoint, Halt, Seqno};
 
 use crate::prove::Answer;
@@ -41,6 +42,19 @@ impl Lead {
             }
         }
         Ok(None)
+    }
+
+    /// Some checkpoints of this history from before `first`, for a caller that has no others.
+    pub async fn before<N: Node>(&self, node: &N, first: Seqno) -> Option<Vec<Checkpoint>> {
+        let from = (1..first.0).rfind(|it| !it.is_power_of_two())?;
+        let answer = node.checkpoint(Some(Seqno(from))).await.ok()?;
+        let newest = self.verified::<()>(&answer).ok()?;
+        let found = prefixes(from, (newest.seqno.0, newest.root), &answer.proof)?;
+        let checkpoint = |(size, root)| Checkpoint {
+            seqno: Seqno(size),
+            root,
+        };
+        Some(found.into_iter().map(checkpoint).collect())
     }
 
     async fn last_held<N: Node>(

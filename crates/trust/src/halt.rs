@@ -59,7 +59,7 @@ impl Halt {
     }
 
     /// What `link` itself admits.
-    pub(crate) fn claimed_by(link: &Link) -> Option<Self> {
+    pub fn claimed_by(link: &Link) -> Option<Self> {
         let (epoch, identity) = (link.claims().epoch, link.signer().fingerprint());
         match link.claims().completeness {
             Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => {

@@ -52,14 +52,20 @@ class Files:
                     name.symlink_to(self.state)
 
     def read_certificate(self) -> Certificate:
-        text = self.certificate.read_text("latin-1")
+        text, crossed = self.certificate.read_text("latin-1"), None
         if mark := UNACCEPTED.search(text):
-            crossed = shapes.read(mark[1].encode(), shapes.STOP)
-            return Certificate(identity_in(text[mark.end() :]), crossed)
-        identity, published = identity_in(text), ""
+            text, crossed = text[mark.end() :], shapes.read(mark[1].encode(), shapes.STOP)
+        identity, published, inode = identity_in(text), None, None
         with suppress(OSError):
-            published = self._published.read_text("latin-1")
-        return Certificate(identity, None, not self.is_apart and identity.fingerprint in published)
+            inode = self._published.stat().st_ino
+            for line in self._published.read_bytes().splitlines():
+                if identity.fingerprint.encode() in line and not self.is_apart:
+                    with suppress(ValueError):
+                        found = shapes.read(line, shapes.PUBLICATION)
+                        published = (
+                            found if found["identity"] == identity.fingerprint else published
+                        )
+        return Certificate(identity, crossed, published, inode)
 
     def read_state(self) -> State | None:
         try:

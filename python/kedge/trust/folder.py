@@ -21,7 +21,7 @@ from kedge.model import Checkpoint, Json
 from kedge.trust import past
 from kedge.trust.files import LOCK_TIMEOUT, Files, sync
 from kedge.trust.record import Record
-from kedge.trust.state import Certificate, State, newest
+from kedge.trust.state import State, newest
 
 FLUSH_GAP = 0.25
 """How long a checkpoint that is not synced may take to reach the disk."""
@@ -57,7 +57,8 @@ class Folder:
         self.files, self._is_synced = files, is_synced
         self._in_file = files.read_certificate()
         self._stored = files.read_state() if self._can_verify else None
-        new = State(self._in_file.identity.fingerprint, crossed=self._in_file.crossed)
+        identity, crossed, published, _ = self._in_file
+        new = State(identity.fingerprint, crossed=crossed, published=published)
         state = (self._stored or new).meeting(self._in_file)
         self.state = replace(state, follow=follow or state.follow)
         # The bank's choice, until the state's file has it. Another's older one must not win.
@@ -298,7 +299,7 @@ class Folder:
             self._stored, self._choice = self.state, None
             if self._is_certificate_due():
                 self.files.write_certificate(anchor.pem)
-                self._in_file = Certificate(anchor, None)
+                self._in_file = self._in_file._replace(identity=anchor, crossed=None)
         except OSError as error:
             self._warn(error)
 

@@ -3,6 +3,8 @@
 When the record moves on, its checkpoint goes to the slot of the highest bit that changes in the
 seqno. So each slot reaches about twice as far back as the one before. None is believed without a
 proof, so damage only makes a halt name an earlier seqno.
+
+The folder's very first checkpoint may be lost too, so some from before it have further slots.
 """
 
 import json
@@ -15,7 +17,8 @@ from kedge.trust import shapes
 from kedge.trust.files import open_own
 from kedge.trust.state import checkpoint_to
 
-SLOT, SLOTS = 128, range(1, 65)
+SLOT, BITS = 128, 64
+SLOTS = range(1, 2 * BITS + 1)
 
 
 def read(path: Path) -> list[Checkpoint]:
@@ -36,6 +39,16 @@ def note(path: Path, left: Checkpoint | None, newest: Checkpoint) -> None:
             for slot in SLOTS:
                 if (found := _read(file, slot)) and found[0] > newest[0]:
                     _write(file, slot, None)
+    finally:
+        os.close(file)
+
+
+def note_before_first(path: Path, earlier: list[Checkpoint]) -> None:
+    """No two of `earlier` have the same lowest bit in their seqnos."""
+    file = open_own(path)
+    try:
+        for checkpoint in earlier:
+            _write(file, BITS + (checkpoint[0] & -checkpoint[0]).bit_length(), checkpoint)
     finally:
         os.close(file)
 

@@ -25,6 +25,7 @@ _PARENT = {"certificate": str, "roster": _ROSTER, "policy": _POLICY, "superseded
 _LOSS = {"identity": str, "epoch": int, "after": (int, None)}
 
 STOP = {"claimed": str, "loss": (_LOSS, None), "why": str}
+PUBLICATION = {"identity": str, "inode": int, "admits": (STOP, None)}
 STATE = {
     "identity": str,
     "certificate": (str, None),
@@ -44,6 +45,7 @@ STATE = {
     "follow": (str, None),
     "halted": (STOP, None),
     "crossed": (STOP, None),
+    "published": (PUBLICATION, None),
 }
 RECORD = {
     "identity": str,

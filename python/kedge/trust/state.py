@@ -24,8 +24,13 @@ class Certificate(NamedTuple):
     identity: Identity
     crossed: Json | None
     """The loss on the way to it that no person has accepted."""
-    is_published: bool = False
-    """Whether a person made it in this very folder, with `kedge recover`."""
+    published: Json | None = None
+    """Its line in the list of those that `kedge recover` has put there."""
+    list_inode: int | None = None
+
+    def binds(self, publication: Json) -> bool:
+        """Whether that is a person's decision in this very folder, and not in a copy's original."""
+        return bool(publication["inode"] == self.list_inode)
 
 
 @dataclass(frozen=True)
@@ -52,6 +57,8 @@ class State:
     """A call has halted on a listed node's word of a successor, so this identity has ended."""
     crossed: Json | None = None
     """The first possible loss that a client has followed by proof, and no person has accepted."""
+    published: Json | None = None
+    """The last that was taken as a decision. In a copy of the folder it is none."""
 
     @classmethod
     def from_json(cls, found: Json) -> Self:
@@ -88,14 +95,17 @@ class State:
     def meeting(self, certificate: Certificate) -> Self:
         """With the certificate that its file holds taken in. A deployment may have copied it there,
         so it is nobody's decision. A client that can follow finds its own way to a new one."""
-        in_file, crossed, is_published = certificate
+        if self.published and not certificate.binds(self.published):
+            unaccepted = self.published.get("admits") or self.crossed
+            return replace(self, published=None, crossed=unaccepted).meeting(certificate)
+        in_file, crossed, published, _ = certificate
         found = in_file.fingerprint
         is_met = found in (self.identity, self.replaces, self.supplied)
         is_new = not is_met and found not in self.earlier
         met = replace(self.entering(in_file), supplied=found, decided_epoch=in_file.epoch)
-        if is_new and is_published and not crossed:
+        if is_new and published and certificate.binds(published) and not crossed:
             met = replace(met, checkpoint=None, unproved=frozenset(), halted=None, crossed=None)
-            return replace(met, decisions=self.decisions + 1)
+            return replace(met, decisions=self.decisions + 1, published=published)
         if self.certificate:
             can_follow = self.anchor.names_roster and _ledger(self.anchor) == _ledger(in_file)
             if is_met or (is_new and can_follow and not in_file.is_before(self.anchor)):

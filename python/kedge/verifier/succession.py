@@ -52,6 +52,8 @@ class Followed:
     """The certificate and the last roster of each identity that such a step has left."""
     began_after: int | None = None
     """The last seqno that the last step is known to have kept."""
+    superseded: tuple[str, ...] = ()
+    """The identities that the plans of approved steps have superseded."""
 
     @property
     def pins(self) -> Json:
@@ -101,7 +103,8 @@ def _verify(lineage: Json, held: Anchor, pins: Json) -> Followed:
         raise _admitted(links, error.message) from error
     halt = _admitted(links, "") if way.forsaken else None
     pinned = way.rosters[-1], way.policy, way.parent, way.keepers[-1] if way.keepers else None
-    return Followed(way.anchor.pem, *pinned, halt, tuple(way.forsaken), way.began_after)
+    steps = tuple(way.forsaken), way.began_after, tuple(way.superseded)
+    return Followed(way.anchor.pem, *pinned, halt, *steps)
 
 
 class _Way:
@@ -111,6 +114,7 @@ class _Way:
         self.links = links
         self.began_after: int | None = None
         self.forsaken: list[tuple[str, Json]] = []
+        self.superseded: list[str] = []
         self.parent: Json | None = pins.get("parent")
         self._lineage = lineage
         self._rosters = _by_identity(lineage["rosters"])
@@ -288,6 +292,7 @@ class _Way:
 
     def _take(self, approved: Json, successor: Anchor, links: int) -> None:
         self.forsaken.append((self.anchor.pem, self.rosters[-1]))
+        self.superseded += approved["plan"]["supersedes"]
         self._leave(links, approved["plan"]["supersedes"])
         self._arrive(successor, {})
         planned = sorted(approved["plan"]["onto"], key=lambda node: node["name"])

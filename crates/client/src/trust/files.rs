@@ -13,9 +13,10 @@ use kedge_trust::Anchor;
 use kedge_wire::files::{self, Readers};
 
 use super::Stop;
+use super::published::List;
 use super::state::State;
 use crate::error::unusable;
-use crate::{Error, tls};
+use crate::{Error, Settings, tls};
 
 const LONGEST_STATE: usize = 1 << 20;
 /// A process that was paused while it held the lock must not stop the others' payments.
@@ -32,8 +33,7 @@ pub(super) struct Certificate {
     pub(super) anchor: Anchor,
     /// The loss on the way to it that no person has accepted. It goes wherever the file is copied.
     pub(super) crossed: Option<Stop>,
-    /// Whether a person made it in this very folder, with `kedge recover`.
-    pub(super) is_published: bool,
+    pub(super) published: List,
 }
 
 pub(super) struct Files {
@@ -41,6 +41,7 @@ pub(super) struct Files {
     pub(super) state: PathBuf,
     /// Whether the state has a path of its own, so that the certificate is never written.
     pub(super) is_apart: bool,
+    is_for_operator: bool,
 }
 
 /// Keeps other writers out, `kedge recover` among them, until it is dropped.
@@ -49,7 +50,8 @@ pub(super) struct Lock(#[expect(dead_code, reason = "closing it unlocks")] File)
 impl Files {
     /// A certificate that is a link has its state beside the link, so that it stays when the link
     /// moves. A link to the state is left under the other name, so that both lead to one.
-    pub(super) fn new(certificate: &Path, state: Option<&Path>) -> Self {
+    pub(super) fn new(settings: &Settings) -> Self {
+        let (certificate, state) = (&*settings.anchor, settings.state.as_deref());
         let names = state.map_or_else(|| names_beside(certificate), |state| vec![state.into()]);
         let found = names.iter().find_map(|name| name.canonicalize().ok());
         let first = || std::path::absolute(&names[0]).unwrap_or_else(|_| names[0].clone());
@@ -63,6 +65,7 @@ impl Files {
             certificate: certificate.into(),
             state: path,
             is_apart: state.is_some(),
+            is_for_operator: settings.is_operator,
         }
     }
 
@@ -75,9 +78,10 @@ impl Files {
         let pem = marked.map_or(&bytes[..], |(_, pem)| pem.as_bytes());
         let crossed = marked.map(|(stop, _)| serde_json::from_str(stop));
         let anchor = Anchor::from_pem(pem).map_err(unusable(path))?;
-        let published = std::fs::read_to_string(published_beside(path)).unwrap_or_default();
+        let mut published = List::read(path, anchor.fingerprint(), self.is_for_operator);
+        published.current.take_if(|_| self.is_apart);
         Ok(Certificate {
-            is_published: !self.is_apart && published.contains(&anchor.fingerprint().to_string()),
+            published,
             anchor,
             crossed: crossed.transpose().map_err(unusable(path))?,
         })
@@ -119,13 +123,6 @@ impl Files {
         } + new.anchor.pem();
         files::replace(&target, text.as_bytes(), Readers::Anyone)
     }
-}
-
-/// The file in which `kedge recover` lists each identity before it puts that in `certificate`.
-/// It is hidden, so that no pattern which hands out the certificate takes it along.
-pub fn published_beside(certificate: &Path) -> PathBuf {
-    let name = certificate.file_name().unwrap_or_default().display();
-    certificate.with_file_name(format!(".{name}.published"))
 }
 
 /// Opens or makes a file that is written in place. Another user's is first replaced by a copy.

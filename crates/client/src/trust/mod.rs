@@ -16,6 +16,7 @@ mod deliver;
 mod files;
 mod held;
 mod past;
+mod published;
 mod record;
 mod save;
 mod state;
@@ -33,8 +34,8 @@ use tokio::task::spawn_blocking;
 pub(crate) use self::deliver::Ticket;
 use self::files::Files;
 pub(crate) use self::files::open_own;
-pub use self::files::published_beside;
 pub(crate) use self::held::Held;
+pub use self::published::{publish, published_beside};
 use self::save::InFiles;
 use self::state::State;
 pub(crate) use self::state::is_before;
@@ -111,7 +112,7 @@ pub(crate) enum Rank {
 
 impl Trust {
     pub(crate) fn open(settings: &Settings) -> Result<Self, Error> {
-        let files = Files::new(&settings.anchor, settings.state.as_deref());
+        let files = Files::new(settings);
         // The certificate is read first, since it is written last.
         let (in_file, stored) = (files.read_certificate()?, files.read_state());
         let mut state = stored.clone().unwrap_or_else(|| State::new(&in_file));
@@ -174,6 +175,18 @@ impl Trust {
     pub(crate) async fn past(self: &Arc<Self>) -> Vec<Checkpoint> {
         self.blocking(|trust| past::all(&trust.beside_state(past::EXTENSION)))
             .await
+    }
+
+    pub(crate) async fn note_before_first(self: &Arc<Self>, earlier: Vec<Checkpoint>) {
+        let note = move |trust: &Self| {
+            past::note_before_first(&trust.beside_state(past::EXTENSION), &earlier)
+        };
+        let _only_a_hint = self.blocking(note).await;
+    }
+
+    /// Differs after each of a person's decisions.
+    pub(crate) fn decisions(&self) -> u64 {
+        self.belief.lock().state.decisions
     }
 
     pub(crate) fn era(&self) -> Era {

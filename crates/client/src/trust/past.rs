@@ -3,6 +3,8 @@
 //! When the record moves on, its checkpoint goes to the slot of the highest bit that changes in the
 //! seqno. So each slot reaches about twice as far back as the one before. None is believed without
 //! a proof, so damage only makes a halt name an earlier seqno.
+//!
+//! The folder's very first checkpoint may be lost too, so some from before it have further slots.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -16,7 +18,7 @@ use super::files::open_own;
 
 pub(super) const EXTENSION: &str = "past";
 const SLOT: usize = 128;
-const SLOTS: RangeInclusive<u32> = 1..=u64::BITS;
+const SLOTS: RangeInclusive<u32> = 1..=2 * u64::BITS;
 
 pub(super) fn all(path: &Path) -> Vec<Checkpoint> {
     let file = File::open(path).ok();
@@ -40,6 +42,13 @@ pub(super) fn note(path: &Path, left: Option<Checkpoint>, newest: Checkpoint) ->
             .filter(|&slot| read(&file, slot).is_some_and(|it| it.seqno > newest.seqno))
             .try_for_each(|slot| write(&file, slot, None)),
     }
+}
+
+/// No two of `earlier` have the same lowest bit in their seqnos.
+pub(super) fn note_before_first(path: &Path, earlier: &[Checkpoint]) -> io::Result<()> {
+    let file = open_own(path, OpenOptions::new().write(true))?;
+    let slot = |it: &Checkpoint| u64::BITS + 1 + it.seqno.0.trailing_zeros();
+    (earlier.iter()).try_for_each(|it| write(&file, slot(it), Some(*it)))
 }
 
 fn read(file: &File, slot: u32) -> Option<Checkpoint> {

@@ -99,7 +99,7 @@ impl Trust {
         let due = Certificate {
             anchor: belief.anchor.clone(),
             crossed: belief.state.crossed.clone(),
-            ..in_files.certificate
+            published: in_files.certificate.published.clone(),
         };
         let may_write = due.crossed.is_none() || self.own_stack.is_some() && belief.has_crossed;
         let is_outdated = in_files.is_left_by(&belief.state) && due != in_files.certificate;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Stop;
 use super::files::Certificate;
+use super::published::Publication;
 
 /// How many of the identities that were held before are remembered.
 const MOST_EARLIER: usize = 256;
@@ -45,12 +46,16 @@ pub(super) struct State {
     /// The first possible loss that a client has followed by proof, and no person has accepted.
     /// Its `claimed` is the identity that the last such loss led to.
     pub(super) crossed: Option<Stop>,
+    /// The last that was taken as a decision. In a copy of the folder it is none.
+    published: Option<Publication>,
 }
 
 impl State {
     pub(super) fn new(
         Certificate {
-            anchor, crossed, ..
+            anchor,
+            crossed,
+            published,
         }: &Certificate,
     ) -> Self {
         Self {
@@ -69,6 +74,7 @@ impl State {
             follow: None,
             halted: None,
             crossed: crossed.clone(),
+            published: published.current.clone(),
         }
     }
 
@@ -91,6 +97,10 @@ impl State {
     /// A bank is told of a payment that a recovery loses, and a deployment copies the new certificate
     /// in. That is no decision either, so the bank finds its own way there, or halts.
     pub(super) fn meet(&mut self, certificate: &Certificate) {
+        let list = &certificate.published;
+        if let Some(anothers) = self.published.take_if(|it| !list.binds(it)) {
+            self.crossed = anothers.admits.or(self.crossed.take());
+        }
         let (in_file, held) = (&certificate.anchor, self.anchor());
         let found = in_file.fingerprint();
         let is_met = [Some(self.identity), self.replaces, self.supplied].contains(&Some(found));
@@ -98,8 +108,10 @@ impl State {
         let can_follow = |held: &Anchor| {
             held.roster().is_some() && ledger(held) == ledger(in_file) && !is_before(in_file, held)
         };
-        if is_new && certificate.is_published && certificate.crossed.is_none() {
+        let published = list.current.as_ref().filter(|it| list.binds(it));
+        if is_new && published.is_some() && certificate.crossed.is_none() {
             self.decide(in_file);
+            self.published = published.cloned();
         } else if held.is_some_and(|held| is_met || is_new && can_follow(&held)) {
             return;
         }

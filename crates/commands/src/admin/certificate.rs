@@ -8,7 +8,7 @@ use anyhow::Context;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Member, Plan};
-use kedge_client::published_beside;
+use kedge_client::{publish, published_beside};
 use kedge_node::replica::files_over;
 use kedge_peer::Network;
 use kedge_protocol::Connection;
@@ -115,9 +115,10 @@ impl Published {
 
     /// Has the clients in this folder take `successor` as the operator's own decision.
     fn list(&self, successor: &Anchor) -> anyhow::Result<()> {
-        let path = published_beside(self.path());
-        let listed = std::fs::read_to_string(&path).unwrap_or_default();
-        folder::replace(&path, format!("{listed}{}\n", successor.fingerprint()))
+        let (path, identity) = (self.path(), successor.fingerprint());
+        let link = read_note(path, &identity)?.and_then(|note| note.link);
+        publish(path, identity, link.as_ref())
+            .with_context(|| format!("cannot write {}", published_beside(path).display()))
     }
 
     pub fn path(&self) -> &Path {

@@ -82,6 +82,7 @@ impl Connection {
                 setting.clone_from(path);
             }
         }
+        settings.is_operator &= self.cert.is_none();
         (settings.state, settings.follow) = (self.state.clone(), self.follow);
         settings.patience = Duration::from_secs(self.timeout.into());
         Ok(settings)
@@ -187,5 +188,8 @@ pub fn from_folder(folder: &Folder, bank: Option<&str>) -> anyhow::Result<Settin
         None => (config.certificate, config.key),
     };
     let urls = config.replicas.into_iter().map(|replica| replica.url);
-    Ok(Settings::new(urls, config.identity, certificate, key))
+    Ok(Settings {
+        is_operator: bank.is_none(),
+        ..Settings::new(urls, config.identity, certificate, key)
+    })
 }

@@ -104,11 +104,7 @@ impl Follow {
                     }
                     self.list(&now.urls)?;
                     if self.accept.is_some() && current.is_none() {
-                        let rejections = Rejections::open(client)?;
-                        rejections
-                            .restore(rejections.ids())
-                            .await
-                            .context(UNRESTORED)?;
+                        restore_rejections(client).await?;
                     }
                     if !self.once && current.as_ref() != Some(&now) {
                         out.say(format_args!(
@@ -176,6 +172,15 @@ async fn accept(client: &Client, identity: Fingerprint, out: Output) -> Result<b
         }
         _ => Ok(false),
     }
+}
+
+async fn restore_rejections(client: &Client) -> anyhow::Result<()> {
+    let others = (Rejections::open(client)?.restore_all().await).context(UNRESTORED)?;
+    if others.is_empty() {
+        return Ok(());
+    }
+    let message = format!("{UNRESTORED}, with a key of each of the banks {others:?}");
+    Err(Refusal::new(Code::Forbidden, message).into())
 }
 
 fn not_accepted(wanted: Fingerprint, found: Fingerprint) -> Refusal {

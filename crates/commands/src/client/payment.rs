@@ -34,10 +34,10 @@ fn any_name(text: &str) -> Result<Try, Invalid> {
 
 impl Payment {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let (client, id) = (
-            Client::new(self.connection.settings()?)?,
-            self.id.to_string(),
-        );
+        let (mut client, id) = (self.connection.client()?, self.id.to_string());
+        if self.cancel {
+            client = client.trusting_no_mirror();
+        }
         if let Some(bank) = &self.bank {
             let Some(found) = client.payment_of(bank, self.id.id()).await? else {
                 let message =

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 
 pub use nodes::{Missing, Nodes};
 pub use proof::{
-    RangeProof, consistency_proof, earlier_root, root_from_inclusion, verify_consistency,
+    RangeProof, consistency_proof, earlier_root, prefixes, root_from_inclusion, verify_consistency,
     verify_inclusion,
 };
 pub use range::{CompactRange, Frontier, NotAdjacent};

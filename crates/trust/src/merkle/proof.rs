@@ -80,6 +80,27 @@ pub fn verify_consistency(old: (u64, Hash), new: (u64, Hash), proof: &[Hash]) ->
         && both_roots(old.0, new.0, Some(old.1), proof) == Some((old.1, new.1))
 }
 
+/// The sizes and roots that a consistency proof shows of the tree `new`: `old`, and each size that
+/// clearing its lowest bits gives. `None` for a false proof, and if `old` is a power of two.
+pub fn prefixes(old: u64, new: (u64, Hash), proof: &[Hash]) -> Option<Vec<(u64, Hash)>> {
+    let (mut nodes, mut rest, mut size) = (Vec::new(), proof.iter().rev(), 0);
+    let mut end = Some(new.0).filter(|end| (1..*end).contains(&old))?;
+    while old < end {
+        let (sibling, middle) = (rest.next()?, size + left_size(end - size));
+        if old <= middle {
+            end = middle;
+        } else {
+            nodes.push((middle, *sibling));
+            size = middle;
+        }
+    }
+    nodes.push((old, *rest.next()?));
+    let join = |right, (_, left): &(u64, Hash)| node_hash(left, &right);
+    let prefix = |(at, &(size, last))| (size, nodes[..at].iter().rfold(last, join));
+    let prefixes = Vec::from_iter(nodes.iter().enumerate().map(prefix));
+    verify_consistency(*prefixes.last()?, new, proof).then_some(prefixes)
+}
+
 /// The roots of a subtree's first `old` and all `new` leaves. `known` is the old root, which the
 /// proof leaves out if it is a node of the new tree.
 fn both_roots(old: u64, new: u64, known: Option<Hash>, proof: &[Hash]) -> Option<(Hash, Hash)> {

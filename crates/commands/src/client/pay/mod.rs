@@ -15,10 +15,10 @@ use std::iter::successors;
 use std::path::PathBuf;
 
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Client, Payment, Rejection, Rejections, new_id};
+use kedge_client::{Payment, Rejection, Rejections, new_id};
 
 use self::report::Rejects;
-use self::send::Job;
+use self::send::{Job, Stop};
 use self::sent::Sent;
 use self::terms::Terms;
 pub(super) use self::terms::hold_millis;
@@ -157,15 +157,19 @@ impl Row {
 
     /// Those of the tries before the one to send, which must hold for that to keep its id.
     fn earlier_rejections(&self) -> impl Iterator<Item = Rejection> {
-        successors(self.tried.previous(), |it| it.previous()).map(|earlier| Rejection {
-            id: earlier.id(),
+        successors(self.tried.previous(), |it| it.previous()).map(|it| self.rejection_of(it))
+    }
+
+    fn rejection_of(&self, tried: Try) -> Rejection {
+        Rejection {
+            id: tried.id(),
             stand_in: Some(Box::new(Payment {
-                id: Some(earlier.id()),
+                id: Some(tried.id()),
                 not_after: Some(tries::long_ago()),
                 attachment: None,
                 ..self.payment.clone()
             })),
-        })
+        }
     }
 
     fn is(&self, status: PaymentStatus) -> bool {
@@ -206,7 +210,7 @@ impl Pay {
         if let Some(rejected) = &self.rejected {
             report::check_path(rejected, self.file.as_deref())?;
         }
-        let client = Client::new(self.connection.settings()?)?;
+        let client = self.connection.client()?.trusting_no_mirror();
         let mut job = Job {
             rejections: Rejections::open(&client)?,
             client,
@@ -220,7 +224,10 @@ impl Pay {
         if job.rows[0].source == IdSource::New {
             out.say(format_args!("This payment's id is {}.", job.rows[0].asked));
         }
-        let paid = job.pay(!batch.is_empty(), self.resume).await;
+        let paid = match job.pay(!batch.is_empty(), self.resume).await {
+            Err(Stop::Failed(error)) => Err(Stop::Failed(error)),
+            paid => job.note_failures().await.and(paid),
+        };
         let rejects = match (&self.rejected, &self.agents) {
             (Some(path), _) => Rejects::SavedIn(path),
             (None, Some(_)) => Rejects::InMessage,

@@ -191,8 +191,8 @@ fn explain(stop: Stop, job: &Job, fields: &mut Value) -> Refusal {
              difference right with a new payment or a return"
         ),
         Stop::Divided => "only the listed payments were sent before, so these cannot all go \
-             together, and nothing was paid now. Take those out only if they settled; otherwise give \
-             every row a new id"
+             together, and nothing was paid now. Take out those that are settled or held. If any \
+             of the others is listed, give every row that is left a new id"
             .into(),
         Stop::SentBefore => format!(
             "{some} were sent before{when}, so nothing was paid now. They are listed with their \

@@ -102,6 +102,19 @@ impl Job {
         }
     }
 
+    /// Keeps the rows that are about to be reported as failed from ever settling.
+    ///
+    /// A row is rejected, and paid under a new id. A loss takes both, and both files are paid again.
+    pub async fn note_failures(&self) -> Result<(), Stop> {
+        let has_failed = |row: &&Row| {
+            row.result
+                .is_some_and(|it| it.id.is_some() && tries::has_failed(it))
+        };
+        let failed = self.rows.iter().filter(has_failed);
+        let rejections = failed.map(|row| row.rejection_of(row.tried));
+        Ok(self.rejections.note(rejections.collect()).await?)
+    }
+
     async fn send(&mut self, is_first_batch: bool) -> Result<(), Stop> {
         let mut due =
             Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].result.is_none()));

@@ -1,0 +1,119 @@
+//! The file of a folder's rejections, which is only appended to.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use kedge_books::PaymentId;
+use kedge_trust::Seqno;
+use serde::{Deserialize, Serialize};
+
+use super::Rejection;
+use crate::trust::open_own;
+
+/// A longer file takes the place of the one before it.
+const LONGEST_FILE: u64 = 16 << 20;
+
+/// Each begins with its bank, since several may share a folder.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub(super) enum Line {
+    Note(String, Note),
+    /// All of the bank's were put back, after so many of a person's decisions.
+    Restored(String, u64),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Note {
+    #[serde(flatten)]
+    pub(super) rejection: Rejection,
+    /// Where the ledger had it, if it has a stand-in.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) seqno: Option<Seqno>,
+}
+
+#[derive(Default)]
+pub(super) struct Noted {
+    by_id: HashMap<PaymentId, Vec<(String, Note)>>,
+    restored: HashMap<String, u64>,
+}
+
+impl Noted {
+    pub(super) fn read(path: &Path) -> io::Result<Self> {
+        let read = |path: &Path| match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            bytes => bytes,
+        };
+        // The newer is read first, since it may be about to become the older.
+        let (newer, mut noted) = (read(path)?, Self::default());
+        for bytes in [read(&older(path))?, newer] {
+            let lines = bytes.split(|it| *it == b'\n');
+            lines
+                .flat_map(serde_json::from_slice)
+                .for_each(|it| noted.add(it));
+        }
+        Ok(noted)
+    }
+
+    pub(super) fn add(&mut self, line: Line) {
+        match line {
+            Line::Note(bank, note) => {
+                let of_id = self.by_id.entry(note.rejection.id).or_default();
+                of_id.reserve_exact(1);
+                of_id.push((bank, note));
+            }
+            Line::Restored(bank, decisions) => _ = self.restored.insert(bank, decisions),
+        }
+    }
+
+    pub(super) fn ids(&self) -> Vec<PaymentId> {
+        self.by_id.keys().copied().collect()
+    }
+
+    pub(super) fn has(&self, id: PaymentId) -> bool {
+        self.by_id.contains_key(&id)
+    }
+
+    /// The last with a stand-in, if any has one. A cancellation would bar the retry that was sent.
+    pub(super) fn find(&self, bank: &str, id: PaymentId) -> Option<&Note> {
+        let own = (self.by_id.get(&id)?.iter()).filter(|(name, _)| name == bank);
+        let (_, own) = own.max_by_key(|(_, it)| it.rejection.stand_in.is_some())?;
+        Some(own)
+    }
+
+    /// The banks whose rejections have not been put back since the last of so many `decisions`.
+    pub(super) fn unrestored(&self, decisions: u64) -> Vec<String> {
+        let banks = BTreeSet::from_iter(self.by_id.values().flatten().map(|(bank, _)| bank));
+        let is_due = |bank: &&String| self.restored.get(*bank) != Some(&decisions);
+        banks.into_iter().filter(is_due).cloned().collect()
+    }
+}
+
+fn older(path: &Path) -> PathBuf {
+    path.with_added_extension("old")
+}
+
+/// Gives all that is left, if the oldest had to go.
+pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<Option<Noted>> {
+    let mut bytes = Vec::new();
+    for line in lines {
+        // It comes first, so that a line which a crash has cut short spoils no other.
+        bytes.push(b'\n');
+        serde_json::to_writer(&mut bytes, line)?;
+    }
+    let mut file = open_own(path, OpenOptions::new().append(true))?;
+    file.lock()?;
+    let is_new = file.metadata()?.len() == 0;
+    file.write_all(&bytes)?;
+    let is_full = path.metadata().is_ok_and(|it| it.len() > LONGEST_FILE);
+    if is_full {
+        fs::rename(path, older(path))?;
+    }
+    if is_new || is_full {
+        File::open(path.with_file_name("."))?.sync_all()?;
+    }
+    file.unlock()?;
+    file.sync_data()?;
+    is_full.then(|| Noted::read(path)).transpose()
+}

@@ -1,0 +1,80 @@
+//! The identities that `kedge recover` has put in a certificate's file.
+//!
+//! In that very folder, each is a person's decision. A bank is told of a payment that a recovery
+//! loses, and is then given a copy of the operator's folder. With the operator's decision, it would
+//! pay on. So each names the inode of its list, which no copy has.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use kedge_trust::{Fingerprint, Halt, Link, Seqno};
+use serde::{Deserialize, Serialize};
+
+use super::Stop;
+use super::files::open_own;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Publication {
+    identity: Fingerprint,
+    inode: u64,
+    /// What this recovery or an earlier one in the list admits: the loss that reaches furthest back.
+    pub(super) admits: Option<Stop>,
+}
+
+/// The list, as one client finds it.
+#[derive(Clone, PartialEq)]
+pub(super) struct List {
+    /// That of the identity in the certificate's file.
+    pub(super) current: Option<Publication>,
+    inode: Option<u64>,
+    is_for_operator: bool,
+}
+
+impl List {
+    pub(super) fn read(certificate: &Path, in_file: Fingerprint, is_for_operator: bool) -> Self {
+        let path = published_beside(certificate);
+        Self {
+            current: all_in(&path).into_iter().rfind(|it| it.identity == in_file),
+            inode: path.metadata().ok().map(|it| it.ino()),
+            is_for_operator,
+        }
+    }
+
+    /// Whether it is a decision for this client. The operator's holds wherever he takes his folder.
+    pub(super) fn binds(&self, publication: &Publication) -> bool {
+        self.is_for_operator || self.inode == Some(publication.inode)
+    }
+}
+
+/// It is hidden, so that no pattern which hands out the certificate takes it along.
+pub fn published_beside(certificate: &Path) -> PathBuf {
+    let name = certificate.file_name().unwrap_or_default().display();
+    certificate.with_file_name(format!(".{name}.published"))
+}
+
+/// Lists `identity`, to which `link` leads, before it is put in `certificate`. Blocks.
+pub fn publish(certificate: &Path, identity: Fingerprint, link: Option<&Link>) -> io::Result<()> {
+    let path = published_beside(certificate);
+    let earlier = all_in(&path).pop().and_then(|it| it.admits);
+    let admitted = (earlier.iter().map(Stop::halt))
+        .chain(link.and_then(Halt::claimed_by))
+        .min_by_key(|it| it.lost_after().unwrap_or(Seqno(u64::MAX)));
+    let mut file = open_own(&path, OpenOptions::new().append(true))?;
+    let publication = Publication {
+        identity,
+        inode: file.metadata()?.ino(),
+        admits: admitted.map(|it| Stop::new(&it, identity, String::new())),
+    };
+    // The line's end comes first, so that one which a crash has cut short spoils no other.
+    file.write_all(format!("\n{}", serde_json::to_string(&publication)?).as_bytes())?;
+    file.sync_all()?;
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+fn all_in(path: &Path) -> Vec<Publication> {
+    let bytes = std::fs::read(path).unwrap_or_default();
+    let lines = bytes.split(|it| *it == b'\n');
+    lines.flat_map(serde_json::from_slice).collect()
+}
