@@ -15,7 +15,7 @@
 the silence counts, and the keeper asks for it again every 100 ms.
 
 On a large ledger, a needless recovery once began 1.3 s after a slow one. Nodes that heard the leader would have waited 15 s, so its runner heard none. Their word now
-stops such a runner. That run was not repeated.
+stops such a runner. That is inferred: the run was not repeated.
 
 **Cost.** A recovery starts up to 15 s later where a leader and a majority run, and yet cannot release.
 
