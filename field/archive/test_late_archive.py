@@ -7,7 +7,7 @@ import pytest
 
 from rigs.archives import archived_service, pay_into_archive, runs
 from rigs.bucket import Bucket
-from rigs.service import LONG, expect, require, within
+from rigs.service import LONG, expect, known_issue, require, within
 
 
 def test_uploads_that_hang_raise_the_alarm_on_every_replica_until_they_end(
@@ -64,10 +64,19 @@ def test_a_restart_does_not_begin_the_alarms_count_again(site, bucket, monkeypat
     expect(within(LONG, is_raised_in_a_short_run), "the alarm", service.alarms())
 
 
-@pytest.mark.parametrize("count", [1, 100], ids=["runs", "segments"])
-def test_an_archive_that_takes_a_second_to_answer_trails_by_15_s_at_most(
-    site, bucket, monkeypatch, count
-):
+@pytest.mark.parametrize(
+    ("count", "seconds"),
+    [
+        (1, 1),
+        (100, 1),
+        (1, 2),
+        pytest.param(
+            100, 3, marks=known_issue("uploads of segments take about 11 requests in a row")
+        ),
+    ],
+)
+def test_a_slow_archive_trails_by_15_s_at_most(site, bucket, monkeypatch, count, seconds):
+    """Each request takes so many `seconds`. A `count` of 100 seals a segment every 5 s."""
     service = site.service(archive="s3://b/ledger")
     pay_into_archive(service, 10)
     reply, uploads, paid = Bucket.reply, [], {}
@@ -75,7 +84,7 @@ def test_an_archive_that_takes_a_second_to_answer_trails_by_15_s_at_most(
     def reply_slowly(request, *words, **headers):
         if request.command == "PUT":
             uploads.append((time.monotonic(), bucket.objects[request.path[3:]]))
-        time.sleep(1)
+        time.sleep(seconds)
         reply(request, *words, **headers)
 
     def lag(reference):
@@ -88,4 +97,6 @@ def test_an_archive_that_takes_a_second_to_answer_trails_by_15_s_at_most(
         paid[reference] = time.monotonic()
         time.sleep(0.5)
     within(LONG, lambda: lag(reference) < LONG)
+    is_told = "the archive is late" in "".join(map(service.log, service.names))
+    require(is_told or max(map(lag, paid)) < 20, "it was late, and no alarm said so")
     expect(max(map(lag, paid)) <= 15, "15 s at most", [round(lag(it)) for it in paid])

@@ -15,8 +15,16 @@ The alarm alone left the archive late. An upload was about nine requests in a ro
 now has a worker of its own, and requests that do not depend on each other run at once. A run takes three round trips. Sealed segments take four
 more, and one each, since they must appear in order. What the log held at a start is aged by its own time, unless a listing shows it.
 
-**The bound.** No design gets a payment there sooner than the archive can take it, short of making payments wait for the archive. This one
-can be late once a request takes well over a second, or if segments are sealed faster than one at a time can be stored. The alarm then says so.
+**The bound.** A payment is acknowledged before its upload begins, so no design keeps 15 s once a request takes longer than that, short of making payments wait for the archive.
+Below that there is no proof, and this design is late sooner. A payment waits for the upload under way, and then for its own. The longest wait, in one run each on a busy machine:
+
+| a request takes | with no segment sealed | with one sealed every 5 s |
+| --- | --- | --- |
+| 2 s | 10 s | 23 s |
+| 3 s | 12 s | 33 s |
+| 5 s | 19 s | 57 s |
+
+The alarm then says so. Uploads that overlap would close most of that gap. That has not been tried, so it is still a known issue.
 
 **Cost.** The alarm is on while a new archive is filled with a long history. A restart may cost a few more small uploads. The marker is read once more for each segment.
 

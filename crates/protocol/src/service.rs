@@ -39,8 +39,13 @@ requests! {
         MayBeVouchedFor(MayBeVouchedFor) -> bool,
         LogEnd(LogEnd) -> Option<EntryId>,
         CouldRelease(CouldRelease) -> bool,
+        CannotSend(CannotSend) -> (),
     }
 }
+
+/// Tells the leader that the caller's long messages do not reach it. From format 4 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CannotSend;
 
 /// Asks whether the replica reaches enough sites or keepers to lead. Release 0.4.0 does not know it.
 #[derive(Debug, Serialize, Deserialize)]

@@ -201,6 +201,10 @@ pub struct Engine {
     promised_at: Mutex<Option<Instant>>,
     /// When each node last asked this one for a commit point.
     last_asked: Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// When each voter last said that its long messages do not get here.
+    cannot_send: Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// A request that was passed to the leader got no reply, and no long message has got there since.
+    doubts_leader: AtomicBool,
     /// The round trip to a majority, while that keeps this replica from leading.
     too_far: Mutex<Option<Duration>>,
     proposals: mpsc::Sender<sequencer::Proposal>,

@@ -14,12 +14,12 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kedge_books::Member;
-use kedge_protocol::{CommitTime, Ping, Refusal, Request as _, TypedCall, ask_in_bulk};
+use kedge_protocol::{CannotSend, CommitTime, Ping, Refusal, Request as _, TypedCall, ask_in_bulk};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
-use kedge_trust::Format;
+use kedge_trust::{Code, Format};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
@@ -52,6 +52,7 @@ pub async fn run(engine: Arc<Engine>) {
         sleep(INTERVAL).await;
         if !engine.is_leading() {
             let _only_the_call_matters = engine.commit_points.call().await;
+            engine.test_link_to_leader().await;
         }
         let applied = *engine.core.applied.borrow();
         // Before format 4 a voter may run release 0.4.0, which calls only an idle leader.
@@ -74,6 +75,11 @@ pub async fn run(engine: Arc<Engine>) {
     }
 }
 
+/// Whether a call was lost on its way. A handshake needs large packets too.
+pub(super) fn is_silence(refusal: &Refusal) -> bool {
+    matches!(refusal.code, Code::NoReply | Code::Unreachable)
+}
+
 /// The voters that cannot call this leader, if they are all the others, or are a majority.
 ///
 /// A firewall lets no call into the leader's site. Its neighbours there call it, and nobody can pay.
@@ -83,8 +89,10 @@ fn shut_out(engine: &Engine) -> Option<BTreeSet<ReplicaId>> {
     others.remove(&engine.core.host.id);
     let mut last_asked = engine.last_asked.lock();
     last_asked.retain(|_, when| when.elapsed() <= UNCALLED);
+    let mut cannot_send = engine.cannot_send.lock();
+    cannot_send.retain(|_, when| when.elapsed() <= UNCALLED);
     let mut silent = others.clone();
-    silent.retain(|id| !last_asked.contains_key(id));
+    silent.retain(|id| !last_asked.contains_key(id) || cannot_send.contains_key(id));
     (silent == others || quorum.may_elect(|id| silent.contains(id) && release.is_heard(id)))
         .then_some(silent)
 }
@@ -154,6 +162,29 @@ impl Engine {
     /// Notes that `caller` has asked for a commit point, as each does every second or so.
     pub fn note_asked(&self, caller: ReplicaId) {
         self.last_asked.lock().insert(caller, Instant::now());
+    }
+
+    pub fn note_cannot_send(&self, caller: ReplicaId) {
+        self.cannot_send.lock().insert(caller, Instant::now());
+    }
+
+    /// Tells the leader for as long as this replica's requests cannot reach it.
+    ///
+    /// The leader's link drops large packets. No long request gets there, so none of its blocks is long,
+    /// and all commit. It sees nothing wrong, and no bank can send more than a few payments at once.
+    async fn test_link_to_leader(&self) {
+        let is_due = self.doubts_leader.swap(false, Relaxed)
+            && self.core.applied.borrow().format >= Format::V4;
+        let Some(leader) = self.leader().filter(|_| is_due) else {
+            return;
+        };
+        let ping = Ping.under(self.core.identity);
+        let sounded = self.sound(&leader, &ping, Size::Long, CALL_TIMEOUT).await;
+        if sounded.as_ref().is_err_and(is_silence) {
+            self.doubts_leader.store(true, Relaxed);
+            let word = CannotSend.under(self.core.identity);
+            let _it_is_said_again = self.sound(&leader, &word, Size::Short, CALL_TIMEOUT).await;
+        }
     }
 
     /// For how long the disk has kept a write waiting, if that makes it of no help to a commit.

@@ -1,6 +1,7 @@
 //! Writes and commit points, from whichever replica is asked.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kedge_protocol::Refusal;
@@ -20,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::machine::Responder;
 use super::sequencer::{POLL_INTERVAL, Proposal, Sender, is_current};
-use super::{Applied, Engine, forward, types};
+use super::{Applied, Engine, forward, nearest, types};
 
 /// How long a request waits for its commit before its outcome is declared unknown.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -101,6 +102,9 @@ impl Engine {
         let replies = self
             .ask_leader(call, Host::forwarding_connection, COMMIT_TIMEOUT)
             .await;
+        if replies.as_ref().is_err_and(nearest::is_silence) {
+            self.doubts_leader.store(true, Relaxed);
+        }
         let replies = replies.unwrap_or_else(|refusal| vec![Err(refusal); count]);
         let for_the_caller = |refusal: Refusal| match refusal.code {
             Code::NoReply => Refusal::outcome_unknown(),

@@ -126,6 +126,8 @@ impl Engine {
                 may_stand: false.into(),
                 promised_at: None.into(),
                 last_asked: Default::default(),
+                cannot_send: Default::default(),
+                doubts_leader: false.into(),
                 too_far: None.into(),
                 proposals,
                 bulk_proposed: Default::default(),

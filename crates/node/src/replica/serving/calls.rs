@@ -8,11 +8,12 @@ use kedge_history::Maintenance;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::FetchFound;
 use kedge_protocol::{
-    Append, AskChecked, AskHoldings, AskLeanedOn, AskOperators, AskReplay, Call, CallRoll, Certify,
-    CommitTime, Compare, Confirm, CouldRelease, Dismiss, FetchEntries, FetchKey, FileCall,
-    Inclusion, LeaveToken, LogEnd, LogStart, MayBeVouchedFor, OwnEvidence, Permit, Ping, PreVote,
-    Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignFirstList,
-    SignOpened, SignPolicy, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
+    Append, AskChecked, AskHoldings, AskLeanedOn, AskOperators, AskReplay, Call, CallRoll,
+    CannotSend, Certify, CommitTime, Compare, Confirm, CouldRelease, Dismiss, FetchEntries,
+    FetchKey, FileCall, Inclusion, LeaveToken, LogEnd, LogStart, MayBeVouchedFor, OwnEvidence,
+    Permit, Ping, PreVote, Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll,
+    ServiceCall, SignFirstList, SignOpened, SignPolicy, SignRoster, Submit, TakeOver, VoteAsked,
+    Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
@@ -328,6 +329,10 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::LogEnd(_) => LogEnd::reply(Ok(engine.log_summary().last)),
         ServiceCall::CouldRelease(_) => {
             CouldRelease::reply(Ok(abstaining::could_release(replica, engine).await))
+        }
+        ServiceCall::CannotSend(_) => {
+            engine.note_cannot_send(caller);
+            CannotSend::reply(Ok(()))
         }
         ServiceCall::Ping(_) => Ping::reply(engine.ping()),
         ServiceCall::CommitTime(_) => CommitTime::reply(engine.commit_time().await),
