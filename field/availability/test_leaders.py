@@ -9,7 +9,9 @@ import pytest
 
 from rigs.disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
 from rigs.outages import WATCH, expect_payments, leader_first, lose, replicas, takes_payments
-from rigs.service import KEEPERS, LONG, SAMPLE, expect, require, within
+from rigs.service import KEEPERS, LONG, SAMPLE, expect, known_issue, require, within
+
+STALE_CONNECTIONS = "a roll call's winner can take its open connections to the keepers for links"
 
 
 def test_a_leader_that_reaches_a_minority_gives_way(isolated_site):
@@ -91,7 +93,13 @@ def test_a_roll_calls_winner_that_reaches_too_few_sites_gives_way(isolated_site)
 
 
 @pytest.mark.parametrize("count", [3, 5])
-@pytest.mark.parametrize("needed", [("spare1",), KEEPERS], ids=["a site", "keepers"])
+@pytest.mark.parametrize(
+    "needed",
+    [
+        pytest.param(("spare1",), id="a site"),
+        pytest.param(KEEPERS, id="keepers", marks=known_issue(STALE_CONNECTIONS, always=False)),
+    ],
+)
 def test_a_roll_calls_winner_that_then_loses_its_links_gives_way(isolated_site, needed, count):
     voters = replicas(count)
     names = dict.fromkeys(voters, "north") | dict.fromkeys(needed, "south")

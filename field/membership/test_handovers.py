@@ -8,13 +8,16 @@ import pytest
 from rigs.descriptions import apply, description, listed, strike, voters
 from rigs.keys import change
 from rigs.operators import await_evidence, directory, settle
+from rigs.outages import WATCH
 from rigs.service import (
     HUNG,
     LONG,
     THREE,
+    empty,
     expect,
     free_port,
     kedge,
+    known_issue,
     program,
     release,
     require,
@@ -198,6 +201,18 @@ def test_a_removed_replica_of_0_1_0_erases_its_keys(site, is_down):
     expect_erasure(service, "replica2")
 
 
+@known_issue("an emptied replica knows no majority whose word it could take")
+def test_a_removed_replica_of_0_1_0_that_has_lost_its_disk_erases_its_keys(site):
+    service = upgraded_from_0_1_0(site)
+    for name in THREE[1:]:
+        add_replica(service, name)
+    service.stop("replica2")
+    service.operate("replica", "remove", "replica2", "--force", "--timeout", LONG)
+    empty(service.data("replica2"))
+    service.start("replica2")
+    expect(within(WATCH, lambda: not service.is_running("replica2")), "it to end", "it running")
+
+
 @pytest.mark.parametrize("is_down", [False, True], ids=["running", "down"])
 def test_a_removed_replica_that_still_voted_at_a_recovery_erases_its_keys(site, is_down):
     service = site.service()
@@ -235,3 +250,13 @@ def test_a_command_ends_when_its_change_is_undone(site, verb):
     change(service, {"add_replica": member[0]} if member else {"remove_replica": {"name": name}})
     expect(within(LONG, lambda: command.poll() is not None), "an end", "none")
     assert b"overtaken" in command.stderr.read()
+
+
+@known_issue("a dead leaver keeps its site's other node out after a crash", always=False)
+def test_a_sites_only_listed_node_rejoins_beside_a_dead_leaver(site):
+    sites = {**dict.fromkeys(THREE, "north"), "replica4": "west", "spare1": "west"}
+    service = site.service(names=sites, sites_needed=2)
+    ask_for_replacement(service, "replica4", "north")
+    service.kill("replica4", "spare1")
+    service.start("spare1")
+    expect(service.try_to_pay(seconds=WATCH), "a payment", service.status("spare1").get("message"))
