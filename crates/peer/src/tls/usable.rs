@@ -16,6 +16,8 @@ use super::verify::HoldsKey;
 
 /// Leaves room in a handshake for its other messages.
 const LARGEST_CERTIFICATE: usize = HANDSHAKE_BYTES / 2;
+/// The first byte of such a point on a curve.
+const UNCOMPRESSED: u8 = 4;
 const RSA_BITS: std::ops::RangeInclusive<u32> = 2048..=8192;
 
 /// The fingerprint of the key in a DER certificate that can pass a node's handshake.
@@ -54,6 +56,12 @@ fn judge(der: &[u8], spki: &[u8]) -> Result<(), String> {
 fn check_key(scheme: SignatureScheme, key: &[u8]) -> Result<(), String> {
     use SignatureScheme::*;
     let algorithm: &'static dyn VerificationAlgorithm = match scheme {
+        // A node would take it, but no command can pair it with its private key.
+        ECDSA_NISTP256_SHA256 | ECDSA_NISTP384_SHA384 | ECDSA_NISTP521_SHA512
+            if key.first() != Some(&UNCOMPRESSED) =>
+        {
+            return Err("its key is not written as an uncompressed point".into());
+        }
         ECDSA_NISTP256_SHA256 => &signature::ECDSA_P256_SHA256_ASN1,
         ECDSA_NISTP384_SHA384 => &signature::ECDSA_P384_SHA384_ASN1,
         ECDSA_NISTP521_SHA512 => &signature::ECDSA_P521_SHA512_ASN1,
