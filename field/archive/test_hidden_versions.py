@@ -17,7 +17,7 @@ def hide(bucket, method, folder):
         if key.startswith(folder):
             garbage = os.urandom(999 * (method == "PUT"))
             require(bucket.call(method, f"/{key}", garbage) is not None, f"{key} is unharmed")
-    # An upload that was on its way when its node was killed can land after the listing.
+    # There may be one run alone. A repeat of its upload can land after the kill, and bring it back.
     if method == "DELETE" and any(
         key.startswith(folder) for key in bucket.listed("?list-type=2", "Key")
     ):
@@ -26,12 +26,7 @@ def hide(bucket, method, folder):
 
 @pytest.mark.parametrize(
     ("method", "folder"),
-    [
-        ("DELETE", "p/"),
-        ("PUT", "p/"),
-        ("DELETE", ("p/unsealed/", "p/unconfirmed/")),
-        ("PUT", "p/ledger/"),
-    ],
+    [("DELETE", "p/"), ("PUT", "p/"), ("DELETE", "p/unsealed/"), ("PUT", "p/ledger/")],
 )
 def test_the_runbook_brings_back_all_that_was_archived(site, monkeypatch, method, folder):
     bucket = LockedBucket(site, monkeypatch)

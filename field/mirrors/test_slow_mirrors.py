@@ -10,7 +10,8 @@ from rigs.mirrors import (
     without_the_mirror,
 )
 from rigs.operators import settle
-from rigs.service import LONG, THREE, expect, release, require, within
+from rigs.outages import begin_recovery
+from rigs.service import LONG, THREE, expect, known_issue, open_segment, release, require, within
 
 
 def two_mirrors(site):
@@ -46,6 +47,21 @@ def test_a_slow_mirror_is_not_read_to_its_end_if_a_fast_one_has_as_much(site):
     offer = service.recover("--dry-run")
     expect(offer.json["error"].get("last") == service.seqno, "every payment", offer)
     expect(slow.moved < held, "the slow one to be given up", f"{slow.moved} bytes")
+
+
+@known_issue("a mirror earns time with bytes that are no part of the ledger")
+def test_junk_from_a_mirror_earns_it_no_time(site):
+    """Its log takes a second to read, and the junk after it four minutes."""
+    service = two_mirrors(site)
+    service.stop("mirror2")
+    await_mirror(service)
+    lose_replicas(service)
+    with open_segment(service.data("mirror1")).open("ab") as log:
+        log.write(bytes([1]) * (16 << 20))
+    service.links["mirror1"].rate = 64 << 10
+    service.start(*THREE)
+    command = begin_recovery(site, service, "--dry-run")
+    expect(within(40, lambda: command.poll() is not None), "an answer in 40 s", "none")
 
 
 def test_a_mirror_that_began_under_replicas_of_the_last_release_is_not_passed_over(site):

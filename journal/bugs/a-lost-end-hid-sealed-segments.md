@@ -14,3 +14,6 @@ the mirror reports that segment's signed end if it has no later one.
 **Cost.** A merge always lists a mirror's sealed segments.
 
 **Test.** `field/recovery/test_damaged_ends.py`.
+
+**Not fixed.** If a mirror alone is left and has lost its last sealed segment, the one before is not taken either, although a backup's would be. The cause is not
+confirmed: that segment is proved through the lost one, or through the notes in `ranges/`. `test_a_mirrors_lost_segment_costs_only_its_own_transactions` shows it.

@@ -14,6 +14,7 @@ use super::mirror_snapshot;
 use super::scan::{Offer, Origin, keep_signed};
 use crate::Error;
 use crate::identities::open_names;
+use crate::own_log::check_whole;
 
 /// The signed checkpoint of all that a mirror has executed.
 const COMMIT: &str = "commit";
@@ -151,6 +152,7 @@ impl Mirrored {
     ) -> Option<Tail> {
         let read = read.map_err(|error| Error::reading(mirror, Seqno(0), error));
         let mut file = read.map_err(|error| self.problems.push(error)).ok()?;
+        self.problems.extend(check_whole(mirror, &file, None).err());
         (file.damage, file.torn) = (None, None);
         self.problems
             .extend(keep_signed(mirror, trusted, &mut file).err());
