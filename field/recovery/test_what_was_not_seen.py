@@ -25,7 +25,18 @@ from rigs.operators import (
     put_office_back,
     settle,
 )
-from rigs.service import LONG, THREE, empty, expect, kedge, open_segment, program, require, within
+from rigs.service import (
+    LONG,
+    THREE,
+    empty,
+    expect,
+    kedge,
+    known_issue,
+    open_segment,
+    program,
+    require,
+    within,
+)
 
 
 def segments_with(folder, seqno):
@@ -33,7 +44,7 @@ def segments_with(folder, seqno):
     return [path for name, path in names if name and int(name[1]) <= seqno <= int(name[2])]
 
 
-def one_copy_beside_a_clones_archive(site, harm, copy):
+def one_copy_beside_a_clones_archive(site, harm, copy, flags=("--hold",)):
     """The segment in which they part is harmed. Gives the service, and the last shared seqno."""
     mirrors = ["mirror1"] * (copy == "mirror")
     service, archive = archived_service(site, names=[*THREE, *mirrors], snapshot_every=200)
@@ -87,7 +98,7 @@ def one_copy_beside_a_clones_archive(site, harm, copy):
     if copy.endswith("its log"):
         log = open_segment(site.dir / "clones-backup")
         shutil.copy(log, service.data("replica1") / "ledger")
-    service.start(flags=["--hold"])
+    service.start(flags=flags)
     if mirrors:
         service.start(*mirrors)
     return service, shared
@@ -109,12 +120,49 @@ def one_copy_beside_a_clones_archive(site, harm, copy):
 def test_a_lost_segment_does_not_let_a_clone_beat_a_real_copy(site, copy, harm, choice):
     service, shared = one_copy_beside_a_clones_archive(site, harm, copy)
     refused = service.recover_as_advised()
-    floor = re.search(rf"To keep {choice}, add --floor (\d+:\w+)", refused.text)
+    advice = "drop them with" if copy.endswith("its log") else f"To keep {choice}, add"
+    floor = re.search(rf"{advice} --floor (\d+:\w+)", refused.text)
     expect(not refused.ok and floor, "a choice of the two", refused.text)
     recovery = service.recover_as_advised("--floor", floor[1])
     payments = service.paid - 50 if choice == "the longer history" else 60
     expect(recovery.ok and kept(service) == payments, f"{payments} payments", recovery)
     assert loss_after(recovery) <= shared
+
+
+@known_issue("a replica that loads a backup sets its older log aside uncompared", always=False)
+def test_a_clones_log_in_a_backup_that_a_replica_loads_does_not_win(site):
+    copy = "backup with the clone's segments and its log"
+    service, shared = one_copy_beside_a_clones_archive(site, "missing", copy, flags=())
+    within(LONG, lambda: any(service.data("replica1").glob("set-aside/*")))
+    recovery = service.recover_as_advised()
+    expect(not recovery.ok or loss_after(recovery) <= shared, "a choice or a true loss", recovery)
+
+
+def test_the_advice_for_a_copy_with_an_old_open_segment_and_rot_loses_nothing(site):
+    service, backup, copy = site.service(snapshot_every=250), site.dir / "backup", site.dir / "copy"
+    nights = []
+    for _ in range(2):
+        service.pay(850)
+        await_evidence(service, *THREE)
+        service.pay(10)
+        await_signed(service, "replica1")
+        require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
+        shutil.copytree(backup, copy, dirs_exist_ok=True)
+        nights.append(service.seqno)
+    segments_with(copy, nights[0])[0].unlink()
+    destroy(service, *THREE)
+    service.prepare(*CLEAN)
+    shutil.copytree(copy, service.data(CLEAN[0]), dirs_exist_ok=True)
+    service.start()
+    refused = service.recover_as_advised()
+    last = re.search(r"move the open segments that begin at or before seqno (\d+)", refused.text)
+    expect(not refused.ok and last and not refused.names("To keep"), "that advice", refused)
+    for file in service.data(CLEAN[0]).glob("ledger/*-open-*"):
+        if int(file.name.split("-")[0]) <= int(last[1]):
+            file.unlink()
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and loss_after(recovery) >= nights[1], "a loss after all of it", recovery)
+    assert kept(service) == service.paid
 
 
 def test_a_floor_that_cannot_be_compared_is_not_taken_as_held(site):

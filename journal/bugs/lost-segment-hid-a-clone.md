@@ -19,7 +19,10 @@ segments. But so does a copy of a clone's files, and nothing in them tells the t
 choose after a killed refresh too was tried first, and broke the promise that such a backup serves a recovery. The open segments before a
 backup's log are offered and compared as well, since a clone's log would otherwise hide the backup's own.
 
-**What remains.** Only the four newest of those are read. A refresh cannot compare across a gap either, so it believes the replica that it is given. If enough disks count, a witness other than the floor that ends inside a lost segment is taken to be behind.
+An honest copy that never deletes has such segments too. A model found that, with one rotten segment, the refusal called the older one the machine's own history, and
+so advised dropping half of its payments. It now says to move that file away.
+
+**What remains.** Only the four newest of those are read, and none that a replica has set aside on loading the backup, which a test shows. A refresh cannot compare across a gap either, so it believes the replica that it is given. If enough disks count, a witness other than the floor that ends inside a lost segment is taken to be behind.
 
 **Cost.** With a disk, a backup or a mirror that ends inside a lost segment, the operator must choose. So he must if release 0.4.0 was killed in a refresh across a gap. The longer history's loss is then dated from the
 identity's start.

@@ -121,16 +121,23 @@ impl Machine {
         };
         let (name, own, end) = (self.plan.name(&copy.node), copy.committed, signed.end);
         let floor = |point: Checkpoint| format!("--floor {}:{}", point.seqno, point.root);
-        let message = format!(
-            "{name}'s disk is committed up to seqno {0}. A longer history reaches seqno {1}, but its \
-             segment with seqno {0} is missing or damaged, so it may be a clone's.\nPut that \
-             segment back, or choose. To keep the longer history, add {2}. To keep {name}'s, \
-             add {3}",
-            own.seqno,
-            end.seqno,
-            floor(end),
-            floor(own)
-        );
+        let (at, reach, longer, shorter) = (own.seqno, end.seqno, floor(end), floor(own));
+        let message = match copy.kind {
+            Kind::Leftover => format!(
+                "{name} has an older open segment beside its log, committed up to seqno {at}. The \
+                 history found reaches seqno {reach}, but its segment with seqno {at} is missing or \
+                 damaged, so the two cannot be compared.\nA copy that is made without deleting keeps \
+                 such files. Unless a clone's files may have been added, move the open segments that \
+                 begin at or before seqno {at} out of its ledger/, and run this command again. If the later \
+                 files are a clone's, drop them with {shorter}"
+            ),
+            Kind::Backup | Kind::Mirror | Kind::Served => format!(
+                "{name}'s disk is committed up to seqno {at}. A longer history reaches seqno {reach}, \
+                 but its segment with seqno {at} is missing or damaged, so it may be a clone's.\nPut \
+                 that segment back, or choose. To keep the longer history, add {longer}. To keep \
+                 {name}'s, add {shorter}"
+            ),
+        };
         Err(Refusal::new(Code::LedgerDamaged, message))
     }
 }
