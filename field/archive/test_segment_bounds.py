@@ -1,9 +1,12 @@
 """Nothing that callers do makes a segment longer than its readers take."""
 
+import base64
 import http.client
+import itertools
 import json
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -139,3 +142,28 @@ def test_a_mirror_keeps_up_with_the_shortest_segments(site):
     newest = seqnos[len(seqnos) // 2 :][-1000:]
     done, listed = lost_after(service.data("mirror1"), newest[0] - 1)
     expect(done.ok and listed >= len(newest), "every payment in its log", f"{listed}, {done}")
+
+
+def test_snapshot_every_is_as_it_was_after_a_crash_at_an_early_close(site):
+    service = site.service(names=["replica1"], snapshot_every=200_000)
+    large = PAYMENT | {"attachment": base64.b64encode(bytes(8192)).decode()}
+    ledger = service.data("replica1") / "ledger"
+    before, node = set(ledger.glob("*.segment")), service.processes["replica1"]
+
+    def send():
+        for number in itertools.count():
+            payments = [large | {"id": f"{number}-{at}"} for at in range(250)]
+            if not service.call("replica1", "/v1/payments", {"payments": payments})[0]:
+                return
+
+    with ThreadPoolExecutor() as pool:
+        sending = pool.submit(send)
+        while set(ledger.glob("*.segment")) <= before and not sending.done():
+            pass
+        node.kill()
+    node.wait()
+    require("closed early" in service.log("replica1"), "no segment was full")
+    service.start()
+    service.pay(1)
+    every = service.ask("/v1/directory", caller="operator")[1]["snapshot_every"]
+    expect(every == 200_000, "the operator's setting", every)

@@ -19,8 +19,8 @@ With a very high `snapshot_every`, an unsealed file passed 1 GiB and could not b
 **Considered.** Letting a leader close at will needs a new format, since every follower and mirror checks the rule. Lowering the
 setting for one block works in a mixed service. Refusing high settings would not help a ledger that has one, nor bound empty blocks.
 
-**Cost.** A repeat costs a round of heartbeats in place of a sync. An early close adds one or two changes to the ledger. A leader that
-dies between the two leaves the setting low until an operator raises it. A crafted file in the archive can make a reader hold 4 GiB
+**Cost.** A repeat costs a round of heartbeats in place of a sync. An early close adds one or two changes to the ledger. Before format 4, a leader that
+dies between the two [leaves the setting low](../bugs/early-close-left-snapshots-frequent.md). A crafted file in the archive can make a reader hold 4 GiB
 of empty blocks, and several times that in all, where it was 256 MiB.
 
 **Measured.** 0.3.0 swelled a segment to 275 MB with 1.3 million empty blocks. A full replay takes 2 s and 0.7 GB. An audit checks each

@@ -29,6 +29,8 @@ pub struct Effects {
     pub(crate) links: Arc<Vec<Link>>,
     /// The directory afterwards, if any change was recorded.
     pub(crate) directory: Option<Arc<Directory>>,
+    /// The least `snapshot_every` that a recorded change has set, from format 4 on.
+    pub(crate) least_snapshot_every: u64,
     /// The encoded terms of each account opened, after its length in two bytes.
     pub(crate) opened: Vec<u8>,
     pub(crate) balances: Vec<BalanceChange>,
@@ -100,6 +102,7 @@ impl Effects {
             time: state.time,
             links: state.links.clone(),
             directory: None,
+            least_snapshot_every: u64::MAX,
             opened: Vec::new(),
             balances: Vec::with_capacity(2 * payments),
             limits: Vec::new(),

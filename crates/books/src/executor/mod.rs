@@ -452,8 +452,8 @@ impl Executor {
             .iter()
             .rfind(|executed| executed.block.closes.is_some());
         let cut = closing.map_or(self.cut, |executed| executed.block.last());
-        let is_full =
-            effects.frontier.size() - cut.0 >= self.books.state.directory.snapshot_every();
+        let every = self.books.state.directory.snapshot_every();
+        let is_full = effects.frontier.size() - cut.0 >= every.min(effects.least_snapshot_every);
         let is_due = (is_full && effects.has_business()) || format::is_upgrade(block);
         (is_due && term > Term(0)).then_some(&effects.frontier)
     }

@@ -373,6 +373,11 @@ impl IndexedState {
                 });
             }
         }
+        for record in made.iter().filter(|_| self.state.format >= Format::V4) {
+            if let Change::SnapshotEvery(every) = record.change {
+                effects.least_snapshot_every = effects.least_snapshot_every.min(every);
+            }
+        }
         if !made.is_empty() {
             self.state.directory = Arc::new(directory);
             effects.directory = Some(self.state.directory.clone());

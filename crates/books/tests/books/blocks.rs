@@ -49,6 +49,20 @@ fn a_segment_closes_with_the_block_that_fills_it_committed_or_not() {
 }
 
 #[test]
+fn from_format_4_a_setting_closes_a_segment_although_its_block_puts_it_back() {
+    for format in [Format::V3, Format::V4] {
+        let mut leader = with_segments_of(Format::V2, 100);
+        leader.ask(Request::Upgrade(format, Vec::new()));
+        let mut follower = leader.follower();
+        let both = Request::Changes([1, 100].map(Change::SnapshotEvery).into());
+        let (block, _) = leader.execute(&[both]);
+        assert_eq!(block.closes.is_some(), format == Format::V4);
+        assert_eq!(follower.replay(&block), Ok(()));
+        assert_eq!(leader.execute(&[payments(1, 5)]).0.closes, None);
+    }
+}
+
+#[test]
 fn neither_evidence_alone_nor_an_opening_block_closes_a_segment() {
     for format in Format::ALL {
         let mut leader = with_segments_of(format, 1);

@@ -288,7 +288,10 @@ async fn lead(
                 tracing::info!("the ledger goes on in format {format}");
                 Some(Request::Upgrade(format, engine.core.chain.links().to_vec()))
             }
-            None => closing.due(engine.core.log.window.read().fill(), &tip.directory),
+            None => {
+                let fill = engine.core.log.window.read().fill();
+                closing.due(fill, &tip.directory, tip.format)
+            }
         };
         // Nothing is released before the term's first block, so that one waits for no request.
         let is_due = own.is_some() || !release.has_signed_in(tip.entry.term);

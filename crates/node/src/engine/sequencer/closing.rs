@@ -5,10 +5,12 @@
 //!
 //! Every release closes a segment by that setting alone, and checks that its leader did. So the
 //! leader lowers the setting to what the segment holds, in a transaction that closes it, and raises
-//! it again in the next block. A leader that dies between the two leaves it low, which is safe.
+//! it again in the same block. Before format 4 only the setting at a block's end counts, so there it
+//! takes the next block. A leader that dies between the two leaves it low, which is safe.
 
 use kedge_books::{Change, Directory, Request};
 use kedge_store::bounds::Fill;
+use kedge_trust::Format;
 
 /// If the directory refuses the change, it is tried again after this many entries.
 const RETRY_ENTRIES: u64 = 1000;
@@ -22,9 +24,12 @@ pub struct Closing {
 
 impl Closing {
     /// The request that must have the next block to itself, if any.
-    pub fn due(&mut self, fill: Fill, directory: &Directory) -> Option<Request> {
+    pub fn due(&mut self, fill: Fill, directory: &Directory, format: Format) -> Option<Request> {
         let every = (self.raise_to.take()).or_else(|| self.lower(fill, directory.snapshot_every()));
-        every.map(|every| Request::Changes(vec![Change::SnapshotEvery(every)]))
+        let all = [every?]
+            .into_iter()
+            .chain(self.raise_to.take_if(|_| format >= Format::V4));
+        Some(Request::Changes(all.map(Change::SnapshotEvery).collect()))
     }
 
     fn lower(&mut self, fill: Fill, every: u64) -> Option<u64> {
@@ -58,11 +63,11 @@ impl Closing {
 mod tests {
     use super::*;
 
-    /// What the leader sets `snapshot_every` to, in turn.
+    /// What the leader sets `snapshot_every` to, in turn, with a block for each.
     fn settings(fill: Fill, every: u64) -> Vec<u64> {
         let (mut closing, mut directory) = (Closing::default(), Directory::default());
         directory.apply(&Change::SnapshotEvery(every)).unwrap();
-        let next = || match closing.due(fill, &directory)? {
+        let next = || match closing.due(fill, &directory, Format::V3)? {
             Request::Changes(changes) if let [Change::SnapshotEvery(every)] = changes[..] => {
                 Some(every)
             }
@@ -92,6 +97,15 @@ mod tests {
         let swollen = fill(15 << 20, 70_000, 12);
         assert_eq!(settings(swollen, 1000), [13, 1000]);
         assert_eq!(settings(swollen, 13), [12, 13]);
+    }
+
+    #[test]
+    fn in_the_newest_format_one_block_lowers_the_setting_and_puts_it_back() {
+        let (mut closing, directory) = (Closing::default(), Directory::default());
+        let mut next = || closing.due(fill(15 << 20, 70_000, 12), &directory, Format::NEWEST);
+        let both = [13, directory.snapshot_every()].map(Change::SnapshotEvery);
+        assert!(matches!(next(), Some(Request::Changes(changes)) if changes == both));
+        assert!(next().is_none());
     }
 
     #[test]
