@@ -5,7 +5,8 @@ import time
 from datetime import UTC, datetime, timedelta
 
 from rigs.clocks import clocks_off_by
-from rigs.service import LONG, expect, kedge, release, require, within
+from rigs.desk import ONE
+from rigs.service import LONG, expect, kedge, known_issue, release, require, within
 
 
 def test_every_clock_a_year_ahead_for_a_moment(site):
@@ -55,3 +56,17 @@ def test_statement_for_the_week_of_the_upgrade(site):
         f"{len(statement.json.get('movements', []))} payments, and an opening balance of "
         f"{statement.json.get('opening_balance')} three days before the service was made",
     )
+
+
+@known_issue("in a bare majority, a slow clock cannot be told from a fast one")
+def test_a_new_id_is_paid_while_one_of_the_two_running_clocks_is_slow(site):
+    """An hour passes, but not for replica2."""
+    service = site.service()
+    service.stop("replica3", "replica1")
+    with clocks_off_by("+1h"):
+        service.start("replica1")
+    service.pay(1)
+    with clocks_off_by("+1h"):
+        done = service.as_bank("pay", *ONE, "--timeout", LONG)
+    require(done.ok or done.names("id_from_the_future"), done)
+    expect(done.ok, "the payment to settle", done)

@@ -38,6 +38,8 @@ something is unread (`test_a_file_is_paid_while_only_a_follower_can_read_the_arc
 0.3.0's files serve for accounts and references meanwhile. A file's rows cross the link twice. A replica of 0.3.0 has no search,
 so there the command reads all of the bank's five days. The figures are in `docs/performance/banks.md`.
 
-**What is left.** A bank with a file in a segment that is lost for good must give `--again` for each new file.
+**What no fix can do.** A bank with a file in a segment that is lost for good must give each new file ids or a `--batch` name. Both keep the guard against paying it twice.
+Take two ledgers whose lost segments differ in one row: in one it equals a row of the new file, and in the other the payee is the same but the reference is not. All else that can be read is alike but for hashes,
+and a batch's ids depend on a name that the desk was not given. So whatever pays the file in the second pays it twice in the first.
 
 **Tests.** `field/paying/test_file_search.py`, and `test_last_weeks_file_with_padded_references`.

@@ -6,8 +6,10 @@
 
 **Cause.** The search for a time probes the ledger, and reads its last stretch whole. Either may touch the lost segment.
 
-**Fix.** It then bisects, once taking whatever is lost for later and once for earlier. An answer counts only if the transactions on both
-sides of it were read. With lost segments on both sides of the time it may still refuse.
+**Fix.** It then bisects whatever stretches may yet be readable, and passes over each gap that it meets. An answer counts only if the transactions on both
+sides of it were read.
+
+An earlier fix guessed on which side of the time all that is lost lies, and so refused a sound segment between two lost ones.
 
 **Cost.** None while nothing is lost.
 

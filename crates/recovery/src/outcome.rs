@@ -262,7 +262,7 @@ impl fmt::Display for Findings {
                 "Mirrors follow by themselves, and so does each bank whose payments are all found."
             }
             Following::ByHand => {
-                "Every bank and mirror STOPS until it is handed the new certificate."
+                "As it stands, every bank and mirror STOPS until it is handed the new certificate."
             }
         })
     }

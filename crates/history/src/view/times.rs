@@ -12,6 +12,8 @@ use crate::Error;
 const PROBES: u64 = 8;
 /// So few are read whole.
 const FEW: u64 = 16 * TILE;
+/// The most reads that fail in one damaged segment.
+const DAMAGE_PROBES: u64 = 32;
 
 impl History {
     /// The time of the transaction at `seqno`, if there is one and it has one.
@@ -43,36 +45,49 @@ impl History {
     /// A transaction that has no time counts as earlier than any.
     pub fn first_at(&self, time: Time, from: Seqno) -> Result<Seqno, Error> {
         let mut bounds = from.0..self.seqno().0 + 1;
-        match self.first_within(&mut bounds, time) {
-            Err(lost) => {
-                let beside =
-                    |lost_is_early| self.first_beside_gap(bounds.clone(), time, lost_is_early);
-                beside(false).or_else(|| beside(true)).ok_or(lost)
-            }
-            found => found,
-        }
+        (self.first_within(&mut bounds, time))
+            .or_else(|lost| self.first_among_gaps(bounds, time).ok_or(lost))
     }
 
-    /// Bisects, guessing on which side of `time` whatever cannot be read lies. The guess was right if
-    /// the transactions on both sides of the answer were read.
-    fn first_beside_gap(
-        &self,
-        mut bounds: Range<u64>,
-        time: Time,
-        lost_is_early: bool,
-    ) -> Option<Seqno> {
-        // For the late side, and for the early.
-        let mut was_read = [true; 2];
+    /// Bisects the stretches that may yet be readable. An answer counts only if the transactions on
+    /// both sides of it were read.
+    fn first_among_gaps(&self, mut bounds: Range<u64>, time: Time) -> Option<Seqno> {
+        let mut untried = vec![bounds.clone()];
         while !bounds.is_empty() {
-            let seqno = Seqno(bounds.start.midpoint(bounds.end - 1));
-            let (is_early, is_read) = match self.time_of(seqno) {
-                Ok(found) => (found < Some(time), true),
-                Err(_) => (lost_is_early, false),
+            for part in &mut untried {
+                *part = part.start.max(bounds.start)..part.end.min(bounds.end);
+            }
+            untried.retain(|part| !part.is_empty());
+            untried.sort_by_key(width);
+            let part = untried.pop()?;
+            let seqno = Seqno(part.start.midpoint(part.end - 1));
+            let tried = match self.time_of(seqno) {
+                Ok(found) => {
+                    narrow(&mut bounds, seqno, found < Some(time));
+                    seqno.0..seqno.0 + 1
+                }
+                Err(_) => self.lost_with(seqno),
             };
-            narrow(&mut bounds, seqno, is_early);
-            was_read[usize::from(is_early)] = is_read;
+            untried.extend([part.start..tried.start, tried.end..part.end]);
         }
-        (was_read == [true; 2]).then_some(Seqno(bounds.start))
+        Some(Seqno(bounds.start))
+    }
+
+    /// What is not worth trying once `seqno` has failed: the rest of its gap, or its neighbours in a
+    /// segment that is only damaged.
+    fn lost_with(&self, seqno: Seqno) -> Range<u64> {
+        let (Seqno(at), top) = (seqno, self.sealed_top());
+        match self.reader().segment(&top, seqno) {
+            Ok(segment) => {
+                let (start, end) = (segment.start().seqno().0 + 1, segment.last().0 + 1);
+                let reach = (end - start) / DAMAGE_PROBES;
+                start.max(at.saturating_sub(reach))..end.min(at + reach + 1)
+            }
+            Err(_) => match self.reader().walk(&top, Seqno(at - 1)).next() {
+                Some(Err(gap)) => at..gap.last.0 + 1,
+                _ => at..at + 1,
+            },
+        }
     }
 
     fn first_within(&self, bounds: &mut Range<u64>, time: Time) -> Result<Seqno, Error> {

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_history::{Coverage, History};
-use kedge_store::{Disk, FileSource, RANGES, write_atomic};
-use kedge_trust::{Format, Seqno};
+use kedge_store::{Disk, FileSource, RANGES, SegmentName, write_atomic};
+use kedge_trust::merkle::{CompactRange, Frontier, leaf_hash};
+use kedge_trust::{Format, Hash, Seqno};
 
 use crate::fixture::{Ledger, Probe, anchor, signer};
 use crate::rig::{Rig, run_together};
@@ -111,4 +112,34 @@ fn a_long_gap_in_the_newest_format_hides_only_its_own_transactions() {
     let rest = with_ranges_of(&disk, ledger.disk(|number| !lost.contains(&number)));
     assert!(lost.len() > 8);
     assert_eq!(unprovable(ledger, &ledger.history(&rest, None)), lost);
+}
+
+/// A known issue. One file claims to begin just before a true cut, and the other to end there.
+#[test]
+#[should_panic(expected = "sound segments are hidden")]
+fn planted_files_hide_no_segment_of_format_1() {
+    let ledger = Ledger::upgraded_from(Format::V1, 1);
+    let hashes = Vec::from_iter(ledger.leaves.iter().map(|leaf| leaf_hash(leaf)));
+    let tree_of = |leaves: &[Hash]| {
+        let mut tree = Frontier::new();
+        leaves.iter().for_each(|leaf| tree.push(*leaf));
+        tree
+    };
+    let disk = ledger.disk(|_| true);
+    for number in 1..20 {
+        let (before, sealed) = (ledger.sealed(number - 1), ledger.sealed(number));
+        let (cut, end) = (before.last().0 as usize - 1, sealed.last().0 as usize);
+        let mut summary = sealed.summary().clone();
+        summary.head.start = tree_of(&hashes[..cut]);
+        summary.range = CompactRange::of_leaves(cut as u64, &hashes[cut..end]);
+        (summary.evidence, summary.offsets) = (Vec::new(), [0; 7].into());
+        let mut file = Vec::new();
+        summary.encode(&mut file);
+        let begins = SegmentName::sealed(&summary.head, sealed.end());
+        let ends = SegmentName::sealed(before.head(), &tree_of(&hashes[1..=cut]));
+        write_atomic(&*disk, &begins.to_string(), &file).unwrap();
+        write_atomic(&*disk, &ends.to_string(), b"").unwrap();
+    }
+    let hidden = unprovable(&ledger, &ledger.history(&disk, None));
+    assert!(hidden.is_empty(), "sound segments are hidden: {hidden:?}");
 }

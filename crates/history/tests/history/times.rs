@@ -56,3 +56,21 @@ fn a_lost_segment_hides_only_the_times_that_it_may_hold() {
         }
     }
 }
+
+#[test]
+fn a_time_is_found_between_lost_segments() {
+    let (times, count) = (times(), LONG.files.len());
+    for sound in [count / 3, count / 2, count - 4] {
+        let lost = [sound - 3, sound - 1, sound + 1, sound + 2];
+        let disk = LONG.disk(|number| !lost.contains(&number));
+        let around = LONG.sealed(sound - 3).first().0..LONG.sealed(sound + 2).last().0;
+        for time in around.step_by(97).filter_map(|index| times[index as usize]) {
+            let first = Seqno(times.partition_point(|it| *it < Some(time)) as u64 + 1);
+            let hides =
+                |it| (LONG.sealed(it).first()..=LONG.sealed(it).last().next()).contains(&first);
+            let found = LONG.history(&disk, None).first_at(time, Seqno(1)).ok();
+            let expected = Some(first).filter(|_| !lost.into_iter().any(hides));
+            assert_eq!(found, expected, "{first} beside {lost:?}");
+        }
+    }
+}

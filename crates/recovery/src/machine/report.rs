@@ -605,8 +605,9 @@ impl Machine {
                     .find_map(|(id, verdict)| Some((self.plan.name(id), verdict.as_ref().err()?)));
                 let doubt = doubt.map(|(name, doubt)| format!(" ({name} says: {doubt})"));
                 let message = format!(
-                    "banks and mirrors will not follow this recovery by themselves: {}{}. Hand them \
-                     the new certificate, and have each bank run `kedge follow --once --accept`",
+                    "as it stands, banks and mirrors cannot follow this recovery by themselves: \
+                     {}{}. Hand them the new certificate, and have each bank run \
+                     `kedge follow --once --accept`",
                     unfollowed.halt,
                     doubt.unwrap_or_default()
                 );
