@@ -1,5 +1,8 @@
 """Messages at the limits, and what a new MsgId does to them."""
 
+import os
+from pathlib import Path
+
 import pytest
 
 from rigs.holds import add_payee, funds
@@ -60,3 +63,30 @@ def test_a_return_with_no_id_is_known_under_a_new_msgid(site, service):
     again = payee.send(back.replace(">m1<", ">m2<"))
     require(funds(service) == (-60, 0), "it was returned twice")
     expect(again == ["ACSC"], "ACSC for a settled return", again)
+
+
+def seconds_of_work(process):
+    ticks = Path(f"/proc/{process.pid}/stat").read_text().split()[13:15]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+@pytest.mark.parametrize(
+    ("before", "shared"),
+    [
+        ("</FIToFICstmrCdtTrf>", f"<SplmtryData><Envlp>{'x' * (3 << 20)}</Envlp></SplmtryData>"),
+        ("</GrpHdr>", "<!---->" * 450_000),
+    ],
+    ids=["data", "comments"],
+)
+def test_what_the_transfers_share_is_read_once(site, service, before, shared):
+    gateway = Gateway(site, service, "bank")
+
+    def work(count, shared):
+        message = pacs008(*(transfer(new_uetr(), payee="NEWBFRPP") for _ in range(count)))
+        began = seconds_of_work(gateway.process)
+        said = gateway.send(message.replace(before, shared + before))
+        require([it[:4] for it in said] == ["RJCT"] * count, said)
+        return seconds_of_work(gateway.process) - began
+
+    apart, together = work(1, shared) + work(1000, ""), work(1000, shared)
+    expect(together < 3 * apart + 0.5, f"about {apart} s of work", together)

@@ -25,7 +25,7 @@ pub struct Entry<'a> {
     /// Negative if the account pays.
     pub minor_units: i64,
     pub is_pending: bool,
-    /// If so, the UETR is that of the payment which is returned.
+    /// If so, and unless it is pending, the UETR is that of the payment which is returned.
     pub is_return: bool,
     pub uetr: Option<Uetr>,
     pub counterparty: &'a str,

@@ -128,13 +128,15 @@ impl Item<Transfer> {
 pub struct Single {
     /// Up to the end of the group's header, which all of a message's transfers share.
     pub(crate) head: Arc<str>,
-    pub(crate) rest: String,
+    pub(crate) own: String,
+    /// What follows the transactions, which they share too.
+    pub(crate) tail: Arc<str>,
 }
 
 impl Single {
     /// Whether it can travel with a payment.
     pub fn check_size(&self) -> Result<&Self, Fault> {
-        if self.head.len() + self.rest.len() > MAX_SINGLE_BYTES {
+        if self.head.len() + self.own.len() + self.tail.len() > MAX_SINGLE_BYTES {
             let text = format!("the transaction with GrpHdr is over {MAX_SINGLE_BYTES} bytes");
             return Err(Fault::new("FF01", text));
         }
@@ -142,12 +144,13 @@ impl Single {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        [self.head.as_bytes(), self.rest.as_bytes()].concat()
+        [&*self.head, &self.own, &self.tail].concat().into_bytes()
     }
 
     pub fn write(&self, out: &mut Writer) {
         out.append(&self.head);
-        out.append(&self.rest);
+        out.append(&self.own);
+        out.append(&self.tail);
     }
 }
 

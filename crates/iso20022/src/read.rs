@@ -1,4 +1,6 @@
 //! Reads each kind of message. The elements that are used are alike in all versions with a UETR.
+//!
+//! What the transactions share is read once. It may be megabytes long, and they a thousand.
 
 use std::sync::Arc;
 
@@ -96,18 +98,21 @@ fn transfers(group: &Group) -> Result<Body, Fault> {
         false => (&["DbtrAgt", "Dbtr"], &["IntrmyAgt1", "CdtrAgt", "Cdtr"]),
     };
     group.check_totals(amount)?;
-    let head = group.head_of_singles();
+    let (head, tail) = (group.head_of_singles(), group.tail_of_singles());
+    let (payer, payee) = (
+        group.agent("InstgAgt", payers),
+        group.agent("InstdAgt", payees),
+    );
+    let day_of_all = day_of(header);
     let transfer = |item: Element, uetr| {
-        let day = item
-            .find("IntrBkSttlmDt")?
-            .or(header.find("IntrBkSttlmDt")?);
+        let day = day_of(item)?.or(day_of_all.clone()?);
         Ok(Transfer {
             uetr,
             amount: Amount::read(item.need(amount)?)?,
-            payer: group.agent(item, "InstgAgt", payers)?,
-            payee: group.agent(item, "InstdAgt", payees)?,
-            date: day.map(date).transpose()?,
-            single: group.single(&head, item)?,
+            payer: payer(&item)?,
+            payee: payee(&item)?,
+            date: day.transpose()?,
+            single: single(&head, item, &tail)?,
         })
     };
     Ok(Body::Transfers(group.each(
@@ -121,35 +126,29 @@ fn queries(group: &Group) -> Result<Body, Fault> {
     let query = |_, uetr| Ok(Query { uetr });
     Ok(Body::Queries(group.each(
         OF_ORIGINAL,
-        |it| group.original(it),
+        group.original(),
         query,
     )))
 }
 
 fn verdicts(group: &Group) -> Result<Body, Fault> {
     let of_all = group.root.find("OrgnlGrpInfAndSts/GrpSts");
+    let of_all = of_all.and_then(|it| it.map(accepts).transpose());
+    let payer = group.agent("InstdAgt", &["OrgnlTxRef/DbtrAgt"]);
     let verdict = |item: Element, uetr| {
-        let status = match item.find("TxSts")? {
-            Some(own) => own,
+        let accepts = match item.find("TxSts")? {
+            Some(own) => accepts(own)?,
             None => of_all.clone()?.ok_or_else(|| item.lacks("TxSts"))?,
         };
-        let code = status.token()?;
-        let accepts = ACCEPTANCES.contains(&&*code);
-        if !accepts && code != "RJCT" {
-            let known = ACCEPTANCES.join(", ");
-            let problem = format_args!("decides nothing; it must be {known} or RJCT");
-            return Err(status.fault("NARR", problem));
-        }
-        let payer = group.agent(item, "InstdAgt", &["OrgnlTxRef/DbtrAgt"])?;
         Ok(Verdict {
             uetr,
-            payer,
+            payer: payer(&item)?,
             accepts,
         })
     };
     Ok(Body::Verdicts(group.each(
         OF_ORIGINAL,
-        |it| group.original(it),
+        group.original(),
         verdict,
     )))
 }
@@ -182,31 +181,32 @@ impl<'a> Group<'a> {
         self.items.iter().map(read).collect()
     }
 
-    /// The message that a transaction speaks of.
-    fn original(&self, item: Element) -> Result<Names, Fault> {
-        let of_all = || {
-            let next = self.header.0.next_sibling_element().map(Element);
-            next.filter(|it| it.name().starts_with("OrgnlGrpInf"))
+    /// Finds the message that a transaction speaks of.
+    fn original(&self) -> impl Fn(Element) -> Result<Names, Fault> {
+        let names = |original: Element| {
+            Ok(Names {
+                message: original.id_at("OrgnlMsgId")?,
+                kind: original.id_at("OrgnlMsgNmId")?,
+                ..Names::default()
+            })
         };
-        let Some(original) = item.find("OrgnlGrpInf")?.or_else(of_all) else {
-            return Ok(Names::default());
-        };
-        Ok(Names {
-            message: original.id_at("OrgnlMsgId")?,
-            kind: original.id_at("OrgnlMsgNmId")?,
-            ..Names::default()
-        })
+        let next = self.header.0.next_sibling_element().map(Element);
+        let of_all = next.filter(|it| it.name().starts_with("OrgnlGrpInf"));
+        let of_all = of_all.map_or_else(|| Ok(Names::default()), names);
+        move |item| (item.find("OrgnlGrpInf")?).map_or_else(|| of_all.clone(), names)
     }
 
-    /// The transaction's agent in that role, or else the header's, or else the first of `others`.
-    fn agent(&self, item: Element, role: &str, others: &[&str]) -> Result<Agent, Fault> {
-        let places = [(item, role), (self.header, role)].into_iter();
-        for (parent, path) in places.chain(others.iter().map(|path| (item, *path))) {
-            if let Some(found) = parent.find(path)? {
-                return agent(found);
-            }
+    /// Finds a transaction's agent in that role, or else the header's, or else the first of `others`.
+    ///
+    /// It takes a reference: rustc 1.95 can let a closure overwrite an argument that the next call
+    /// is given too.
+    fn agent(&self, role: &str, others: &[&str]) -> impl Fn(&Element) -> Result<Agent, Fault> {
+        let of_all = agent_at(self.header, role);
+        move |&item| {
+            let found = agent_at(item, role).or_else(|| of_all.clone());
+            let found = found.or_else(|| others.iter().find_map(|path| agent_at(item, path)));
+            found.unwrap_or_else(|| Err(item.lacks(role)))
         }
-        Err(item.lacks(role))
     }
 
     fn check_totals(&self, amount: &str) -> Result<(), Fault> {
@@ -246,26 +246,38 @@ impl<'a> Group<'a> {
         out.take().into()
     }
 
-    fn single(&self, head: &Arc<str>, item: Element) -> Result<Single, Fault> {
+    fn tail_of_singles(&self) -> Arc<str> {
         let mut out = Writer::default();
-        item.copy(&mut out);
         self.copy_shared("SplmtryData", &mut out);
         out.close(self.root.name());
         out.close("Document");
-        let (head, rest) = (head.clone(), out.take());
-        // The header is counted later, since a repeat may come under a longer one.
-        if rest.len() > MAX_SINGLE_BYTES {
-            return Err(
-                item.malformed(format_args!("with GrpHdr is over {MAX_SINGLE_BYTES} bytes"))
-            );
-        }
-        Ok(Single { head, rest })
+        out.take().into()
     }
 
     fn copy_shared(&self, name: &str, out: &mut Writer) {
         let shared = self.root.children().filter(|it| it.name() == name);
         shared.for_each(|it| it.copy(out));
     }
+}
+
+fn single(head: &Arc<str>, item: Element, tail: &Arc<str>) -> Result<Single, Fault> {
+    let (head, own, tail) = (head.clone(), spelling(item), tail.clone());
+    // The header is counted later, since a repeat may come under a longer one.
+    if own.len() + tail.len() > MAX_SINGLE_BYTES {
+        return Err(item.malformed(format_args!("with GrpHdr is over {MAX_SINGLE_BYTES} bytes")));
+    }
+    Ok(Single { head, own, tail })
+}
+
+fn accepts(status: Element) -> Result<bool, Fault> {
+    let code = status.token()?;
+    let accepts = ACCEPTANCES.contains(&&*code);
+    if !accepts && code != "RJCT" {
+        let known = ACCEPTANCES.join(", ");
+        let problem = format_args!("decides nothing; it must be {known} or RJCT");
+        return Err(status.fault("NARR", problem));
+    }
+    Ok(accepts)
 }
 
 fn spelling(element: Element) -> String {
@@ -276,6 +288,16 @@ fn spelling(element: Element) -> String {
 
 fn uetr(element: Element) -> Result<Uetr, Fault> {
     Uetr::new(&element.token()?).ok_or_else(|| element.malformed("is not a UUID of version 4"))
+}
+
+/// The outer fault is in finding it, and the inner one in reading it.
+fn day_of(parent: Element) -> Result<Option<Result<NaiveDate, Fault>>, Fault> {
+    Ok(parent.find("IntrBkSttlmDt")?.map(date))
+}
+
+fn agent_at(parent: Element, path: &str) -> Option<Result<Agent, Fault>> {
+    let found = parent.find(path).transpose();
+    found.map(|it| it.and_then(agent))
 }
 
 fn date(element: Element) -> Result<NaiveDate, Fault> {
