@@ -1,11 +1,12 @@
 """No other bank can make an inbox mislead its reader, or stop it."""
 
 import base64
+import hashlib
 
 import pytest
 
-from rigs.holds import HOUR, add_payee, answer, decide, pay, payment, statuses
-from rigs.iso20022 import Gateway, new_uetr, pacs008, text, transfer
+from rigs.holds import HOUR, add_payee, answer, decide, funds, pay, payment, statuses
+from rigs.iso20022 import OTHER, Gateway, new_uetr, pacs002, pacs004, pacs008, text, transfer
 
 
 @pytest.fixture
@@ -53,3 +54,22 @@ def test_a_payment_to_its_own_unlisted_account_is_shown_to_a_bank(site, service)
     gateway = Gateway(site, service, "bank")
     shown = [[it.get("status") for it in gateway.inbox(name)[0]] for name in ("payments", "holds")]
     assert shown == [["settled"], ["held"]]
+
+
+@pytest.mark.parametrize("has_message", [False, True], ids=["bare", "with its pacs.004"])
+def test_the_answer_to_a_held_return_decides_no_other_hold(site, service, has_message):
+    """Each bank's ids are its own, so the other may have a hold under the returned one's."""
+    gateway, original = Gateway(site, service, "bank"), new_uetr()
+    pay(service, [payment(original, 100)])
+    back = {"from": "other", "to": "bank", "hold": {"ms": HOUR}}
+    held = payment(new_uetr(), 40, returns={"bank": "bank", "id": original}, **back)
+    if has_message:
+        held["id"] = f"{original}-return-{hashlib.sha256(b'r1').hexdigest()[:20]}"
+        held["attachment"] = base64.b64encode(pacs004(original, "0.40", "r1").encode()).decode()
+    assert statuses(pay(service, [held, payment(original, 5000, **back)], "other")) == ["held"] * 2
+    item = gateway.inbox("holds")[0][0]
+    named = text(item, "UETR") or text(item, "OrgnlUETR")
+    assert (text(item, "Ntry/Amt"), named) == ("0.40", None if has_message else held["id"])
+    if named:
+        assert gateway.send(pacs002(named, "ACCP", payer=OTHER)) == ["ACSC"]
+        assert funds(service) == (-60, 0)

@@ -174,3 +174,26 @@ def test_one_stays_rejected_after_a_loss_of_its_banks_accounts(site):
     answer(service, "/v1/accounts", accounts)
     mended = Gateway(site, service, "other", agents=f"{AGENTS}{NEW},bank,bank,EUR,\n")
     assert mended.send(message) == ["RJCT DS02"]
+
+
+@pytest.mark.parametrize("shown_by", ["inbox", "pacs.028", "pacs.008"])
+def test_a_rejection_that_a_gateway_has_shown_bars_no_desks_retry(site, service, shown_by):
+    desk, folder = (Desk(service, site.dir / name) for name in ("desk", "gateway"))
+    backup, id = image_of(service, site.dir / "backup"), new_uetr()
+    gateway = Gateway(site, service, "bank", "--identity", folder.identity)
+    row = "pay", "--from", "bank", "--to", "other", "--amount", 7, "--currency", "EUR", "--id"
+    require(desk.run(*row, id, "--hold", "1h").ok, "the hold")
+    require(statuses(decide(service, [id], False)) == ["released"], "the refusal")
+    if shown_by == "inbox":
+        require(gateway.inbox("holds")[0][-1].get("status") == "released", "its ending")
+    else:
+        message = pacs028(id) if shown_by == "pacs.028" else pacs008(transfer(id))
+        require(gateway.send(message)[0].startswith("RJCT"), "a rejection")
+    require(desk.run(*row, f"{id}~retry1").ok, "the retry")
+    gateway.kill()
+    go_back_to(service, backup)
+    folder.accept(service)
+    assert statuses(pay(service, [payment(id, 7)])) != ["settled"]
+    desk.accept(service)
+    assert (done := desk.run(*row, f"{id}~retry1")).ok, done
+    assert funds(service) == (-7, 0)

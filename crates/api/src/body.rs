@@ -9,14 +9,12 @@ use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use kedge_trust::Code;
 use kedge_wire::MAX_BODY_BYTES;
-use kedge_wire::tcp::time_to_cross;
+use kedge_wire::tcp::{BODY_PATIENCE, body_time_left};
 use tokio::time::{Instant, timeout};
 
 use super::caller::Caller;
 use super::error::ApiError;
 
-/// How long a body may stand still, or lag behind the slowest link.
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
 
@@ -30,12 +28,12 @@ pub(super) async fn read(body: &mut Body, caller: &mut Caller) -> Result<Vec<u8>
     let mut bytes = Vec::with_capacity(announced);
     let began = Instant::now();
     let late = |_| {
-        let message = format!("the body stood still, or only trickled, for {READ_TIMEOUT:?}");
+        let message = format!("the body stood still, or only trickled, for {BODY_PATIENCE:?}");
         ApiError::new(Code::BodyTooSlow, message)
     };
     loop {
-        let lag = began.elapsed().saturating_sub(time_to_cross(bytes.len()));
-        let piece = timeout(READ_TIMEOUT.saturating_sub(lag), next_piece(body)).await;
+        let left = body_time_left(began.elapsed(), bytes.len());
+        let piece = timeout(left, next_piece(body)).await;
         let Some(piece) = piece.map_err(late)?? else {
             return Ok(bytes);
         };

@@ -65,6 +65,8 @@ struct Lane {
     awaited: Arc<OnceLock<Outcome>>,
     /// Whether the service has said that the channel stands at another number.
     is_astray: bool,
+    /// When the request in doubt last went unanswered, and why.
+    unanswered: Option<(Instant, Arc<Error>)>,
 }
 
 impl Client {
@@ -75,6 +77,7 @@ impl Client {
                 channel: self.channel(&format!("{name}-{number}")).await?,
                 awaited: Arc::default(),
                 is_astray: false,
+                unanswered: None,
             })))
         };
         let channels = futures::future::try_join_all((0..CHANNELS).map(open)).await?;
@@ -112,11 +115,10 @@ impl Pending {
     /// Gives the payment's result, and sends its request again if that is still needed. It may be
     /// called any number of times, and its errors are those of [`Batcher::pay`].
     pub async fn resolve(&self) -> Result<Paid, Arc<Error>> {
-        let mut lane = self.lane.lock().await;
+        let (began, mut lane) = (Instant::now(), self.lane.lock().await);
         if self.outcome.get().is_none()
-            && let Err(cause) = lane.resolve().await
+            && let Err(cause) = lane.resolve_since(began).await
         {
-            let cause = Arc::new(not_sent(cause));
             return Err(pending(&self.lane, &self.outcome, self.index, &cause));
         }
         match self.outcome.get().expect("its request is resolved") {
@@ -201,6 +203,17 @@ impl Lane {
         let results = self.channel.pay(payments).await;
         self.is_astray = results.as_ref().is_err_and(is_conflict);
         Ok(self.paid(results?))
+    }
+
+    /// A try that has failed since `began` counts as the caller's own. A request has hundreds of
+    /// payments, whose callers would otherwise use up their patience one after another.
+    async fn resolve_since(&mut self, began: Instant) -> Result<(), Arc<Error>> {
+        if let Some((_, cause)) = self.unanswered.as_ref().filter(|(at, _)| *at > began) {
+            return Err(cause.clone());
+        }
+        let resolved = self.resolve().await.map_err(|it| Arc::new(not_sent(it)));
+        self.unanswered = resolved.clone().err().map(|it| (Instant::now(), it));
+        resolved
     }
 
     /// Learns the outcome of the request that is in doubt, if there is one.

@@ -6,14 +6,17 @@
 mod file;
 
 use std::collections::HashMap;
+use std::io;
 use std::path::PathBuf;
+use std::sync::OnceLock;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kedge_books::{Outcome, Payment, PaymentId, Transaction};
-use kedge_trust::{Code, Seqno};
+use kedge_trust::{Code, Seqno, Time};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use self::file::{Line, Note, Noted};
 use crate::error::unusable;
@@ -22,6 +25,8 @@ use crate::{Client, Error};
 const RESTORED_AT_ONCE: usize = 1024;
 /// The service takes each cancellation, and each read by seqno, in a request of its own.
 const IN_FLIGHT: usize = 64;
+/// The least time that the disk is given, however impatient the client.
+const SHORTEST_WRITE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Rejection {
@@ -31,11 +36,29 @@ pub struct Rejection {
     pub stand_in: Option<Box<Payment>>,
 }
 
+impl Rejection {
+    /// The `not_after` of a stand-in.
+    pub fn long_ago() -> Time {
+        Time::from_millis(1)
+    }
+
+    /// For a payment that may be retried. To cancel its id would also bar its retries.
+    pub fn retriable(id: PaymentId, payment: Payment) -> Self {
+        let stand_in = Some(Box::new(Payment {
+            id: Some(id),
+            not_after: Some(Self::long_ago()),
+            attachment: None,
+            ..payment
+        }));
+        Self { id, stand_in }
+    }
+}
+
 /// Those of one client's folder.
 pub struct Rejections {
     client: Client,
     path: PathBuf,
-    bank: OnceCell<String>,
+    bank: OnceLock<String>,
     noted: Mutex<Noted>,
 }
 
@@ -48,7 +71,7 @@ impl Rejections {
         Ok(Self {
             noted: Noted::read(&path).map_err(unusable(&path))?.into(),
             client: client.clone().trusting_no_mirror(),
-            bank: OnceCell::new(),
+            bank: OnceLock::new(),
             path,
         })
     }
@@ -158,10 +181,10 @@ impl Rejections {
             return Ok(());
         }
         let (trust, path) = (&self.client.route.transport.trust, self.path.clone());
-        let (left, lines) = trust
-            .blocking(move |_| (file::append(&path, &lines), lines))
-            .await;
-        let left = left.map_err(|error| Error::Unavailable {
+        let write = trust.blocking(move |_| Ok((file::append(&path, &lines)?, lines)));
+        let written = timeout(self.client.patience.max(SHORTEST_WRITE), write).await;
+        let written = written.unwrap_or_else(|late| Err(io::Error::from(late)));
+        let (left, lines) = written.map_err(|error| Error::Unavailable {
             last: format!("cannot write {}: {error}", self.path.display()),
         })?;
         let mut noted = self.noted.lock();
@@ -179,9 +202,14 @@ impl Rejections {
         }
     }
 
-    async fn bank(&self) -> Result<&str, Error> {
-        let ask = || async { self.client.controls().await.map(|it| it.bank) };
-        Ok(self.bank.get_or_try_init(ask).await?)
+    /// The name of the client's bank. Each caller asks until it is known, since in turn they would
+    /// use up their patience one after another.
+    pub async fn bank(&self) -> Result<&str, Error> {
+        if let Some(known) = self.bank.get() {
+            return Ok(known);
+        }
+        let name = self.client.controls().await?.bank;
+        Ok(self.bank.get_or_init(|| name))
     }
 }
 

@@ -4,7 +4,7 @@
 //! wraps a [`Refusal`] keeps its code under `--json`; any other has the code `failed`.
 
 use std::fmt::Display;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 
 use kedge_node::config::ConfigError;
 use kedge_peer::tls::KeyError;
@@ -35,12 +35,13 @@ impl Output {
 
     /// Prints the result: `value`, which must be an object, under `--json`, and otherwise `text`.
     pub fn print(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
-        let result = if self.json {
-            serde_json::to_string(value)?
-        } else {
-            text.to_string()
+        let mut out = BufWriter::new(io::stdout().lock());
+        let written = match self.json {
+            true => serde_json::to_writer(&mut out, value).map_err(io::Error::from),
+            false => write!(EndTrimmed(&mut out, Vec::new()), "{text}"),
         };
-        Ok(write_line(io::stdout(), result.trim_end())?)
+        let ended = written.and_then(|()| writeln!(out));
+        Ok(unless_left(ended.and_then(|()| out.flush()))?)
     }
 
     /// Prints findings that amount to a refusal, with `error` beside them under `--json`.
@@ -193,9 +194,32 @@ pub fn log_to_stderr(default: &str) {
         .init();
 }
 
-/// Writes a line. A reader that has left, as `head` does, is no failure.
+/// Holds back white space until something else follows it.
+struct EndTrimmed<W>(W, Vec<u8>);
+
+impl<W: Write> Write for EndTrimmed<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (text, spaces) = bytes.split_at(bytes.trim_ascii_end().len());
+        if !text.is_empty() {
+            self.0.write_all(&std::mem::take(&mut self.1))?;
+            self.0.write_all(text)?;
+        }
+        self.1.extend(spaces);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
 fn write_line(mut stream: impl Write, line: impl Display) -> io::Result<()> {
-    match writeln!(stream, "{line}") {
+    unless_left(writeln!(stream, "{line}"))
+}
+
+/// A reader that has left, as `head` does, is no failure.
+fn unless_left(written: io::Result<()>) -> io::Result<()> {
+    match written {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result,
     }

@@ -4,20 +4,17 @@
 //! told RJCT refunds its customer, so doubt is never given as a rejection, and what was rejected
 //! never settles.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use kedge_books::Reason;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Decision, PaymentId, Rejection, Transaction};
+use kedge_client::{Decision, PaymentId, Transaction};
 use kedge_iso20022::status::{Status, Told};
 use kedge_iso20022::{Body, Fault, Item, Query, Transfer, Verdict};
-use tokio::time::timeout;
 
 use crate::agents::{id_of, id_of_uetr};
 use crate::bars::Bars;
 use crate::gather::Unanswered;
-use crate::inbox::attached;
+use crate::inbox::{attached, rejection};
 use crate::{Gateway, check_due, reasons};
 
 pub(crate) struct Answer {
@@ -54,11 +51,10 @@ type Done = Result<PaymentResult, Failure>;
 
 impl Gateway {
     pub(crate) async fn answer(&self, body: &Body) -> Answer {
-        let patience = self.patience;
         match body {
-            Body::Transfers(all) => each(all, patience, Status::Rejected, |it| self.pay(it)).await,
-            Body::Queries(all) => each(all, patience, Status::Untold, |it| self.find(it)).await,
-            Body::Verdicts(all) => each(all, patience, Status::Untold, |it| self.decide(it)).await,
+            Body::Transfers(all) => each(all, Status::Rejected, |it| self.pay(it)).await,
+            Body::Queries(all) => each(all, Status::Untold, |it| self.find(it)).await,
+            Body::Verdicts(all) => each(all, Status::Untold, |it| self.decide(it)).await,
         }
     }
 
@@ -81,7 +77,7 @@ impl Gateway {
                     reason: Some(why @ Reason::IdConflict),
                     ..
                 } => reasons::fault(why),
-                result => return self.noted(id, result).await,
+                result => return self.noted(id, result, None).await,
             },
             Err(fault) => fault,
         };
@@ -92,28 +88,30 @@ impl Gateway {
             false => self.use_up(id).await?,
         };
         let result = PaymentResult::of(&earlier).ok_or_else(|| fault.clone())?;
-        let result = self.noted(id, result).await?;
+        let result = self.noted(id, result, Some(&earlier)).await?;
         let first = earlier.payment().and_then(attached);
         if first.as_ref().is_some_and(|first| item.repeats(first)) {
             return Ok(result);
         }
         if !has_failed(result) {
-            self.note(bars.sparing(first.as_ref())).await?;
+            let bar = bars.sparing(first.as_ref());
+            self.notes.ask(rejection(bar, None)).await?;
         }
         Err(fault.into())
     }
 
     /// Gives `result` back once a loss can no longer turn it from a rejection into a payment.
-    async fn noted(&self, id: PaymentId, result: PaymentResult) -> Done {
+    async fn noted(
+        &self,
+        id: PaymentId,
+        result: PaymentResult,
+        found: Option<&Transaction>,
+    ) -> Done {
         if has_failed(result) {
-            self.note(id).await?;
+            let recorded = found.and_then(Transaction::payment);
+            self.notes.ask(rejection(id, recorded)).await?;
         }
         Ok(result)
-    }
-
-    /// Has `id` cancelled after any loss.
-    async fn note(&self, id: PaymentId) -> Result<(), Unanswered> {
-        self.notes.ask(Rejection { id, stand_in: None }).await
     }
 
     /// The payment with that id, or else its cancellation.
@@ -135,7 +133,7 @@ impl Gateway {
         let unknown = "OrgnlUETR names nothing that this bank has sent, but it may be on its way";
         let result = found.as_ref().and_then(PaymentResult::of);
         let result = result.ok_or_else(|| Fault::new("NOOR", unknown))?;
-        self.noted(id, result).await
+        self.noted(id, result, found.as_ref()).await
     }
 
     async fn decide(&self, Item { names, content, .. }: &Item<Verdict>) -> Done {
@@ -162,20 +160,10 @@ fn has_failed(result: PaymentResult) -> bool {
 
 async fn each<'a, T, F: Future<Output = Done>>(
     items: &'a [Item<T>],
-    patience: Duration,
     faulty: fn(Fault) -> Status,
     act: impl Fn(&'a Item<T>) -> F,
 ) -> Answer {
-    let late = |_| {
-        Err(Unanswered::new("the service has not answered; send the same message again").into())
-    };
-    let acts = Vec::from_iter(items.iter().map(|item| timeout(patience, act(item))));
-    let all = Vec::from_iter(
-        join_all(acts)
-            .await
-            .into_iter()
-            .map(|it| it.unwrap_or_else(late)),
-    );
+    let all = join_all(items.iter().map(act)).await;
     let is_whole = !all
         .iter()
         .any(|it| matches!(it, Err(Failure::Unanswered(_))));

@@ -1,11 +1,14 @@
 //! Lets the messages that come close together share one request to the service.
+//!
+//! Only the client's patience ends a wait, since only the client can tell slow from silent. Once one
+//! request has used it up, all that waited behind that request fail with it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kedge_client::Error;
 use kedge_iso20022::Fault;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::sleep;
 
 const REQUESTS_IN_FLIGHT: usize = 8;
@@ -15,7 +18,7 @@ const GAP: Duration = Duration::from_millis(1);
 const LARGEST_BATCH: usize = 256;
 const WAITING: usize = 16 << 10;
 
-type Waiting<T, R> = (T, oneshot::Sender<Result<R, Unanswered>>);
+type Waiting<T, R> = (T, Instant, oneshot::Sender<Result<R, Unanswered>>);
 
 /// The service did not say, so the message must be sent again.
 #[derive(Clone)]
@@ -49,23 +52,37 @@ impl<T: Send + 'static, R: Send + 'static> Gatherer<T, R> {
     {
         let (sender, mut waiting) = mpsc::channel::<Waiting<T, R>>(WAITING);
         let (client, turns) = (client.clone(), Arc::new(Semaphore::new(REQUESTS_IN_FLIGHT)));
+        let last_outage = watch::Sender::new(None::<(Instant, Unanswered)>);
         tokio::spawn(async move {
             while let Ok(turn) = turns.clone().acquire_owned().await {
                 let mut batch = Vec::new();
                 if waiting.recv_many(&mut batch, LARGEST_BATCH).await == 0 {
                     return;
                 }
-                batch.retain(|(_, reply)| !reply.is_closed());
-                if batch.is_empty() {
+                let (mut items, mut replies) = (Vec::new(), Vec::new());
+                for (item, since, reply) in batch {
+                    match &*last_outage.borrow() {
+                        Some((met_at, why)) if since < *met_at => _ = reply.send(Err(why.clone())),
+                        _ if reply.is_closed() => {}
+                        _ => {
+                            items.push(item);
+                            replies.push(reply);
+                        }
+                    }
+                }
+                if items.is_empty() {
                     continue;
                 }
-                let (items, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-                let called = call(client.clone(), items);
+                let (called, last_outage) = (call(client.clone(), items), last_outage.clone());
                 tokio::spawn(async move {
                     let results = match called.await {
                         Ok(results) => Vec::from_iter(results.into_iter().map(Ok)),
                         Err(error) => {
+                            let is_outage = !matches!(error, Error::Refused { .. });
                             let why = Unanswered::from(error);
+                            if is_outage {
+                                last_outage.send_replace(Some((Instant::now(), why.clone())));
+                            }
                             replies.iter().map(|_| Err(why.clone())).collect()
                         }
                     };
@@ -82,7 +99,7 @@ impl<T: Send + 'static, R: Send + 'static> Gatherer<T, R> {
 
     pub async fn ask(&self, item: T) -> Result<R, Unanswered> {
         let (reply, result) = oneshot::channel();
-        (self.0.try_send((item, reply))).map_err(|_| Unanswered::busy())?;
+        (self.0.try_send((item, Instant::now(), reply))).map_err(|_| Unanswered::busy())?;
         result.await.map_err(|_| Unanswered::busy())?
     }
 }

@@ -1,7 +1,7 @@
 //! The gateway's three paths.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use futures::StreamExt;
 use kedge_client::Error;
+use kedge_client::wire::tcp::{BODY_PATIENCE, body_time_left};
 use kedge_client::wire::{Kinds, PageParameters};
 use kedge_iso20022::{Fault, MAX_MESSAGE_BYTES, Names, Writer, status};
 use kedge_trust::{Code, Seqno};
@@ -21,7 +22,6 @@ use tokio::time::timeout;
 use crate::gather::Unanswered;
 use crate::{Gateway, new_header};
 
-const BODY_TIME: Duration = Duration::from_secs(30);
 /// For the bytes of all the messages that are under way.
 static ROOM: Semaphore = Semaphore::const_new(16 * MAX_MESSAGE_BYTES);
 
@@ -39,13 +39,9 @@ pub(crate) fn router(gateway: Gateway) -> Router {
 }
 
 async fn message(State(gateway): State<Arc<Gateway>>, body: Body) -> Response {
-    let (bytes, _room) = match timeout(BODY_TIME, receive(body)).await {
-        Ok(Ok(received)) => received,
-        Ok(Err(refusal)) => return *refusal,
-        Err(_) => {
-            let text = "the message took too long to arrive";
-            return problem(StatusCode::REQUEST_TIMEOUT, Code::BadRequest, text, None);
-        }
+    let (bytes, _room) = match receive(body).await {
+        Ok(received) => received,
+        Err(refusal) => return *refusal,
     };
     let message = kedge_iso20022::read(&bytes);
     let answer = match &message.body {
@@ -85,7 +81,16 @@ async fn receive(body: Body) -> Result<(Vec<u8>, SemaphorePermit<'static>), Box<
         return Err(too_large().into());
     }
     let (mut bytes, mut room, mut parts) = (Vec::new(), take(0)?, body.into_data_stream());
-    while let Some(part) = parts.next().await {
+    let late = |_| {
+        let text = format!("the message stood still, or only trickled, for {BODY_PATIENCE:?}");
+        problem(StatusCode::REQUEST_TIMEOUT, Code::BodyTooSlow, &text, None)
+    };
+    let began = Instant::now();
+    loop {
+        let left = body_time_left(began.elapsed(), bytes.len());
+        let Some(part) = timeout(left, parts.next()).await.map_err(late)? else {
+            return Ok((bytes, room));
+        };
         let cut = |_| {
             problem(
                 StatusCode::BAD_REQUEST,
@@ -101,7 +106,6 @@ async fn receive(body: Body) -> Result<(Vec<u8>, SemaphorePermit<'static>), Box<
         room.merge(take(part.len())?);
         bytes.extend_from_slice(&part);
     }
-    Ok((bytes, room))
 }
 
 #[derive(serde::Deserialize)]

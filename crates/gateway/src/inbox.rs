@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use kedge_books::{Outcome, RecordedPayment};
 use kedge_client::wire::{Kinds, PageParameters, PaymentResult};
-use kedge_client::{Error, Rejection, Transaction};
+use kedge_client::{Error, PaymentId, Rejection, Transaction};
 use kedge_iso20022::cash::{Account, Entry};
 use kedge_iso20022::{Body, Item, Names, Single, Transfer, Uetr, Writer, status};
 use kedge_trust::Code;
@@ -17,7 +17,7 @@ use crate::{Gateway, new_header, reasons};
 impl Gateway {
     /// A page of settled payments that were never held, or of holds and their endings.
     pub(crate) async fn inbox(&self, which: &PageParameters) -> Result<String, Error> {
-        let bank = self.bank.get_or_try_init(|| self.own_name()).await?;
+        let bank = self.rejections.bank().await?;
         let page = self.client.page(which).await?;
         let payments = page.transactions.iter().filter_map(Transaction::payment);
         let is_unlisted =
@@ -34,8 +34,7 @@ impl Gateway {
         let rejected = payments
             .filter(|it| it.bank == *bank)
             .filter_map(ended_in_rejection);
-        let rejected = Vec::from_iter(rejected);
-        self.rejections.note(rejected).await?;
+        self.note_endings(&Vec::from_iter(rejected)).await?;
         let mut out = Writer::file();
         let more = page.next.is_some().to_string();
         out.open("Inbox", [("cursor", &*page.cursor), ("more", &*more)]);
@@ -64,8 +63,12 @@ impl Gateway {
         Ok(out.take())
     }
 
-    async fn own_name(&self) -> Result<String, Error> {
-        Ok(self.client.controls().await?.bank)
+    /// An ending lacks its hold's attachment. If that cannot be read, to cancel the id is safe.
+    async fn note_endings(&self, ids: &[PaymentId]) -> Result<(), Error> {
+        let holds = self.client.payments(ids).await.unwrap_or_default();
+        let hold = |at: usize| holds.get(at)?.as_ref()?.payment();
+        let rejections = (ids.iter().enumerate()).map(|(at, id)| rejection(*id, hold(at)));
+        self.rejections.note(rejections.collect()).await
     }
 
     /// By the ledger, since the file of agents may lack an account. A bank can read only its own.
@@ -92,7 +95,7 @@ impl Gateway {
                 .iter()
                 .filter_map(|(name, it)| Some((*name, it.as_deref()?))),
         );
-        let uetr = |id: Option<kedge_client::PaymentId>| Uetr::new(id?.as_str());
+        let uetr = |id: Option<PaymentId>| Uetr::new(id?.as_str());
         if let Some(ending) = payment.held_at.and(PaymentResult::of(transaction)) {
             let names = Names {
                 uetr: uetr(payment.id),
@@ -103,13 +106,16 @@ impl Gateway {
         } else if let Some(message) = self.true_message(payment) {
             message.write(out);
         } else {
+            // A hold is answered by the UETR that is shown. Its original's may be another hold's.
+            let is_pending = payment.outcome == Outcome::Held;
+            let original = payment.returns.as_ref().filter(|_| !is_pending);
             let entry = Entry {
                 seqno: transaction.seqno.0,
                 time,
                 minor_units: payment.amount.cast_signed(),
-                is_pending: payment.outcome == Outcome::Held,
+                is_pending,
                 is_return: payment.returns.is_some(),
-                uetr: uetr(payment.returns.as_ref().map(|it| it.id).or(payment.id)),
+                uetr: uetr(original.map(|it| it.id).or(payment.id)),
                 counterparty: &payment.from,
                 reference: &payment.reference,
             };
@@ -134,7 +140,9 @@ impl Gateway {
         let is_true = (said.id, &said.from, &said.to) == (paid.id, &paid.from, &paid.to)
             && (said.amount, &said.currency) == (paid.amount, &paid.currency)
             && said.returns == paid.returns;
-        is_true.then_some(transfer.single)
+        // A pacs.004 has only its original's UETR, so an answer to it would name another payment.
+        let is_held_return = names.is_return() && paid.outcome == Outcome::Held;
+        (is_true && !is_held_return).then_some(transfer.single)
     }
 }
 
@@ -155,8 +163,19 @@ pub(crate) fn attached(payment: &RecordedPayment) -> Option<Item<Transfer>> {
 }
 
 /// For the ending of a gateway's hold that the inbox gives as RJCT.
-fn ended_in_rejection(payment: &RecordedPayment) -> Option<Rejection> {
+fn ended_in_rejection(payment: &RecordedPayment) -> Option<PaymentId> {
     let id = payment.id.filter(|id| Uetr::new(id.as_str()).is_some())?;
     let has_failed = payment.held_at.is_some() && payment.outcome != Outcome::Settled;
-    has_failed.then_some(Rejection { id, stand_in: None })
+    has_failed.then_some(id)
+}
+
+/// How to put back the failure of `id`, which the ledger has as `recorded`.
+///
+/// A desk's hold is refused, and its retry settles. A loss takes both. If a gateway that had shown
+/// the refusal now cancelled that id, the retry could not be sent again.
+pub(crate) fn rejection(id: PaymentId, recorded: Option<&RecordedPayment>) -> Rejection {
+    match recorded.filter(|it| attached(it).is_none()) {
+        Some(no_transfer) => Rejection::retriable(id, no_transfer.payment()),
+        None => Rejection { id, stand_in: None },
+    }
 }

@@ -13,7 +13,7 @@ mod listen;
 mod reasons;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kedge_client::wire::PaymentResult;
@@ -22,7 +22,6 @@ use kedge_client::{
 };
 use kedge_iso20022::status::Header;
 use kedge_trust::Time;
-use tokio::sync::OnceCell;
 
 pub use agents::{Agents, Route, check_due};
 pub use listen::{Tls, serve};
@@ -38,10 +37,6 @@ pub struct Gateway {
     agents: Agents,
     rejections: Arc<Rejections>,
     notes: Gatherer<Rejection, ()>,
-    /// The longest that a message waits for the service.
-    patience: Duration,
-    /// Asked for when it is first needed, so that a gateway can start while the service is away.
-    bank: OnceCell<String>,
     bars: Gatherer<Bars, bool>,
     payments: Gatherer<Payment, PaymentResult>,
     decisions: Gatherer<Decision, PaymentResult>,
@@ -50,8 +45,8 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// It must be made within a runtime. `patience` is the client's.
-    pub fn new(client: Client, agents: Agents, patience: Duration) -> Result<Self, Error> {
+    /// It must be made within a runtime.
+    pub fn new(client: Client, agents: Agents) -> Result<Self, Error> {
         let client = client.trusting_no_mirror();
         let rejections = Arc::new(Rejections::open(&client)?);
         Ok(Self {
@@ -76,11 +71,8 @@ impl Gateway {
                 let each = stream::iter(all).map(|id| client.cancel(id));
                 each.buffered(CANCELLATIONS_IN_FLIGHT).try_collect().await
             }),
-            bank: OnceCell::new(),
             client,
             agents,
-            // The client's own error says more, so it is given time to come.
-            patience: patience + Duration::from_secs(2),
         })
     }
 }

@@ -3,21 +3,38 @@
 //! A write that returns is durable, and a crash leaves the old content or the new, never a mix.
 //! A secret is never readable by anyone but its owner, even while it is being written.
 
-use std::fs::{File, Permissions};
+use std::fs::{File, Permissions, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use tempfile::{NamedTempFile, PersistError};
 
 /// The ending of a file that a crash left half written. Its name starts with that of its target.
 pub const DRAFT: &str = ".new";
+/// A lock is held for microseconds, or for the milliseconds of a sync.
+const LOCK_POLLS: [Duration; 2] = [Duration::from_micros(100), Duration::from_millis(2)];
 
 /// Who may read a file. Each is its mode.
 #[derive(Clone, Copy)]
 pub enum Readers {
     Owner = 0o600,
     Anyone = 0o644,
+}
+
+/// Locks `file` until it is closed. Its holder may have been paused, so after `patience` this fails
+/// with [`io::ErrorKind::WouldBlock`].
+pub fn lock_within(file: &File, patience: Duration) -> io::Result<()> {
+    let began = Instant::now();
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if began.elapsed() < patience => {
+                std::thread::sleep((began.elapsed() / 4).clamp(LOCK_POLLS[0], LOCK_POLLS[1]));
+            }
+            locked => return Ok(locked?),
+        }
+    }
 }
 
 /// Reads one byte more than `limit` at most, so that a parser sees an oversized file as one.

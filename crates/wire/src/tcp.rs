@@ -15,11 +15,18 @@ pub use self::names::look_up;
 
 /// How long an address has before the next is tried beside it: the least that RFC 8305 advises.
 const HEAD_START: Duration = Duration::from_millis(100);
+/// How long a request's body may stand still, or lag behind the slowest link.
+pub const BODY_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How long so many bytes may take. What is slower counts as silent, so a trickle holds nobody for ever.
 pub fn time_to_cross(bytes: usize) -> Duration {
     const LEAST_BYTES_A_SECOND: f64 = 4096.0;
     Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_A_SECOND)
+}
+
+/// How much longer to wait for more of a body, of which so many `bytes` have come in `elapsed`.
+pub fn body_time_left(elapsed: Duration, bytes: usize) -> Duration {
+    BODY_PATIENCE.saturating_sub(elapsed.saturating_sub(time_to_cross(bytes)))
 }
 
 /// Connects to the first address of `host` that answers. A dark one says nothing for minutes, so

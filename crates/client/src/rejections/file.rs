@@ -7,10 +7,11 @@ use std::path::{Path, PathBuf};
 
 use kedge_books::PaymentId;
 use kedge_trust::Seqno;
+use kedge_wire::files::lock_within;
 use serde::{Deserialize, Serialize};
 
 use super::Rejection;
-use crate::trust::open_own;
+use crate::trust::{LOCK_TIMEOUT, open_own};
 
 /// A longer file takes the place of the one before it.
 const LONGEST_FILE: u64 = 16 << 20;
@@ -103,17 +104,18 @@ pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<Option<Noted>> {
         serde_json::to_writer(&mut bytes, line)?;
     }
     let mut file = open_own(path, OpenOptions::new().append(true))?;
-    file.lock()?;
-    let is_new = file.metadata()?.len() == 0;
+    // A writer that was paused with the lock stops no other. Only the change of files must wait.
+    let is_locked = lock_within(&file, LOCK_TIMEOUT).is_ok();
     file.write_all(&bytes)?;
-    let is_full = path.metadata().is_ok_and(|it| it.len() > LONGEST_FILE);
+    let is_full = is_locked && path.metadata().is_ok_and(|it| it.len() > LONGEST_FILE);
     if is_full {
         fs::rename(path, older(path))?;
     }
-    if is_new || is_full {
-        File::open(path.with_file_name("."))?.sync_all()?;
+    if is_locked {
+        file.unlock()?;
     }
-    file.unlock()?;
     file.sync_data()?;
+    // Whoever has made the file may have been paused before syncing its name.
+    File::open(path.with_file_name("."))?.sync_all()?;
     is_full.then(|| Noted::read(path)).transpose()
 }

@@ -3,11 +3,11 @@
 //! Invariant: each is replaced atomically, under that lock. The state is written first and holds
 //! the new certificate, so a crash between the two loses nothing.
 
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kedge_trust::Anchor;
 use kedge_wire::files::{self, Readers};
@@ -20,9 +20,7 @@ use crate::{Error, Settings, tls};
 
 const LONGEST_STATE: usize = 1 << 20;
 /// A process that was paused while it held the lock must not stop the others' payments.
-pub(super) const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
-/// A reply holds the lock for microseconds, and a new state for milliseconds.
-const LOCK_POLLS: [Duration; 2] = [Duration::from_micros(100), Duration::from_millis(2)];
+pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Begins the line above a certificate that `kedge follow` has followed to past a possible loss.
 const UNACCEPTED: &str = "Kedge-Unaccepted: ";
@@ -99,16 +97,8 @@ impl Files {
     }
 
     pub(super) fn lock_within(&self, timeout: Duration) -> io::Result<Lock> {
-        let began = Instant::now();
         let folder = File::open(self.state.parent().unwrap_or(&self.state))?;
-        loop {
-            match folder.try_lock() {
-                Err(TryLockError::WouldBlock) if began.elapsed() < timeout => {
-                    std::thread::sleep((began.elapsed() / 4).clamp(LOCK_POLLS[0], LOCK_POLLS[1]));
-                }
-                locked => return Ok(locked.map(|()| Lock(folder))?),
-            }
-        }
+        files::lock_within(&folder, timeout).map(|()| Lock(folder))
     }
 
     pub(super) fn write_state(&self, _: &Lock, state: &State) -> io::Result<()> {

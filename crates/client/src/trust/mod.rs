@@ -33,7 +33,7 @@ use tokio::task::spawn_blocking;
 
 pub(crate) use self::deliver::Ticket;
 use self::files::Files;
-pub(crate) use self::files::open_own;
+pub(crate) use self::files::{LOCK_TIMEOUT, open_own};
 pub(crate) use self::held::Held;
 pub use self::published::{publish, published_beside};
 use self::save::InFiles;

@@ -50,6 +50,16 @@ async fn a_batched_payment_stays_pending_until_its_own_request_is_answered() {
 }
 
 #[tokio::test]
+async fn callers_that_resolve_together_share_one_failed_try() {
+    let (stage, batcher) = batcher(vec![Refusal::outcome_unknown(); 2]).await;
+    let error = refusal(&batcher).await;
+    let all = futures::future::join_all((0..100).map(|_| pending(&error).resolve())).await;
+    assert!(all.iter().all(Result::is_err));
+    assert_eq!(pending(&error).resolve().await.unwrap().sequence, 8);
+    assert_eq!(stage.nodes[0].script.lock().seen, [8; 3]);
+}
+
+#[tokio::test]
 async fn a_later_payment_neither_takes_a_pending_ones_number_nor_shares_its_doubt() {
     let (stage, batcher) = batcher(vec![Refusal::outcome_unknown(); 2]).await;
     let (first, second) = (refusal(&batcher).await, refusal(&batcher).await);

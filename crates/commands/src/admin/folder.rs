@@ -10,9 +10,10 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use bytes::Bytes;
 use kedge_trust::{
     Anchor, Fingerprint, Receipt, certificate_fingerprint, certificate_from_pem,
@@ -238,19 +239,28 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
     })
 }
 
+/// How long a command with no `--timeout` waits for its turn.
+pub const TURN_TIME: Duration = Duration::from_secs(30);
+
 /// Keeps other commands from rewriting `operator.toml` at `config`, and its `cluster.toml`, until the
 /// result is dropped. A folder that has no such file yet, or cannot be written, needs no turn.
-pub fn take_turn(config: &Path) -> anyhow::Result<Option<fs::File>> {
-    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+pub fn take_turn(config: &Path, patience: Duration) -> anyhow::Result<Option<fs::File>> {
+    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, WouldBlock};
     if !config.exists() {
         return Ok(None);
     }
     let path = config.with_file_name("operator.lock");
     let locked = match fs::File::create(&path).or_else(|why| fs::File::open(&path).or(Err(why))) {
         Err(why) if matches!(why.kind(), PermissionDenied | ReadOnlyFilesystem) => Ok(None),
-        opened => opened.and_then(|file| file.lock().map(|()| Some(file))),
+        opened => opened.and_then(|file| files::lock_within(&file, patience).map(|()| Some(file))),
     };
-    locked.with_context(|| format!("cannot lock {}", path.display()))
+    let path = path.display();
+    match locked {
+        Err(why) if why.kind() == WouldBlock => {
+            bail!("another command has held {path} for {patience:?}; let it finish, or end it")
+        }
+        locked => locked.with_context(|| format!("cannot lock {path}")),
+    }
 }
 
 /// The file to replace when a person names `path` for a command's output. It need not exist.

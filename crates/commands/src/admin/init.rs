@@ -39,12 +39,12 @@ impl Arguments {
         let (cluster, folder) = (ClusterConfig::load(&self.config)?, Folder::new(&self.dir)?);
         let _turn;
         let (nodes, next) = if self.add {
-            _turn = folder::take_turn(&folder.config())?;
+            _turn = folder::take_turn(&folder.config(), folder::TURN_TIME)?;
             let next = "Then admit them with `kedge apply`.";
             (add_nodes(&folder, &cluster)?, next)
         } else {
             let nodes = prepare(&folder, &cluster)?;
-            _turn = folder::take_turn(&folder.config())?;
+            _turn = folder::take_turn(&folder.config(), folder::TURN_TIME)?;
             found(&folder, &cluster)?;
             (
                 nodes,

@@ -40,7 +40,7 @@ impl From<NodeRole> for List {
 /// The operator deletes a stolen replica's table, and recovers before he applies the file. If the table
 /// were written again, `kedge apply` would keep that replica. So only what the recovery did is described.
 pub fn after_recovery(config: &Path, outcome: &Outcome) -> anyhow::Result<()> {
-    let _turn = folder::take_turn(config)?;
+    let _turn = folder::take_turn(config, folder::TURN_TIME)?;
     let before = OperatorConfig::load(config)?;
     let has_joined = |name: &str| outcome.joined.iter().any(|it| it == name);
     let lost = (outcome.lost.iter()).map(|name| (name.as_str(), List::Removed));

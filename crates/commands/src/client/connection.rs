@@ -126,7 +126,7 @@ impl Connection {
             let config = folder.config();
             let is_own = self.calls_service_of(&folder).await;
             if is_own.with_context(|| format!("{} was not updated", config.display()))? {
-                let _turn = take_turn(&config)?;
+                let _turn = take_turn(&config, Duration::from_secs(self.timeout.into()))?;
                 return update(&config);
             }
             out.say(format_args!(

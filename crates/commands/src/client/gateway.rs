@@ -45,9 +45,8 @@ impl Gateway {
              give --tls-cert, --tls-key and --caller"
         );
         let agents = messages::agents(&self.agents)?;
-        let settings = self.connection.settings()?;
-        let patience = settings.patience;
-        let gateway = kedge_gateway::Gateway::new(Client::new(settings)?, agents, patience)?;
+        let client = Client::new(self.connection.settings()?)?;
+        let gateway = kedge_gateway::Gateway::new(client, agents)?;
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         let interruption = crate::interruption()?;

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use csv::StringRecord;
 use kedge_client::{AccountChange, Member, NewAccount, Payment};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::{Map, Value};
 
 use super::pay::tries::Try;
@@ -46,7 +46,7 @@ pub enum Cell {
 }
 
 /// A payment as a file has it.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Order {
     pub id: Option<Try>,
@@ -128,11 +128,18 @@ pub struct Numbered<T> {
 /// Reads a JSON array if the file's name ends in `.json` or its text begins with `[`, and otherwise
 /// CSV with a header.
 pub fn read<T: Row>(path: &Path) -> anyhow::Result<Vec<T>> {
-    let rows = read_numbered(path)?;
-    Ok(rows.into_iter().map(|each| each.row).collect())
+    read_into(path, |each| each.row)
 }
 
 pub fn read_numbered<T: Row>(path: &Path) -> anyhow::Result<Vec<Numbered<T>>> {
+    read_into(path, |each| each)
+}
+
+/// Keeps of each row, in order, only what `keep` makes of it.
+pub fn read_into<T: Row, U>(
+    path: &Path,
+    keep: impl FnMut(Numbered<T>) -> U,
+) -> anyhow::Result<Vec<U>> {
     let file = path.display();
     let bytes = folder::read_at_most(path, LARGEST_FILE)?;
     ensure!(
@@ -140,29 +147,36 @@ pub fn read_numbered<T: Row>(path: &Path) -> anyhow::Result<Vec<Numbered<T>>> {
         "{file} is larger than {} MiB; split it into smaller files",
         LARGEST_FILE >> 20
     );
-    let rows = parse(path, &bytes).with_context(|| format!("cannot use {file}"))?;
+    let rows = parse(path, &bytes, keep).with_context(|| format!("cannot use {file}"))?;
     ensure!(!rows.is_empty(), "{file} has no rows");
     Ok(rows)
 }
 
-fn parse<T: Row>(path: &Path, bytes: &[u8]) -> anyhow::Result<Vec<Numbered<T>>> {
+fn parse<T: Row, U>(
+    path: &Path,
+    bytes: &[u8],
+    keep: impl FnMut(Numbered<T>) -> U,
+) -> anyhow::Result<Vec<U>> {
     let text = decode(bytes)?;
     ensure!(
         !(text.trim_start().starts_with('<') && text.trim_end().ends_with('>')),
         "it is XML; `kedge pay` takes an ISO 20022 message with --agents FILE"
     );
     match is_json(path) || text.starts_with('[') {
-        true => json_rows(&text),
-        false => csv_rows(&text),
+        true => json_rows(&text, keep),
+        false => csv_rows(&text, keep),
     }
 }
 
 /// A file from which [`read`] gives exactly these payments. CSV cannot always be that, since it
 /// drops the spaces around a cell and refuses one that looks like rows.
-pub fn payments_file(path: &Path, payments: &[Order]) -> anyhow::Result<Vec<u8>> {
+pub fn payments_file(
+    path: &Path,
+    payments: &(impl Iterator<Item = Order> + Clone),
+) -> anyhow::Result<Vec<u8>> {
     let mut file = csv_writer(Vec::new())?;
     file.write_record(Order::COLUMNS.iter().map(|(name, _)| name))?;
-    for Order { id, payment: each } in payments {
+    for Order { id, payment: each } in payments.clone() {
         let amount = each.amount.to_string();
         file.write_record([
             &id.map(|it| it.to_string()).unwrap_or_default(),
@@ -174,10 +188,14 @@ pub fn payments_file(path: &Path, payments: &[Order]) -> anyhow::Result<Vec<u8>>
         ])?;
     }
     let bytes = file.into_inner()?;
-    match parse::<Order>(path, &bytes) {
-        Ok(rows) if rows.iter().map(|each| &each.row).eq(payments) => Ok(bytes),
-        _ => Ok(serde_json::to_vec_pretty(payments)?),
+    let mut due = payments.clone();
+    let read_back = parse(path, &bytes, |each| due.next() == Some(each.row));
+    if read_back.is_ok_and(|are_equal| !are_equal.contains(&false)) && due.next().is_none() {
+        return Ok(bytes);
     }
+    let mut json = serde_json::Serializer::pretty(Vec::new());
+    json.collect_seq(payments.clone())?;
+    Ok(json.into_inner())
 }
 
 fn is_json(path: &Path) -> bool {
@@ -239,12 +257,15 @@ fn line_ends(text: &str) -> usize {
     text.matches(['\r', '\n']).count() - text.matches("\r\n").count()
 }
 
-fn json_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
+fn json_rows<T: Row, U>(
+    text: &str,
+    mut keep: impl FnMut(Numbered<T>) -> U,
+) -> anyhow::Result<Vec<U>> {
     let rows: Vec<T> = serde_json::from_str(text)
         .context("it must be a JSON array of objects, with amounts as integers in minor units")?;
     let check = |(line, row): (usize, T)| {
         row.check().with_context(|| format!("item {line}"))?;
-        Ok(Numbered { line, row })
+        Ok(keep(Numbered { line, row }))
     };
     (1..).zip(rows).map(check).collect()
 }
@@ -274,7 +295,10 @@ fn title_bytes<T: Row>(text: &str, separator: u8) -> Option<usize> {
     None
 }
 
-fn csv_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
+fn csv_rows<T: Row, U>(
+    text: &str,
+    mut keep: impl FnMut(Numbered<T>) -> U,
+) -> anyhow::Result<Vec<U>> {
     let found = (SEPARATORS.iter()).filter_map(|&it| Some((title_bytes::<T>(text, it)?, it)));
     // With no header anywhere, the first row is taken for one, so that the refusal says what is wrong.
     let first = || text.bytes().find(|byte| SEPARATORS.contains(byte));
@@ -303,7 +327,7 @@ fn csv_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
             Some(columns) => check_holds_no_rows(&record, separator.into(), columns.len())
                 .and_then(|()| check_is_ended::<T>(columns, &record, raw))
                 .and_then(|()| row(columns, &record))
-                .map(|row| rows.push(Numbered { line, row })),
+                .map(|row| rows.push(keep(Numbered { line, row }))),
         };
         read.with_context(|| format!("line {line}"))?;
     }

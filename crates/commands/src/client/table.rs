@@ -1,28 +1,36 @@
 //! Lists printed for people.
 
+use std::fmt::{self, Display};
+
 /// Lines up rows under a header. Control characters are escaped, because cells hold callers' text.
 pub fn layout<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
-    let rows = rows.into_iter().map(|row| row.map(|cell| printable(&cell)));
-    let rows: Vec<_> = std::iter::once(header.map(String::from))
-        .chain(rows)
-        .collect();
-    let widths: [usize; N] = std::array::from_fn(|column| {
-        rows.iter()
-            .map(|row| row[column].chars().count())
-            .max()
-            .unwrap_or(0)
-    });
-    let line = |row: &[String; N]| {
-        let cells = row
-            .iter()
-            .zip(widths)
-            .map(|(cell, width)| format!("{cell:width$}"));
-        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
-    };
-    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+    let rows = Vec::from_iter(rows);
+    streamed(header, rows.iter().cloned()).to_string()
+}
+
+/// The same for more rows than should be kept. It goes through them twice, as it is printed.
+pub fn streamed<const N: usize>(
+    header: [&str; N],
+    rows: impl Iterator<Item = [String; N]> + Clone,
+) -> impl Display {
+    let rows = rows.map(|row| row.map(|cell| printable(&cell)));
+    let rows = std::iter::once(header.map(String::from)).chain(rows);
+    fmt::from_fn(move |out| {
+        let widths = rows.clone().fold([0; N], |widths, row| {
+            std::array::from_fn(|at| widths[at].max(row[at].chars().count()))
+        });
+        for (number, row) in rows.clone().enumerate() {
+            let cells = row.iter().zip(widths);
+            let line =
+                Vec::from_iter(cells.map(|(cell, width)| format!("{cell:width$}"))).join("  ");
+            let before = if number > 0 { "\n" } else { "" };
+            write!(out, "{before}{}", line.trim_end())?;
+        }
+        Ok(())
+    })
 }
 
 /// Lines up those fields of some objects' JSON.

@@ -163,7 +163,8 @@ impl Cluster {
     /// Prepares one more node, with an empty disk. It has yet to be started and admitted.
     pub fn add(&self, role: NodeRole, site: Option<String>) -> anyhow::Result<Member> {
         self.listing()?;
-        let _turns = (self.take_turn()?, folder::take_turn(&self.folder.config())?);
+        let _turn = self.take_turn()?;
+        let _files_turn = folder::take_turn(&self.folder.config(), folder::TURN_TIME)?;
         let (taken, address) = (self.listing()?.all_names(), ports::free(1)?[0]);
         let mut description = ClusterConfig::load(&self.description())?;
         let machines = match role {

@@ -19,10 +19,16 @@ use super::{IdSource, Row, ids, tries};
 /// Where 0.1.0 sent files, and how later releases began the channels of single payments.
 const OLDEST_CHANNEL: &str = "command-line";
 
-/// Equal rows, and the newest payments that equal them: of each kind, no more than there are rows.
+/// Equal rows, and the payments that equal them. Most rows have none.
 #[derive(Default)]
 struct Equals {
     rows: Vec<usize>,
+    found: Option<Box<Found>>,
+}
+
+/// The newest of each kind, and no more than there are rows.
+#[derive(Default)]
+struct Found {
     settled: VecDeque<PaymentResult>,
     rejected: VecDeque<PaymentResult>,
     in_batches: VecDeque<PaymentResult>,
@@ -60,20 +66,20 @@ async fn search(
     client: &Client,
     rows: &[Row],
 ) -> Result<(HashMap<Hash, Equals>, Option<Unread>), Stop> {
+    let derived = (rows.iter().enumerate()).filter(|(_, row)| row.source == IdSource::Derived);
     let mut all = HashMap::<Hash, Equals>::new();
-    for (at, row) in rows.iter().enumerate() {
-        if row.source == IdSource::Derived {
-            let equals = all.entry(ids::values(&row.payment)).or_default();
-            equals.rows.push(at);
-        }
-    }
-    if all.is_empty() {
+    if derived.clone().next().is_none() {
         return Ok((all, None));
     }
     // Payments with no id leave a channel, and so does a bank's first batch.
     let channels = client.channels().await?;
     if channels.is_empty() {
-        return Ok((HashMap::new(), None));
+        return Ok((all, None));
+    }
+    all.reserve(derived.clone().count());
+    for (at, row) in derived {
+        let equals = all.entry(ids::values(&row.payment.unpack())).or_default();
+        equals.rows.push(at);
     }
     let has_such_files = may_have_files(&channels);
     all.retain(|_, it| has_such_files || it.rows.iter().any(|&at| rows[at].result.is_none()));
@@ -81,9 +87,9 @@ async fn search(
         .any(|&at| rows[at].result.is_none_or(tries::has_failed));
     let sought = Vec::from_iter(all.values().map(|it| &rows[it.rows[0]].payment));
     let mut unread = None;
-    for part in requests(&sought, |&it| std::slice::from_ref(it)) {
+    for part in requests(&sought, |it| [it.unpack()]) {
         let mut which = SearchRequest {
-            payments: part.iter().copied().cloned().collect(),
+            payments: part.iter().map(|it| it.unpack()).collect(),
             limit: Some(MAX_PAGE),
             ..SearchRequest::default()
         };
@@ -109,22 +115,24 @@ impl Equals {
     /// settled, and the other was saved. Taking the settled ones for these would leave rows unpaid.
     fn is_unclear(&self, rows: &[Row]) -> bool {
         let is_any_unsent = self.rows.iter().any(|&at| rows[at].result.is_none());
-        is_any_unsent && !self.settled.is_empty() && self.nameless > self.rows.len()
+        let are_too_many = |it: &Found| !it.settled.is_empty() && it.nameless > self.rows.len();
+        is_any_unsent && self.found.as_deref().is_some_and(are_too_many)
     }
 
     /// Returns how many of the rows get a batch's result.
-    fn assign(mut self, rows: &mut [Row]) -> usize {
+    fn assign(self, rows: &mut [Row]) -> usize {
+        let mut found = self.found.map(|it| *it).unwrap_or_default();
         let own = self
             .rows
             .iter()
             .map(|&at| rows[at].result.map(|it| it.seqno));
         let oldest = own.min().flatten();
-        self.in_batches.retain(|it| Some(it.seqno) > oldest);
-        let results = self
+        found.in_batches.retain(|it| Some(it.seqno) > oldest);
+        let results = found
             .in_batches
             .iter()
-            .chain(&self.settled)
-            .chain(&self.rejected);
+            .chain(&found.settled)
+            .chain(&found.rejected);
         for (&at, &result) in self.rows.iter().zip(results) {
             let row = &mut rows[at];
             if result.id.is_some() || row.result.is_none() {
@@ -135,7 +143,7 @@ impl Equals {
                 row.note_earlier(result);
             }
         }
-        self.in_batches.len()
+        found.in_batches.len()
     }
 }
 
@@ -155,18 +163,19 @@ pub fn mark_first_batch(request: &mut PaymentsRequest) {
 fn note(all: &mut HashMap<Hash, Equals>, transaction: &Transaction) -> Option<()> {
     let (sent, result) = (transaction.payment()?, PaymentResult::of(transaction)?);
     let equals = all.get_mut(&ids::values(&sent.payment()))?;
+    let found = equals.found.get_or_insert_default();
     // A single payment that equals a rejected row is that row's retry.
     if sent.id.is_none()
         && !(sent.channel.starts_with(OLDEST_CHANNEL)
             && result.status == PaymentStatus::Settled
-            && equals.rejected.pop_front().is_some())
+            && found.rejected.pop_front().is_some())
     {
-        equals.nameless += 1;
+        found.nameless += 1;
     }
     let kind = match (result.id, result.status) {
-        (Some(id), _) => ids::is_of_a_batch(id).then_some(&mut equals.in_batches)?,
-        (None, PaymentStatus::Settled) => &mut equals.settled,
-        (None, _) => &mut equals.rejected,
+        (Some(id), _) => ids::is_of_a_batch(id).then_some(&mut found.in_batches)?,
+        (None, PaymentStatus::Settled) => &mut found.settled,
+        (None, _) => &mut found.rejected,
     };
     if kind.len() == equals.rows.len() {
         kind.pop_front();

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::{IdSource, Row};
 use crate::client::rows::{Numbered, Order};
+use crate::client::table::word;
 
 const DERIVED: &str = "row-";
 const DERIVED_IN_BATCH: &str = "batch-row-";
@@ -22,14 +23,14 @@ pub fn values(it: &Payment) -> Hash {
     Hash::sha256(values.to_string().as_bytes())
 }
 
-/// Gives an id to each row that has none.
-pub fn name(file: Vec<Numbered<Order>>, batch: &str) -> anyhow::Result<Vec<Row>> {
-    let (mut equals, mut lines) = (HashMap::<Hash, u64>::new(), HashMap::new());
+/// Gives an id to each of a file's rows that has none. It must be called with them in order.
+pub fn namer(batch: &str) -> impl FnMut(Numbered<Order>) -> Row {
+    let mut equals = HashMap::<Hash, u32>::new();
     let prefix = match batch {
         "" => DERIVED,
         _ => DERIVED_IN_BATCH,
     };
-    let name = |Numbered { line, row }: Numbered<Order>| {
+    move |Numbered { line, row }| {
         let source = row.id.map_or(IdSource::Derived, |_| IdSource::Given);
         let id = row.id.unwrap_or_else(|| {
             let values = values(&row.payment);
@@ -38,15 +39,23 @@ pub fn name(file: Vec<Numbered<Order>>, batch: &str) -> anyhow::Result<Vec<Row>>
             let text = json!([batch, hex::encode(values.0), count]).to_string();
             hashed(prefix, &text).into()
         });
-        if let Some(first) = lines.insert(id.first, line) {
+        Row::new(row.payment, id, source, Some(line))
+    }
+}
+
+pub fn check_distinct(rows: &[Row]) -> anyhow::Result<()> {
+    let mut seen = HashMap::with_capacity(rows.len());
+    for row in rows {
+        if let Some(first) = seen.insert(&row.asked.first, row) {
             bail!(
-                "lines {first} and {line} both have the id {:?}, so nothing was paid",
-                id.first
+                "lines {} and {} both have the id {:?}, so nothing was paid",
+                word(first.line),
+                word(row.line),
+                row.asked.first
             );
         }
-        Ok(Row::new(row.payment, id, source, Some(line)))
-    };
-    file.into_iter().map(name).collect()
+    }
+    Ok(())
 }
 
 pub fn is_of_a_batch(id: PaymentId) -> bool {

@@ -5,6 +5,7 @@
 
 mod equals;
 mod ids;
+mod packed;
 mod report;
 mod send;
 mod sent;
@@ -17,6 +18,7 @@ use std::path::PathBuf;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
 use kedge_client::{Payment, Rejection, Rejections, new_id};
 
+use self::packed::Packed;
 use self::report::Rejects;
 use self::send::{Job, Stop};
 use self::sent::Sent;
@@ -95,8 +97,7 @@ fn gone(instead: &'static str) -> impl Fn(&str) -> Result<String, String> + Clon
 
 /// A payment, and what is known of it.
 struct Row {
-    /// It has no id.
-    payment: Payment,
+    payment: Packed,
     /// The try that was asked for.
     asked: Try,
     /// The one that has the result, or else the one to send.
@@ -105,8 +106,8 @@ struct Row {
     line: Option<usize>,
     source: IdSource,
     result: Option<PaymentResult>,
-    /// The last try that this run sent, unless it was refused, and who sent it first.
-    sending: Option<(Try, Sent)>,
+    /// The number of the last try that this run sent, unless it was refused, and who sent it first.
+    sending: Option<(u32, Sent)>,
     /// Whether the result is an earlier try's, which is held or has settled with other values.
     is_overtaken: bool,
     /// Whether it may have been paid under another id or none, for all that a search has shown.
@@ -128,7 +129,7 @@ enum IdSource {
 impl Row {
     fn new(payment: Payment, asked: Try, source: IdSource, line: Option<usize>) -> Self {
         Self {
-            payment,
+            payment: Packed::new(payment),
             asked,
             tried: asked,
             line,
@@ -147,11 +148,12 @@ impl Row {
     }
 
     fn as_sent(&self) -> Payment {
-        let passed = self.needs_stand_in().then(tries::long_ago);
+        let passed = self.needs_stand_in().then(Rejection::long_ago);
+        let payment = self.payment.unpack();
         Payment {
             id: Some(self.tried.id()),
-            not_after: passed.or(self.payment.not_after),
-            ..self.payment.clone()
+            not_after: passed.or(payment.not_after),
+            ..payment
         }
     }
 
@@ -161,15 +163,7 @@ impl Row {
     }
 
     fn rejection_of(&self, tried: Try) -> Rejection {
-        Rejection {
-            id: tried.id(),
-            stand_in: Some(Box::new(Payment {
-                id: Some(tried.id()),
-                not_after: Some(tries::long_ago()),
-                attachment: None,
-                ..self.payment.clone()
-            })),
-        }
+        Rejection::retriable(tried.id(), self.payment.unpack())
     }
 
     fn is(&self, status: PaymentStatus) -> bool {
@@ -184,7 +178,7 @@ impl Row {
     /// Who sent the try that has the result.
     fn sent(&self) -> Sent {
         match (self.sending, self.result) {
-            (Some((tried, sent)), _) if tried == self.tried => sent,
+            (Some((tried, sent)), _) if tried == self.tried.number => sent,
             (_, Some(result)) if result.repeated => Sent::Before,
             _ => Sent::Now,
         }
@@ -201,11 +195,13 @@ impl Pay {
         let batch = self.batch.as_deref().unwrap_or_default();
         let mut rows = match (&self.file, &self.agents) {
             (Some(file), Some(agents)) => {
-                ids::name(messages::orders(file, &messages::agents(agents)?)?, batch)?
+                let orders = messages::orders(file, &messages::agents(agents)?)?;
+                orders.into_iter().map(ids::namer(batch)).collect()
             }
-            (Some(file), None) => ids::name(rows::read_numbered(file)?, batch)?,
+            (Some(file), None) => rows::read_into(file, ids::namer(batch))?,
             (None, _) => vec![self.typed()],
         };
+        ids::check_distinct(&rows)?;
         self.terms.add_to(&mut rows)?;
         if let Some(rejected) = &self.rejected {
             report::check_path(rejected, self.file.as_deref())?;

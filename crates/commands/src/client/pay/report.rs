@@ -8,7 +8,7 @@ use kedge_client::Error;
 use kedge_client::wire::files::{self, Readers};
 use kedge_client::wire::{PaymentResult, PaymentStatus, Unread};
 use kedge_trust::Code;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use super::send::{Job, Stop};
@@ -34,9 +34,35 @@ const COLUMNS: [&str; 8] = [
 
 #[derive(Serialize)]
 struct Report<'a> {
-    results: Vec<Listed<'a>>,
+    results: Results<'a>,
     /// How many of those this run is known not to have paid.
     sent_before: usize,
+}
+
+/// Those of these rows. They are written one by one: a desk that ran out of memory only once it had
+/// paid would get no results from any rerun either.
+#[derive(Clone, Copy)]
+struct Results<'a>(&'a [Row]);
+
+impl<'a> Results<'a> {
+    fn iter(self) -> impl Iterator<Item = Listed<'a>> + Clone {
+        self.0.iter().filter_map(|row| {
+            let (mut result, sent) = (row.result?, row.sent());
+            result.repeated = sent == Sent::Before;
+            Some(Listed {
+                result,
+                sent,
+                line: row.line,
+                reference: row.payment.reference(),
+            })
+        })
+    }
+}
+
+impl Serialize for Results<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(self.iter())
+    }
 }
 
 #[derive(Serialize)]
@@ -98,32 +124,23 @@ pub fn print(job: &Job, paid: Result<(), Stop>, rejects: Rejects) -> anyhow::Res
     ];
     let message = Vec::from_iter(problems.into_iter().flatten()).join(". ");
 
-    let results = Vec::from_iter(rows.iter().filter_map(|row| {
-        let (mut result, sent) = (row.result?, row.sent());
-        result.repeated = sent == Sent::Before;
-        Some(Listed {
-            result,
-            sent,
-            line: row.line,
-            reference: &row.payment.reference,
-        })
-    }));
-    let cells = |it: &Listed| {
+    let results = Results(rows);
+    let cells = |it: Listed| {
         let mut cells = json!(it);
         cells["sent"] = json!(it.sent);
-        cells
+        COLUMNS.map(|name| word(&cells[name]))
     };
-    let text = table::fields(COLUMNS, results.iter().map(cells));
+    let text = table::streamed(COLUMNS, results.iter().map(cells));
     let report = Report {
         sent_before: results.iter().filter(|it| it.result.repeated).count(),
         results,
     };
     let printed = if message.is_empty() {
         out.print(&report, text)
-    } else if report.results.is_empty() && !out.is_json() {
+    } else if results.iter().next().is_none() && !out.is_json() {
         bail!(Refusal::new(code, message))
     } else {
-        let text = format!("{text}\nerror ({code}): {message}");
+        let text = format_args!("{text}\nerror ({code}): {message}");
         (fields["code"], fields["message"]) = (json!(code), json!(message));
         out.print_failing(&report, text, fields)
     };
@@ -259,10 +276,10 @@ fn failure(error: Error, job: &Job, fields: &mut Value) -> Refusal {
 fn save_rejected(job: &Job, rejects: Rejects) -> Option<String> {
     let (rows, is_part) = (&job.rows, is_rejected_in_part(job));
     let rejected = (rows.iter()).filter(|row| has_failed(row) && !row.is_unsearched && !is_part);
-    let rejected = Vec::from_iter(rejected.map(|row| Order {
+    let rejected = rejected.map(|row| Order {
         id: Some(row.tried.next()),
-        payment: row.payment.clone(),
-    }));
+        payment: row.payment.unpack(),
+    });
     let save = |path| {
         let bytes = payments_file(path, &rejected)?;
         anyhow::Ok(files::replace(
@@ -280,8 +297,8 @@ fn save_rejected(job: &Job, rejects: Rejects) -> Option<String> {
         Rejects::Unsaved => "--rejected FILE saves them".into(),
         Rejects::InMessage => "to try again, send only those in a new message, with new ids".into(),
     };
-    let (count, of) = (rejected.len(), rows.len());
-    let how = match rejected.iter().any(|it| it.payment.hold.is_some()) {
+    let (count, of) = (rejected.clone().count(), rows.len());
+    let how = match rejected.clone().any(|it| it.payment.hold.is_some()) {
         true => "rejected, released or expired",
         false => "rejected",
     };

@@ -68,13 +68,11 @@ impl Job {
         }
         // A service that is away, or knows no ids, fails this before any payment is in doubt.
         self.client.payment(self.rows[0].asked.id()).await?;
-        let asked = self
-            .rows
-            .iter()
-            .flat_map(|row| successors(Some(row.asked), |it| it.previous()));
-        self.rejections
-            .restore(asked.map(Try::id).collect())
-            .await?;
+        for part in self.rows.chunks(MAX_ITEMS) {
+            let asked =
+                (part.iter()).flat_map(|row| successors(Some(row.asked), |it| it.previous()));
+            (self.rejections.restore(asked.map(Try::id).collect())).await?;
+        }
         (self.look_up(|row| row.source == IdSource::Derived || row.asked.previous().is_some()))
             .await?;
         if !is_batch {
@@ -110,9 +108,12 @@ impl Job {
             row.result
                 .is_some_and(|it| it.id.is_some() && tries::has_failed(it))
         };
-        let failed = self.rows.iter().filter(has_failed);
-        let rejections = failed.map(|row| row.rejection_of(row.tried));
-        Ok(self.rejections.note(rejections.collect()).await?)
+        for part in self.rows.chunks(MAX_ITEMS) {
+            let failed = part.iter().filter(has_failed);
+            let rejections = failed.map(|row| row.rejection_of(row.tried));
+            self.rejections.note(rejections.collect()).await?;
+        }
+        Ok(())
     }
 
     async fn send(&mut self, is_first_batch: bool) -> Result<(), Stop> {
@@ -168,7 +169,7 @@ impl Job {
                 }
                 let row = &mut self.rows[at];
                 row.result = Some(result);
-                row.sending = result.place().map(|_| (row.tried, sent));
+                row.sending = result.place().map(|_| (row.tried.number, sent));
             }
         }
         Ok(())
@@ -257,7 +258,7 @@ impl Row {
     fn is_overtaken_by(&self, earlier: &Last) -> bool {
         let paid = (earlier.transaction.payment()).map(|it| ids::values(&it.payment()));
         match earlier.result.status {
-            PaymentStatus::Settled => paid != Some(ids::values(&self.payment)),
+            PaymentStatus::Settled => paid != Some(ids::values(&self.payment.unpack())),
             status => status == PaymentStatus::Held,
         }
     }

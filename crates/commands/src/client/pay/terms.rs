@@ -9,6 +9,7 @@ use kedge_client::wire::parse_time;
 use kedge_client::{Attachment, Hold, PaymentName};
 use kedge_trust::{Code, Time};
 
+use super::packed::Packed;
 use super::{IdSource, Row};
 use crate::admin::folder;
 use crate::client::table::word;
@@ -45,10 +46,12 @@ impl Terms {
     /// Gives them to each row in place of its own, and checks the rows.
     pub(super) fn add_to(&self, rows: &mut [Row]) -> anyhow::Result<()> {
         let refusal = |why: kedge_books::Invalid| Refusal::new(Code::BadRequest, why.to_string());
+        let mut returns = None;
         if let [bank, id] = &self.returns[..] {
             let (bank, id) = (bank.clone(), id.parse().map_err(refusal)?);
-            rows[0].payment.returns = Some(Box::new(PaymentName { bank, id }));
+            returns = Some(Box::new(PaymentName { bank, id }));
         }
+        let mut attachment = None;
         if let Some(path) = &self.attachment {
             let bytes = folder::read_at_most(path, MAX_ATTACHMENT_BYTES)?;
             ensure!(
@@ -56,10 +59,12 @@ impl Terms {
                 "{} is larger than the {MAX_ATTACHMENT_BYTES} bytes that an attachment may be",
                 path.display()
             );
-            rows[0].payment.attachment = Some(Attachment(bytes));
+            attachment = Some(Attachment(bytes));
         }
         for row in rows {
-            let it = &mut row.payment;
+            let mut it = row.payment.unpack();
+            it.returns = returns.clone().or(it.returns);
+            it.attachment = attachment.clone().or(it.attachment);
             if let Some(ms) = self.hold {
                 let decider = self.decider.clone().or_else(|| it.hold.take()?.decider);
                 it.hold = Some(Hold { ms, decider });
@@ -79,6 +84,7 @@ impl Terms {
             }
             .check())
             .map_err(refusal)?;
+            row.payment = Packed::new(it);
         }
         Ok(())
     }

@@ -15,8 +15,7 @@ use std::str::FromStr;
 
 use kedge_books::Invalid;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Client, Error, PaymentId, Transaction};
-use kedge_trust::Time;
+use kedge_client::{Client, Error, PaymentId, Rejection, Transaction};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::ids::hashed;
@@ -31,7 +30,7 @@ const MOST_FORGOTTEN: usize = 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Try {
     pub first: PaymentId,
-    number: u32,
+    pub number: u32,
 }
 
 /// The last try that the ledger has.
@@ -75,13 +74,8 @@ pub fn has_failed(result: PaymentResult) -> bool {
     matches!(result.status, Rejected | Released | Expired)
 }
 
-/// The `not_after` of a stand-in.
-pub fn long_ago() -> Time {
-    Time::from_millis(1)
-}
-
 pub fn is_stand_in(transaction: &Transaction) -> bool {
-    (transaction.payment()).is_some_and(|it| it.not_after == Some(long_ago()))
+    (transaction.payment()).is_some_and(|it| it.not_after == Some(Rejection::long_ago()))
 }
 
 /// [`last`] for one payment, even if the service has forgotten the ids of its first tries.

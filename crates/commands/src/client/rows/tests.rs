@@ -1,7 +1,7 @@
 use super::*;
 
 fn payments(text: &str) -> Result<Vec<Order>, String> {
-    let rows = csv_rows(text).map_err(|error| format!("{error:#}"))?;
+    let rows = csv_rows(text, |it| it).map_err(|error| format!("{error:#}"))?;
     Ok(rows.into_iter().map(|each| each.row).collect())
 }
 
@@ -90,8 +90,11 @@ fn saved_payments_are_read_back_unchanged() {
         let mut rows = payments("from,to,amount,currency\nA,B,1,EUR").unwrap();
         rows[0].payment.reference = reference.into();
         for path in ["rejected.csv", "rejected.json"].map(Path::new) {
-            let read = parse::<Order>(path, &payments_file(path, &rows).unwrap()).unwrap();
-            assert_eq!(read[0].row, rows[0]);
+            let saved = payments_file(path, &rows.iter().cloned()).unwrap();
+            assert_eq!(
+                parse(path, &saved, |it: Numbered<Order>| it.row).unwrap(),
+                rows
+            );
         }
     }
 }
@@ -116,7 +119,7 @@ fn text_is_changed_only_where_it_could_run_as_a_formula() {
 fn lines_are_counted_as_an_editor_shows_them() {
     for end in ["\n", "\r\n", "\r"] {
         let file = "\nfrom,to,amount,currency,reference\nA,B,1,EUR,\"x,\ny\"\n\n\nA,B,2,EUR,\n";
-        let rows = csv_rows::<Order>(&file.replace('\n', end)).unwrap();
+        let rows = csv_rows::<Order, _>(&file.replace('\n', end), |it| it).unwrap();
         assert_eq!(Vec::from_iter(rows.iter().map(|each| each.line)), [3, 7]);
     }
 }
@@ -128,7 +131,7 @@ fn a_title_is_passed_over_and_a_row_never_is() {
         "Wages\r\n",
         "Wages, March 3, 2027;;;\r\nBy:;Ann;;\r\n;;;\r\n\r\n",
     ] {
-        let rows = csv_rows::<Order>(&format!("{title}{table}")).unwrap();
+        let rows = csv_rows::<Order, _>(&format!("{title}{table}"), |it| it).unwrap();
         assert_eq!((rows.len(), rows[0].line), (1, line_ends(title) + 2));
     }
     let error = payments(&format!("A;B;2;EUR\r\n{table}")).unwrap_err();
@@ -144,5 +147,5 @@ fn a_last_line_needs_no_end_where_a_cut_changes_no_amount_account_or_id() {
     assert!(payments(&format!("{header}\n7,A,B,1,EUR,rent")).is_ok());
     assert!(payments(&format!("{header}\n,A,B,1,EUR,rent")).is_err());
     assert!(payments("from,to,amount,currency,id\nA,B,1,EUR,7").is_err());
-    assert!(csv_rows::<AccountChange>("id,frozen\nA,yes").is_ok());
+    assert!(csv_rows::<AccountChange, _>("id,frozen\nA,yes", |it| it).is_ok());
 }
