@@ -9,6 +9,6 @@ under the old identity.
 **Fix.** While the grounds lack a margin, a run waits for any live keeper that could give one, for as long as it takes to give a silent machine up. It does not wait for one that
 is dark, or has refused its look. The checker waits until all keepers count under one identity.
 
-**Cost.** A recovery waits 5 s more if two keepers' disks hang, and up to 15 s if two are loading their ledgers, or fall silent in mid-run.
+**Cost.** A recovery waits up to 15 s more if two keepers' disks hang, or if two are loading their ledgers or fall silent in mid-run. With hung disks an operator's took 15.6 s.
 
 **Test.** `field/unattended/test_faulty_keepers.py`.
