@@ -38,3 +38,6 @@ receipt. Lossless recoveries need nobody, as before.
 
 **Tests.** `field/following/test_files_that_forget.py`, `test_own_stacks.py` and `test_client_halts.py`,
 `python/tests/test_approved.py`, and `e2e/following/approved.rs`.
+
+The seeds of `test_shared_folders.py` were run with one fix at a time undone in the Python client. They found each of three: files that
+vouch for a new process, a copied certificate that counts as a decision, and a halt that takes the recovery's seqno.
