@@ -60,11 +60,14 @@ def test_statement_for_the_week_of_the_upgrade(site):
 
 @known_issue("in a bare majority, a slow clock cannot be told from a fast one")
 def test_a_new_id_is_paid_while_one_of_the_two_running_clocks_is_slow(site):
-    """An hour passes, but not for replica2."""
+    """An hour passes, but not for replica2. Nobody can ask replica3."""
     service = site.service()
-    service.stop("replica3", "replica1")
+    service.stop("replica1")
     with clocks_off_by("+1h"):
         service.start("replica1")
+    service.pay(1)
+    require(service.opens(), "replica1 did not come back")
+    service.stop("replica3")
     service.pay(1)
     with clocks_off_by("+1h"):
         done = service.as_bank("pay", *ONE, "--timeout", LONG)
