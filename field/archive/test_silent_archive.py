@@ -11,6 +11,8 @@ import pytest
 
 from rigs.bucket import Bucket
 from rigs.desk import Desk, code, expect_paid, invoices, payment_file
+from rigs.disasters import kept_service, lose_everything
+from rigs.ids import fill, places, send
 from rigs.service import LONG, expect, require, sealed_ends, within
 
 # What replicas with no keepers must hear before they reopen. It includes no history.
@@ -148,3 +150,31 @@ def test_a_replica_that_restarts_beside_a_silent_archive(site, is_answering, pay
     require(desk.is_left_unread(*old), "the old file was read")
     expect(done.ok, "a new file to be paid", done)
     expect_paid(service, service.paid + 6)
+
+
+def test_a_stalling_archive_holds_up_no_recovery_through_keepers(site, bucket):
+    class Stalling(Bucket):
+        """A read never ends, and never falls silent for long enough to be given up."""
+
+        def do_GET(self):
+            if "Range" not in self.headers:
+                return super().do_GET()
+            first, last = self.headers["Range"].removeprefix("bytes=").split("-")
+            start, end = (int(first), int(last or 1 << 20)) if first else (0, int(last) - 1)
+            self.send_response(206)
+            self.send_header("Content-Range", f"bytes {start}-{end}/{end + 1}")
+            self.send_header("Content-Length", end + 1 - start)
+            self.end_headers()
+            while not is_over.wait(3):
+                self.wfile.write(b"0")
+
+    is_over = threading.Event()
+    site.callback(is_over.set)
+    service = kept_service(site, archive="s3://b/p", snapshot_every=250)
+    sent = fill(service, 10, 250)
+    bucket.RequestHandlerClass = Stalling
+    lose_everything(service)
+
+    expect((recovery := service.recover()).ok, "a recovery", recovery)
+    again = {id: sent[id] for id in list(sent)[:20]}
+    assert places(send(service, [*again, "new"])).items() >= again.items()

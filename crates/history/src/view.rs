@@ -36,7 +36,7 @@ pub use past::{Past, Present};
 pub use statement::Subject;
 pub use vetted::Vetted;
 
-use self::impatient::Impatient;
+pub use self::impatient::Impatient;
 use crate::Error;
 
 const TRACES_KEPT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
@@ -102,7 +102,9 @@ impl History {
     ) -> Self {
         let reader = Reader::new(Vec::new());
         let files = Files {
-            impatient_archive: archive.clone().map(Impatient::over),
+            impatient_archive: archive
+                .clone()
+                .map(|it| Impatient::over(it, impatient::PATIENCE)),
             impatient_reader: RwLock::new(reader.clone()),
             reader: RwLock::new(reader),
             disk,

@@ -125,9 +125,10 @@ impl View {
     }
 }
 
+/// A new replica takes no plain id until it has the runs, which its peers have if the archive is silent.
 fn files_of(history: &History) -> Files {
     Files {
         disk: history.disk().clone(),
-        others: history.other_sources(),
+        others: history.impatient().other_sources(),
     }
 }

@@ -9,32 +9,37 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_store::{Archive, FileSource, Watchdog};
+use kedge_store::{FileSource, Watchdog};
 
-/// For each call, beside a second for each MiB of a read, up to 64. A search makes several, so with
-/// a slower archive it would outlast the 30 s of a command anyway.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// A search makes several calls, so with a slower archive it would outlast the 30 s of a command anyway.
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
 /// While a call that it gave up is still unanswered, the next ones fail at once.
-pub(super) struct Impatient {
-    archive: Arc<Archive>,
+pub struct Impatient {
+    archive: Arc<dyn FileSource>,
+    patience: Duration,
     watchdog: Watchdog,
 }
 
 impl Impatient {
-    pub(super) fn over(archive: Arc<Archive>) -> Arc<dyn FileSource> {
+    /// The `patience` is for each call, beside a second for each MiB of a read, up to 64.
+    pub fn over(archive: Arc<dyn FileSource>, patience: Duration) -> Arc<dyn FileSource> {
         let watchdog = Watchdog::default();
-        Arc::new(Self { archive, watchdog })
+        Arc::new(Self {
+            archive,
+            patience,
+            watchdog,
+        })
     }
 
     fn call<T: Send + 'static>(
         &self,
         (name, bytes): (&str, u64),
-        call: impl FnOnce(&Archive, &str) -> io::Result<T> + Send + 'static,
+        call: impl FnOnce(&dyn FileSource, &str) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let limit = PATIENCE + Duration::from_secs((bytes >> 20).min(64));
+        let limit = self.patience + Duration::from_secs((bytes >> 20).min(64));
         let (archive, name) = (self.archive.clone(), name.to_owned());
-        self.watchdog.run(limit, move || call(&archive, &name))
+        self.watchdog.run(limit, move || call(&*archive, &name))
     }
 }
 
@@ -44,7 +49,7 @@ impl FileSource for Impatient {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        self.call((folder, 0), Archive::list)
+        self.call((folder, 0), |archive, folder| archive.list(folder))
     }
 
     fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
