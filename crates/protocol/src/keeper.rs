@@ -97,6 +97,9 @@ impl AwaitSilence {
 pub struct Awaited {
     pub challenge: u64,
     pub silent: Option<Silent>,
+    /// The keeper leaves this identity to the listed nodes: `recover_after` is set, and no operator
+    /// has a fence on it.
+    pub is_unattended: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

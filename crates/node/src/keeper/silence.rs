@@ -311,9 +311,15 @@ impl Keeper {
             let _either_way = timeout(left.min(due_in).min(lapse), news).await;
         };
         let random = || u64::from_le_bytes((self.host.setup.entropy)().as_chunks().0[0]);
+        let vigil = self.vigil(&*self.held(&identity)?);
+        let is_unattended = vigil.recover_after.is_some() && vigil.fenced != Fenced::ByOperators;
         let signs = &mut *self.signs();
         let challenge = signs.challenges.issue(signs.now, random);
-        Ok(Awaited { challenge, silent })
+        Ok(Awaited {
+            challenge,
+            silent,
+            is_unattended,
+        })
     }
 
     async fn report_silence(&self, silence: Silence) -> Result<Silent, Refusal> {

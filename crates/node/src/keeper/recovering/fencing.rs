@@ -80,6 +80,10 @@ impl Keeper {
             Runner::Node(key) => return Err(self.stranger(&key)),
         };
         let held = self.until_held(&identity).await?;
+        // The withdrawal's own look may have let the successor open, and so used the approvals up.
+        if self.stance().note.standing.fenced() == Fenced::No {
+            return Ok(false);
+        }
         self.check_may_fence(&held, operator, approval.as_ref())
             .await?;
         let withdrawing = self.change_note(move |note, _| {

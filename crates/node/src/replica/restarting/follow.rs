@@ -450,17 +450,20 @@ impl Replica {
     }
 
     /// Whether to take the keepers' word for a successor whose replicas do not answer. They may be lost
-    /// in turn, and this node needed to recover it. An operator's is left for his command to open.
+    /// in turn, and this node needed to recover it. A seat of an operator's is left for his command to
+    /// open, unless the nodes are to manage without him.
+    ///
+    /// His command dies before it has handed the seats their anchor, and he withdraws. They would neither
+    /// open the successor nor help to recover it.
     async fn may_go_on_unproved(&self, found: &Successor) -> bool {
         let (lineage, followed) = (&found.lineage, &found.followed);
         let last = (lineage.links.last()).and_then(|link| lineage.keeper_succession_by(link));
         let is_seated = followed.roster().keys().contains(&self.host.setup.key);
-        match last.zip(followed.keepers()) {
-            Some((last, keepers)) if last.statement.automatic || !is_seated => {
-                self.is_listed_by(keepers).await
-            }
-            _ => false,
-        }
+        let Some((last, keepers)) = last.zip(followed.keepers()) else {
+            return false;
+        };
+        (self.ask_if_listed(keepers).await)
+            .is_some_and(|word| last.statement.automatic || !is_seated || word.is_unattended)
     }
 }
 

@@ -92,7 +92,13 @@ impl Signs {
             .collect()
     }
 
-    fn hear(&mut self, keeper: ReplicaId, Awaited { challenge, silent }: Awaited) {
+    fn hear(
+        &mut self,
+        keeper: ReplicaId,
+        Awaited {
+            challenge, silent, ..
+        }: Awaited,
+    ) {
         if let Some(Silent { look, .. }) = &silent
             && look.end() >= self.in_force.0
         {
@@ -264,10 +270,10 @@ impl Replica {
         }
     }
 
-    /// Whether one of these `keepers` has gone on under their identity, and lists this node there.
-    pub(crate) async fn is_listed_by(&self, keepers: &KeeperList) -> bool {
+    /// The answer of one of these `keepers` that has gone on under their identity, and lists this node there.
+    pub(crate) async fn ask_if_listed(&self, keepers: &KeeperList) -> Option<Awaited> {
         let call = AwaitSilence::default().under(keepers.identity);
         let keepers = Vec::from_iter(keepers.keepers.iter().map(Member::from));
-        (self.host.ask_any(&keepers, &call, CALL_TIMEOUT).await).is_some()
+        self.host.ask_any(&keepers, &call, CALL_TIMEOUT).await
     }
 }
