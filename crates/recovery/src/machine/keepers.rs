@@ -326,8 +326,18 @@ impl Machine {
     /// the day's payments, although the other two keepers hold them.
     pub(super) fn note_keepers_ends(&mut self) {
         let (looks, fences) = (&self.rounds.keeper_looks, &self.rounds.keeper_fences);
-        for (id, report) in looks.answers.iter().chain(&fences.answers) {
-            let end = report.end().map(|end| (end.entry.term, end.checkpoint()));
+        // One that cannot load its ledger names no end, and yet most of its files may be sound.
+        let unloaded = looks.refusals.iter().filter(|(_, why)| {
+            let obstacle = Obstacle::of(why);
+            why.is(Code::CatchingUp)
+                || matches!(
+                    obstacle,
+                    Obstacle::Empty | Obstacle::Damaged | Obstacle::Storage
+                )
+        });
+        let ends = (looks.answers.iter().chain(&fences.answers)).map(|(id, it)| (id, it.end()));
+        for (id, end) in unloaded.map(|(id, _)| (id, None)).chain(ends) {
+            let end = end.map(|end| (end.entry.term, end.checkpoint()));
             self.sources.tips.insert(
                 *id,
                 Tip {
@@ -342,6 +352,14 @@ impl Machine {
     pub(super) fn keepers_left(&self) -> impl Iterator<Item = Member> {
         let has_answered = |one: &&Member| self.sources.tips.contains_key(&id_of(one));
         self.plan.keepers.iter().filter(has_answered).cloned()
+    }
+
+    /// Whether only a merge can show what one of those holds, and none has read it.
+    pub(super) fn has_unread_keeper(&self) -> bool {
+        let is_unread = |id: ReplicaId| {
+            self.sources.tips[&id].end.is_none() && !self.sources.merged_keepers.contains(&id)
+        };
+        self.keepers_left().any(|one| is_unread(id_of(&one)))
     }
 
     /// Chooses from the reports so far, once their logs are compared. With enough of them, it waits

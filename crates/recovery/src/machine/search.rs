@@ -60,6 +60,8 @@ pub struct Sources {
     comparing: Vec<(Checkpoint, Checkpoint)>,
     /// Each source's point that a merge has taken into account.
     merged: BTreeSet<(ReplicaId, Checkpoint)>,
+    /// The keepers whose files a merge was given.
+    pub merged_keepers: Ids,
     /// The last merge that found anything, and its machine.
     best_merge: Option<(ReplicaId, Found)>,
 }
@@ -187,7 +189,7 @@ impl Machine {
         // The floor names a history that the best one may merely go on from.
         let wants_fork = self.sources.best_merge.is_none()
             && (best.forks.iter()).any(|fork| Some(fork.end) == self.plan.floor);
-        if !holds_all || lacks_floor || is_disputed || wants_fork {
+        if !holds_all || lacks_floor || is_disputed || wants_fork || self.has_unread_keeper() {
             self.merge(Some(holder), &offers, is_fenced)?;
         }
 
@@ -421,7 +423,8 @@ impl Machine {
         let covered = BTreeSet::from_iter(of_tips.chain(of_offers));
         let reports = &self.reports(is_fenced).answers;
         let reader = holder.or(reports.keys().copied().find(|id| self.is_live(id)));
-        let Some(reader) = reader.filter(|_| !covered.is_subset(&self.sources.merged)) else {
+        let has_news = !covered.is_subset(&self.sources.merged) || self.has_unread_keeper();
+        let Some(reader) = reader.filter(|_| has_news) else {
             self.check_not_succeeded(&Fate::NoneRecorded, false)?;
             return Err(self.no_ledger(is_fenced).into());
         };
@@ -429,6 +432,7 @@ impl Machine {
         let is_patient = mirrors.len() == 1;
         (self.sources.hurried).extend(mirrors.iter().filter(|_| !is_patient));
         self.sources.merged.extend(covered);
+        self.sources.merged_keepers = self.keepers_left().map(|one| id_of(&one)).collect();
         self.read_sources(reader, offers, mirrors, is_patient)
     }
 

@@ -50,7 +50,9 @@ impl Machine {
             None => searches.pending.contains(id) && self.is_live(id),
         };
         let mut sharing = BTreeMap::<&str, Vec<(&ReplicaId, &DiskReport)>>::new();
-        for (id, report) in &looks.answers {
+        // Behind the fence, nothing counts that a machine has read which refused it.
+        let takes_part = |(id, _): &(&ReplicaId, _)| !self.rounds.fences.refusals.contains_key(id);
+        for (id, report) in looks.answers.iter().filter(takes_part) {
             let archive = report.archive.as_deref();
             archive.inspect(|archive| sharing.entry(archive).or_default().push((id, report)));
         }
@@ -124,8 +126,8 @@ impl Machine {
     /// Those whose files can be read just now.
     pub(super) fn live_machines(&self, is_fenced: bool) -> Vec<Member> {
         let live = (self.reports(is_fenced).answers.keys()).filter(|id| self.is_live(id));
-        live.filter_map(|id| self.plan.machine(id).cloned())
-            .collect()
+        let machines = live.filter_map(|id| self.plan.machine(id).cloned());
+        machines.chain(self.keepers_left()).collect()
     }
 
     pub(super) fn search_step(&self, merge: Option<Merge>, terms: SearchTerms) -> Search {

@@ -83,9 +83,31 @@ impl Recovering {
 }
 
 impl Keeper {
+    /// Answers a step. The machines that an operator's look names may read the files, whatever the answer.
+    ///
+    /// The last keeper has a flipped bit in its last entry, and cannot load its ledger. The recovery
+    /// would take last night's backup, and drop the sound segments on this disk.
+    pub(super) async fn accept_step(
+        self: Arc<Self>,
+        caller: Fingerprint,
+        identity: Fingerprint,
+        step: RecoveryStep,
+    ) -> Reply {
+        let visitors = match &step {
+            RecoveryStep::KeeperLook(look) => look.visitors.clone(),
+            _ => Vec::new(),
+        };
+        let reply = self.clone().run_step(caller, identity, step).await;
+        if self.is_operator(&caller) {
+            let visit = |key| (key, (caller, Instant::now()));
+            (self.recovering.visitors.lock()).extend(visitors.into_iter().map(visit));
+        }
+        reply
+    }
+
     /// Takes a step. It is finished even if the caller dies, since it may have taken the state out of
     /// the ledger.
-    pub(super) async fn accept_step(
+    async fn run_step(
         self: Arc<Self>,
         caller: Fingerprint,
         identity: Fingerprint,
@@ -148,7 +170,7 @@ impl Keeper {
         match step {
             RecoveryStep::Watch(_) => self.vitals(),
             RecoveryStep::KeeperLook(step) => {
-                KeeperLook::reply(self.be_looked_at(runner, identity, step).await)
+                KeeperLook::reply(self.be_looked_at(identity, step).await)
             }
             RecoveryStep::KeeperFence(step) => {
                 KeeperFence::reply(self.be_fenced(runner, identity, step).await)

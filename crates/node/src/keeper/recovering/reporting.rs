@@ -18,7 +18,6 @@ use kedge_tasks::offload;
 use kedge_trust::{Checkpoint, Code, Fingerprint, Signed};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::Runner;
 use crate::keeper::{HUNG_DISK, Held, Keeper};
 
 /// How long a step waits for a keeper that has just started to verify its ledger.
@@ -31,7 +30,6 @@ const COMPARE_TIMEOUT: Duration = Duration::from_secs(5);
 impl Keeper {
     pub(super) async fn be_looked_at(
         &self,
-        runner: Runner,
         identity: Fingerprint,
         step: KeeperLook,
     ) -> Result<KeeperReport, Refusal> {
@@ -44,11 +42,6 @@ impl Keeper {
             self.until_held(&identity).await?,
             self.host.setup.disk.clone(),
         );
-        if let Runner::Operator(operator) = runner {
-            let visit = (operator, Instant::now());
-            let visitors = step.visitors.iter().map(|key| (*key, visit));
-            self.recovering.visitors.lock().extend(visitors);
-        }
         let unwritable = |why: String| {
             Refusal::new(
                 Code::StorageFailed,
