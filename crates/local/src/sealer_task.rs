@@ -460,14 +460,17 @@ impl SealerTask {
                 self.sealer.publish(disk, staged, receipt)
             })
         });
-        if published.is_some() {
+        // Evidence may be recorded out of order.
+        let shown = self.seal_progress.borrow().snapshot;
+        let is_newest = shown.is_none_or(|(it, _)| it.seqno <= cut.evidence.seqno);
+        if published.is_some() && is_newest {
             let snapshot = Some((cut.evidence, self.sealer.snapshot_bytes()));
             (self.seal_progress)
                 .send_modify(|it| (it.snapshot, it.past) = (snapshot, cut.past.clone()));
         }
         self.report();
         let has_mirrors = self.sealer.state().directory().mirrors().len() > 0;
-        cut.past.filter(|_| has_mirrors)
+        cut.past.filter(|_| has_mirrors && is_newest)
     }
 
     pub fn sealer(&self) -> &Sealer {

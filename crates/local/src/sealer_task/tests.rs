@@ -30,44 +30,96 @@ impl Owner for Node {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn readers_do_not_wait_for_an_epochs_first_snapshot() {
+struct Writes {
+    signer: Signer,
+    executor: Executor,
+    last: Option<EntryId>,
+}
+
+impl Writes {
+    fn commit(&mut self, request: Request) -> (Entry, Committed) {
+        let (block, _) = self.executor.execute(&[request], &self.signer, Term(1));
+        let (term, index) = (Term(1), Index::after(self.last));
+        let id = *self.last.insert(EntryId { term, index });
+        let payload = Payload::Block(block.into());
+        (Entry { id, payload }, self.executor.commit())
+    }
+
+    /// Gives the last seqno, and whether a segment closes there.
+    async fn feed(&mut self, feed: &Feed, request: Request) -> (Seqno, bool) {
+        let (entry, committed) = self.commit(request);
+        let fed = (entry.block().unwrap().last(), entry.closes());
+        let room = feed.reserve(&entry).await.unwrap();
+        feed.send(entry, Some(committed), room);
+        fed
+    }
+}
+
+fn snapshot_every(count: u64) -> Request {
+    Request::Changes(vec![Change::SnapshotEvery(count)])
+}
+
+/// A new ledger that has just made its first cut, at seqno 2.
+fn at_first_cut() -> (Writes, Surroundings, Sealer, Cut) {
     let signer = Signer {
         key: Arc::new(ServiceKey::from_seed([1; 32])),
         ledger: LedgerId([7; 16]),
         epoch: Epoch(0),
     };
     let (ledger, key) = (signer.ledger, signer.key.public());
-    let (mut executor, mut last) = (Executor::new(State::empty()), None);
-    let mut commit = |request: Request| {
-        let (block, _) = executor.execute(&[request], &signer, Term(1));
-        let (term, index) = (Term(1), Index::after(last));
-        let (id, payload) = (
-            *last.insert(EntryId { term, index }),
-            Payload::Block(block.into()),
-        );
-        (Entry { id, payload }, executor.commit())
+    let mut writes = Writes {
+        signer,
+        executor: Executor::new(State::empty()),
+        last: None,
     };
     let head = Head::genesis(Format::NEWEST, ledger, key);
     let mut sealer = Sealer::new(State::empty(), head.clone(), None, None);
     let mut feed_with = |request| {
-        let (entry, committed) = commit(request);
+        let (entry, committed) = writes.commit(request);
         sealer.feed(&entry, Some(&committed))
     };
     feed_with(Request::Genesis { ledger, key });
-    let cut = feed_with(Request::Changes(vec![Change::SnapshotEvery(2)])).unwrap();
+    let cut = feed_with(snapshot_every(2)).unwrap();
     let (disk, identity) = (Arc::new(MemoryDisk::new(0)), head.key.fingerprint());
     let log = Log::create(disk.clone(), head).unwrap();
-    let resting = CancellationToken::new();
     let around = Surroundings {
         writer: Writer::spawn(disk.clone(), Arc::new(Node), identity, log),
         window: Arc::new(Window::new(sealer.open_part().head()).into()),
         owner: Arc::new(Node),
-        resting: resting.clone(),
+        resting: CancellationToken::new(),
         divergence: watch::Sender::new(None),
         disk,
         identity,
     };
+    (writes, around, sealer, cut)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_is_published_late_hides_no_newer_one() {
+    let (mut writes, around, sealer, first) = at_first_cut();
+    let (mut task, _feed, progress) = SealerTask::new(around, sealer, None);
+    task.stage(&first);
+    let (entry, committed) = writes.commit(snapshot_every(1));
+    let second = task.sealer.feed(&entry, Some(&committed)).unwrap();
+    task.stage(&second);
+
+    for cut in [&second, &first] {
+        let (_, committed) = writes.commit(Request::Evidence(cut.evidence));
+        let leaf = committed.evidence().next().unwrap();
+        let (Signer { key, ledger, epoch }, path) = (&writes.signer, Vec::new());
+        let tree = Checkpoint::of(&cut.segment().frontier());
+        let receipt = Receipt::sign(key, *ledger, *epoch, tree.seqno, tree.root, &leaf, vec![]);
+        task.compare(Inclusion { tree, leaf, path }).unwrap();
+        task.publish(&receipt);
+        assert_eq!(progress.borrow().snapshot.unwrap().0, second.evidence);
+    }
+    assert!(task.waiting.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_do_not_wait_for_an_epochs_first_snapshot() {
+    let (mut writes, around, sealer, cut) = at_first_cut();
+    let resting = around.resting.clone();
     let (task, feed, mut progress) = SealerTask::new(around, sealer, None);
 
     // While every thread that could write it is held, the snapshot is not staged.
@@ -77,18 +129,14 @@ async fn readers_do_not_wait_for_an_epochs_first_snapshot() {
         assert!(timeout(Duration::ZERO, holding).await.is_err());
     }
     let running = tokio::spawn(task.run(Some(cut)));
-    let (entry, committed) = commit(Request::Changes(vec![Change::SnapshotEvery(100)]));
-    let (end, room) = (entry.block().unwrap().last(), feed.reserve(&entry).await);
-    feed.send(entry, Some(committed), room.unwrap());
+    let (end, _) = writes.feed(&feed, snapshot_every(100)).await;
     let shown = progress.wait_for(|progress| progress.open.seqno() == end);
     let is_shown = timeout(Duration::from_secs(60), shown).await.is_ok();
     let (open_end, mut end) = (end, end);
     for every in [1, 100] {
-        let (entry, committed) = commit(Request::Changes(vec![Change::SnapshotEvery(every)]));
-        assert_eq!(entry.closes(), every == 1);
-        let room = feed.reserve(&entry).await.unwrap();
-        end = entry.block().unwrap().last();
-        feed.send(entry, Some(committed), room);
+        let closes;
+        (end, closes) = writes.feed(&feed, snapshot_every(every)).await;
+        assert_eq!(closes, every == 1);
     }
     let fed = progress.wait_for(|it| (it.open.seqno(), it.ahead.seqno()) == (open_end, end));
     let is_fed = timeout(Duration::from_secs(60), fed).await.is_ok();
