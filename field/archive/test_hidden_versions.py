@@ -26,7 +26,12 @@ def hide(bucket, method, folder):
 
 @pytest.mark.parametrize(
     ("method", "folder"),
-    [("DELETE", "p/"), ("PUT", "p/"), ("DELETE", "p/unsealed/"), ("PUT", "p/ledger/")],
+    [
+        ("DELETE", "p/"),
+        ("PUT", "p/"),
+        ("DELETE", ("p/unsealed/", "p/unconfirmed/")),
+        ("PUT", "p/ledger/"),
+    ],
 )
 def test_the_runbook_brings_back_all_that_was_archived(site, monkeypatch, method, folder):
     bucket = LockedBucket(site, monkeypatch)

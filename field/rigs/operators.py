@@ -7,7 +7,7 @@ import subprocess
 from contextlib import suppress
 from itertools import count
 
-from rigs.service import ASKS_OF_AN_ARCHIVE, LONG, empty, kedge, program, require, within
+from rigs.service import LONG, empty, kedge, program, require, within
 
 FIVE = tuple(f"replica{number}" for number in range(1, 6))
 CLEAN = ("spare7", "spare8", "spare9")
@@ -34,7 +34,7 @@ def planned(service, *flags):
 def killed_recovery(service, step, *flags):
     words = ["recover", "--config", service.office / "operator.toml", "--die-after", step, *flags]
     run = subprocess.run([program(), *map(str, words)], capture_output=True, check=False)
-    if ASKS_OF_AN_ARCHIVE.encode() in run.stderr:
+    if service.is_asked_of_no_archive(run.stderr.decode()):
         return killed_recovery(service, step, *flags, "--without-archive")
     return require(run.returncode == -signal.SIGKILL, f"it did not reach {step}: {run.stderr}")
 

@@ -25,7 +25,6 @@ import pytest
 from rigs.link import Link
 
 PR_CAPBSET_DROP, CAP_DAC_OVERRIDE = 24, 1
-ASKS_OF_AN_ARCHIVE = "whether the service had an archive"
 THREE = ("replica1", "replica2", "replica3")
 KEEPERS = ("keeper1", "keeper2", "keeper3", "keeper4", "keeper5")
 # The replicas and spares of deploy/cluster.toml.
@@ -176,7 +175,7 @@ class Service:
         """`names` may be a dictionary, which gives each node's site."""
         self.office, self.names, self.network = office, list(names), network
         self.sites = dict(names) if isinstance(names, dict) else {}
-        self.environments = {}
+        self.settings, self.environments = {}, {}
         self.identity = office / "service.pem"
         self.ports = {name: free_port() for name in names}
         self.processes, self.links = {}, {}
@@ -442,11 +441,14 @@ class Service:
         self.start()
 
     def recover(self, *flags, **options):
-        """Asked whether the service had an archive that no file names, it says that it had none."""
         words = "recover", "--config", self.office / "operator.toml", *flags
         done = kedge(*words, **options)
-        is_asked = not done.ok and done.names(ASKS_OF_AN_ARCHIVE)
-        return kedge(*words, "--without-archive", **options) if is_asked else done
+        must_answer = not done.ok and self.is_asked_of_no_archive(done.text)
+        return kedge(*words, "--without-archive", **options) if must_answer else done
+
+    def is_asked_of_no_archive(self, refusal):
+        """Whether it is asked if it had an archive, and its operator knows that it had none."""
+        return "whether the service had an archive" in refusal and "archive" not in self.settings
 
     def recover_as_advised(self, *flags):
         """Recovers, accepting a loss if a refusal offers one. `text` is that of both runs."""
