@@ -50,7 +50,7 @@ pub fn next(most: usize) -> io::Result<&'static Handle> {
             }
         });
         if let Err(second) = thread.set(builder.build()?) {
-            second.shutdown_background();
+            crate::end_in_background(second);
         }
     }
     Ok(thread.wait().handle())

@@ -28,6 +28,7 @@ mod parameters;
 pub mod query;
 mod reads;
 mod routes;
+mod runtimes;
 mod search;
 pub mod service;
 mod shares;
@@ -49,6 +50,7 @@ pub use claims::Claims;
 pub use lineages::Lineages;
 pub use listener::serve;
 pub use routes::openapi;
+pub use runtimes::end_in_background;
 pub use shares::{Portion, Shares};
 
 use self::feeds::Feeds;

@@ -13,8 +13,7 @@ pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Res
 
 pub fn run_on<T>(runtime: Runtime, work: impl Future<Output = T>) -> T {
     let result = runtime.block_on(work);
-    // Dropping a runtime waits for its blocking tasks, which may never end.
-    runtime.shutdown_background();
+    kedge_api::end_in_background(runtime);
     result
 }
 

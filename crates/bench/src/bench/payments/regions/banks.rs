@@ -133,7 +133,7 @@ impl Program {
 impl Drop for Program {
     fn drop(&mut self) {
         if let Some(thread) = self.thread.take() {
-            thread.shutdown_background();
+            kedge_api::end_in_background(thread);
         }
     }
 }
