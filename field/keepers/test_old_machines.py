@@ -7,7 +7,13 @@ import shutil
 import time
 
 from rigs.clocks import balance_at, clocks_off_by, stamp
-from rigs.disasters import expect_nothing_lost, kept_service, lose_everything, machine_images
+from rigs.disasters import (
+    destroy,
+    expect_nothing_lost,
+    kept_service,
+    lose_everything,
+    machine_images,
+)
 from rigs.keys import operators, use_key
 from rigs.network import private_network
 from rigs.operators import CLEAN, FIVE, add_clean_machines, code, copy_office, settle
@@ -141,9 +147,12 @@ def test_rolled_back_replicas_do_nothing_for_an_operator_whose_revocation_they_f
 def test_a_revocation_in_the_last_block_holds(site):
     service = kept_service(site)
     before = operators(service)
+    # These obey the operator's key of today.
+    service.prepare(*(early := ("spare4", "spare5", "spare6")))
     service.new_key("next")
     service.operate("key", "rotate", service.office / "operator.pem", service.office / "next.pem")
-    lose_everything(service, ("spare4", "spare5", "spare6"))
+    destroy(service, *THREE)
+    service.start(*early)
     assert service.recover().json["error"]["code"] == "not_admitted"
     for kind in ("pem", "key"):
         shutil.copy(service.office / f"next.{kind}", service.office / f"operator.{kind}")

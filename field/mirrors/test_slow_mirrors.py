@@ -49,9 +49,12 @@ def test_a_slow_mirror_is_not_read_to_its_end_if_a_fast_one_has_as_much(site):
     expect(slow.moved < held, "the slow one to be given up", f"{slow.moved} bytes")
 
 
-@known_issue("a mirror earns time with bytes that are no part of the ledger")
+@known_issue("a mirror earns time with bytes that are no part of the ledger", always=False)
 def test_junk_from_a_mirror_earns_it_no_time(site):
-    """Its log takes a second to read, and the junk after it four minutes."""
+    """Its log takes a second to read, and the junk after it four minutes.
+
+    This mirror is honest, and offers no log if it notices the junk first.
+    """
     service = two_mirrors(site)
     service.stop("mirror2")
     await_mirror(service)

@@ -297,6 +297,7 @@ fn no_bank_leaves_an_identity_that_still_commits() {
         cluster
             .recover()
             .words(&format!("--accept-loss-after {last} --onto {onto}"))
+            .arg("--without-archive")
     });
     old.iter().for_each(|node| node.signal(Signal::CONT));
 

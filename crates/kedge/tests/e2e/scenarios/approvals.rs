@@ -339,7 +339,8 @@ fn a_loss_needs_its_own_approval_even_on_machines_that_remember_nothing() {
     for node in &nodes {
         fs::remove_file(node.data.with_file_name("operators")).unwrap();
     }
-    let lossy = || cluster.command(&format!("recover --accept-loss-after {last}"));
+    let words = format!("recover --accept-loss-after {last} --without-archive");
+    let lossy = || cluster.command(&words);
     assert_eq!(lossy().refused().code, "not_approved");
     assert_eq!(
         lossy().with("--approved", lossless).refused().code,

@@ -131,7 +131,7 @@ fn a_rerun_is_followed_through_the_identities_that_it_left_unopened() {
 fn a_plans_machines_open_no_second_successor_whatever_else_they_forget() {
     let (cluster, _, _) = approving(3);
     let before = cluster.save_identity("before.pem");
-    let lossy = cluster.lose_all_but_one();
+    let lossy = cluster.lose_all_but_one() + " --without-archive";
     let nodes = cluster.replicas();
     let backup = Backup::of(&nodes[0].data);
     let plan = cluster.planned(cluster.command(&lossy), "plan.json", &[1, 2]);
