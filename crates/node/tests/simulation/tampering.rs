@@ -101,7 +101,7 @@ pub fn open_segments(disk: &MemoryDisk) -> Vec<String> {
     names
 }
 
-fn files(disk: &MemoryDisk, folder: &str) -> Vec<String> {
+pub fn files(disk: &MemoryDisk, folder: &str) -> Vec<String> {
     let listed = disk.list(folder).unwrap().into_iter();
     let whole = listed.filter(|(name, length)| *length > 0 && !name.ends_with(".partial"));
     whole.map(|(name, _)| name).collect()

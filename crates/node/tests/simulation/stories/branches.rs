@@ -8,11 +8,12 @@ use std::ops::Range;
 use kedge_node::host::{MarksNote, Vault};
 use kedge_recovery::{Milestone, Plan};
 use kedge_rules::safeguards::Safeguard;
-use kedge_store::MemoryDisk;
+use kedge_store::{Disk, MemoryDisk, UNSEALED};
 use kedge_trust::{Anchor, Code, Completeness, Seqno};
 use rand::Rng;
 
 use crate::runner::for_seeds;
+use crate::tampering::files;
 use crate::world::{Machine, SECOND, Shape, TICK, World};
 
 const ALL: [usize; 3] = [0, 1, 2];
@@ -76,11 +77,18 @@ fn gone_back(seed: u64) -> (World, Seqno, Seqno) {
     world.run_for(SECOND);
     let (first, parting) = (world.anchor(), world.status(0).commit);
     let early = world.images();
+    let archive = world.archive.clone().unwrap();
+    let archived = files(&archive, UNSEALED);
     world.mend();
     world.commit_changes(&ALL, 5, 1000);
     let late = world.images();
 
-    // Whole machines go back, or their marks would show the loss.
+    // Whole machines go back, or their marks would show the loss. So would an upload since.
+    for name in files(&archive, UNSEALED) {
+        if !archived.contains(&name) {
+            archive.remove(&name).unwrap();
+        }
+    }
     for machine in &world.machines {
         machine.vault.put_marks(&MarksNote::default()).unwrap();
     }
