@@ -5,13 +5,23 @@ payment in its place. The fifth then showed the first as settled, and the second
 
 **Cause.** Raft compares logs by term and index. The follower took the leader's commit point for its own entry with that id.
 
-**It is open.** These were tried, in this order.
+**Fix.** An append carries the leader's roots at the entry before it and at its commit point. A follower gives Raft a commit point only where its own log has the same root.
+If it has other entries under the leader's ids, it refuses the append and drops them, under the guard that keeps committed transactions. If Raft has already committed an entry
+that must go, the node raises an alarm and starts again from its last sealed segment. A read waits for the leader's seqno as well as its index.
 
-| attempt | result |
+| tried first | why it was not enough |
 | --- | --- |
-| An append carries the leader's root at the entry before it. A follower with another tree there, or other transactions under an id in the append, drops its own. | The false payment still showed. A heartbeat that matched an earlier entry had Raft commit all that it held from that term. |
-| The commit point has its root too. A follower that cannot compare that commits only as far as the append reaches. | The replica and the spares gave the right answers, and healed. Under load, spares once failed an assertion of Raft's: the leader had another id where they had applied an entry without transactions. Two stories in `stories/branches.rs` failed, for a cause that is not known. |
+| Only the root at the entry before the append | A heartbeat that matched an earlier entry had Raft commit all that it held from that term. |
+| Roots only until a follower has matched, and a commit point as far as the append reaches | Found by reading: an append that begins beyond the follower's log proves nothing, and a clone can write between two appends. |
+| Leaving entries with other ids to Raft | Spares had applied entries without transactions, which the images lacked. Raft never compares what it has committed, and a debug build failed an assertion there. |
 
-The second is the way on. It must also restart a follower whose applied entries have other ids than the leader's. Taking the term from the keepers would not tell clones apart that run at once.
+Taking the term from the keepers was not tried. It would not tell clones apart that run at once.
 
-**Test.** `field/keepers/test_reused_terms.py`, which is expected to fail.
+Two stories in `stories/branches.rs` failed beside the first attempts. They fail without any fix too, at one seed in forty: the archive had got changes that the story means to hide.
+The story now removes those uploads.
+
+**Cost.** About 75 bytes in every append, and so on a payment's path. They follow the entries, so the encoder may copy those once more. That was not measured.
+
+**Limits.** A leader of 0.4.0 sends no roots, but its service has no keepers. Roots cover only transactions, so entries without any are compared only if an append carries them.
+
+**Test.** `field/keepers/test_reused_terms.py`.

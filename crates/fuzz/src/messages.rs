@@ -127,7 +127,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         previous: None,
         entries,
         commit: None,
-        floor: None,
+        occasional: Default::default(),
     });
     let service = requests()
         .into_iter()

@@ -39,7 +39,7 @@ pub use own_segment::OwnSegment;
 pub use sealer_task::SealProgress;
 pub use supply::Supply;
 pub use upkeep::Upkeep;
-pub use window::{Window, end_of};
+pub use window::{Parting, Window, end_of};
 pub use writer::{Write, Writer};
 
 /// The node that a ledger belongs to.

@@ -120,6 +120,13 @@ impl Machine {
         Ok(())
     }
 
+    /// Undoes the entries from `first` on, unless that one is committed.
+    pub fn roll_back_from(&mut self, first: Index) {
+        if let Some(offset) = self.offset(first) {
+            self.roll_back_to(offset.min(self.executed.len()));
+        }
+    }
+
     /// Executes and signs the leader's own next entry.
     pub fn lead(
         &mut self,

@@ -38,6 +38,16 @@ pub struct Window {
     cut_commit: Seqno,
 }
 
+/// An entry from which a log must give way to a leader's.
+pub struct Parting {
+    /// As the leader names it.
+    pub first: EntryId,
+    /// The last seqno before it.
+    pub kept: Seqno,
+    /// Replicas that were cloned or rolled back have used its term again.
+    pub has_same_id: bool,
+}
+
 impl Window {
     pub fn new(head: &Head) -> Self {
         let start = Seqno(head.start.size());
@@ -111,12 +121,32 @@ impl Window {
         found.or(base.map(|entry| End { seqno, entry, root }))
     }
 
-    /// The last seqno before the first entry that differs from a leader's, if any does.
-    pub fn kept_by(&self, previous: Option<EntryId>, entries: &[Entry]) -> Option<Seqno> {
+    /// The last block with transactions up to the entry `id`, if that entry is here.
+    pub fn end_at(&self, id: EntryId) -> Option<End> {
+        self.holds(id, None).then(|| self.end_by(id.index))?
+    }
+
+    /// Whether this log has the entry `id`, and no other tree there than a leader's `tree`.
+    pub fn holds(&self, id: EntryId, tree: Option<Checkpoint>) -> bool {
+        let is_own = |tree| (self.end_by(id.index)).is_none_or(|own| own.checkpoint() == tree);
+        self.get(id.index).map(|own| own.id).or(self.base) == Some(id) && tree.is_none_or(is_own)
+    }
+
+    /// Where this log is seen to part from a leader's, which has `tree` at `previous`, and then `entries`.
+    pub fn parting(
+        &self,
+        (previous, tree): (Option<EntryId>, Option<Checkpoint>),
+        entries: &[Entry],
+    ) -> Option<Parting> {
+        if let Some((previous, tree)) = previous.zip(tree)
+            && let Some(own) = self.end_at(previous).filter(|it| it.checkpoint() != tree)
+        {
+            // A shorter tree may be the beginning of the leader's.
+            let is_shorter = own.seqno < tree.seqno;
+            return Some(self.parting_at(if is_shorter { previous } else { own.entry }));
+        }
         let differs = |id: EntryId, entry: Option<&Entry>| match self.get(id.index) {
-            Some(own) => {
-                own.id != id || entry.is_some_and(|entry| signature(entry) != signature(own))
-            }
+            Some(own) => own.id != id || entry.is_some_and(|entry| !is_alike(own, entry)),
             None => self.sealed_end.is_some_and(|(sealed, _)| {
                 id.index <= sealed.index && discard::contradicts(id, sealed)
             }),
@@ -124,11 +154,17 @@ impl Window {
         let theirs = entries.iter().map(|entry| (entry.id, Some(entry)));
         let mut theirs = previous.map(|id| (id, None)).into_iter().chain(theirs);
         let (first, _) = theirs.find(|(id, entry)| differs(*id, *entry))?;
-        if self.get(first.index).is_none() {
-            return Some(Seqno(0));
-        }
+        Some(self.parting_at(first))
+    }
+
+    fn parting_at(&self, first: EntryId) -> Parting {
         let dropped = self.range(first.index.0..u64::MAX).find_map(Entry::block);
-        Some(dropped.map_or(self.last_seqno(), |block| Seqno(block.first.index())))
+        let kept = dropped.map_or(self.last_seqno(), |block| Seqno(block.first.index()));
+        Parting {
+            first,
+            kept: self.get(first.index).map_or(Seqno(0), |_| kept),
+            has_same_id: self.holds(first, None),
+        }
     }
 
     pub fn sealed_end(&self) -> Option<(EntryId, Seqno)> {
@@ -238,6 +274,10 @@ pub fn end_of(entry: &Entry) -> Option<End> {
     })
 }
 
-fn signature(entry: &Entry) -> Option<&[u8]> {
-    entry.block().map(|block| &*block.signature)
+/// A block's signature covers all of it.
+fn is_alike(own: &Entry, theirs: &Entry) -> bool {
+    match own.block().zip(theirs.block()) {
+        Some((own, theirs)) => own.signature == theirs.signature,
+        None => own.payload == theirs.payload,
+    }
 }

@@ -2,7 +2,7 @@
 
 use kedge_rules::clearance::Candidacy;
 use kedge_store::EntryId;
-use kedge_trust::Time;
+use kedge_trust::{Checkpoint, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Entries;
@@ -20,16 +20,34 @@ pub struct Append {
     pub commit: Option<EntryId>,
     /// Any field after them would make the encoder grow its buffer, and copy them once more.
     pub entries: Entries,
-    /// The leader's floor of time, only while the follower has yet to store it.
-    #[serde(
-        skip_serializing_if = "Option::is_none",
-        deserialize_with = "unless_ended"
-    )]
-    pub floor: Option<Time>,
+    #[serde(skip_serializing_if = "Occasional::is_empty")]
+    pub occasional: Occasional,
 }
 
-/// An [`Append`] without a floor ends with its entries.
-fn unless_ended<'de, D: serde::Deserializer<'de>>(rest: D) -> Result<Option<Time>, D::Error> {
+/// What not every append carries. One without it ends with its entries.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Occasional {
+    /// The leader's floor of time, only while the follower has yet to store it.
+    #[serde(deserialize_with = "unless_ended")]
+    pub floor: Option<Time>,
+    /// The leader's tree at `previous`, if its memory shows that.
+    #[serde(deserialize_with = "unless_ended")]
+    pub tree: Option<Checkpoint>,
+    /// The same at `commit`.
+    #[serde(deserialize_with = "unless_ended")]
+    pub committed_tree: Option<Checkpoint>,
+}
+
+impl Occasional {
+    fn is_empty(&self) -> bool {
+        self.floor.is_none() && self.tree.is_none() && self.committed_tree.is_none()
+    }
+}
+
+/// Reads a last field, which a message of an earlier release lacks.
+pub(crate) fn unless_ended<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    rest: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(rest).unwrap_or(None))
 }
 

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use anchor_file::{AnchorFile, AnchorPath};
 pub use connection::{Connection, Connections, ask_in_bulk};
-pub use consensus::{Append, Appended, Reading, Vote, VoteAsked, VoteGiven};
+pub use consensus::{Append, Appended, Occasional, Reading, Vote, VoteAsked, VoteGiven};
 pub use packing::{Entries, pack};
 pub use refusal::Refusal;
 pub use request::{Request, TypedCall};

@@ -25,7 +25,7 @@ requests! {
         LeaveToken(LeaveToken) -> (),
         Redeem(Redeem) -> EntryId,
         Submit(Submit) -> Vec<Result<Acknowledgement, crate::Refusal>>,
-        Confirm(Confirm) -> (EntryId, Option<Horizon>),
+        Confirm(Confirm) -> Confirmed,
         Evidence(OwnEvidence) -> Option<Evidence>,
         SignRoster(SignRoster) -> Signature,
         Dismiss(Dismiss) -> (),
@@ -144,6 +144,17 @@ pub struct Acknowledgement {
 /// everything that will ever be dated before that.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Confirm(pub Option<Time>);
+
+/// A commit point.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Confirmed {
+    pub entry: EntryId,
+    pub horizon: Option<Horizon>,
+    /// The last seqno by that entry. Where a term was used again, a follower may have applied
+    /// entries without transactions in the place of the leader's.
+    #[serde(deserialize_with = "crate::consensus::unless_ended")]
+    pub seqno: Option<Seqno>,
+}
 
 /// Where the ledger stands in time, at a commit point.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -54,24 +54,26 @@ impl Engine {
         {
             return ready(Err(suspect())).boxed();
         }
+        let mut commit = None;
         if append.leader.candidacy.term >= self.core.log.vote().candidacy.term {
             self.core.note_contact();
-            if let Some(floor) = append.floor {
+            if let Some(floor) = append.occasional.floor {
                 self.core.host.time_floor.raise(floor);
             }
-            if let Err(doubt) = self.check_truncation(&append) {
+            if let Err(doubt) = self.check_truncation(&append).await {
                 return ready(Err(doubt)).boxed();
             }
             if let Some(disputed) = self.check(&append).await {
                 return ready(Ok(Appended::Disputed(disputed))).boxed();
             }
+            commit = self.proven_commit(&append);
         }
-        self.core.log.release.note_released(append.commit);
+        self.core.log.release.note_released(commit);
         let request = AppendEntriesRequest::<Types> {
             vote: types::raft_vote(append.leader),
             prev_log_id: append.previous.map(types::log_id),
             entries: append.entries.iter().map(types::raft_entry).collect(),
-            leader_commit: append.commit.map(types::log_id),
+            leader_commit: commit.map(types::log_id),
         };
         let raft = self.raft.clone();
         let mut answer = Box::pin(maybe_done(
@@ -237,7 +239,7 @@ impl Engine {
             previous: Some(base),
             entries: Vec::new().into(),
             commit: None,
-            floor: None,
+            occasional: Default::default(),
         };
         match self.admit(probe).await.await? {
             Appended::Matched(_) => Ok(leader),

@@ -13,8 +13,7 @@
 use std::time::Duration;
 
 use kedge_books::{Change, Request};
-use kedge_protocol::{Confirm, Horizon, Refusal};
-use kedge_store::EntryId;
+use kedge_protocol::{Confirm, Confirmed, Horizon, Refusal};
 use kedge_trust::{Format, Time};
 use tokio::time::{sleep, timeout};
 
@@ -32,7 +31,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 impl Engine {
     /// [`Engine::catch_up`], for a read of what came before `time`.
     pub async fn catch_up_to(&self, time: Time) -> Result<Horizon, Refusal> {
-        let (point, horizon) = if self.is_leading() {
+        let point = if self.is_leading() {
             self.confirm_to(Some(time)).await?
         } else {
             let call = Confirm(Some(time));
@@ -40,19 +39,22 @@ impl Engine {
             asked.await.map_err(|_| Refusal::no_leader())?
         };
         self.reach(point).await?;
-        horizon.ok_or_else(Refusal::no_leader)
+        point.horizon.ok_or_else(Refusal::no_leader)
     }
 
     /// [`Engine::confirm`], with a horizon that has reached `time` unless that is still to come.
-    pub async fn confirm_to(
-        &self,
-        time: Option<Time>,
-    ) -> Result<(EntryId, Option<Horizon>), Refusal> {
+    pub async fn confirm_to(&self, time: Option<Time>) -> Result<Confirmed, Refusal> {
         let horizon = match time {
             Some(time) => Some(Box::pin(self.settle(time)).await?),
             None => None,
         };
-        Ok((self.confirm().await?, horizon))
+        let entry = self.confirm().await?;
+        let end = self.core.log.window.read().end_at(entry);
+        Ok(Confirmed {
+            entry,
+            horizon,
+            seqno: end.map(|end| end.seqno),
+        })
     }
 
     async fn settle(&self, time: Time) -> Result<Horizon, Refusal> {

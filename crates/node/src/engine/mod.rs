@@ -54,7 +54,7 @@ use kedge_api::feed::Subscriber;
 use kedge_books::{Directory, Member, Request, Signer, View};
 use kedge_history::Maintenance;
 use kedge_local::{Applied, OpenLedger, SealProgress, Write, machine};
-use kedge_protocol::Refusal;
+use kedge_protocol::{Confirmed, Refusal};
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard;
 use kedge_rules::disks::LogSummary;
@@ -216,7 +216,7 @@ pub struct Engine {
     policy: policy::PolicyWork,
     forwarded: mpsc::Sender<forward::Forwarded>,
     pace: Mutex<pace::Pace>,
-    commit_points: Batched<EntryId>,
+    commit_points: Batched<Confirmed>,
     /// The leader's last entry, committed or not.
     pub log_ends: Batched<Option<EntryId>>,
     /// Held from the check of the clearance until Raft has taken the vote.

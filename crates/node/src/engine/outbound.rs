@@ -116,12 +116,22 @@ impl Peer {
             BRIEF
         };
         let entries = request.entries.into_iter().map(types::entry).collect();
+        let ids = [request.prev_log_id, request.leader_commit];
+        let [previous, commit] = ids.map(|id| id.map(types::entry_id));
+        let [tree, committed_tree] = [previous, commit].map(|id| {
+            let end = self.core.log.window.read().end_at(id?);
+            end.map(|end| end.checkpoint())
+        });
         let append = Append {
             leader: types::vote(request.vote),
-            previous: request.prev_log_id.map(types::entry_id),
+            previous,
             entries: self.packed(entries).await,
-            commit: request.leader_commit.map(types::entry_id),
-            floor: self.core.floor_for(self.own.id()),
+            commit,
+            occasional: kedge_protocol::Occasional {
+                floor: self.core.floor_for(self.own.id()),
+                tree,
+                committed_tree,
+            },
         };
         let (log, leader) = (&self.core.log, append.leader);
         let term = leader.candidacy.term;

@@ -132,6 +132,12 @@ impl Release {
         raise(&self.released, entry.map(|entry| entry.index));
     }
 
+    /// The last entry that Raft may have taken for committed, as a follower or as the leader.
+    pub fn last_committed(&self) -> Option<Index> {
+        let own = self.committed.borrow().map(|entry| entry.index);
+        own.max(*self.released.borrow())
+    }
+
     /// Notes the leader's own next block, before Raft has it, and the directory that it leaves.
     pub fn note_block(&self, block: EntryId, directory: &Arc<Directory>) {
         let led = &mut *self.led.lock();

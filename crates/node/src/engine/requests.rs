@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use kedge_protocol::Refusal;
 use kedge_protocol::{
-    self as protocol, Acknowledgement, Confirm, Connection, LogEnd, Removals, ServiceCall, Submit,
+    self as protocol, Acknowledgement, Confirm, Confirmed, Connection, LogEnd, Removals,
+    ServiceCall, Submit,
 };
 
 use crate::host::Host;
@@ -244,12 +245,11 @@ impl Engine {
         self.reach(self.commit_points.call().await?).await
     }
 
-    pub(super) async fn reach(&self, point: EntryId) -> Result<Applied, Refusal> {
+    pub(super) async fn reach(&self, point: Confirmed) -> Result<Applied, Refusal> {
         let mut applied = self.core.applied.subscribe();
         let reached = applied.wait_for(|applied| {
-            applied
-                .entry
-                .is_some_and(|entry| entry.index >= point.index)
+            applied.entry.map(|entry| entry.index) >= Some(point.entry.index)
+                && Some(applied.seqno) >= point.seqno
         });
         match timeout(READ_TIMEOUT, reached).await {
             Ok(Ok(applied)) => Ok(*applied),
@@ -294,16 +294,16 @@ impl Engine {
         release.until_answered(term, turn, enough).await;
     }
 
-    pub(super) async fn commit_point(self: Arc<Self>) -> Result<EntryId, Refusal> {
+    pub(super) async fn commit_point(self: Arc<Self>) -> Result<Confirmed, Refusal> {
         if self.is_leading() {
-            return self.confirm().await;
+            return self.confirm_to(None).await;
         }
         let asked = self.ask_leader(Confirm(None), Host::connection, READ_TIMEOUT);
         let for_the_caller = |why: Refusal| match why.code {
             Code::NoLeader => why,
             _ => Refusal::no_leader(),
         };
-        Ok(asked.await.map_err(for_the_caller)?.0)
+        asked.await.map_err(for_the_caller)
     }
 
     /// The directory at the end of the log, and its last released seqno, while this replica has too

@@ -37,7 +37,7 @@ pub fn answer(engine: Arc<Engine>, tip: EntryId, mut replies: Vec<(Responder, Re
 /// otherwise call a request out of turn when its successor has taken the one before.
 pub async fn is_current(engine: &Engine, tip: EntryId) -> bool {
     let confirmed = engine.commit_points.call().await;
-    if !confirmed.is_ok_and(|point| point.term == tip.term) {
+    if !confirmed.is_ok_and(|point| point.entry.term == tip.term) {
         return false;
     }
     let mut applied = engine.core.applied.subscribe();
