@@ -1,0 +1,34 @@
+"""A look-up and a payment agree on whether an id is forgotten."""
+
+import time
+
+import pytest
+
+from rigs.clocks import clocks_off_by
+from rigs.ids import send
+from rigs.service import LONG, expect, known_issue, require, within
+
+REMEMBERED = known_issue("a leader's table of recent ids still has one that is forgotten")
+
+
+@pytest.mark.parametrize("restarts", [True, pytest.param(False, marks=REMEMBERED)])
+@pytest.mark.parametrize("amount", [1, 2], ids=["the same values", "others"])
+def test_an_id_that_no_look_up_finds_is_new(site, restarts, amount):
+    def is_forgotten():
+        send(service, [f"{time.time_ns()}-{n}" for n in range(5)])
+        return service.ask("/v1/payments/X")[0] == 404
+
+    service = site.service(snapshot_every=5, names=("replica1",))
+    service.stop()
+    with clocks_off_by("+0 x100000"):
+        service.start()
+        (first,) = send(service, ["X"])
+        service.operate("policy", "--forget-ids-after", 1)
+        require(within(LONG, is_forgotten), "the id is kept")
+        service.operate("policy", "--forget-ids-after", "off")
+        if restarts:
+            service.stop()
+            service.start()
+    (again,) = send(service, ["X"], amount)
+    is_new = again["status"] == "settled" and again["seqno"] > first["seqno"]
+    expect(is_new or service.ask("/v1/payments/X")[0] == 200, "a new payment", again)
