@@ -78,14 +78,19 @@ impl Rejections {
 
     /// Returns once these, which the bank is about to act on, are on disk.
     pub async fn note(&self, new: Vec<Rejection>) -> Result<(), Error> {
+        let seqnos = self.seqnos_of(&new).await?;
+        let placed = new.into_iter().map(|it| (seqnos.get(&it.id).copied(), it));
+        self.note_at(placed.collect()).await
+    }
+
+    /// [`Self::note`] for a caller that knows where the ledger has each. Once [`Self::bank`] is
+    /// known this makes no call, so it works though the service has just died.
+    pub async fn note_at(&self, new: Vec<(Option<Seqno>, Rejection)>) -> Result<(), Error> {
         if new.is_empty() {
             return Ok(());
         }
-        let (bank, seqnos) = (self.bank().await?, self.seqnos_of(&new).await?);
-        let notes = new.into_iter().map(|rejection| Note {
-            seqno: seqnos.get(&rejection.id).copied(),
-            rejection,
-        });
+        let bank = self.bank().await?;
+        let notes = (new.into_iter()).map(|(seqno, rejection)| Note { rejection, seqno });
         let is_news = |new: &Note| {
             self.noted
                 .lock()
@@ -195,7 +200,8 @@ impl Rejections {
         Ok(())
     }
 
-    async fn bank_if_any(&self) -> Result<Option<&str>, Error> {
+    /// [`Self::bank`], or none for a caller that is no bank.
+    pub async fn bank_if_any(&self) -> Result<Option<&str>, Error> {
         match self.bank().await {
             Err(no_bank) if no_bank.code() == Code::Forbidden => Ok(None),
             bank => bank.map(Some),

@@ -220,9 +220,10 @@ impl Pay {
         if job.rows[0].source == IdSource::New {
             out.say(format_args!("This payment's id is {}.", job.rows[0].asked));
         }
-        let paid = match job.pay(!batch.is_empty(), self.resume).await {
-            Err(Stop::Failed(error)) => Err(Stop::Failed(error)),
-            paid => job.note_failures().await.and(paid),
+        let paid = job.pay(!batch.is_empty(), self.resume).await;
+        let paid = match (paid, job.note_failures().await) {
+            (Err(Stop::Failed(error)), _) | (_, Err(error)) => Err(Stop::Failed(error)),
+            (paid, Ok(())) => paid,
         };
         let rejects = match (&self.rejected, &self.agents) {
             (Some(path), _) => Rejects::SavedIn(path),

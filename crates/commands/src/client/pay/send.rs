@@ -68,6 +68,8 @@ impl Job {
         }
         // A service that is away, or knows no ids, fails this before any payment is in doubt.
         self.client.payment(self.rows[0].asked.id()).await?;
+        // Failures are noted under the bank's name, and by then the service may be gone.
+        self.rejections.bank_if_any().await?;
         for part in self.rows.chunks(MAX_ITEMS) {
             let asked =
                 (part.iter()).flat_map(|row| successors(Some(row.asked), |it| it.previous()));
@@ -100,20 +102,30 @@ impl Job {
         }
     }
 
-    /// Keeps the rows that are about to be reported as failed from ever settling.
+    /// Keeps the rows that are about to be reported as failed from ever settling. If it cannot,
+    /// they lose their results, and so are reported as unknown.
     ///
     /// A row is rejected, and paid under a new id. A loss takes both, and both files are paid again.
-    pub async fn note_failures(&self) -> Result<(), Stop> {
-        let has_failed = |row: &&Row| {
+    pub async fn note_failures(&mut self) -> Result<(), Error> {
+        let failure = |row: &Row| {
             row.result
-                .is_some_and(|it| it.id.is_some() && tries::has_failed(it))
+                .filter(|it| it.id.is_some() && tries::has_failed(*it))
         };
-        for part in self.rows.chunks(MAX_ITEMS) {
-            let failed = part.iter().filter(has_failed);
-            let rejections = failed.map(|row| row.rejection_of(row.tried));
-            self.rejections.note(rejections.collect()).await?;
+        let mut noted = Ok(());
+        for part in self.rows.chunks_mut(MAX_ITEMS) {
+            if noted.is_ok() {
+                let placed =
+                    |row: &Row| Some((Some(failure(row)?.seqno), row.rejection_of(row.tried)));
+                let failed = part.iter().filter_map(placed).collect();
+                noted = self.rejections.note_at(failed).await;
+            }
+            if noted.is_err() {
+                for row in part.iter_mut().filter(|row| failure(row).is_some()) {
+                    row.result = None;
+                }
+            }
         }
-        Ok(())
+        noted.map_err(Error::in_doubt)
     }
 
     async fn send(&mut self, is_first_batch: bool) -> Result<(), Stop> {
