@@ -18,6 +18,6 @@ Models that tested this found three gaps:
 
 **What no fix can do.** If that folder is gone too, two histories leave the same bytes everywhere: the message was rejected, or it settled and is due again. The manual has a step for that.
 
-**Cost.** A sync for each batch of rejections, up to 32 MiB of files, and memory for them. Only the newest 250,000 or so are sure to be kept.
+**Cost.** A sync for each batch of rejections, and disk and memory for the notes. Only [those of the last seven days](rejected-file-displaced-the-notes.md), and the newest 16 MiB, are sure to be kept.
 
 **Test.** `field/gateway/test_rejections.py` and `field/paying/test_lost_retries.py`.

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use kedge_books::PaymentId;
 use kedge_trust::Seqno;
@@ -13,8 +14,10 @@ use serde::{Deserialize, Serialize};
 use super::Rejection;
 use crate::trust::{LOCK_TIMEOUT, open_own};
 
-/// A longer file takes the place of the one before it.
+/// A longer file takes the place of the one before it, once that [may go](may_go).
 const LONGEST_FILE: u64 = 16 << 20;
+/// How long a note is kept at least, however many follow it.
+const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
 
 /// Each begins with its bank, since several may share a folder.
 #[derive(Serialize, Deserialize)]
@@ -95,6 +98,15 @@ fn older(path: &Path) -> PathBuf {
     path.with_added_extension("old")
 }
 
+/// A transfer is rejected. A large file with a wrong account follows, and its notes displace that
+/// one. A loss takes the rejection, and the transfer settles.
+fn may_go(older: &Path) -> bool {
+    match older.metadata().and_then(|it| it.modified()) {
+        Ok(written) => written.elapsed().is_ok_and(|age| age > KEPT_FOR),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
+    }
+}
+
 /// Gives all that is left, if the oldest had to go.
 pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<Option<Noted>> {
     let mut bytes = Vec::new();
@@ -107,7 +119,8 @@ pub(super) fn append(path: &Path, lines: &[Line]) -> io::Result<Option<Noted>> {
     // A writer that was paused with the lock stops no other. Only the change of files must wait.
     let is_locked = lock_within(&file, LOCK_TIMEOUT).is_ok();
     file.write_all(&bytes)?;
-    let is_full = is_locked && path.metadata().is_ok_and(|it| it.len() > LONGEST_FILE);
+    let is_long = path.metadata().is_ok_and(|it| it.len() > LONGEST_FILE);
+    let is_full = is_locked && is_long && may_go(&older(path));
     if is_full {
         fs::rename(path, older(path))?;
     }
