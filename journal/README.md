@@ -127,9 +127,12 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 ## Bugs
 
 - [A copy that was cut between two open segments passed for whole](bugs/a-copy-cut-between-open-segments.md)
+- [A keeper that could not load its ledger gave a recovery nothing](bugs/a-damaged-keeper-gave-nothing.md)
 - [A damaged list of ids stopped payments](bugs/a-damaged-list-of-ids.md)
 - [A damaged notice counted as none](bugs/a-damaged-notice-counted-as-none.md)
+- [A test's deleted run came back](bugs/a-deleted-run-that-came-back.md)
 - [Two sites were lost just as the first keepers were listed](bugs/a-disaster-at-the-first-list.md)
+- [`cluster recover --dry-run` could start an unattended recovery](bugs/a-dry-run-started-a-recovery.md)
 - [A dry run said that no machine answered, after 250 ms](bugs/a-dry-run-that-heard-nobody.md)
 - [A silent archive stopped every file](bugs/a-file-beside-a-silent-archive.md)
 - [A first write that was sent twice](bugs/a-first-write-sent-twice.md)
@@ -138,8 +141,10 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A halt for slow signatures](bugs/a-halt-for-slow-signatures.md)
 - [A halt at attested disks left out that it could not check](bugs/a-halt-that-did-not-say.md)
 - [A halt at an accepted loss hid an earlier rollback](bugs/a-halt-that-hid-a-rollback.md)
+- [A keeper that could get no ledger held up each command for 100 s](bugs/a-keeper-with-no-ledger-was-waited-for.md)
 - [A good disk that returned after a recovery did not stop the service](bugs/a-loss-across-a-recovery.md)
 - [Tests dated a loss before the crash that made it](bugs/a-loss-dated-before-the-crash.md)
+- [A damaged open segment hid the sealed ones before it](bugs/a-lost-end-hid-sealed-segments.md)
 - [A machine followed the service in the middle of a recovery](bugs/a-machine-followed-in-mid-recovery.md)
 - [Nothing showed that a mirror was ahead of its disk](bugs/a-mirror-ahead-of-its-disk.md)
 - [A mirror that started first never served again](bugs/a-mirror-lost-its-replicas.md)
@@ -151,8 +156,11 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A change that was made was called refused](bugs/a-repeat-refused.md)
 - [A rerun claimed a quorum that the first run lacked](bugs/a-reruns-grounds.md)
 - [A cursor was told of a loss that began too late](bugs/a-rollback-before-a-loss.md)
+- [A silent archive held up a recovery through keepers](bugs/a-silent-archive-held-up-the-keepers-recovery.md)
 - [A healthy recovery gave up a site that had only spares](bugs/a-site-of-spares.md)
+- [A mirror that lies can hold a recovery up](bugs/a-slow-mirror-that-lies.md)
 - [A link that could not be followed kept a replica from opening](bugs/a-stray-link-stopped-a-replica.md)
+- [An operator's `--accept` goes with a copy of his folder](bugs/acceptance-goes-with-a-copy.md)
 - [`mirror admit --all` took back a mirror that 0.4.0 had revoked](bugs/admit-all-after-an-upgrade.md)
 - [Errors whose advice paid twice](bugs/advice-that-paid-twice.md)
 - [What a bank was told after the operators went back](bugs/after-going-back.md)
@@ -160,12 +168,15 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Alarms about a loss ended too soon, or never](bugs/alarms-about-losses.md)
 - [An emptied keeper lowered its pledge](bugs/an-emptied-keeper-lowered-its-pledge.md)
 - [An upload made the archive's folder afresh](bugs/an-upload-remade-the-archive.md)
+- [One call with another key halts the operator in a copy of his folder](bugs/another-key-halts-a-copied-folder.md)
 - [`apply` never revoked a mirror whose URL another had taken](bugs/apply-kept-a-replaced-mirror.md)
+- [`apply` could not do without a site that was down](bugs/apply-with-a-site-down.md)
 - [`apply` succeeded while only a removed replica had some history](bugs/apply-without-hand-over.md)
 - [One `archive init` with a fast clock disabled the later ones](bugs/archive-init-and-clocks.md)
 - [What an archive's upkeep took on trust](bugs/archive-mishaps.md)
 - [An edit of the archive gave an outsider a seat](bugs/archive-seated-an-outsider.md)
 - [One attachment made a page of an inbox unreadable](bugs/attachment-spoiled-an-inbox.md)
+- [An audit advised removing sound snapshots that it could not read](bugs/audit-advised-removing-unread-snapshots.md)
 - [Refreshing a backup erased the only copy of payments](bugs/backup-refresh.md)
 - [A bank whose last checkpoint lay in a hole was told to try again for ever](bugs/banks-in-a-hole.md)
 - [Clients gave up what was still moving](bugs/banks-on-slow-links.md)
@@ -177,9 +188,13 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A clean stop left the last payments out of the archive](bugs/clean-stop-left-payments-unarchived.md)
 - [Replicas that could not reopen kept their last payments from the archive](bugs/closed-replicas-held-back-payments.md)
 - [`cluster recover` offered to lose what a stopped spare held](bugs/cluster-recover-left-sources-stopped.md)
+- [A command crashed after it had done its work](bugs/command-crashed-as-it-ended.md)
 - [An abandoned attempt undid the command that took it back](bugs/commands-that-sent-nothing.md)
+- [The compiler let one closure change the next one's argument](bugs/compiler-overwrote-an-argument.md)
+- [A rotation locked the operator out](bugs/compressed-key-locked-out.md)
 - [A replica kept the connections of a peer that lost power](bugs/connections-of-dead-peers.md)
 - [Replicas in containers wrote into each other's uploads](bugs/containers-shared-temporary-names.md)
+- [A copy of the operator's folder accepted a loss for a bank](bugs/copied-folder-accepted-a-loss.md)
 - [A copy of a backup that was cut in the order of its names passed the drill](bugs/copy-cut-in-name-order-passed.md)
 - [A cursor read on across a rollback of every disk](bugs/cursors-and-rollbacks.md)
 - [A drill passed a copy with a cut segment before a gap](bugs/cut-before-a-gap.md)
@@ -187,7 +202,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A damaged archive counted as agreeing with the disks](bugs/damaged-archive-agreed.md)
 - [Damaged keepers woke each other](bugs/damaged-keepers-woke-each-other.md)
 - [One rotted bit in a pinned snapshot cost all its pieces](bugs/damaged-pin-lost-its-pieces.md)
-- [After a leap of the clocks, holds do not expire](bugs/deadlines-after-a-leap.md)
+- [After a leap of the clocks, holds did not expire](bugs/deadlines-after-a-leap.md)
 - [A node that started before its IPv6 name resolved stayed out of reach](bugs/deaf-on-a-late-ipv6-name.md)
 - [A row with decomposed letters was paid twice](bugs/decomposed-letters-paid-twice.md)
 - [A segment that was deleted as it was sealed stopped its replica](bugs/deleted-as-it-was-sealed.md)
@@ -197,36 +212,50 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A note of a clone made a recovery pass over the real archive](bugs/disputed-archive.md)
 - [A distant desk's file never got in](bugs/distant-desks.md)
 - [A drill passed a backup whose segments or ids had rotted](bugs/drill-passed-rot.md)
+- [One failed read let a rotten backup pass its drill](bugs/drill-skipped-its-checks-after-an-error.md)
 - [A drill served the real ledger to revoked keys, and its changes edited the real files](bugs/drills-and-revoked-keys.md)
 - [A disk budget dropped segments on a snapshot's name alone](bugs/dropped-on-a-snapshots-name.md)
 - [A dry run offered a loss for machines that answered late](bugs/dry-run-gave-up-after-250-ms.md)
 - [Dry runs and drills that claimed too much](bugs/dry-runs-that-claimed-too-much.md)
+- [A transfer that was rejected as a duplicate settled after a loss](bugs/duplicate-settled-after-a-loss.md)
+- [A crash at an early close left `snapshot_every` low](bugs/early-close-left-snapshots-frequent.md)
 - [An emptied mirror did not find the new replicas](bugs/emptied-mirror-in-a-recovery.md)
+- [After an import, empty keepers copied the whole history](bugs/empty-keepers-copied-an-imported-history.md)
 - [An identity that a recovery had ended paid again](bugs/ended-identities.md)
 - [A false end of a segment dropped payments, or stopped every recovery](bugs/false-end-of-a-segment.md)
 - ["Nothing is lost", against witnesses that were not heard](bugs/false-lossless.md)
 - [Statuses, drills and audits that claimed too much, or too little](bugs/false-verdicts.md)
 - [A fault in its message changed a transfer's answer](bugs/fault-in-a-header.md)
+- [Holds expired before their decider had read them](bugs/feeds-that-fall-behind.md)
+- [`kedge pay --file` took 70 times its file's size](bugs/file-took-70-times-its-size.md)
 - [Files that were taken for others, or not known again](bugs/files-misjudged.md)
 - [A revocation took only a file's first certificate](bugs/files-of-several-keys.md)
 - [Files that paid twice, or left rows unpaid](bugs/files-paid-twice.md)
 - [Claims of files that were not there](bugs/files-that-are-not-there.md)
 - [Files that vouched for a client](bugs/files-that-vouched-for-a-client.md)
 - [Finding the log without a listing](bugs/finding-the-log.md)
+- [A new folder dated a loss after seqno 0](bugs/first-checkpoint-was-lost.md)
 - [The operator's folder undid what the ledger had](bugs/folders-that-missed-a-change.md)
 - [A forced removal waited for a replica that never joined](bugs/forced-behind-a-newcomer.md)
 - [A replica that was removed by force went on voting](bugs/forced-removal-waited-for-history.md)
 - [A payment was called cancelled although its retry had settled](bugs/forgotten-first-try.md)
+- [A forgotten id stayed used in one folder](bugs/forgotten-id-stayed-used.md)
+- [A forked Python child can hang in OpenSSL](bugs/fork-beside-tls-threads.md)
 - [A formula after a semicolon, and a file that is cut off](bugs/formulas-and-cut-files.md)
 - [Replicas that were frozen through a recovery paid as they woke](bugs/frozen-through-a-recovery.md)
 - [A full replay refused a backup whose newest snapshot had rotted](bugs/full-replay-wanted-a-snapshot.md)
+- [After a loss, a gateway barred another desk's retry](bugs/gateway-barred-a-retry.md)
+- [A large message on a slow link never got its answer](bugs/gateway-gave-up-on-a-slow-link.md)
 - [A group's digest let one payee guess the other payments' ids](bugs/group-digest-gave-away-ids.md)
+- [A leader takes a forgotten id for used](bugs/half-forgotten-id.md)
 - [Old replicas left on the strength of an archive that was known to be lost](bugs/hand-over-counted-a-lost-archive.md)
 - [A removal succeeded with no history handed over](bugs/hand-overs-that-nobody-watched.md)
 - [A flooded replica was taken for lost](bugs/handshakes-in-a-flood.md)
+- [The answer to a held return decided another hold](bugs/held-return-named-another-hold.md)
 - [A locked bucket's successor stayed hidden from an outdated certificate](bugs/hidden-successor.md)
 - [A recovery left a hole, or was refused, although a mirror held everything](bugs/holes-that-a-mirror-could-fill.md)
 - [A replica whose disk hung left reads of history unanswered](bugs/hung-disk-left-reads-unanswered.md)
+- [A replica showed a payment that was never made, after images had used a term again](bugs/images-used-a-term-again.md)
 - [An import kept the other service's spares, mirrors and settings](bugs/import-kept-old-nodes.md)
 - [An inbox showed a hold that paid another bank](bugs/inbox-showed-decided-holds.md)
 - [An inbox skipped payments between a bank's own accounts](bugs/inbox-skipped-own-accounts.md)
@@ -250,14 +279,18 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An archive that was slow, or whose uploads hung, raised no alarm](bugs/late-archive-raised-no-alarm.md)
 - [A late request could undo an `apply` that had nothing to do](bugs/late-attempt-after-apply.md)
 - [An abandoned attempt undid a freeze or a revocation](bugs/late-attempts.md)
+- [A snapshot that was published late hid a newer one](bugs/late-snapshot-hid-a-newer-one.md)
 - [Payments stopped although a healthy majority was there](bugs/leaders-that-cannot-serve.md)
 - [A good disk that had lost its seat found nothing lost](bugs/left-out-good-disk.md)
 - [Links that dropped large packets stopped payments, and the status said that they flowed](bugs/links-that-drop-large-packets.md)
 - [A replica that was listed again erased its keys](bugs/listed-again.md)
 - [The sequence that the ledger lists paid again](bugs/listed-sequences.md)
+- [One bank's lists of channels held up the others' payments](bugs/lists-of-channels.md)
 - [A replica whose log was cut in its opening block stayed out](bugs/log-cut-in-its-opening.md)
 - [A replica whose log was overwritten at its own length went on acknowledging](bugs/log-overwritten-in-place.md)
+- [The clients threw away a mirror's answer to a look-up](bugs/look-ups-at-a-mirror.md)
 - [A client went on past a loss that no person had accepted](bugs/losses-that-nobody-accepted.md)
+- [A lost archive hid the way back](bugs/lost-archive-hid-the-way-back.md)
 - [`kedge lost --after` passed a disk that it had not compared](bugs/lost-before-the-loss.md)
 - [Telling readers of an accepted loss, and paying a file once](bugs/lost-history.md)
 - [`kedge lost` left out what a rollback took from the first segment](bugs/lost-in-the-first-segment.md)
@@ -288,6 +321,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A bank halted at an approved recovery on attested keepers](bugs/needless-halt-at-an-attested-recovery.md)
 - [Machines that were prepared in a disaster got no archive](bugs/new-machines-without-the-archive.md)
 - [A checkpoint that is known to be the newest](bugs/newest-checkpoint.md)
+- [A node that cannot start a thread exits](bugs/no-thread-ends-the-node.md)
 - ["Nothing was applied", after it was](bugs/nothing-was-applied.md)
 - [Notices that ended nothing](bugs/notices-that-ended-nothing.md)
 - [A lost payment's number went to a new one](bugs/numbers-after-a-loss.md)
@@ -297,6 +331,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A recovery refused the sound archive of 0.1.0](bugs/oldest-archive-called-unread.md)
 - [One altered head stopped every recovery](bugs/one-altered-head-stopped-recoveries.md)
 - [One gateway, or one failed look, could say that a file was not there](bugs/one-gateway-spoke-for-all.md)
+- [One operator could grant any credit, end a freeze and set `snapshot_every`](bugs/one-operator-and-accounts.md)
 - [One slow sync cost a sound replica its seat](bugs/one-slow-sync-cost-a-seat.md)
 - [One stalled request failed an audit that had read everything](bugs/one-stall-failed-an-audit.md)
 - [The opening that was handed in was swept away](bugs/opening-swept-away.md)
@@ -308,13 +343,16 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Two callers were not told the truth because their own key had changed](bugs/own-key-changed.md)
 - [Half of a rejected group was saved, and settled alone](bugs/part-of-a-group-saved.md)
 - [An identity that was passed over opened afterwards](bugs/passed-over-and-opened.md)
+- [`kedge pay` lets a duplicate settle after a loss](bugs/pay-ignores-bars.md)
 - [A dry run called a bank's lost payment found](bugs/payments-called-found.md)
+- [Approved plans were misjudged across an unattended recovery](bugs/plans-across-unattended-recoveries.md)
 - [Tests that had failed once, hunted and counted](bugs/rare-failures-counted.md)
 - [Under steady payments a node never read its earlier entries again](bugs/read-back-followed-the-end.md)
 - [A read got a 504](bugs/read-with-an-unknown-outcome.md)
 - [Folders of payments that every local user could read](bugs/readable-folders.md)
 - [Readers missed a loss, or were told of one that was not theirs](bugs/readers-and-losses.md)
 - [Two faults of readers that stay open](bugs/readers-by-seqno.md)
+- [Readers that kept room from others](bugs/readers-that-kept-the-room.md)
 - [A read was given up for the leader that had refused it](bugs/reads-given-up.md)
 - [Reads of history that told, failed or cost too much](bugs/reads-of-history.md)
 - [Four reads that were wrongly refused](bugs/reads-that-were-wrongly-refused.md)
@@ -323,21 +361,29 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Short of descriptors, a recovery took a running mirror for silent](bugs/recover-ran-out-of-descriptors.md)
 - [Smaller faults of a recovery](bugs/recovery-leftovers.md)
 - [A recovery cancelled a removal that the file asked for](bugs/recovery-rewrote-deleted-tables.md)
+- [With 2,000 dead mirrors, a recovery took sound replicas for dead](bugs/recovery-spun-on-many-mirrors.md)
 - [A refresh went ahead where it could not compare](bugs/refresh-without-a-comparison.md)
+- [A stale leader refused a change for good](bugs/refused-by-a-stale-leader.md)
 - [A failed freeze looked done](bugs/rejected-accounts.md)
+- [One large rejected file displaced a folder's other rejections](bugs/rejected-file-displaced-the-notes.md)
 - [Rejected rows were said to have settled](bugs/rejected-rows-said-to-be-settled.md)
+- [A run that did not follow on was not compared with the disks](bugs/rejected-run-was-not-compared.md)
 - [A transfer settled after a gateway had rejected it](bugs/rejected-transfer-settled.md)
 - [A rejected transfer settles after a loss](bugs/rejection-lost-in-a-loss.md)
+- [A run that was cut short listed rejections that it had not noted](bugs/rejections-listed-but-not-noted.md)
 - [A group's rejections spelt out another bank's balance](bugs/rejections-spelt-out-a-balance.md)
 - [A removal beside a hung disk stopped all payments](bugs/removal-beside-a-hung-disk.md)
 - [Under a disk budget, a removal waited for an absent archive, with nothing to hand over](bugs/removal-waited-for-an-absent-archive.md)
 - [Removed replicas kept their keys](bugs/removed-replicas-kept-their-keys.md)
 - [A faithful repeat got `sequence_conflict`](bugs/repeat-with-a-forgotten-id.md)
+- [A replacement in one request cost its site](bugs/replacement-cost-a-site.md)
 - [With keepers, the replicas' keys led a bank away](bugs/replicas-keys-led-a-bank-away.md)
 - [A report on a request to cancel decided the hold](bugs/report-on-a-recall-decided-a-hold.md)
+- [A report said that banks would not follow, and they did](bugs/report-said-that-banks-would-not-follow.md)
 - [What a killed recovery's rerun dropped, or did not say](bugs/reruns-that-dropped-history.md)
 - [A file that 0.3.0 sent padded paid again, trimmed](bugs/respelled-files.md)
 - [Restarts that closed the service](bugs/restarts-that-closed-the-service.md)
+- [Keepers that were restored from backups forgot their fence](bugs/restored-keepers-forgot-their-fence.md)
 - [The advice after an outage left wages unpaid](bugs/resume-advised-too-early.md)
 - [After a loss, a retry went under another id](bugs/retry-lost-its-id.md)
 - [A stolen key held back its own approved revocation](bugs/revocation-held-back.md)
@@ -349,19 +395,26 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A rollback of every disk gave a revoked operator the service back](bugs/rollback-past-the-operators.md)
 - [Two rolled-back disks forked the ledger with no total restart](bugs/rollbacks-without-a-restart.md)
 - [A refresh did not notice rot in what it had copied](bugs/rot-in-a-backup.md)
+- [Rot in a segment that was only copied stopped a recovery behind its fence](bugs/rot-in-a-segment-that-was-only-copied.md)
 - [Rot beside an old file let it pay again](bugs/rot-in-an-old-file.md)
 - [Rot that a restore skips was not made up from a mirror](bugs/rot-that-a-restore-skips.md)
 - [The runbook's disasters, word for word](bugs/runbook-word-for-word.md)
+- [A group's running balances wrapped around](bugs/running-balances-wrapped.md)
 - [A search went on across a rollback of every disk](bugs/search-across-a-rollback.md)
 - [A search that read the payer's five days](bugs/search-for-a-file.md)
+- [The seats of a withdrawn recovery waited for its command](bugs/seats-waited-for-a-dead-command.md)
 - [A halt at a second loss hid the first](bugs/second-loss-hid-the-first.md)
+- [An entry in one keeper's log stopped a recovery](bugs/seeded-alterations.md)
+- [One message took the gateway 14 s of work](bugs/shared-parts-read-a-thousand-times.md)
 - [A silent bucket holds up a recovery from a backup](bugs/silent-bucket-and-a-backup.md)
 - [Payments never resumed when the site that returned was behind the leader's log](bugs/site-behind-the-leaders-log.md)
 - [A recovery with a loss guessed a machine's site](bugs/sites-after-a-loss.md)
 - [A client took a slow or distant node for a dead one](bugs/slow-is-not-dark.md)
+- [Slow keepers weakened a recovery's grounds](bugs/slow-keepers-weakened-the-grounds.md)
 - [Time limits on slow and long links](bugs/slow-links.md)
 - [A Python bank that had slept through recoveries ran out of patience](bugs/slow-to-wake.md)
 - [Three small departures from the manual](bugs/small-refusals.md)
+- [Sound segments of formats 1 and 2 can be hidden](bugs/sound-segments-hidden.md)
 - [The mirror that a recovery started from could not follow it](bugs/source-mirror-left-behind.md)
 - [A recovery went by a file, a plan or an impression that was out of date](bugs/stale-words-in-a-recovery.md)
 - [After a recovery, the balances were in the archive alone](bugs/state-in-the-archive-alone.md)
@@ -378,6 +431,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A voter took a replica that had returned for a stranger](bugs/taken-back-behind-a-voters-back.md)
 - [A replica that a roster had dropped never came back](bugs/taken-back.md)
 - [Tests that raced with the service](bugs/tests-that-raced-with-the-service.md)
+- [Going back behind a recovery called a sound archive unread](bugs/the-archives-reader-refused-the-fence.md)
 - [With three sites, a payment could be in only one](bugs/three-sites-needed-one.md)
 - [A lost segment failed searches for a time far from it](bugs/times-beside-a-lost-segment.md)
 - [Two payments taken for one](bugs/two-payments-taken-for-one.md)
@@ -398,6 +452,9 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [One operator stops payments with a plan that was never run](bugs/unused-plan-stops-payments.md)
 - [Strangers and revoked mirrors were believed](bugs/unverified-nodes.md)
 - [`replica add` waited for a stopped node without end](bugs/waited-for-a-stopped-newcomer.md)
+- [`replica add` waited for a change that had been undone](bugs/waited-for-an-undone-change.md)
+- [A held lock hung `pay` past its timeout](bugs/waits-with-no-deadline.md)
 - [A long gap hid more than was said](bugs/what-a-long-gap-hides.md)
 - [Every place that destroys a file, or takes "unread" for "none"](bugs/what-is-destroyed.md)
+- [What a key that is not listed is told](bugs/what-strangers-are-told.md)
 - [What the way back left behind](bugs/what-the-way-back-leaves.md)
