@@ -190,7 +190,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [`cluster recover` offered to lose what a stopped spare held](bugs/cluster-recover-left-sources-stopped.md)
 - [A command crashed after it had done its work](bugs/command-crashed-as-it-ended.md)
 - [An abandoned attempt undid the command that took it back](bugs/commands-that-sent-nothing.md)
-- [The compiler let one closure change the next one's argument](bugs/compiler-overwrote-an-argument.md)
+- [The compiler let one closure overwrite the next one's argument](bugs/compiler-overwrote-an-argument.md)
 - [A rotation locked the operator out](bugs/compressed-key-locked-out.md)
 - [A replica kept the connections of a peer that lost power](bugs/connections-of-dead-peers.md)
 - [Replicas in containers wrote into each other's uploads](bugs/containers-shared-temporary-names.md)
@@ -198,6 +198,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A copy of a backup that was cut in the order of its names passed the drill](bugs/copy-cut-in-name-order-passed.md)
 - [A cursor read on across a rollback of every disk](bugs/cursors-and-rollbacks.md)
 - [A drill passed a copy with a cut segment before a gap](bugs/cut-before-a-gap.md)
+- [A replica that reached no other was chosen to make the new key](bugs/cut-off-minter.md)
 - [A damaged segment in the archive waited for the daily scrub](bugs/damage-in-the-archive.md)
 - [A damaged archive counted as agreeing with the disks](bugs/damaged-archive-agreed.md)
 - [Damaged keepers woke each other](bugs/damaged-keepers-woke-each-other.md)

@@ -1,28 +1,15 @@
-# The compiler let one closure change the next one's argument
+# The compiler let one closure overwrite the next one's argument
 
-**Found by** a test of the gateway, in new code: a transfer with a date was said to lack its agent.
+**Found by** a model, whose new code for reading ISO 20022 messages failed its test.
 
-**Cause.** rustc 1.95.0 miscompiles safe code. If closures are called in turn with the same large `Copy` value, and the first changes its own copy, the next can see that change. This must print `(1, 1, 1)`.
-It prints `(1, 2, 3)` at `opt-level=1`, and at 3 if the build is incremental.
+**How it showed.** A large `Copy` value was passed to one closure and then to another. The second got what the first had made of its own copy.
 
-```rust
-use std::hint::black_box;
-#[derive(Clone, Copy, Debug)]
-struct E([usize; 3]);
-#[inline(never)]
-fn find(e: E, n: usize) -> E { let mut at = e; for _ in 0..n { at = step(&at); } at }
-#[inline(never)]
-fn step(e: &E) -> E { E([black_box(e).0[0] + 1, 0, 0]) }
-#[inline(never)]
-fn by(mut e: E) -> usize { e = find(e, 1); black_box(&mut e).0[0] }
-fn mk() -> impl Fn(E) -> usize { |e| by(e) }
-fn main() {
-    let (a, b) = (|e: E| by(e), mk());
-    let t = |e: E| { let x = a(e); (x, b(e), b(e)) };
-    println!("{:?}", black_box(&t as &dyn Fn(E) -> _)(black_box(E([0; 3]))));
-}
-```
+**Cause.** [A known bug of rustc](https://github.com/rust-lang/rust/issues/155241), which 1.95 has. The optimiser gives both calls one tuple of arguments, and a callee may write to a
+tuple that is passed in memory.
 
-**Fix.** Those closures take a reference. The rest of the code has not been searched for the pattern, and no other compiler was tried.
+**Fix.** That code passes a reference. The release build's libraries were then searched for the pattern, with `--emit=mir`: a call of `Fn`, `FnMut` or `FnOnce` whose tuple is a `copy` or a
+`const`. Every such tuple has at most two words, and so is passed in registers. The crates that Kedge depends on were not searched.
 
-**Test.** `test_one_that_was_early_or_large_stays_rejected_when_it_no_longer_is`.
+**Cost.** None.
+
+**Test.** The test that met it guards that one place. Nothing guards against a new one until the compiler is mended.

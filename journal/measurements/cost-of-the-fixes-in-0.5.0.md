@@ -27,3 +27,14 @@ The slowest payments took about 10 ms longer. Which fix did that was not looked 
 | until every replica is open, s | 1.16, 1.18, 1.18 | 1.40, 1.37, 1.21 |
 
 The last replica opened up to 0.24 s later. Which fix did that was not looked for.
+
+| | 3270fcc | 428589e |
+| --- | --- | --- |
+| median, ms | 12.4, 12.3, 12.3 | 12.6, 12.6, 12.8 |
+| 99th percentile, ms | 58, 36, 55 | 44, 47, 63 |
+| peak, million a second | 0.90, 1.11, 0.95 | 1.03, 1.02, 1.08 |
+| reopening, s | 0.52, 0.51, 0.58 | 0.47, 0.45, 0.53 |
+| until every replica is open, s | 1.19, 1.21, 1.55 | 1.44, 1.24, 1.26 |
+
+The median payment took 0.3 ms longer, and the leader used 3.3 to 3.4 cores instead of 3.2. The likeliest cause is the roots that each append now carries; that fix was not timed alone.
+These commands use neither the gateway nor `kedge pay`, whose added reads and syncs were not timed.
