@@ -8,7 +8,7 @@ import pytest
 from rigs.disasters import destroy
 from rigs.gaps import await_segments, pay_a_segment, sealed, snapshots
 from rigs.images import flip
-from rigs.mirrors import await_mirror, await_whole, mirrored, rot
+from rigs.mirrors import await_mirror, await_saved, await_whole, mirrored, rot
 from rigs.operators import CLEAN, await_evidence, await_signed, kept
 from rigs.service import (
     THREE,
@@ -102,6 +102,8 @@ def test_a_mirrors_lost_segment_costs_only_its_own_transactions(site):
     await_evidence(service, *THREE)
     await_mirror(service)
     await_segments(service.data("mirror1"), ends)
+    # Only that snapshot bridges the segment that is lost.
+    await_saved(service, ends[-1])
     await_whole(service)
     service.kill()
     destroy(service, *THREE)
