@@ -41,7 +41,10 @@ def test_snapshots_slices_replays_and_the_audit_agree(site):
     service.stop()
     newest = offline(service, "rehearse")
     by_slices = offline(service, "rehearse", "--snapshot", min(snapshots.glob("*.snapshot")))
-    assert [warning["code"] for warning in by_slices["warnings"]] == ["history_unread"]
+    # The leader may write a cut's evidence as its followers stop. Every way then names that end.
+    of_the_end = [it for it in newest["warnings"] if "were committed" in it["message"]]
+    codes = [it["code"] for it in by_slices["warnings"] if it not in of_the_end]
+    assert codes == ["history_unread"]
     assert (by_slices["path"], by_slices["segments_executed"]) == ("snapshot", 0)
     others = by_slices, offline(service, "rehearse", "--full-replay"), offline(service, "audit")
     assert [report["state_digest"] for report in others] == [newest["state_digest"]] * 3

@@ -174,6 +174,7 @@ def test_a_drill_of_a_backup(site, harm, command):
     service, backup = site.service(snapshot_every=200), site.dir / "backup"
     service.pay(450)
     await_evidence(service, "replica1")
+    await_signed(service, "replica1")
     service.stop()
     require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
     first, *_, last = sorted(backup.glob("ledger/*.segment"))
