@@ -16,8 +16,7 @@ A model reread each limit and warning in those pages, and looked for a fix. In e
 | A file that is cut at a line end is paid | it was cut, or has fewer rows | [pay](../bugs/formulas-and-cut-files.md). No row is changed, and none is paid twice |
 | A bank's acknowledgement lets all its readers by seqno pass the loss | a reader has gone back, or has not | [the same request](../bugs/readers-by-seqno.md). A cursor is still refused |
 
-Those that default settings allow are among the README's known issues, and `field/following/test_client_limits.py` shows each. A file that is cut at a line end is not: its
-results list just the rows that it had.
+[Ids](paying-by-id.md) have since ended the five rows on numbers and old files, and a revoked mirror is believed for a second. The manual states the others among its limits.
 
 ## A file after five days, tried
 
