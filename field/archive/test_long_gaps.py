@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from rigs.service import LONG, expect, kedge, require, sealed_ends, within
+from rigs.service import LONG, expect, kedge, known_issue, require, sealed_ends, within
 
 EARLY = 2500
 
@@ -104,3 +104,19 @@ def test_a_search_goes_on_from_a_cursor_whose_segment_is_away(site):
     archive.rename(site.dir / "away")
     status, reply = service.ask(path, {**sought, "cursor": cursor}, seconds=5)
     expect(status == 200, "the late payment", reply)
+
+
+@known_issue("the state is built from slices only beside a snapshot")
+def test_a_gap_is_crossed_although_no_snapshot_is_left(site):
+    flags = "--size", "2MB", "--accounts", 200, "--snapshot-every", 500, "--snapshots", "ends"
+    require((made := kedge("synth", "--dir", site.dir / "history", *flags)).ok, made)
+    data, identity = site.dir / "history/data", site.dir / "history/service.pem"
+    next(data.glob(f"ledger/*-{sorted(sealed_ends(data))[2]:020}-*")).unlink()
+
+    def digest():
+        return kedge("rehearse", "--data", data, "--identity", identity).json.get("state_digest")
+
+    max(data.glob("snapshots/*.snapshot")).unlink()
+    require(digest() == made.json["state_digest"], "the oldest snapshot does not cross the gap")
+    shutil.rmtree(data / "snapshots")
+    expect(digest() == made.json["state_digest"], "the last state", "a refusal")

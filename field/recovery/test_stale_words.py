@@ -34,6 +34,7 @@ from rigs.service import (
     THREE,
     expect,
     kedge,
+    known_issue,
     require,
     sealed_ends,
     within,
@@ -127,6 +128,22 @@ def test_a_loss_puts_no_node_back_in_a_site_that_it_has_left(site, older, moved,
     expect(listed["sites"] == names | {moved: "north"}, "its new site", listed["sites"])
     filed = tomllib.loads((service.office / "operator.toml").read_text())["sites"]
     expect(filed == listed["sites"], "the same in the file", filed)
+
+
+@known_issue("no node notes its site beside its key")
+def test_a_move_that_the_backup_and_the_office_have_both_missed_is_not_undone(site):
+    service = site.service(names=dict(zip(THREE, ("north", "east", "west"), strict=True)))
+    office, backup = copy_office(service, "older"), service.back_up(site.dir / "before")
+    service.operate("policy", "--site", "replica2=north")
+    service.pay(1)
+    settle(service)
+    put_office_back(service, office)
+    service.restore(backup)
+    if code(recovery := service.recover_as_advised()) == "bad_settings":
+        recovery = service.recover_as_advised("--site", "replica2=north")
+    require(recovery.ok, recovery)
+    listed = service.ask("/v1/directory", caller="operator")[1]["sites"]
+    expect(listed["replica2"] == "north", "its new site", listed)
 
 
 @pytest.mark.parametrize("office", ["current", "older"])

@@ -26,7 +26,7 @@ from rigs.operators import (
     settle,
 )
 from rigs.outages import WATCH, lose_disks
-from rigs.service import LONG, THREE, empty, expect, kedge, require, within
+from rigs.service import LONG, THREE, empty, expect, kedge, known_issue, require, within
 
 
 @pytest.mark.parametrize(
@@ -55,6 +55,31 @@ def test_the_way_back_ends_each_identity_that_it_leaves(site, settings, recoveri
     require(way_back.ok, way_back)
     notice = archive / f"kedge-archive-ended-{done.json['fingerprint']}"
     expect(within(LONG, notice.exists), "a notice for the identity that was left", "none")
+    service.kill(*NEW)
+    service.identity = left
+    expect_shut(service, *THREE)
+
+
+@known_issue("an identity reads no notice but its own, so one that nothing showed is not ended")
+def test_an_older_office_ends_a_successor_that_it_knows_nothing_of(site):
+    archive, away = site.dir / "archive", site.dir / "away"
+    service = site.service(archive=archive)
+    service.pay(100)
+    await_archive(service)
+    older, first = copy_office(service, "older"), service.status("replica1")["fingerprint"]
+    archive.rename(away)
+    require((done := service.recover()).ok, done)
+    service.pay(1)
+    settle(service)
+    left = shutil.copy(service.identity, site.dir / "left.pem")
+    service.kill()
+    shutil.rmtree(archive, ignore_errors=True)
+    away.rename(archive)
+    put_office_back(service, older)
+    service.prepare(*NEW)
+    service.start(*NEW)
+    require((done := service.recover_as_advised("--onto", ",".join(NEW))).ok, done)
+    require(within(LONG, (archive / f"kedge-archive-ended-{first}").exists), "no notice")
     service.kill(*NEW)
     service.identity = left
     expect_shut(service, *THREE)
