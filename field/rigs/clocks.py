@@ -3,8 +3,10 @@
 import os
 import shutil
 import subprocess
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from functools import partial
+from pathlib import Path
 from unittest.mock import patch
 
 from rigs.service import LONG, expect, require, within
@@ -29,15 +31,37 @@ def balance_at(service, name, moment):
     return account["balance"]
 
 
+def faketime_library():
+    require(shutil.which("faketime"), "install faketime, or set LIBFAKETIME")
+    command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
+    # It fails if a killed process with the same id has left it a semaphore.
+    ask = partial(subprocess.run, command, capture_output=True, text=True, check=False)
+    require(library := within(LONG, lambda: ask().stdout.strip()), "faketime names no library")
+    return library
+
+
+@contextmanager
 def clocks_off_by(offset):
-    """Nodes that start within this block see a wrong time of day."""
-    library = os.environ.get("LIBFAKETIME")
-    if not library:
-        require(shutil.which("faketime"), "install faketime, or set LIBFAKETIME")
-        command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
-        # It fails if a killed process with the same id has left it a semaphore.
-        ask = partial(subprocess.run, command, capture_output=True, text=True, check=False)
-        library = within(LONG, lambda: ask().stdout.strip())
-        require(library, "faketime names no library")
+    """Nodes that start within this block see a wrong time of day.
+
+    libfaketime 0.9.10 makes two shared files for each, which stay if it is killed. A process that
+    has started needs their names no longer.
+    """
+
+    def start_and_note(process, *words, **options):
+        start(process, *words, **options)
+        started.append(process.pid)
+
+    library = os.environ.get("LIBFAKETIME") or faketime_library()
     quiet = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_DISABLE_SHM": "1"}
-    return patch.dict(os.environ, LD_PRELOAD=library, FAKETIME=offset, **quiet)
+    start, started = subprocess.Popen.__init__, []
+    try:
+        with (
+            patch.dict(os.environ, LD_PRELOAD=library, FAKETIME=offset, **quiet),
+            patch.object(subprocess.Popen, "__init__", start_and_note),
+        ):
+            yield
+    finally:
+        for pid in started:
+            for name in "faketime_shm", "sem.faketime_sem":
+                Path(f"/dev/shm/{name}_{pid}").unlink(missing_ok=True)
