@@ -119,3 +119,16 @@ def test_a_leader_that_may_have_been_replaced_refuses_no_change_for_good(site):
 
     require(within(LONG, is_judged), answers[-1])
     expect(answers[-1][0] == 503, "no final answer", answers[-1])
+
+
+def test_a_leader_without_a_majority_does_not_advise_lowering_the_number(site):
+    def advice(name):
+        said = service.status(name).get("message") or ""
+        return "needs 2 sites" in said and said
+
+    service = short_of_sites(site)
+    leader = within(LONG, lambda: next(filter(advice, THREE), None))
+    require(within(LONG, lambda: "--sites-needed" in (advice(leader) or "")), "no advice")
+    service.kill(*(name for name in THREE if name != leader))
+    is_dropped = within(LONG, lambda: "--sites-needed" not in (advice(leader) or "--sites-needed"))
+    expect(is_dropped, "only advice that works", service.status(leader).get("message"))
