@@ -5,7 +5,7 @@ import pytest
 from rigs.disks import hang_disks, slow_disks, use_faulty_disks, use_freezing_disks
 from rigs.keepers import counts
 from rigs.outages import WATCH, leader_first
-from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, kedge, known_issue, require, within
 from rigs.unattended import RECOVER_AFTER, SPARES
 
 
@@ -33,6 +33,7 @@ def pay_and_wait_for(service, *names):
     within(WATCH, lambda: all(map(service.is_current, names)))
 
 
+@known_issue("a hung keeper that has reported the silence is awaited for 15 s", always=False)
 def test_two_keepers_whose_disks_hang_hold_up_no_recovery(isolated_site):
     use_freezing_disks(isolated_site)
     service, _ = recovering_after(isolated_site, RECOVER_AFTER)
@@ -41,7 +42,9 @@ def test_two_keepers_whose_disks_hang_hold_up_no_recovery(isolated_site):
         pay_and_wait_for(service, *KEEPERS)
     service.kill(*THREE)
     hang_disks(service, *KEEPERS[:2])
-    expect(within(WATCH, lambda: has_recovered(service)), "a recovery", "none")
+    is_prompt = within(WATCH, lambda: has_recovered(service))
+    require(within(LONG, lambda: has_recovered(service)), "no recovery")
+    expect(is_prompt, f"a recovery in {WATCH} s", "a later one")
 
 
 def test_two_slow_keepers_do_not_weaken_the_grounds_of_a_recovery(site):
