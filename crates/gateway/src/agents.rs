@@ -73,7 +73,7 @@ impl Agents {
             hold: hold.map(|ms| Hold { ms, decider: None }),
             not_after: None,
             returns: names.is_return().then(|| Box::new(original())),
-            attachment: Some(Attachment(transfer.single.check_size()?.to_bytes())),
+            attachment: Some(Attachment(transfer.attachment()?)),
         })
     }
 

@@ -9,7 +9,7 @@ use kedge_books::{Outcome, RecordedPayment};
 use kedge_client::wire::{Kinds, PageParameters, PaymentResult};
 use kedge_client::{Error, PaymentId, Rejection, Transaction};
 use kedge_iso20022::cash::{Account, Entry};
-use kedge_iso20022::{Body, Item, Names, Single, Transfer, Uetr, Writer, status};
+use kedge_iso20022::{Item, Names, Single, Transfer, Uetr, Writer, read_single, status};
 use kedge_trust::Code;
 
 use crate::{Gateway, new_header, reasons};
@@ -154,12 +154,7 @@ fn may_only_decide(bank: &str, payment: &RecordedPayment) -> bool {
 
 /// The one transfer in a payment's attachment.
 pub(crate) fn attached(payment: &RecordedPayment) -> Option<Item<Transfer>> {
-    let message = kedge_iso20022::read(&payment.attachment.as_ref()?.0);
-    let Ok(Body::Transfers(all)) = message.body else {
-        return None;
-    };
-    let [only] = <[_; 1]>::try_from(all).ok()?;
-    Some(only)
+    read_single(&payment.attachment.as_ref()?.0)
 }
 
 /// For the ending of a gateway's hold that the inbox gives as RJCT.

@@ -15,7 +15,7 @@ mod writer;
 
 pub use amount::Amount;
 pub use message::{Agent, Body, Item, Message, Names, Query, Single, Transfer, Uetr, Verdict};
-pub use read::read;
+pub use read::{read, read_single};
 pub use writer::Writer;
 
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;

@@ -6,7 +6,7 @@ use chrono::NaiveDate;
 use uuid::fmt::Hyphenated;
 use uuid::{Uuid, Variant, Version};
 
-use crate::{Amount, Fault, MAX_SINGLE_BYTES, Writer};
+use crate::{Amount, Fault, MAX_SINGLE_BYTES, Writer, read_single};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
@@ -112,14 +112,34 @@ pub struct Transfer {
     pub single: Single,
 }
 
+impl Transfer {
+    /// What travels with its payment. [`read_single`] makes of it an item that this one repeats.
+    ///
+    /// A transfer settles, but what was stored with it reads otherwise. It comes again, is taken for
+    /// another payment with its UETR, and is rejected. Its bank pays a second time.
+    pub fn attachment(&self) -> Result<Vec<u8>, Fault> {
+        let bytes = self.single.check_size()?.to_bytes();
+        match read_single(&bytes).map(|it| it.content) {
+            Some(Ok(copy)) if copy.single.own == self.single.own && copy.has_agents_of(self) => {
+                Ok(bytes)
+            }
+            _ => Err(Fault::malformed(
+                "the transaction cannot be passed on unchanged, as when it has both SWIFT's \
+                 namespace and ISO's",
+            )),
+        }
+    }
+
+    fn has_agents_of(&self, other: &Self) -> bool {
+        self.payer.names == other.payer.names && self.payee.names == other.payee.names
+    }
+}
+
 impl Item<Transfer> {
     /// Whether it is the same transaction, in whatever message, and names no other agents.
     pub fn repeats(&self, first: &Self) -> bool {
         let both = self.content.as_ref().ok().zip(first.content.as_ref().ok());
-        self.spelling == first.spelling
-            && both.is_none_or(|(own, first)| {
-                own.payer.names == first.payer.names && own.payee.names == first.payee.names
-            })
+        self.spelling == first.spelling && both.is_none_or(|(own, first)| own.has_agents_of(first))
     }
 }
 
@@ -135,7 +155,7 @@ pub struct Single {
 
 impl Single {
     /// Whether it can travel with a payment.
-    pub fn check_size(&self) -> Result<&Self, Fault> {
+    fn check_size(&self) -> Result<&Self, Fault> {
         if self.head.len() + self.own.len() + self.tail.len() > MAX_SINGLE_BYTES {
             let text = format!("the transaction with GrpHdr is over {MAX_SINGLE_BYTES} bytes");
             return Err(Fault::new("FF01", text));

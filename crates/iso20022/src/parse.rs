@@ -6,18 +6,34 @@ use encoding_rs::UTF_8;
 use quick_xml::events::Event;
 use roxmltree::{Document, NS_XML_URI, Node};
 
-use crate::{Fault, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_TRANSACTIONS, NAMESPACE};
+use crate::{Fault, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_SINGLE_BYTES, MAX_TRANSACTIONS, NAMESPACE};
 
-/// Of an element and those around it. The tree's builder takes their square in time.
-const MAX_ATTRIBUTES: usize = 64;
 /// Tags, texts and comments. Each takes memory in the tree, however short it is.
 const MAX_PARTS: usize = 500_000;
 /// Of one element. Each of a message's transactions looks through its header's.
 const MAX_CHILDREN: usize = 2 * MAX_TRANSACTIONS;
-/// A namespace is declared once, but copied for each element that is in it.
-const MAX_TAG_BYTES: usize = 4 << 10;
 /// What SWIFT's older interfaces put in place of [`NAMESPACE`].
 const SWIFT_NAMESPACE: &str = "urn:swift:xsd:";
+
+#[derive(Clone, Copy)]
+pub(crate) struct TagLimits {
+    /// Of an element and those around it. The tree's builder takes their square in time.
+    attributes: usize,
+    /// A namespace is declared once, but copied for each element that is in it.
+    bytes: usize,
+}
+
+impl TagLimits {
+    pub const OF_MESSAGE: Self = Self {
+        attributes: 64,
+        bytes: 4 << 10,
+    };
+    /// Only its size bounds a single, since copying adds declarations and escapes to a tag.
+    pub const OF_SINGLE: Self = Self {
+        attributes: MAX_SINGLE_BYTES,
+        bytes: MAX_SINGLE_BYTES,
+    };
+}
 
 pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, Fault> {
     if bytes.len() > MAX_MESSAGE_BYTES {
@@ -30,13 +46,13 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, Fault> {
     }
 }
 
-pub(crate) fn tree(text: &str) -> Result<Document<'_>, Fault> {
-    check_shape(text)?;
+pub(crate) fn tree(text: &str, limits: TagLimits) -> Result<Document<'_>, Fault> {
+    check_shape(text, limits)?;
     Document::parse(text).map_err(ill_formed)
 }
 
 /// The tree's builder recurses, so a reader that does not goes first.
-fn check_shape(text: &str) -> Result<(), Fault> {
+fn check_shape(text: &str, TagLimits { attributes, bytes }: TagLimits) -> Result<(), Fault> {
     let refuse = |what: &str| Err(Fault::malformed(format!("the message has {what}")));
     let mut reader = quick_xml::Reader::from_str(text);
     reader.config_mut().expand_empty_elements = true;
@@ -48,8 +64,8 @@ fn check_shape(text: &str) -> Result<(), Fault> {
             Event::Start(_) if open.len() == MAX_DEPTH => {
                 return refuse(&format!("elements more than {MAX_DEPTH} deep"));
             }
-            Event::Start(tag) if tag.len() > MAX_TAG_BYTES => {
-                return refuse(&format!("a tag of over {MAX_TAG_BYTES} bytes"));
+            Event::Start(tag) if tag.len() > bytes => {
+                return refuse(&format!("a tag of over {bytes} bytes"));
             }
             Event::Start(tag) => {
                 let mut outside = (0, 0);
@@ -58,11 +74,11 @@ fn check_shape(text: &str) -> Result<(), Fault> {
                 if *siblings > MAX_CHILDREN {
                     return refuse(&format!("an element with over {MAX_CHILDREN} children"));
                 }
-                let own = tag.attributes().take(MAX_ATTRIBUTES + 1).count();
+                let own = tag.attributes().take(attributes + 1).count();
                 let all = *around + own;
-                if all > MAX_ATTRIBUTES {
+                if all > attributes {
                     return refuse(&format!(
-                        "over {MAX_ATTRIBUTES} attributes on and around an element"
+                        "over {attributes} attributes on and around an element"
                     ));
                 }
                 open.push((all, 0));

@@ -8,6 +8,7 @@ use chrono::NaiveDate;
 
 use crate::amount::decimal;
 use crate::element::Element;
+use crate::parse::TagLimits;
 use crate::{
     Agent, Amount, Body, Fault, Item, MAX_SINGLE_BYTES, MAX_TRANSACTIONS, Message, Names, Query,
     Single, Transfer, Uetr, Verdict, Writer, parse,
@@ -30,13 +31,24 @@ const OF_ORIGINAL: NamePaths = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", 
 
 pub fn read(bytes: &[u8]) -> Message {
     let mut names = Names::default();
-    let body = read_body(bytes, &mut names);
+    let body = read_body(bytes, TagLimits::OF_MESSAGE, &mut names);
     Message { names, body }
 }
 
-fn read_body(bytes: &[u8], names: &mut Names) -> Result<Body, Fault> {
+/// The one transfer in what travels with a payment.
+pub fn read_single(bytes: &[u8]) -> Option<Item<Transfer>> {
+    let bytes = Some(bytes).filter(|it| it.len() <= MAX_SINGLE_BYTES)?;
+    let body = read_body(bytes, TagLimits::OF_SINGLE, &mut Names::default());
+    let Ok(Body::Transfers(all)) = body else {
+        return None;
+    };
+    let [only] = <[_; 1]>::try_from(all).ok()?;
+    Some(only)
+}
+
+fn read_body(bytes: &[u8], limits: TagLimits, names: &mut Names) -> Result<Body, Fault> {
     let text = parse::decode(bytes)?;
-    let tree = parse::tree(&text)?;
+    let tree = parse::tree(&text, limits)?;
     let (document, kind) = parse::document(&tree)?;
     names.kind = Some(format!("{kind:.35}"));
     let (root, item, body): (_, _, fn(&Group) -> _) = match kind.get(..13) {
