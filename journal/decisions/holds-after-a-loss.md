@@ -33,4 +33,4 @@ The tests had sent the same plain confirmation in both runs, and expected differ
 ## What remains
 
 The ending is as good as the decider's word. If it never heard that its confirmation settled, acknowledges too early, or is overruled by `--release-holds`, the hold expires.
-A lost release can come back as an expiry, and the reverse; neither moves money. A hold that is sent again is judged afresh, like any lost payment.
+A lost release can come back as an expiry, and the reverse; neither moves money. Before its deadline, a hold whose release was lost is open until [its decider refuses it again](../bugs/lost-release-settled.md). A hold that is sent again is judged afresh, like any lost payment.

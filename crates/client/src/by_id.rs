@@ -98,7 +98,7 @@ impl Client {
         self.send_decisions(decisions, true).await
     }
 
-    async fn send_decisions(
+    pub(crate) async fn send_decisions(
         &self,
         decisions: &[Decision],
         atomic: bool,

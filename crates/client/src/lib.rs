@@ -66,7 +66,7 @@ pub use kedge_books::{
 pub use kedge_trust::{BanksFollow, Halt};
 pub use kedge_wire as wire;
 pub use own_stack::{OwnStack, Supplied};
-pub use rejections::{Rejection, Rejections};
+pub use rejections::{Rejection, Rejections, Release};
 pub use statement::{Movement, Statement};
 pub use trust::{publish, published_beside};
 

@@ -4,6 +4,7 @@
 //! loses the rejection. The first message is delivered again, and this time it settles.
 
 mod file;
+mod releases;
 
 use std::collections::HashMap;
 use std::io;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use self::file::{Line, Note, Noted};
+pub use self::releases::Release;
 use crate::error::unusable;
 use crate::{Client, Error};
 
@@ -148,7 +150,8 @@ impl Rejections {
         }
         let trust = &self.client.route.transport.trust;
         let decisions = trust.decisions();
-        self.restore(ids).await?;
+        self.restore(ids.clone()).await?;
+        self.release_again(ids).await?;
         if let Some(bank) = self.bank_if_any().await? {
             self.append(vec![Line::Restored(bank.into(), decisions)])
                 .await?;

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use kedge_books::{Outcome, RecordedPayment};
 use kedge_client::wire::{Kinds, PageParameters, PaymentResult};
-use kedge_client::{Error, PaymentId, Rejection, Transaction};
+use kedge_client::{Error, PaymentId, Rejection, Release, Transaction};
 use kedge_iso20022::cash::{Account, Entry};
 use kedge_iso20022::{Item, Names, Single, Transfer, Uetr, Writer, read_single, status};
 use kedge_trust::Code;
@@ -35,7 +35,7 @@ impl Gateway {
             .filter(|it| it.bank == *bank)
             .filter_map(ended_in_rejection);
         self.note_endings(&Vec::from_iter(rejected)).await?;
-        let mut out = Writer::file();
+        let (mut out, mut released) = (Writer::file(), Vec::new());
         let more = page.next.is_some().to_string();
         out.open("Inbox", [("cursor", &*page.cursor), ("more", &*more)]);
         out.new_line();
@@ -51,6 +51,10 @@ impl Gateway {
             let is_incoming = payment.bank != *bank
                 || self.agents.owner(&payment.to) == Some(bank)
                 || own.contains(payment.to.as_str());
+            if is_incoming {
+                let ending = PaymentResult::of(transaction);
+                released.extend(ending.and_then(|it| Release::of(&payment.bank, it)));
+            }
             let is_shown = match payment.held_at {
                 Some(_) => which.kinds == Some(Kinds::Holds),
                 None => is_incoming && matches!(payment.outcome, Outcome::Settled | Outcome::Held),
@@ -60,6 +64,7 @@ impl Gateway {
             }
         }
         out.close("Inbox");
+        self.rejections.note_releases(released).await?;
         Ok(out.take())
     }
 

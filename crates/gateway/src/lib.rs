@@ -54,15 +54,14 @@ impl Gateway {
                 let each = vec![(); all.len()];
                 rejections.note(all).await.map(|()| each)
             }),
+            decisions: Gatherer::new(&rejections, |rejections, all| async move {
+                rejections.decide(&all, false).await
+            }),
             rejections,
             bars: Gatherer::new(&client, bars::are_set),
             payments: Gatherer::new(&client, |client, mut all| async move {
                 client.pay_by_id(&mut all).await
             }),
-            decisions: Gatherer::new(
-                &client,
-                |client, all| async move { client.decide(&all).await },
-            ),
             lookups: Gatherer::new(
                 &client,
                 |client, all| async move { client.payments(&all).await },

@@ -11,7 +11,7 @@ use kedge_trust::Seqno;
 use kedge_wire::files::lock_within;
 use serde::{Deserialize, Serialize};
 
-use super::Rejection;
+use super::{Rejection, Release};
 use crate::trust::{LOCK_TIMEOUT, open_own};
 
 /// A longer file takes the place of the one before it, once that [may go](may_go).
@@ -26,6 +26,7 @@ pub(super) enum Line {
     Note(String, Note),
     /// All of the bank's were put back, after so many of a person's decisions.
     Restored(String, u64),
+    Release(String, Release),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +41,7 @@ pub(super) struct Note {
 #[derive(Default)]
 pub(super) struct Noted {
     by_id: HashMap<PaymentId, Vec<(String, Note)>>,
+    releases: HashMap<PaymentId, Vec<(String, Release)>>,
     restored: HashMap<String, u64>,
 }
 
@@ -68,11 +70,27 @@ impl Noted {
                 of_id.push((bank, note));
             }
             Line::Restored(bank, decisions) => _ = self.restored.insert(bank, decisions),
+            Line::Release(bank, release) => {
+                let of_id = self.releases.entry(release.hold).or_default();
+                of_id.reserve_exact(1);
+                of_id.push((bank, release));
+            }
         }
     }
 
     pub(super) fn ids(&self) -> Vec<PaymentId> {
-        self.by_id.keys().copied().collect()
+        let only_released = self.releases.keys().filter(|id| !self.has(**id));
+        self.by_id.keys().chain(only_released).copied().collect()
+    }
+
+    pub(super) fn has_release(&self, id: PaymentId) -> bool {
+        self.releases.contains_key(&id)
+    }
+
+    /// Those that `bank` was told of, whichever bank's holds had that id.
+    pub(super) fn releases(&self, bank: &str, id: PaymentId) -> impl Iterator<Item = &Release> {
+        let all = self.releases.get(&id).into_iter().flatten();
+        all.filter_map(move |(name, it)| (name == bank).then_some(it))
     }
 
     pub(super) fn has(&self, id: PaymentId) -> bool {
@@ -88,7 +106,8 @@ impl Noted {
 
     /// The banks whose rejections have not been put back since the last of so many `decisions`.
     pub(super) fn unrestored(&self, decisions: u64) -> Vec<String> {
-        let banks = BTreeSet::from_iter(self.by_id.values().flatten().map(|(bank, _)| bank));
+        let mut banks = BTreeSet::from_iter(self.by_id.values().flatten().map(|(bank, _)| bank));
+        banks.extend(self.releases.values().flatten().map(|(bank, _)| bank));
         let is_due = |bank: &&String| self.restored.get(*bank) != Some(&decisions);
         banks.into_iter().filter(is_due).cloned().collect()
     }
