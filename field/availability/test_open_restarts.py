@@ -3,7 +3,7 @@
 import pytest
 
 from rigs.outages import WATCH, expect_payments, leader_first, lose, replicas
-from rigs.service import known_issue, require
+from rigs.service import SAMPLE, known_issue, require
 
 LIKE_A_CRASH = "with three down, a clean stop is like a crash unless just four were running"
 
@@ -37,6 +37,15 @@ def test_a_replica_that_was_stopped_cleanly_rejoins_while_three_are_down(site, w
         service.kill(*names[4:])
     service.start(*(name for name in names[:4] if not service.is_running(name)))
     expect_payments(service, *names[:4], seconds=WATCH)
+
+
+@known_issue("with three down, a site's last replica is not taken back after a clean restart")
+def test_the_last_replica_of_a_needed_site_restarts_cleanly(site):
+    service = site.service(names=SAMPLE, sites_needed=3)
+    lose(service, "replica4", "replica5", "replica6")
+    service.stop("replica7")
+    service.start("replica7")
+    expect_payments(service, "replica7", *replicas(3), seconds=WATCH)
 
 
 # If the leader stalls, another roll call takes the latecomer in.

@@ -37,28 +37,31 @@ def test_a_needed_sites_only_node_restarts_cleanly_while_another_site_is_down(si
 
 
 @pytest.mark.parametrize(
-    ("sites", "lost", "last"),
+    ("sites", "lost", "last", "how"),
     [
-        (LONE_SITES, ["spare1"], "replica5"),
-        (SAMPLE, ["replica4", "replica5", "spare1", "spare2"], "spare3"),
+        (LONE_SITES, ["spare1"], "replica5", "kill"),
+        (SAMPLE, ["replica4", "replica5", "replica6"], "replica7", "stop"),
+        (SAMPLE, ["replica4", "replica5", "spare1", "spare2"], "spare3", "kill"),
     ],
-    ids=["crash", "mate"],
+    ids=["crash", "mate", "mate with a majority"],
 )
 def test_a_sites_last_node_with_no_witness_names_the_step_that_ends_the_wait(
-    site, sites, lost, last
+    site, sites, lost, last, how
 ):
     service = site.service(names=sites, sites_needed=3)
     lose(service, *lost)
-    service.kill(last)
+    getattr(service, how)(last)
     service.start(last)
     named = says(service, last, "Start another node of its site")
     expect(named, "the way on", service.status(last).get("message"))
+    # Without a majority that number cannot be lowered.
+    can_lower = len(set(lost) & set(replicas(7))) < 3
 
     def advise_rightly():
         said = [service.status(name).get("message") or "" for name in (last, service.leader())]
         # A leader that has made no block yet knows of no shortfall, and says nothing.
         names_the_step = "site back" in said[0] and (not said[1] or "back" in said[1])
-        return names_the_step and all("--sites-needed" in it for it in said)
+        return names_the_step and all(("--sites-needed" in it) == can_lower for it in said)
 
     expect(within(LONG, advise_rightly), "advice that works", service.status(last).get("message"))
     service.start(lost[-1])
@@ -301,13 +304,3 @@ def test_a_sole_replicas_needed_site_catches_up_past_dropped_segments(site):
     service.start(*returning)
     expect_payments(service, "replica1")
     assert service.balance() > service.paid
-
-
-@pytest.mark.parametrize("last", ["replica7", "spare3"])
-def test_the_last_node_of_a_needed_site_restarts_cleanly(site, last):
-    service = site.service(names=SAMPLE, sites_needed=3)
-    mates = [name for name in SAMPLE if SAMPLE[name] == SAMPLE[last] and name != last]
-    lose(service, "replica4", "replica5", *mates)
-    service.stop(last)
-    service.start(last)
-    expect_payments(service, *replicas(3))

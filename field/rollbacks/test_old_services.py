@@ -10,6 +10,7 @@ import pytest
 from rigs import operators
 from rigs.images import image
 from rigs.keys import ask_to_change
+from rigs.outages import lose
 from rigs.service import LONG, THREE, expect, kedge, known_issue, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
@@ -111,6 +112,32 @@ def test_a_lone_site_that_is_rolled_back_does_not_forget_its_fence(site, whole_m
     service.signal(signal.SIGCONT, *old_side)
     service.identity = old
     service.start(lone)
+    paid = service.try_to_pay(seconds=2 * WATCH)
+    expect(not paid, "no payment under the ended identity", f"seqno {service.seqno}")
+
+
+def test_an_image_from_a_clean_stop_does_not_undo_the_fence_of_a_larger_site(isolated_site):
+    old_side, last, mate, new_side = THREE, "spare4", "spare5", SPARES
+    sites = dict(zip((*old_side, last, mate, *new_side), "aabddccc", strict=True))
+    service, network = isolated_site.service(names=sites, sites_needed=3), isolated_site.network
+    service.pay(100)
+    require(service.opens(LONG), "some node is behind")
+    old = shutil.copy(service.identity, isolated_site.dir / "old.pem")
+    lose(service, mate, *new_side)
+    service.stop(last)
+    shutil.copytree(service.node(last), copy := isolated_site.dir / "image")
+    network.cut(service.ports_of(*old_side), service.ports_of(last, mate, *new_side))
+    network.block(service.ports_of(*old_side), callers=[0])
+    service.start(last, mate, *new_side)
+    recovered = service.recover_as_advised("--onto", ",".join(new_side), "--sites-needed", 1)
+    require(recovered.ok, f"no recovery: {recovered}")
+
+    service.kill(last, mate, *new_side)
+    shutil.rmtree(service.node(last))
+    shutil.copytree(copy, service.node(last))
+    network.heal()
+    service.identity = old
+    service.start(last)
     paid = service.try_to_pay(seconds=2 * WATCH)
     expect(not paid, "no payment under the ended identity", f"seqno {service.seqno}")
 

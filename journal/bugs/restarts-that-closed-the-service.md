@@ -5,7 +5,6 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | The only node of a needed site was restarted cleanly while another site was down, and stayed out. | It had no witness that it was not fenced. | It leaves a token, as a replica does that the majority depends on. A spare may too. A fence voids the token. |
-| The same, where the site had other nodes that were down. | Only a site of one node could use a token, so that a larger one stayed shut once fenced, even against an image. | Any site's last running node can. A recovery no longer says that enough whole sites are there while an unfenced leader holds one of their tokens. `lone_sites.rs` shows that every other fence holds, and that no rule both takes the node back and keeps out an image from that very stop. |
 | With three of seven down, a second clean restart before `open` closed the service. | The first token was spent, and only a cleared replica left one. | One that the same leader has vouched for leaves another. One that was stopped while it showed its token shows it again first. |
 | The leader was the third of seven to fail, and a fourth was restarted cleanly just then. | It stopped before the election, so nobody took its token and nobody could be elected. | A stop waits, for up to 5 s, while an election can be won. |
 | With three of seven down, a clean restart closed the service if another replica took over 300 ms to answer, or if the leader stopped and syncs took 250 ms. A later model found both. | The leader took the slow one for dead, and so the token for useless. The stopping leader waited 2 s for an election that needed its vote. | Those that payments cannot do without get a second more. The slow disks are not mended. A wait of 5 s for the election still failed in 4 of 10 restarts, as when the vote was split, and the simulation found stops that hung when a majority stopped together. So we undid it. At a round trip of 300 ms the token is left, but one restart in three had not caught up after 45 s. |
@@ -27,7 +26,8 @@ The harmful one is an image of a whole machine, which takes back all that a node
 | One of seven is down, and three crash. | The four had gone on behind a cut, three were put back, and the fourth is still cut off. A roll call loses their payments. | finds the loss with `SilenceIsNoRestart` off | start the one that is down, restart a fourth, or recover |
 | Three are down, and two of the other four are stopped cleanly and return. | The two had held a roll call with the three, paid, and were put back to their stops. | by argument; it is the first case, with two images | start one of the three, or recover |
 | One is stopped cleanly while all is well, and three fail before it returns. | It and those three were fenced as a bare majority, and it was put back to its stop. | `tokens.rs`: a token for every stop either forks, or refuses recoveries that could be made | the same |
-| The only running node of a needed site crashes while another site is down. | A recovery fenced both sites, and the node was put back. The old leader pays again. | `lone_sites.rs`, with `Word::ItsOwn` | bring the site back, or lower `sites_needed` |
+| The only node of a needed site crashes while another site is down. | A recovery fenced both sites, and the node was put back. The old leader pays again. | `lone_sites.rs`, with `Word::ItsOwn` | bring the site back, or lower `sites_needed` |
+| The last running node of a larger site restarts, cleanly or not, while another site is down or every site is needed. Its mate may be a dead replica that is being replaced. | A recovery fenced the whole site, and the node was put back from an image, which may be from that very stop. | `lone_sites.rs` finds, for each such wait, a fenced state with the same machine and the same leader | start another node of its site, or bring a site back. Lowering `sites_needed` takes a majority, which three down leave only with that node |
 | After a total restart, with one site down, a needed site's last node starts after the roll call. | As after a crash, where the old side has restarted too. | the same | bring the site back, lower `sites_needed`, or restart the replicas together |
 
 The pledges would tell the first case from three rolled-back data directories. We did not use them for that, since three images
@@ -38,8 +38,10 @@ is put back from an image, and starts within half a second of replicas that a re
 is by reading, and is a case of lost replicas that reopen. Calling the roll again for a latecomer would end the wait, and would stretch
 that half second without end, so we did not.
 
+We once ended the wait of a larger site with a token, and [undid that](token-undid-a-fence.md).
+
 Where a lone node is taken back with no witness, its image undoes a fence. If every site is needed, that is after any restart: the leader sees what it would after a crash of
-that node, and the other choice is that any such crash closes the service. For any site's last running node it is an image from a clean stop, whose token the leader has not seen again: that is bit for bit the node
+that node, and the other choice is that any such crash closes the service. Otherwise it is an image from a clean stop, whose token the leader has not seen again: that is bit for bit the node
 that returns from that stop. `field/rollbacks/test_open_images.py` has the first, as expected to fail.
 
 `field/availability/test_open_restarts.py` has each wait, as expected to fail.

@@ -105,10 +105,20 @@ impl Sites {
         self.suffice(is_witness) || self.mates(returning).is_none_or(has_word)
     }
 
+    /// Whether `node` is a site by itself, and so can have no witness there. Only then does the token
+    /// of a planned stop stand in for one: a fence voids it.
+    ///
+    /// A larger site's last running node is stopped, and imaged with its token. A recovery fences the
+    /// site, and the image is put back. The old leader honours it, and pays what the recovery lacks.
+    pub fn is_lone(&self, node: ReplicaId) -> bool {
+        self.mates(node).is_some_and(|site| site.len() == 1)
+    }
+
     /// Whether payments would wait for a token of `stopping`, given who has answered since its stop.
-    /// It stands in for a witness: a fence voids it, and is not counted on while it is out.
     pub fn need_token(&self, stopping: ReplicaId, answers: impl Fn(&ReplicaId) -> bool) -> bool {
-        !self.may_vouch(stopping, &answers) && self.suffice(|id| *id == stopping || answers(id))
+        self.is_lone(stopping)
+            && !self.may_vouch(stopping, &answers)
+            && self.suffice(|id| *id == stopping || answers(id))
     }
 }
 

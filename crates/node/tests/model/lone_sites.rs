@@ -7,7 +7,7 @@
 use kedge_rules::planned_stop::is_fence_firm;
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, Model, Property, StateRecorder};
 
 const LEADER: ReplicaId = ReplicaId(0);
 /// The last node that the leader reaches for sure.
@@ -23,8 +23,8 @@ const BACK_AFTER_A_CRASH: &str = "it is back after a crash";
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Word {
     /// The product's rule.
-    OfAToken,
-    Never,
+    OfALoneNodesToken,
+    OfAnyToken,
     ItsOwn,
 }
 
@@ -112,7 +112,7 @@ impl Model for Restart {
             Action::Stop if !state.is_at_work() => return None,
             Action::Stop => {
                 next.was_stopped = state.is_far_site_down;
-                if self.sites.need_token(NODE, state.answers()) {
+                if self.sites.need_token(NODE, state.answers()) || self.word == Word::OfAnyToken {
                     (next.deposit, next.machine.token) = (Some(state.runs), Some(state.runs));
                 }
             }
@@ -131,8 +131,8 @@ impl Model for Restart {
                 let has_token = state.deposit.is_some() && state.deposit == state.machine.token;
                 let is_taken = self.sites.may_vouch(NODE, state.answers())
                     || match self.word {
-                        Word::OfAToken => has_token,
-                        Word::Never => false,
+                        Word::OfALoneNodesToken => has_token && self.sites.is_lone(NODE),
+                        Word::OfAnyToken => has_token,
                         Word::ItsOwn => true,
                     };
                 is_taken.then_some(())?;
@@ -163,15 +163,19 @@ impl Model for Restart {
     }
 }
 
-/// The properties with an example or a counterexample, where a payment needs three of these `sites`.
-fn found(sites: &[&str], word: Word, rollback: Rollback) -> Vec<&'static str> {
+/// A payment needs three of these `sites`.
+fn model(sites: &[&str], word: Word, rollback: Rollback) -> Restart {
     let sites = Sites::new((0..).map(ReplicaId).zip(sites.iter().copied()), 3);
-    let model = Restart {
+    Restart {
         sites,
         word,
         rollback,
-    };
-    let search = model.checker().spawn_bfs().join();
+    }
+}
+
+/// The properties with an example or a counterexample.
+fn found(sites: &[&str], word: Word, rollback: Rollback) -> Vec<&'static str> {
+    let search = model(sites, word, rollback).checker().spawn_bfs().join();
     let all = [
         STAYS_SHUT,
         FIRM_FENCES_HOLD,
@@ -183,17 +187,16 @@ fn found(sites: &[&str], word: Word, rollback: Rollback) -> Vec<&'static str> {
 
 const LONE: &[&str] = &["a", "b", "c", "d"];
 const WITH_A_MATE: &[&str] = &["a", "b", "c", "d", "d"];
+const ALL_NEEDED: &[&str] = &["a", "b", "b", "d", "d"];
 
 #[test]
-fn a_sites_last_node_is_back_after_a_planned_stop_and_no_firm_fence_is_undone() {
-    for sites in [LONE, WITH_A_MATE] {
-        let found = |rollback| found(sites, Word::OfAToken, rollback);
-        assert_eq!(found(Rollback::DataDirectory), [BACK_AFTER_A_STOP]);
-        assert_eq!(
-            found(Rollback::WholeMachine),
-            [STAYS_SHUT, BACK_AFTER_A_STOP]
-        );
-    }
+fn a_lone_node_is_back_after_a_planned_stop_and_no_firm_fence_is_undone() {
+    let found = |rollback| found(LONE, Word::OfALoneNodesToken, rollback);
+    assert_eq!(found(Rollback::DataDirectory), [BACK_AFTER_A_STOP]);
+    assert_eq!(
+        found(Rollback::WholeMachine),
+        [STAYS_SHUT, BACK_AFTER_A_STOP]
+    );
 }
 
 #[test]
@@ -203,6 +206,34 @@ fn a_lone_node_that_is_taken_back_after_a_crash_undoes_any_fence() {
 }
 
 #[test]
-fn every_fence_holds_only_if_a_planned_stop_closes_the_site() {
-    assert!(found(WITH_A_MATE, Word::Never, Rollback::WholeMachine).is_empty());
+fn a_site_of_several_nodes_stays_shut_only_if_no_token_stands_in_for_them() {
+    for sites in [WITH_A_MATE, ALL_NEEDED] {
+        let found = |word| found(sites, word, Rollback::WholeMachine);
+        assert!(found(Word::OfALoneNodesToken).is_empty());
+        assert_eq!(found(Word::OfAnyToken), [STAYS_SHUT, BACK_AFTER_A_STOP]);
+    }
+}
+
+/// Whenever the node waits after its first stop or crash, its machine and the leader are just as some
+/// fence and an image leave them. So any rule that ends the wait undoes that fence.
+#[test]
+fn no_rule_takes_a_sites_last_node_back_and_keeps_its_image_out() {
+    for sites in [WITH_A_MATE, ALL_NEEDED] {
+        let (recorder, states) = StateRecorder::new_with_accessor();
+        let model = model(sites, Word::OfAnyToken, Rollback::WholeMachine);
+        model.checker().visitor(recorder).spawn_bfs().join();
+        let mut waits = states();
+        waits.retain(|it| it.is_suspect && it.is_far_site_down);
+        let (fenced, mut harmless): (Vec<_>, Vec<_>) =
+            waits.into_iter().partition(|it| it.fence.is_some());
+        harmless.retain(|it| it.runs == 1);
+        assert!(harmless.iter().any(|it| it.was_stopped));
+        assert!(harmless.iter().any(|it| it.has_crashed));
+        let is_alike = |one: &State, other: &State| {
+            (one.machine, one.deposit) == (other.machine, other.deposit)
+        };
+        for wait in harmless {
+            assert!(fenced.iter().any(|it| is_alike(it, &wait)), "{wait:?}");
+        }
+    }
 }

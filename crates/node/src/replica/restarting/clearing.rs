@@ -541,15 +541,19 @@ impl Clearing<'_> {
         }
     }
 
-    /// Returns whether the leader has vouched for this replica, on the strength of its planned stop.
+    /// Returns whether the leader knows this replica's planned stop. It has then vouched for it, or
+    /// said what it waits for.
     async fn resume(&self, leader: &Member, roll: &Roll) -> bool {
         if self.clearance() != Clearance::Suspect || roll.presence.term != self.engine.term() {
             return false;
         }
-        let Some(Ok(entry)) = planned_stop::redeem(self.engine, leader).await else {
-            return false;
-        };
-        self.take_word(entry);
+        match planned_stop::redeem(self.engine, leader).await {
+            Some(Ok(entry)) => self.take_word(entry),
+            Some(Err(why)) if why.message.starts_with(planned_stop::NO_WITNESS) => {
+                self.replica.wait_because(why);
+            }
+            _ => return false,
+        }
         true
     }
 

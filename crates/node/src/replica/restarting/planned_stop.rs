@@ -35,7 +35,7 @@ const LAST_VOTE_TIMEOUT: Duration = Duration::from_secs(12);
 /// Enough for an election on slow disks.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
-const NO_WITNESS: &str = "too few sites are at work without this node, and no other node of its \
+pub const NO_WITNESS: &str = "too few sites are at work without this node, and no other node of its \
     site says that no recovery has fenced it. Start another node of its site, if it has one, or bring \
     another site back";
 
@@ -168,11 +168,12 @@ async fn is_needed(engine: &Engine, stopping: ReplicaId) -> bool {
         };
         let others_do = engine.until_answered(|_, has| {
             note(has);
-            quorum.may_commit(others) && sites.may_vouch(stopping, others)
+            quorum.may_commit(others)
+                && (!sites.is_lone(stopping) || sites.may_vouch(stopping, others))
         });
         let _not_with_three_down = timeout(ANSWER_TIMEOUT, others_do).await;
         let with_it = |id: &ReplicaId| *id == stopping || others(id);
-        if !quorum.may_commit(others) || !sites.may_vouch(stopping, others) {
+        if !quorum.may_commit(others) || sites.is_lone(stopping) {
             let late = engine.until_answered(|_, has| {
                 note(has);
                 quorum.may_commit(with_it) && sites.suffice(with_it)
@@ -299,6 +300,9 @@ pub async fn honour(
         && !is_confirmed(&RollWatch::new(replica, identity).once(is_confirmed).await)
     {
         return Err(void());
+    }
+    if !engine.sites().await.is_lone(returning) {
+        check_site(replica, engine, returning).await?;
     }
     let mut deposits = engine.deposits.lock();
     let deposit = redeemed(deposits.get(&returning)).ok_or_else(void)?;
