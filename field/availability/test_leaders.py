@@ -9,9 +9,7 @@ import pytest
 
 from rigs.disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
 from rigs.outages import WATCH, expect_payments, leader_first, lose, replicas, takes_payments
-from rigs.service import KEEPERS, LONG, SAMPLE, expect, known_issue, require, within
-
-STALE_CONNECTIONS = "a roll call's winner can take its open connections to the keepers for links"
+from rigs.service import KEEPERS, LONG, SAMPLE, expect, require, within
 
 
 def test_a_leader_that_reaches_a_minority_gives_way(isolated_site):
@@ -93,13 +91,7 @@ def test_a_roll_calls_winner_that_reaches_too_few_sites_gives_way(isolated_site)
 
 
 @pytest.mark.parametrize("count", [3, 5])
-@pytest.mark.parametrize(
-    "needed",
-    [
-        pytest.param(("spare1",), id="a site"),
-        pytest.param(KEEPERS, id="keepers", marks=known_issue(STALE_CONNECTIONS, always=False)),
-    ],
-)
+@pytest.mark.parametrize("needed", [("spare1",), KEEPERS], ids=["a site", "keepers"])
 def test_a_roll_calls_winner_that_then_loses_its_links_gives_way(isolated_site, needed, count):
     voters = replicas(count)
     names = dict.fromkeys(voters, "north") | dict.fromkeys(needed, "south")
@@ -110,6 +102,20 @@ def test_a_roll_calls_winner_that_then_loses_its_links_gives_way(isolated_site, 
     require(winner := service.leader(), "no roll call")
     isolated_site.network.cut(service.ports_of(winner), service.ports_of(*needed))
     service.signal(SIGCONT, *needed)
+    expect_payments(service, *voters)
+
+
+def test_a_roll_calls_winner_takes_no_open_connection_for_a_link(isolated_site):
+    """The keepers take its connections, but count only once it has won and is cut off."""
+    voters, network = replicas(3), isolated_site.network
+    service = isolated_site.service(names=(*voters, *KEEPERS))
+    keepers = service.ports_of(*KEEPERS)
+    service.kill()
+    network.block(keepers, callers=keepers)
+    service.start(*KEEPERS, *voters)
+    require(winner := service.leader(), "no roll call")
+    network.heal()
+    network.cut(service.ports_of(winner), keepers)
     expect_payments(service, *voters)
 
 

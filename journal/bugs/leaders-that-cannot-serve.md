@@ -30,7 +30,7 @@ that it reaches enough. If the sites are really gone it stands at once, to take 
 One whose links failed just after it had won kept the service closed. It now asks the same question after four seconds, and restarts its engine, which is as safe as a crash. Among three replicas
 nobody could be passed over, since every promise is needed. There the next candidate is now one with as good a log, and the first still promises.
 
-With keepers, the winner stayed in 3 of 40 runs on starved cores. By reading, it takes a connection that was open before the cut for a link, since it only connects and makes no call. A new connection for each check should mend that; there was no time to test it.
+With keepers, the winner stayed in 3 of 40 runs on starved cores. It took a connection that had opened before the cut for a link, since it only connected and made no call. It now needs each keeper's answer. A new connection for each check would do too, but a far keeper's handshake would outlast the check.
 
 **Cost.** A hand-over takes about ten seconds from the fault.
 

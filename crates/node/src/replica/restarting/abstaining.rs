@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use kedge_books::{Directory, Member};
 use kedge_local::changes_in;
+use kedge_protocol::keeper::Probe;
 use kedge_protocol::{CouldRelease, Request as _, Roll};
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use kedge_tasks::gather;
 use kedge_trust::majority;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::campaign::PATIENCE;
 use super::roll::{RollWatch, Rolls, SYNC_TIMEOUT};
@@ -26,8 +27,8 @@ use crate::replica::Replica;
 const LONGEST: Duration = PATIENCE
     .saturating_mul(2)
     .saturating_add(Duration::from_secs(1));
-/// A connection that takes longer is there at the next try.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(250);
+/// A keeper that takes longer to connect or to answer is asked again at the next try.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Since when this replica has been due to stand, and the directory at the end of its log.
 #[derive(Default)]
@@ -96,14 +97,13 @@ async fn reaches_enough(engine: &Engine, directory: &Directory, rolls: &Rolls) -
     let Some(list) = directory.keeper_list(&engine.core.identity) else {
         return has_sites(engine, directory, rolls);
     };
-    let connect = async |keeper: Member| {
-        (
-            ReplicaId::of(&keeper.key),
-            host.connection(&keeper).version().await,
-        )
+    // Only an answer shows a link: a connection stays open long after its link is cut.
+    let call = &Probe.under(engine.core.identity);
+    let probe = async |keeper: Member| {
+        let connection = host.connection(&keeper);
+        (connection.id(), connection.ask(call, PROBE_TIMEOUT).await)
     };
     let enough = |reached: &BTreeMap<_, _>| reached.len() >= majority(list.keepers.len());
-    let calls = Vec::from_iter(list.keepers.iter().map(Member::from).map(connect));
-    let reached = timeout(CONNECT_TIMEOUT, gather(calls, enough, Duration::ZERO)).await;
-    reached.is_ok_and(|it| enough(&it.answers))
+    let calls = Vec::from_iter(list.keepers.iter().map(Member::from).map(probe));
+    enough(&gather(calls, enough, Duration::ZERO).await.answers)
 }
