@@ -2,8 +2,11 @@
 
 import pytest
 
-from rigs.operators import APPROVALS, approve, change
-from rigs.service import LONG, THREE, expect, kedge, known_issue, require
+from rigs.operators import APPROVALS, approve, change, directory, request_of
+from rigs.outages import replicas
+from rigs.service import LONG, THREE, expect, kedge, require
+
+FORCE = {"Kedge-Force": "true"}
 
 
 @pytest.mark.parametrize("kind", ["key", "mirror"])
@@ -14,14 +17,30 @@ def test_one_operator_revokes_no_key(site, kind):
     expect(not done.ok, "a refusal", done)
 
 
-@known_issue("one operator can add force to an approved removal")
 def test_one_operator_forces_no_removal(site):
     names = {**dict.fromkeys(THREE, "north"), "spare1": "south", "spare2": "west"}
     service, plan = site.service(names=names, sites_needed=2, **APPROVALS), site.dir / "plan.json"
-    service.operate("spare", "remove", "spare1", "--plan", plan)
-    approve(service, plan)
+    request = request_of(service, ("spare", "remove", "spare1"), plan, APPROVALS)
     service.kill("spare2")
     words = "spare", "remove", "spare1", "--approved", plan, "--dir", service.office
     require((refusal := kedge(*words, "--timeout", LONG)).names("payments would stop"), refusal)
     forced = kedge(*words, "--force", "--timeout", 10)
     expect(forced.names("not_approved"), "not_approved", forced)
+    answer = service.ask("/v1/directory", request, "operator", LONG, FORCE)
+    expect("only if its plan says so" in str(answer), "the service's own refusal", answer)
+    service.pay(1)
+
+
+def test_a_resend_adds_no_force_to_an_approved_removal(site):
+    service, plan = site.service(names=replicas(4), **APPROVALS), site.dir / "plan.json"
+    words = "replica", "remove", "replica4"
+    request = request_of(service, words, plan, APPROVALS)
+    for headers in {}, FORCE:
+        answer = service.ask("/v1/directory", request, "operator", LONG, headers)
+        require(answer[0] == 200, answer)
+    expect("forced_out" not in directory(service), "no force", directory(service))
+    service.operate(*words, "--force", "--plan", plan, "--timeout", LONG)
+    assert kedge("approve", plan, "--show").names("by FORCE")
+    approve(service, plan)
+    service.operate(*words, "--force", "--approved", plan, "--timeout", LONG)
+    assert directory(service)["forced_out"] == ["replica4"]

@@ -2,6 +2,8 @@
 
 from contextlib import closing
 
+import pytest
+
 from kedge import Payment
 from rigs.bank_programs import Desk
 from rigs.descriptions import apply, approved_plan, edit
@@ -174,6 +176,27 @@ def test_one_operator_can_freeze_an_account_but_not_unfreeze_it(site):
     assert service.recover("--approved", planned(service)[1]).ok
     service.pay(1)
     assert kept(service) == 1
+
+
+@pytest.mark.parametrize("was_frozen", [True, False])
+def test_a_plan_ends_no_freeze_that_came_after_it(site, was_frozen):
+    service, plan = site.service(**APPROVALS), site.dir / "plan.json"
+    freeze, thaw = ("change-accounts", "A", "--freeze"), ("change-accounts", "A", "--unfreeze")
+    if was_frozen:
+        service.operate(*freeze)
+    service.operate(*thaw, "--plan", plan)
+    approve(service, plan)
+    service.operate(*freeze)
+    late = as_operator(service, *thaw, "--approved", plan)
+    assert late.names("frozen since") and service.ask("/v1/accounts/A")[1]["frozen"], late
+
+    request = request_of(service, thaw, plan, APPROVALS)
+    service.operate("change-accounts", "B", "--freeze")
+    service.operate(*thaw, "--approved", plan)
+    assert service.ask("/v1/directory", request, "operator")[0] == 200, "a resend"
+    service.operate(*freeze)
+    assert service.ask("/v1/directory", request, "operator")[0] == 200, "a late resend"
+    assert service.ask("/v1/accounts/A")[1]["frozen"]
 
 
 def test_one_operator_cannot_change_snapshot_every(site):

@@ -330,7 +330,7 @@ def test_an_approved_forced_removal_waits_for_no_newcomer(site, mishap):
         require(answer[0] == 200, answer)
 
     send(request_of(service, ("replica", "add", "replica7"), plan, APPROVALS), "false")
-    removal = request_of(service, ("replica", "remove", name), plan, APPROVALS)
+    removal = request_of(service, ("replica", "remove", name, "--force"), plan, APPROVALS)
     if "unforced" in mishap:
         send(removal, "false")
         words = ("replica", "remove", name, "--force", "--approved", plan, "--dir", service.office)

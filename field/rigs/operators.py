@@ -173,7 +173,7 @@ def request_of(service, words, plan, approvals):
     """The body that a command would send."""
     plan.unlink(missing_ok=True)
     service.operate(*words, "--plan", plan)
-    changes = json.loads(plan.read_text())["plan"]["changes"]
+    (changes,) = json.loads(plan.read_text())["plan"].values()
     if not approvals:
         return {"changes": changes}
     approve(service, plan)

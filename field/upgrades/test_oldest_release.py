@@ -4,6 +4,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from rigs.operators import APPROVALS, change
 from rigs.service import LONG, THREE, expect, release, require, within
 
 
@@ -76,3 +77,12 @@ def test_format_4_waits_for_a_spare_and_then_shuts_the_last_release_out(site):
     assert service.call("mirror1", "/v1/accounts/B")[0] != 200
     upgrade(service, "mirror1")
     assert service.balance() == service.paid
+
+
+def test_operators_force_out_a_dead_replica_that_holds_up_format_4(site):
+    with release("0.4.0"):
+        service = site.service(names=(*THREE, "replica4"), **APPROVALS)
+    upgrade(service, "replica1", "replica2", "replica3")
+    service.kill("replica4")
+    change(service, "replica", "remove", "replica4", "--force", "--timeout", LONG)
+    assert within(LONG, lambda: storage_format(service) == 4)

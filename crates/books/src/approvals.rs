@@ -83,12 +83,41 @@ pub enum Plan {
     Recovery(RecoveryPlan),
     /// The same for practice. Its signatures count for nothing else.
     Drill(RecoveryPlan),
+    /// Changes whose removals may be forced, from format 4 on.
+    ForcedChanges(Vec<Change>),
 }
 
+/// What to say to an operator whose request and its plan differ only in force.
+pub const FORCE_IS_PLANNED: &str = "a removal is forced only if its plan says so. Give --force \
+    both to the command that saves the plan and to the one that carries it out, or to neither";
+
 impl Plan {
+    /// The hashes of the plans for `changes`, forced or not.
+    fn hashes_for(changes: &[Change]) -> [Hash; 2] {
+        [Self::Changes, Self::ForcedChanges].map(|plan| plan(changes.to_vec()).hash())
+    }
+
+    /// What operators must approve for `changes` in a ledger of that `format`. Nodes of earlier
+    /// formats know no plan that records force.
+    pub fn of_changes(changes: &[Change], is_forced: bool, format: Format) -> Self {
+        match is_forced && format >= Format::V4 {
+            true => Self::ForcedChanges(changes.to_vec()),
+            false => Self::Changes(changes.to_vec()),
+        }
+    }
+
+    pub fn changes(&self) -> Option<&[Change]> {
+        match self {
+            Self::Changes(changes) | Self::ForcedChanges(changes) => Some(changes),
+            Self::Recovery(_) | Self::Drill(_) => None,
+        }
+    }
+
     pub fn hash(&self) -> Hash {
         match self {
-            Self::Changes(_) | Self::Drill(_) => Hash::sha256(&wire::pack(self)),
+            Self::Changes(_) | Self::Drill(_) | Self::ForcedChanges(_) => {
+                Hash::sha256(&wire::pack(self))
+            }
             Self::Recovery(plan) => plan.hash(),
         }
     }
@@ -177,6 +206,31 @@ impl Directory {
         self.threshold().needed > 1 && format >= Format::V4
     }
 
+    /// Whether the removals of a `request` are forced, if its sender says that it `is_forced`. Only the
+    /// leader is told that, so it judges this. The resend of a plan is never refused here.
+    ///
+    /// Operators approve a removal, knowing that the leader refuses one that would stop payments. One
+    /// of them adds force, and payments stop.
+    pub fn allow_force(
+        &self,
+        request: &[Change],
+        is_forced: bool,
+        format: Format,
+    ) -> Result<bool, String> {
+        let [Change::Approved(approval), changes @ ..] = request else {
+            return Ok(is_forced);
+        };
+        let Approval { version, plan, .. } = approval.statement;
+        let is_for = |force| plan == Plan::of_changes(changes, force, format).hash();
+        if is_for(true) || is_for(is_forced) {
+            return Ok(is_forced);
+        }
+        match version == self.threshold().version && Plan::hashes_for(changes).contains(&plan) {
+            true => Err(FORCE_IS_PLANNED.into()),
+            false => Ok(false),
+        }
+    }
+
     /// Those of a caller's `changes` that are to be made under `identity`: all, or none if this is
     /// a resend of the plan that was just carried out. An approval comes first, and covers the rest.
     ///
@@ -208,7 +262,7 @@ impl Directory {
         };
         let Approval { version, plan, .. } = approval.statement;
         if !self.continues(approval.statement.identity, identity)
-            || plan != Plan::Changes(rest.to_vec()).hash()
+            || !Plan::hashes_for(rest).contains(&plan)
         {
             return Err(format!(
                 "the approval is not of these changes under identity {identity}"

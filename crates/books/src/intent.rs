@@ -174,7 +174,7 @@ impl Versions {
         let listing = |key, by| self.listings.get(&(key, by)).copied().unwrap_or_default();
         match (change, Subject::of(change)) {
             (Change::RevokeKey { key }, _) => listing(*key, None).max(listing(*key, Some(sender))),
-            (Change::Unfreeze { account }, _) => self.of_account(account),
+            (Change::Unfreeze { account, .. }, _) => self.of_account(account),
             (_, Some((subject, _))) => self.of(&subject),
             (_, None) => Version::default(),
         }
@@ -246,6 +246,11 @@ impl Directory {
             None | Some((Key(_) | Paying(_) | HoldsReleased | Freezes, _)) => Version::default(),
             Some(_) => each.min().unwrap_or_default(),
         }
+    }
+
+    /// The version of the operators' last request that named that account, or another of its group.
+    pub fn account_version(&self, id: &str) -> Version {
+        self.versions.of_account(id)
     }
 
     /// The version of that bank's last stop, while it is stopped.

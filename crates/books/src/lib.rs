@@ -43,7 +43,7 @@ mod wire;
 pub use account::{
     Account, AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount, Origin,
 };
-pub use approvals::{Plan, Proposal, Threshold, outdated};
+pub use approvals::{FORCE_IS_PLANNED, Plan, Proposal, Threshold, outdated};
 pub use attachment::Attachment;
 pub use batch::Batch;
 pub use block::{Block, HashedBlock, Records, TILE};

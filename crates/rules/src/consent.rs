@@ -35,8 +35,12 @@ impl Consent {
     pub fn to(proposal: &Proposal) -> Self {
         let kind = match &proposal.plan {
             Plan::Recovery(plan) => Kind::Recovery(plan.supersedes.clone(), plan.banks_follow),
-            Plan::Changes(changes) if changes.iter().any(Change::moves_sites) => Kind::MovesSites,
-            Plan::Changes(_) | Plan::Drill(_) => Kind::Change,
+            Plan::Changes(changes) | Plan::ForcedChanges(changes)
+                if changes.iter().any(Change::moves_sites) =>
+            {
+                Kind::MovesSites
+            }
+            Plan::Changes(_) | Plan::ForcedChanges(_) | Plan::Drill(_) => Kind::Change,
         };
         Self {
             identity: proposal.identity,

@@ -288,6 +288,12 @@ pub struct Listing {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub automatic_ancestors: Vec<Fingerprint>,
+    /// The version of the operators' last request, which a plan to unfreeze names.
+    #[serde(default)]
+    pub last_request: u64,
+    /// The format in which the ledger is stored from now on. Absent if the read is unconfirmed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub storage_format: Option<u8>,
     /// How many operators must approve a recovery, or a change to operators, replicas or banks' keys.
     pub operators_needed: u32,
     /// How many approved plans have been carried out. An approval names it.

@@ -50,7 +50,11 @@ pub async fn from_state(
             Err(forbidden(caller, "banks"))
         }
         (StateQuery::Directory, None) => {
-            answer(state, |view| Ok(listing(&view.directory(), view.seqno()))).await
+            let read = |view: &View| Listing {
+                storage_format: Some(view.format().into()),
+                ..listing(&view.directory(), view.seqno())
+            };
+            answer(state, |view| Ok(read(view))).await
         }
         (StateQuery::Directory, Some(_)) => Err(forbidden(caller, "auditors and the operator")),
     }
@@ -161,6 +165,8 @@ pub fn listing(directory: &Directory, as_of: Seqno) -> Listing {
         forced_out: directory.forced_out().cloned().collect(),
         automatic_ancestors: roster
             .map_or(Vec::new(), |it| directory.automatic_ancestors(it.identity)),
+        last_request: directory.newest_version().0,
+        storage_format: None,
         operators_needed: directory.threshold().needed,
         version: directory.threshold().version,
         as_of,

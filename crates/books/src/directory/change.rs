@@ -156,6 +156,9 @@ pub enum Change {
     /// Ends an account's freeze. Where approvals are required, nothing else does.
     Unfreeze {
         account: String,
+        /// The directory's `last_request` when this was planned. If it is given, no later freeze is ended.
+        #[serde(default)]
+        as_of: Option<u64>,
     },
     /// The others have the history of the removed replica with that key. Only the service itself
     /// records this.
@@ -195,7 +198,7 @@ impl Change {
 
     /// What it does to an account.
     pub(crate) fn of_account(&self) -> Option<AccountChange> {
-        let Self::Unfreeze { account } = self else {
+        let Self::Unfreeze { account, .. } = self else {
             return None;
         };
         Some(AccountChange {

@@ -100,7 +100,9 @@ impl ChangeAccounts {
             None => self.ids.into_iter().map(change).collect(),
         };
         if self.changer.only_plans() || self.changer.is_approved() {
-            let plan = Result::<Vec<_>, _>::from_iter(changes.into_iter().map(planned))?;
+            let as_of = planned_as_of(&self.changer).await?;
+            let each = changes.into_iter().map(|change| planned(change, as_of));
+            let plan = Result::<Vec<_>, _>::from_iter(each)?;
             let done = format!("Unfroze {} account(s).", plan.len());
             return self.changer.apply(&plan, &done, out).await;
         }
@@ -121,10 +123,25 @@ impl ChangeAccounts {
     }
 }
 
+/// The operators' last request before a plan is, or was, made.
+async fn planned_as_of(changer: &Changer) -> anyhow::Result<Option<u64>> {
+    let Some((_, file)) = changer.approved()? else {
+        let now = changer.connection.client()?.directory().await?;
+        return Ok(Some(now.last_request));
+    };
+    Ok(match file.proposal.plan.changes() {
+        Some([Change::Unfreeze { as_of, .. }, ..]) => *as_of,
+        _ => None,
+    })
+}
+
 /// `change` as a plan has it.
-fn planned(change: AccountChange) -> Result<Change, Refusal> {
+fn planned(change: AccountChange, as_of: Option<u64>) -> Result<Change, Refusal> {
     match (change.credit_limit, change.frozen) {
-        (None, Some(false)) => Ok(Change::Unfreeze { account: change.id }),
+        (None, Some(false)) => Ok(Change::Unfreeze {
+            account: change.id,
+            as_of,
+        }),
         _ => Err(Refusal::new(
             Code::BadRequest,
             format!(

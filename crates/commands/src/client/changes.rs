@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::{Change, Plan, Principal, Proposal, outdated};
+use kedge_books::{Change, FORCE_IS_PLANNED, Plan, Principal, Proposal, outdated};
 use kedge_client::wire::Listing;
 use kedge_client::{Client, Error};
-use kedge_trust::{Code, Fingerprint};
+use kedge_trust::{Code, Fingerprint, Format};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -111,7 +111,7 @@ impl Changer {
         let identity = client.identity();
         let proposal = Proposal {
             holders,
-            ..Proposal::new(identity, version, Plan::Changes(changes.to_vec()))
+            ..Proposal::new(identity, version, self.plan_of(&client, changes).await?)
         };
         let file = PlanFile { proposal, notes };
         if let Some(path) = &self.plan
@@ -121,6 +121,17 @@ impl Changer {
         }
         let words = file.in_words();
         out.print(&file, format_args!("{words}\nNothing was changed."))
+    }
+
+    /// What operators must approve for this command to make `changes`.
+    async fn plan_of(&self, client: &Client, changes: &[Change]) -> anyhow::Result<Plan> {
+        if !self.is_forced {
+            return Ok(Plan::Changes(changes.to_vec()));
+        }
+        // Release 0.4.0 names none.
+        let format = client.directory().await?.storage_format;
+        let format = format.map_or(Ok(Format::V3), Format::try_from)?;
+        Ok(Plan::of_changes(changes, true, format))
     }
 
     /// Once a command has made one change, no error of its next says that nothing was applied.
@@ -169,8 +180,12 @@ impl Changer {
                 proposal.version == now || may_repeat && proposal.version < now,
                 why()
             );
-            let is_same = proposal.plan == Plan::Changes(changes.to_vec());
+            let is_same = proposal.plan.changes() == Some(changes);
             ensure!(is_same, approve::differs(path, &proposal));
+            ensure!(
+                proposal.plan == self.plan_of(&client, changes).await?,
+                Refusal::new(Code::NotApproved, FORCE_IS_PLANNED)
+            );
             request.insert(0, Change::Approved(proposal.approval().into()));
         }
         let made = match short {

@@ -22,7 +22,7 @@ const ROLLS_BEFORE_REFUSAL: usize = 3;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 const FORCE: &str = "If a node must go now, as when its keys are stolen, add --force, or the header \
-    `Kedge-Force: true`";
+    `Kedge-Force: true`. Where operators must approve, that takes a new plan with --force";
 
 impl Engine {
     /// Applies a request that another replica has passed on.

@@ -2,7 +2,7 @@
 
 use kedge_books::{Change, Member, Plan, Proposal};
 use kedge_node::config::RecoverAfter;
-use kedge_trust::{BanksFollow, RecoveryPlan};
+use kedge_trust::{BanksFollow, RecoveryPlan, Time};
 
 use super::PlanFile;
 
@@ -22,6 +22,12 @@ impl PlanFile {
         )];
         match &proposal.plan {
             Plan::Changes(changes) => lines.extend(changes.iter().enumerate().map(noted)),
+            Plan::ForcedChanges(changes) => {
+                lines.extend(changes.iter().enumerate().map(noted));
+                let forced = "by FORCE: even if payments stop, a restart could close the service, \
+                    or history that only a removed replica holds is lost";
+                lines.push(forced.into());
+            }
             Plan::Recovery(plan) => {
                 lines.push(
                     "end that identity, and give the next one's key to these replicas".into(),
@@ -156,8 +162,11 @@ fn change(change: &Change, proposal: &Proposal) -> String {
             "let holds from before the loss accepted at epoch {epoch} expire, although a lost \
              transaction may have confirmed them"
         ),
-        Change::Unfreeze { account } => {
-            format!("let the frozen account {account:?} pay and be paid again")
+        Change::Unfreeze { account, as_of } => {
+            let when = as_of.map_or("even if it is frozen anew".into(), |it| {
+                format!("unless it is frozen anew after {}", Time::from_millis(it))
+            });
+            format!("let the frozen account {account:?} pay and be paid again, {when}")
         }
         Change::BanksFollow(which) => format!("have banks follow {which} recoveries by themselves"),
         Change::OperatorsNeeded(needed) => {

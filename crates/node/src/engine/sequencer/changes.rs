@@ -47,6 +47,9 @@ impl Sender {
         if let Some(why) = members::objection(&directory, changes) {
             return Err(Reply::Changes(Err(why)));
         }
+        let is_forced = self.removals == Removals::Forced && request.removes_a_log_holder();
+        let is_forced = (directory.allow_force(changes, is_forced, format))
+            .map_err(|why| Reply::Changes(Err(why)))?;
         let objection = |change| untimely(change, &directory, signer.epoch);
         if let Some(why) = changes.iter().find_map(objection) {
             return Err(Reply::Changes(Err(why)));
@@ -56,30 +59,33 @@ impl Sender {
         let intent = Intent {
             version,
             replaces: named.map(|it| it.version),
-            forced_out: self.forced_out(changes),
+            forced_out: forced_out(changes, is_forced),
             ..Intent::default()
         };
         let asked = request.clone().asked_by(self.key, intent);
         let trial = machine.executor.try_out(&asked, signer);
         (present.check((self.key, &request), self.precondition, trial))
             .map_err(Reply::TurnedBack)?;
+        let objection = |change| frozen_anew(change, &directory).filter(|_| trial.unfreezes);
+        if let Some(why) = changes.iter().find_map(objection) {
+            return Err(Reply::Changes(Err(why)));
+        }
         if format < Format::V4 && !trial.is_refused {
             *unrecorded = version;
         }
         Ok(asked)
     }
+}
 
-    /// A replica is listed, and never started. Another's keys are stolen, and it is removed by force.
-    /// If it waited for that newcomer, it would vote, and be sent every payment, for good.
-    fn forced_out(self, changes: &[Change]) -> BTreeSet<String> {
-        let replaces = changes.iter().any(|it| matches!(it, Change::AddReplica(_)));
-        let is_forced = self.removals == Removals::Forced && !replaces;
-        let removed = changes.iter().filter_map(|change| match change {
-            Change::RemoveReplica { name } if is_forced => Some(name.clone()),
-            _ => None,
-        });
-        removed.collect()
-    }
+/// A replica is listed, and never started. Another's keys are stolen, and it is removed by force.
+/// If it waited for that newcomer, it would vote, and be sent every payment, for good.
+fn forced_out(changes: &[Change], is_forced: bool) -> BTreeSet<String> {
+    let replaces = changes.iter().any(|it| matches!(it, Change::AddReplica(_)));
+    let removed = changes.iter().filter_map(|change| match change {
+        Change::RemoveReplica { name } if is_forced && !replaces => Some(name.clone()),
+        _ => None,
+    });
+    removed.collect()
 }
 
 /// Why `change` would act on a loss or a stop that its authors cannot have meant.
@@ -98,4 +104,20 @@ fn untimely(change: &Change, directory: &Directory, now: Epoch) -> Option<String
         }
         _ => None,
     }
+}
+
+/// Why `change` could end a freeze that its authors have not seen.
+///
+/// A plan to unfreeze is approved, and kept. An operator finds a theft, and freezes the account.
+/// Another runs the plan, and the thief pays.
+fn frozen_anew(change: &Change, directory: &Directory) -> Option<String> {
+    let Change::Unfreeze { account, as_of } = change else {
+        return None;
+    };
+    (directory.account_version(account).0 > (*as_of)?).then(|| {
+        format!(
+            "the account {account:?} may have been frozen since this plan was made, so nothing was \
+             unfrozen. Ask the other operators, and make a new plan"
+        )
+    })
 }

@@ -280,7 +280,7 @@ impl Replica {
     pub(crate) fn approved_floor(&self, identity: &Fingerprint) -> Option<kedge_trust::Checkpoint> {
         match self.approved(identity)?.plan {
             Plan::Recovery(plan) | Plan::Drill(plan) => plan.floor,
-            Plan::Changes(_) => None,
+            Plan::Changes(_) | Plan::ForcedChanges(_) => None,
         }
     }
 

@@ -106,6 +106,7 @@ pub fn request((subject, value): Write, nodes: Option<&Nodes>, needs_approvals: 
         (Limit, _) => return account(Some(value), None),
         (Frozen, 0) if needs_approvals => Change::Unfreeze {
             account: ACCOUNT.into(),
+            as_of: None,
         },
         (Frozen, _) => return account(None, Some(value == 1)),
         (SnapshotEvery, _) => Change::SnapshotEvery(value),

@@ -33,7 +33,7 @@ pub use machine::Machine;
 pub use network::Net;
 pub use node::Node;
 pub use operator::{Ending, Operator, Run};
-pub use policy::{approved, approvers, signed};
+pub use policy::{approved, approvers, plan_of, signed};
 pub use process::{Outcome, Process, Task};
 
 use crate::banks::{self, Banks};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kedge_api::service::Service;
 use kedge_books::{Change, Plan, Proposal, Reply, Request, TurnedBack};
 use kedge_protocol::Refusal;
-use kedge_trust::{BanksFollow, Fingerprint, OwnKey};
+use kedge_trust::{BanksFollow, Fingerprint, Format, OwnKey};
 
 use super::lookout::Lookout;
 use super::{OPERATOR, SECOND, World};
@@ -22,8 +22,14 @@ pub fn signed(mut proposal: Proposal) -> Proposal {
     proposal
 }
 
+/// The plan for a request that is submitted to a replica directly, which forces its removals.
+pub fn plan_of(changes: &[Change]) -> Plan {
+    let is_forced = Request::Changes(changes.to_vec()).removes_a_log_holder();
+    Plan::of_changes(changes, is_forced, Format::V4)
+}
+
 pub fn approved(identity: Fingerprint, version: u64, mut changes: Vec<Change>) -> Request {
-    let proposal = Proposal::new(identity, version, Plan::Changes(changes.clone()));
+    let proposal = Proposal::new(identity, version, plan_of(&changes));
     changes.insert(0, Change::Approved(signed(proposal).approval().into()));
     Request::Changes(changes)
 }

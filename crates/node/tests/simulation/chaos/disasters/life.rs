@@ -4,13 +4,13 @@
 use std::collections::BTreeSet;
 
 use kedge_api::service::Service;
-use kedge_books::{Change, Plan, Proposal, Reply, Request};
+use kedge_books::{Change, Proposal, Reply, Request};
 use kedge_trust::{BanksFollow, Fingerprint, OwnKey, Seqno};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Disasters, RESERVE};
-use crate::world::{OPERATOR, SECOND, TICK};
+use crate::world::{OPERATOR, SECOND, TICK, plan_of};
 
 const SITES: [&str; 3] = ["a", "b", "c"];
 
@@ -149,8 +149,8 @@ impl Disasters {
 
     fn request(&self, mut changes: Vec<Change>) -> Request {
         if self.listing.operators_needed > 1 {
-            let (identity, plan) = (self.world.anchor().fingerprint(), changes.clone());
-            let mut proposal = Proposal::new(identity, self.listing.version, Plan::Changes(plan));
+            let (identity, plan) = (self.world.anchor().fingerprint(), plan_of(&changes));
+            let mut proposal = Proposal::new(identity, self.listing.version, plan);
             self.approve(&mut proposal, |key| self.listing.operator.contains(key));
             changes.insert(0, Change::Approved(proposal.approval().into()));
         }
