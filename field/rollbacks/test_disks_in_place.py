@@ -6,6 +6,8 @@ import time
 import pytest
 
 from rigs.disks import preload
+from rigs.gaps import await_segments
+from rigs.operators import await_evidence
 from rigs.outages import takes_payments
 from rigs.service import LONG, expect, open_segment, require, sealed_ends, within
 
@@ -110,10 +112,17 @@ def test_a_replica_that_came_through_a_snapshot_is_open_only_with_its_history(si
     expect(not lacked, "every segment", f"a lack of {sorted(lacked)}")
 
 
+def await_seals(service):
+    """A replica that is current may have several segments yet to seal."""
+    require(service.opens(LONG), "the replicas are not current")
+    await_evidence(service, "replica1")
+    await_segments(service.data("replica3"), sealed_ends(service.data("replica1")))
+
+
 def test_a_replica_whose_segments_were_deleted_is_open_only_with_them(site):
     service = site.service(snapshot_every=250, proxied=True)
     service.pay(4000, "x" * 1000)
-    require(service.opens(LONG), "the replicas are not current")
+    await_seals(service)
     service.stop("replica3")
     for segment in sorted(service.data("replica3").glob("ledger/*.segment"))[5:12]:
         segment.unlink()
@@ -126,7 +135,7 @@ def test_segments_that_are_deleted_under_a_running_replica_come_back(site):
     service = site.service(snapshot_every=250)
     service.pay(4000)
     data = service.data("replica3")
-    require(service.opens(LONG), "the replicas are not current")
+    await_seals(service)
     require(within(LONG, lambda: service.status("replica3").get("history_complete")), "unread")
     wanted = sealed_ends(data)
     for segment in sorted(data.glob("ledger/*.segment"))[5:7]:

@@ -163,6 +163,8 @@ def test_lost_replicas_stay_shut_although_the_lost_part_changed_the_directory(si
     is_approved = changed == "the version"
     service, archive = archived_service(site, **(TWO_OPERATORS if is_approved else {}))
     before = copy_live_archive(archive, site.dir / "before")
+    # Running, they would hear of the revocation, and refuse the old key's recovery.
+    service.kill(*NEW)
     service.new_key("next")
     new = service.office / "next.pem"
 
@@ -177,6 +179,7 @@ def test_lost_replicas_stay_shut_although_the_lost_part_changed_the_directory(si
     service.kill(*THREE)
     shutil.rmtree(archive)
     before.rename(archive)
+    service.start(*NEW)
     recover_elsewhere(service, archive, is_approved)
     service.kill(*NEW)
     service.start(*THREE)
