@@ -6,9 +6,10 @@ import pytest
 
 from rigs.archives import archived_service, pay_into_archive, runs
 from rigs.bucket import Bucket
-from rigs.operators import FIVE, settle
+from rigs.disks import library
+from rigs.operators import FIVE, await_evidence, settle
 from rigs.outages import leader_first, lose_disks, pay_while_pausing
-from rigs.service import KEEPERS, LONG, THREE, expect, open_segment, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, known_issue, open_segment, require, within
 
 
 @pytest.mark.parametrize("flags", [(), ("--hold",)])
@@ -18,6 +19,8 @@ def test_a_replica_that_restarts_alone_counts_and_uploads_its_last_payments(site
     away = archive.rename(site.dir / "away")
     service.pay(2400)
     acknowledged = service.seqno
+    # A crash in the middle of a seal has its own test.
+    await_evidence(service, "replica1")
     # This block signs the commit of those before it.
     service.pay(1)
     settle(service)
@@ -33,6 +36,40 @@ def test_a_replica_that_restarts_alone_counts_and_uploads_its_last_payments(site
     is_level = within(LONG, lambda: unarchived() in (0, 1))
     drill = service.offline("rehearse", archive)
     expect(is_level and drill.json["seqno"] >= acknowledged, "them in the archive", drill)
+
+
+# No segment is sealed but the first.
+STUCK_SEALS = r"""
+#include <fcntl.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int rename(const char *from, const char *to) {
+    if (strstr(from, "-open-") && !strstr(to, "-open-") && !strstr(to, "00000000000000000001-"))
+        for (;;) pause();
+    return syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+"""
+
+
+@known_issue("a drill takes a segment that is archived only as a run for a lost one")
+def test_the_archive_of_a_replica_that_crashed_in_a_seal_passes_the_drill(site):
+    service, archive = archived_service(site, names=["replica1"])
+    service.stop()
+    service.environments["replica1"] = {"LD_PRELOAD": str(library(site, "seals", STUCK_SEALS))}
+    service.start()
+    service.pay(2400)
+    acknowledged, data = service.seqno, service.data("replica1")
+    service.pay(1)
+    settle(service)
+    require(within(LONG, lambda: len([*data.glob("ledger/*-open-*")]) == 2), "no seal has begun")
+    service.kill()
+    service.start(flags=["--hold"])
+    require(within(LONG, lambda: service.status("replica1").get("unarchived") in (0, 1)), "late")
+    drill = service.offline("rehearse", archive)
+    require(drill.ok or drill.names("a recovery would keep those payments"), drill)
+    expect(drill.ok and drill.json["seqno"] >= acknowledged, "a drill that passes", drill)
 
 
 def test_a_replica_that_restarts_alone_beside_keepers_uploads_its_last_payments(site):

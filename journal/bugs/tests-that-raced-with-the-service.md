@@ -68,3 +68,13 @@ The first two failed often while syncs took seconds. The others were found by re
 `recoveries_that_start_at_once_leave_one_service` failed once in seven runs with delayed syncs. That was the product's fault. One `kedge cluster recover` started the replicas on hold, and was
 superseded. A replica that no fence had reached yet ended with it, and the rival opened without that one. A command that succeeds now starts any replica that it did not reach and that has ended.
 One that both commands miss, and whose holder outlasts the winner, still needs `kedge cluster up`.
+
+## Races that slow renames and pauses between steps showed
+
+A model ran the field tests with some nodes' renames held up, or with a pause of up to 2.5 s before kills and starts. Each of these failed in its one such run.
+
+| race | mend |
+| --- | --- |
+| A replica that was current had yet to seal its last segments, so it lacked them as it reopened. | Both tests that delete a replica's segments wait for its seals. |
+| Spares that waited heard of a revocation within a second, and then refused the old key's recovery. | They are down until the replicas are lost. |
+| A replica was killed in the middle of a seal, and [the drill then refused its archive](drill-misses-a-segment-in-a-run.md). | The test waits for the seal, and that crash has a test of its own. |
