@@ -172,7 +172,7 @@ impl Peer {
             }
             Ok(match answer {
                 Appended::Matched(last) => Ok(last.map(types::log_id)),
-                Appended::HigherVote(vote) => Err(AppendError::HigherVote(types::raft_vote(vote))),
+                Appended::HigherVote(vote) => Err(AppendError::HigherVote(for_raft(leader, vote))),
                 Appended::Conflict { previous, hint } => Err(AppendError::Conflict {
                     log_id: types::log_id(previous),
                     hint: hint
@@ -238,8 +238,9 @@ impl Peer {
         request: VoteRequest<Types>,
         kind: fn(VoteAsked) -> R,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let own = types::vote(request.vote);
         let asked = VoteAsked {
-            vote: types::vote(request.vote),
+            vote: own,
             last: request.last_log_id.map(types::entry_id),
             succeeds: request.leadership_transfer_from.map(types::vote),
         };
@@ -255,11 +256,24 @@ impl Peer {
             .await
             .map_err(unreachable)?;
         Ok(VoteResponse::new(
-            types::raft_vote(given.vote),
+            for_raft(own, given.vote),
             given.last.map(types::log_id),
             given.granted,
         ))
     }
+}
+
+/// The vote with which a peer has answered this replica's `own`. Of a later one for this very replica,
+/// Raft is told only the term.
+///
+/// A leader is put back from an image, and leads an earlier term again. A peer still has its vote for
+/// it in the later one. Raft takes that for its own campaign, and neither leads nor makes way.
+fn for_raft(own: Vote, mut answer: Vote) -> RaftVote {
+    let (asked, named) = (own.candidacy, answer.candidacy);
+    if named.replica == asked.replica && named.term > asked.term {
+        (answer.candidacy.replica, answer.won) = (ReplicaId(0), false);
+    }
+    types::raft_vote(answer)
 }
 
 type Answers<'s> = BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>;
@@ -351,8 +365,8 @@ impl RaftNetworkV2<Types> for Peer {
                 .last_log_id
                 .expect("only a base is a snapshot"),
         );
-        let checked = self.check_start(types::vote(vote), base).await;
-        let vote = checked.map_err(unreachable)?;
-        Ok(SnapshotResponse::new(types::raft_vote(vote)))
+        let own = types::vote(vote);
+        let answer = self.check_start(own, base).await.map_err(unreachable)?;
+        Ok(SnapshotResponse::new(for_raft(own, answer)))
     }
 }

@@ -178,12 +178,22 @@ impl Replica {
         let Some(known) = self.host.durable_state.get().loss(&identity).cloned() else {
             return;
         };
+        let (witness, through, after) = (&known.witness, known.through, known.after);
+        let found = match self.known_keepers().is_some() {
+            true => format!(
+                "disks were rolled back: {witness} holds a ledger that was committed up to seqno \
+                 {through}, and a leader lacked what follows seqno {after}. No replica takes \
+                 payments until a recovery, which brings back all that the keepers hold"
+            ),
+            false => format!(
+                "committed transactions are lost: {witness} holds a ledger that was committed up to \
+                 seqno {through}, and the service went on from seqno {after} without the rest, so \
+                 more than one disk was rolled back. No replica takes payments until a recovery \
+                 accepts the loss"
+            ),
+        };
         let message = format!(
-            "committed transactions are lost: {} holds a ledger that was committed up to seqno {}, \
-             and the service went on from seqno {} without the rest, so more than one disk was \
-             rolled back. No replica takes payments until a recovery accepts the loss. Copy {0}'s \
-             data directory, then run the recover command, which says how",
-            known.witness, known.through, known.after
+            "{found}. Copy {witness}'s data directory, then run the recover command, which says how"
         );
         self.host.alarm_of_loss(message.clone());
         self.wait_because(Refusal::recovering(message));

@@ -70,7 +70,7 @@ impl Replica {
     }
 
     /// The anchor's keepers, unless this node may call none.
-    fn known_keepers(&self) -> Option<KeeperList> {
+    pub(super) fn known_keepers(&self) -> Option<KeeperList> {
         (!self.is_held() && !self.host.setup.is_drill()).then_some(())?;
         let (identity, directory) = (self.anchor.load().fingerprint(), self.known_directory());
         let (state, shown) = (self.host.durable_state.get(), self.unattended.shown.lock());
