@@ -4,7 +4,7 @@ import pytest
 
 from rigs.operators import APPROVALS, approve, change, directory, request_of
 from rigs.outages import replicas
-from rigs.service import LONG, THREE, expect, kedge, require
+from rigs.service import LONG, THREE, expect, kedge, known_issue, require
 
 FORCE = {"Kedge-Force": "true"}
 
@@ -44,3 +44,16 @@ def test_a_resend_adds_no_force_to_an_approved_removal(site):
     approve(service, plan)
     service.operate(*words, "--force", "--approved", plan, "--timeout", LONG)
     assert directory(service)["forced_out"] == ["replica4"]
+
+
+@known_issue("a plan that was signed while one operator was enough outlasts unapproved changes")
+def test_a_plan_from_before_approvals_lists_no_revoked_key_again(site):
+    service, plan = site.service(operators=3), site.dir / "plan.json"
+    add = "key", "add", "--auditor", (key := service.new_key("auditor"))
+    service.operate(*add, "--plan", plan)
+    approve(service, plan)
+    service.operate(*add)
+    service.operate("key", "revoke", key)
+    service.operate("key", "require", 2)
+    late = kedge(*add, "--approved", plan, "--dir", service.office, "--timeout", LONG)
+    expect(late.names("not_approved"), "not_approved", late)
