@@ -22,6 +22,7 @@ from rigs.bank_programs import (
     rolled_back_afterwards,
     running,
 )
+from rigs.mishaps import expect_nothing_sent
 from rigs.operators import printed
 from rigs.service import LONG, expect, kedge, known_issue, require, within
 
@@ -225,10 +226,10 @@ def test_a_bank_with_the_new_certificate_pays_nothing_under_the_old(site, servic
     assert desk.pay("command") == desk.pay("python") == "settled"
 
 
-def test_a_folder_that_cannot_be_written_pays_nothing_but_reads(service, desk):
+def test_a_folder_that_cannot_be_written_pays_nothing_but_reads(request, service, desk):
     def is_refused():
         done = desk.run(*PAY, timeout=2, obey_modes=True)
-        assert done.json.get("error", {}).get("code") == "unavailable", done
+        expect_nothing_sent(request, service, done.json, 1)
         return done.names("--state")
 
     with read_only(desk.dir):
