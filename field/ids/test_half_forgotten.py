@@ -6,12 +6,10 @@ import pytest
 
 from rigs.clocks import clocks_off_by
 from rigs.ids import send
-from rigs.service import LONG, expect, known_issue, require, within
-
-REMEMBERED = known_issue("a leader's table of recent ids still has one that is forgotten")
+from rigs.service import LONG, expect, require, within
 
 
-@pytest.mark.parametrize("restarts", [True, pytest.param(False, marks=REMEMBERED)])
+@pytest.mark.parametrize("restarts", [True, False])
 @pytest.mark.parametrize("amount", [1, 2], ids=["the same values", "others"])
 def test_an_id_that_no_look_up_finds_is_new(site, restarts, amount):
     def is_forgotten():

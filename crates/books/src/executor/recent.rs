@@ -23,6 +23,8 @@ pub(super) struct RecentIds {
     newer: HashMap<IdKey, IdUse>,
     /// The furthest that any look-up has seen.
     seen: Seqno,
+    /// How far the look-up has seen that was joined last.
+    joined: Seqno,
     end: Seqno,
 }
 
@@ -55,13 +57,20 @@ impl RecentIds {
 
     /// Checks that nothing lies between a look-up and these, or says how far it must see.
     pub fn join(&mut self, through: Seqno) -> Result<(), Seqno> {
-        self.seen = self.seen.max(through);
+        (self.seen, self.joined) = (self.seen.max(through), through);
         (through >= self.floor).then_some(()).ok_or(self.floor)
     }
 
     #[inline]
     pub fn get(&self, key: &IdKey) -> Option<IdUse> {
         self.newer.get(key).or_else(|| self.older.get(key)).copied()
+    }
+
+    /// A use that the last look-up could not see. It alone answers for the others, which may have
+    /// been forgotten since.
+    #[inline]
+    pub fn since_lookup(&self, key: &IdKey) -> Option<IdUse> {
+        self.get(key).filter(|used| used.placed.seqno > self.joined)
     }
 
     #[inline]

@@ -332,7 +332,7 @@ impl Draft<'_> {
 
     #[inline]
     pub(super) fn use_of(&self, claim: &IdClaim) -> Option<IdUse> {
-        (self.recent.get(&claim.key)).or_else(|| claim.earlier().map(|(used, _)| *used))
+        (self.recent.since_lookup(&claim.key)).or_else(|| claim.earlier().map(|(used, _)| *used))
     }
 
     /// The answer to a payment or a cancellation, unless it is new.

@@ -18,9 +18,8 @@ impl Draft<'_> {
     /// How far the look-up must go on, if an original has settled since it was made.
     pub(super) fn unread_original(&self, claims: &PaymentClaims<'_>) -> Option<Seqno> {
         let unread = (claims.original?.settlements().into_iter()).filter_map(|claim| {
-            let placed = self.recent.get(&claim.key)?.placed;
-            let is_read = claim.earlier().is_some_and(|(it, _)| it.placed == placed);
-            (placed.outcome == Some(Outcome::Settled) && !is_read).then_some(placed.seqno)
+            let placed = self.recent.since_lookup(&claim.key)?.placed;
+            (placed.outcome == Some(Outcome::Settled)).then_some(placed.seqno)
         });
         unread.max()
     }
