@@ -16,7 +16,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use kedge_peer::tls::{Accepted, Acceptor};
+use kedge_peer::tls::{Accepted, Acceptor, end_if_unread_for};
 use kedge_trust::{Code, Fingerprint};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,6 +28,8 @@ use crate::{Gateway, http};
 const CONNECTIONS: usize = 900;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
 const IDLE_TIME: Duration = Duration::from_secs(120);
+/// How long a reply may stand still. A caller that is paused would keep its place for ever.
+const WRITE_TIME: Duration = Duration::from_secs(30);
 const LINGER: Duration = Duration::from_secs(5);
 
 pub struct Tls {
@@ -71,6 +73,7 @@ pub async fn serve(gateway: Gateway, listener: TcpListener, tls: Option<Tls>) ->
 
 async fn admit(socket: TcpStream, router: Router, tls: Option<&Tls>) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    end_if_unread_for(&socket, WRITE_TIME)?;
     let Some(tls) = tls else {
         return converse(socket, router, Caller::Local).await;
     };

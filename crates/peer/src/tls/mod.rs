@@ -15,7 +15,7 @@ mod verify;
 pub use acceptor::{Accepted, Acceptor};
 pub use key::{KeyError, NodeKey};
 pub use network::{TlsNetwork, host_and_port, is_host};
-pub use socket::Socket;
+pub use socket::{Socket, end_if_unread_for};
 pub use usable::usable_key;
 
 use crate::{Duplex, Version};

@@ -47,13 +47,8 @@ impl Socket {
         self.reading = Reading::Direct;
     }
 
-    /// Has the kernel end the connection once the other end has taken nothing that it is sent for so
-    /// long. Only the kernel can tell that from a reader that is slow.
     pub fn end_if_unread_for(&self, patience: Duration) -> io::Result<()> {
-        Ok(sockopt::set_tcp_user_timeout(
-            &self.tcp,
-            patience.as_millis() as u32,
-        )?)
+        end_if_unread_for(&self.tcp, patience)
     }
 
     /// Spends memory to save system calls, for a connection that will carry much.
@@ -66,6 +61,15 @@ impl Socket {
         self.tcp = TcpStream::from_std(self.tcp.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
     }
+}
+
+/// Has the kernel end the connection once the other end has taken nothing that it is sent for so
+/// long. Only the kernel can tell that from a reader that is slow.
+pub fn end_if_unread_for(tcp: &TcpStream, patience: Duration) -> io::Result<()> {
+    Ok(sockopt::set_tcp_user_timeout(
+        tcp,
+        patience.as_millis() as u32,
+    )?)
 }
 
 impl AsyncRead for Socket {
