@@ -6,14 +6,16 @@ import pytest
 
 from rigs.bank_programs import APPROVALS, Desk, go_back_to, image_of
 from rigs.operators import copy_office
-from rigs.service import LONG, expect, kedge, known_issue, require
-
-TRAVELS = known_issue("an operator's `--accept` goes with a copy of his folder")
-HALTS = known_issue("in a copy of the folder, a call with another key halts the operator too")
+from rigs.service import LONG, expect, kedge, require
 
 
-@pytest.mark.parametrize("how", ["recovered here", pytest.param("accepted here", marks=TRAVELS)])
-def test_a_copy_of_an_operators_folder_accepts_no_loss(site, how):
+def copy_of(folder):
+    return shutil.copytree(folder, folder.with_suffix(".again"))
+
+
+@pytest.mark.parametrize("by", ["command", "python"])
+@pytest.mark.parametrize("how", ["recovered here", "accepted here"])
+def test_a_copy_of_an_operators_folder_accepts_no_loss(site, how, by):
     service = site.service()
     service.operate("balance", "B")
     office = service.office if how == "recovered here" else copy_office(service, "second")
@@ -25,12 +27,12 @@ def test_a_copy_of_an_operators_folder_accepts_no_loss(site, how):
         require(kedge("follow", "--once", "--accept", identity, "--dir", office).ok, "accept")
     require(kedge("balance", "B", "--dir", office, "--timeout", LONG).ok, "the operator is halted")
     shutil.copytree(office, desk.dir, ignore=shutil.ignore_patterns("nodes"), dirs_exist_ok=True)
-    expect((said := desk.pay("command")) != "settled", "a halt", said)
+    expect((said := desk.pay(by)) == "loss_accepted", "a halt", said)
+    desk.accept(service)
+    assert desk.pay(by) == "settled"
 
 
-@pytest.mark.parametrize(
-    "first", ["nobody", *(pytest.param(it, marks=HALTS) for it in ("operator2", "bank"))]
-)
+@pytest.mark.parametrize("first", ["nobody", "operator2", "bank"])
 def test_operators_work_in_a_copy_of_their_folder(site, first):
     service = site.service(**APPROVALS)
     service.operate("balance", "B")
@@ -48,7 +50,12 @@ def test_operators_work_in_a_copy_of_their_folder(site, first):
     }
     one, two = kedge(*words, *flags[first]), kedge(*words)
     expect(
-        (one.ok or first == "bank") and two.ok,
+        one.ok == (first != "bank") and two.ok,
         "the operators' commands to work",
         (str(one), str(two)),
     )
+    identity = service.ask("/v1/status", seconds=LONG)[1]["fingerprint"]
+    require(kedge("follow", "--once", "--accept", identity, "--dir", copy).ok, "accept")
+    assert (done := kedge(*words, *flags["bank"])).ok, done
+    done = kedge("balance", "B", "--dir", copy_of(copy), "--timeout", LONG, *flags["bank"])
+    expect(done.names("loss_accepted"), "a halt in the copy's copy", done)

@@ -112,14 +112,14 @@ impl Client {
             Box::pin(async move {
                 let claimed = transport.claimed(&address).await;
                 claimed
-                    .filter(|(claimed, _)| claimed.fingerprint() == identity)
+                    .filter(|claimed| claimed.anchor.fingerprint() == identity)
                     .ok_or(())
             })
         };
         let asked = select_ok(self.route.addresses().into_iter().map(ask));
         match timeout(SHORTEST_WAIT, asked).await {
-            Ok(Ok(((anchor, followed), _))) if is_wanted(&anchor) => {
-                let accept = move |trust: &Trust| trust.accept(&anchor, followed.clone());
+            Ok(Ok((claimed, _))) if is_wanted(&claimed.anchor) => {
+                let accept = move |trust: &Trust| trust.accept(&claimed);
                 self.write_files(accept).await.map(|()| true)
             }
             _ => Ok(false),

@@ -202,24 +202,33 @@ pub(crate) async fn check_replica(node: &Connection, trust: &Arc<Trust>) -> Resu
     }
 }
 
-/// The identity that a node says is its own, if its certificate bears that out, and its pins.
-pub(crate) async fn claimed(
-    node: &Connection,
-    held: Fingerprint,
-) -> Option<(Anchor, Option<Followed>)> {
-    let reply = match node.ask("/v1/succession", None).await {
-        // A key that a recovery may have lost is told only of the way across that recovery.
-        Err(refusal) if refusal.code() == Some(Code::UnknownKey) => {
-            node.ask(&format!("/v1/succession?from={held}"), None).await
-        }
+/// The identity that a node says is its own.
+#[derive(Clone)]
+pub(crate) struct Claimed {
+    pub(crate) anchor: Anchor,
+    /// It has the pins.
+    pub(crate) followed: Option<Followed>,
+    /// What the recoveries admit that lead to it from the identity that is held.
+    pub(crate) admits: Vec<Halt>,
+}
+
+/// `None` unless the node's certificate bears it out.
+pub(crate) async fn claimed(node: &Connection, held: Fingerprint) -> Option<Claimed> {
+    // A key that a recovery may have lost is told only of the way across that recovery.
+    let reply = match node.ask(&format!("/v1/succession?from={held}"), None).await {
+        Err(_no_way_from_there) => node.ask("/v1/succession", None).await,
         reply => reply,
     };
     let lineage: Lineage = from_json(&reply.ok()?.body).ok()?;
     let claimed = Anchor::from_pem(lineage.certificate.as_bytes()).ok()?;
     node.is_under(&claimed).ok()?;
+    let admits = lineage.links.iter().filter_map(Halt::claimed_by).collect();
     let own = lineage.since(claimed.fingerprint()).unwrap_or(lineage);
-    let followed = own.accept(&claimed).ok();
-    Some((claimed, followed))
+    Some(Claimed {
+        followed: own.accept(&claimed).ok(),
+        anchor: claimed,
+        admits,
+    })
 }
 
 /// A node as the follower sees it.
@@ -386,7 +395,7 @@ impl<'a> Asked<'a> {
         let claimed = match claimed {
             None => self::claimed(node, held.anchor.fingerprint())
                 .await
-                .map(|(claimed, _)| claimed),
+                .map(|claimed| claimed.anchor),
             known => known,
         };
         let is_vouched = self.is_under(&held.anchor);

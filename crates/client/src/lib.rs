@@ -95,7 +95,8 @@ pub struct Settings {
     pub sync_checkpoints: bool,
     /// For [`Client::catch_up`] on behalf of a program that makes its calls by other means.
     pub own_stack: Option<OwnStack>,
-    /// Whether the caller is the operator, whose recoveries are his decisions in any copy of his folder.
+    /// Whether the caller is an operator. His decisions hold for operators in any copy of his folder,
+    /// and for a bank in none.
     pub is_operator: bool,
     /// The caller's PEM certificate.
     pub certificate: PathBuf,

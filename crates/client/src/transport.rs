@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use hyper::http::uri::Authority;
 use kedge_successor::Refused;
-use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Followed};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint};
 use kedge_wire::{SignedCheckpoint, from_json};
 use parking_lot::Mutex;
 use tokio_rustls::TlsConnector;
@@ -242,7 +242,7 @@ impl Transport {
     }
 
     /// The identity that a node says is its own, if its certificate bears that out.
-    pub(crate) async fn claimed(&self, address: &Authority) -> Option<(Anchor, Option<Followed>)> {
+    pub(crate) async fn claimed(&self, address: &Authority) -> Option<follow::Claimed> {
         let held = self.trust.anchor().fingerprint();
         follow::claimed(&self.link(address).await.ok()?.connection, held).await
     }

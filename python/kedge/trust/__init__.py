@@ -176,7 +176,7 @@ class Trust:
         is_behind = loss and loss.get("after") and loss["epoch"] <= (state.anchor.epoch or 0)
         if loss and is_behind and state.began_after:
             loss = loss | {"after": min(loss["after"], state.began_after)}
-        both = (state.crossed or {}).get("loss"), loss
+        both = (self.folder.unaccepted or state.crossed or {}).get("loss"), loss
         dated = [it for it in both if it and it.get("after") is not None]
         return min(dated, key=lambda it: it["after"]) if dated else loss
 

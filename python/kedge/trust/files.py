@@ -17,6 +17,7 @@ from functools import lru_cache
 from pathlib import Path
 
 from kedge.identity import CANNOT_FOLLOW, identity_in
+from kedge.model import Json
 from kedge.trust import shapes
 from kedge.trust.state import Certificate, State
 
@@ -55,9 +56,8 @@ class Files:
         text, crossed = self.certificate.read_text("latin-1"), None
         if mark := UNACCEPTED.search(text):
             text, crossed = text[mark.end() :], shapes.read(mark[1].encode(), shapes.STOP)
-        identity, published, inode = identity_in(text), None, None
+        identity, published = identity_in(text), None
         with suppress(OSError):
-            inode = self._published.stat().st_ino
             for line in self._published.read_bytes().splitlines():
                 if identity.fingerprint.encode() in line and not self.is_apart:
                     with suppress(ValueError):
@@ -65,7 +65,21 @@ class Files:
                         published = (
                             found if found["identity"] == identity.fingerprint else published
                         )
-        return Certificate(identity, crossed, published, inode)
+        is_decided = published is not None and self._is_made_here(published)
+        return Certificate(identity, crossed, published, is_decided)
+
+    def unaccepted(self, state: State) -> Json | None:
+        """A loss that only an operator has accepted, in the folder of which this is a copy. It is
+        not stored, since his commands share the state."""
+        if not state.published or self._is_made_here(state.published):
+            return None
+        return state.published.get("admits")
+
+    def _is_made_here(self, publication: Json) -> bool:
+        try:
+            return bool(self._published.stat().st_ino == publication["inode"])
+        except OSError:
+            return False
 
     def read_state(self) -> State | None:
         try:

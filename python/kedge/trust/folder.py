@@ -61,6 +61,7 @@ class Folder:
         new = State(identity.fingerprint, crossed=crossed, published=published)
         state = (self._stored or new).meeting(self._in_file)
         self.state = replace(state, follow=follow or state.follow)
+        self.unaccepted = files.unaccepted(state)
         # The bank's choice, until the state's file has it. Another's older one must not win.
         self._choice = follow
         self._record: Record | None = None
@@ -90,7 +91,7 @@ class Folder:
         """
         crossed = self._in_file.crossed
         if self._can_verify:
-            unaccepted = None if self._has_crossed else self.state.crossed
+            unaccepted = self.unaccepted or (None if self._has_crossed else self.state.crossed)
             crossed = unaccepted and unaccepted | {"claimed": self.state.identity}
         why = "another program has followed it, which shows nothing of what this one was told"
         return self.state.halted or (crossed and crossed | {"why": why})
@@ -128,6 +129,7 @@ class Folder:
     def change_to(self, state: State) -> None:
         was_stopped = self.stop()
         before, self.state = self.state, state
+        self.unaccepted = self.files.unaccepted(state)
         if state.decisions != before.decisions:
             self.own, self.recorded, self.is_answered = None, None, False
         if state.crossed != before.crossed:

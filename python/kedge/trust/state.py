@@ -25,12 +25,9 @@ class Certificate(NamedTuple):
     crossed: Json | None
     """The loss on the way to it that no person has accepted."""
     published: Json | None = None
-    """Its line in the list of those that `kedge recover` has put there."""
-    list_inode: int | None = None
-
-    def binds(self, publication: Json) -> bool:
-        """Whether that is a person's decision in this very folder, and not in a copy's original."""
-        return bool(publication["inode"] == self.list_inode)
+    """Its line in the list of those that an operator has put there."""
+    is_decided: bool = False
+    """Whether he did so in this very folder, and not in a copy's original."""
 
 
 @dataclass(frozen=True)
@@ -95,15 +92,12 @@ class State:
     def meeting(self, certificate: Certificate) -> Self:
         """With the certificate that its file holds taken in. A deployment may have copied it there,
         so it is nobody's decision. A client that can follow finds its own way to a new one."""
-        if self.published and not certificate.binds(self.published):
-            unaccepted = self.published.get("admits") or self.crossed
-            return replace(self, published=None, crossed=unaccepted).meeting(certificate)
-        in_file, crossed, published, _ = certificate
+        in_file, crossed, published, is_decided = certificate
         found = in_file.fingerprint
         is_met = found in (self.identity, self.replaces, self.supplied)
         is_new = not is_met and found not in self.earlier
         met = replace(self.entering(in_file), supplied=found, decided_epoch=in_file.epoch)
-        if is_new and published and certificate.binds(published) and not crossed:
+        if is_new and is_decided and not crossed:
             met = replace(met, checkpoint=None, unproved=frozenset(), halted=None, crossed=None)
             return replace(met, decisions=self.decisions + 1, published=published)
         if self.certificate:

@@ -4,9 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use kedge_successor::{Lead, Proved};
-use kedge_trust::{Anchor, Followed};
+use kedge_trust::{Fingerprint, Followed, Halt};
 
+use super::published::{self, Publication};
+use super::state::State;
 use super::{Era, Held, Stop, Trust};
+use crate::follow::Claimed;
 
 impl Trust {
     /// Takes the outcome of a check against `held`. `None` if the node must be checked again.
@@ -108,27 +111,62 @@ impl Trust {
         let lock = self.files.lock()?;
         let mut in_files = self.in_files.lock();
         self.reread(&mut in_files);
-        let crossed = self.belief.lock().state.crossed.take();
-        crossed.map_or(Ok(()), |_| self.write(&mut in_files, &lock))
+        let state = self.belief.lock().state.clone();
+        if state.crossed.is_none() && self.files.accepted_elsewhere(&state).is_none() {
+            return Ok(());
+        }
+        let published = self.bind_decision(&state, state.identity, &[])?;
+        {
+            let mut belief = self.belief.lock();
+            (belief.state.crossed, belief.unaccepted) = (None, None);
+            belief.state.published = published;
+        }
+        self.write(&mut in_files, &lock)
     }
 
-    /// A person's decision: `anchor` is the service, whatever it has lost. Blocks.
-    pub(crate) fn accept(&self, anchor: &Anchor, followed: Option<Followed>) -> io::Result<()> {
+    /// A person's decision: what is `claimed` is the service, whatever it has lost. Blocks.
+    pub(crate) fn accept(&self, claimed: &Claimed) -> io::Result<()> {
         let lock = self.files.lock()?;
         let mut in_files = self.in_files.lock();
         self.reread(&mut in_files);
         let supplied = self.supplied();
+        let (before, identity) = (
+            self.belief.lock().state.clone(),
+            claimed.anchor.fingerprint(),
+        );
+        let published = self.bind_decision(&before, identity, &claimed.admits)?;
         {
             let mut belief = self.belief.lock();
             let mut state = belief.state.clone();
-            state.decide(anchor);
+            state.decide(&claimed.anchor);
+            (state.published, belief.unaccepted) = (published, None);
             in_files.give_way(&mut state);
-            if let Some(followed) = followed {
+            if let Some(followed) = &claimed.followed {
                 state.pins = followed.pins();
             }
             belief.spent = supplied.and_then(Result::ok);
             belief.change_to(state);
         }
         self.write(&mut in_files, &lock)
+    }
+
+    /// The `published` of `state` once a person has accepted `identity`. An operator's decision is
+    /// listed, so that it is none for a bank that is given a copy of his folder.
+    fn bind_decision(
+        &self,
+        state: &State,
+        identity: Fingerprint,
+        admits: &[Halt],
+    ) -> io::Result<Option<Publication>> {
+        let certificate = &self.files.certificate;
+        if !self.files.is_for_operator || self.files.is_apart {
+            return Ok((state.published.clone()).filter(|it| it.is_made_at(certificate)));
+        }
+        let earlier = state.published.iter().flat_map(|it| &it.admits);
+        let known = earlier.chain(&state.crossed).map(Stop::halt);
+        // Checkpoints may be given up although no recovery admits a loss, as after a rollback.
+        let unadmitted = Halt::SuccessionInvalid(String::new());
+        let all = known.chain(admits.iter().cloned()).chain([unadmitted]);
+        published::list(certificate, identity, all).map(Some)
     }
 }

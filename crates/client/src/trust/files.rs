@@ -13,7 +13,7 @@ use kedge_trust::Anchor;
 use kedge_wire::files::{self, Readers};
 
 use super::Stop;
-use super::published::List;
+use super::published::Publication;
 use super::state::State;
 use crate::error::unusable;
 use crate::{Error, Settings, tls};
@@ -31,7 +31,10 @@ pub(super) struct Certificate {
     pub(super) anchor: Anchor,
     /// The loss on the way to it that no person has accepted. It goes wherever the file is copied.
     pub(super) crossed: Option<Stop>,
-    pub(super) published: List,
+    /// Its line in the operator's list.
+    pub(super) published: Option<Publication>,
+    /// Whether that is a decision for this client. The operator's holds wherever he takes his folder.
+    pub(super) is_decided: bool,
 }
 
 pub(super) struct Files {
@@ -39,7 +42,7 @@ pub(super) struct Files {
     pub(super) state: PathBuf,
     /// Whether the state has a path of its own, so that the certificate is never written.
     pub(super) is_apart: bool,
-    is_for_operator: bool,
+    pub(super) is_for_operator: bool,
 }
 
 /// Keeps other writers out, `kedge recover` among them, until it is dropped.
@@ -76,9 +79,10 @@ impl Files {
         let pem = marked.map_or(&bytes[..], |(_, pem)| pem.as_bytes());
         let crossed = marked.map(|(stop, _)| serde_json::from_str(stop));
         let anchor = Anchor::from_pem(pem).map_err(unusable(path))?;
-        let mut published = List::read(path, anchor.fingerprint(), self.is_for_operator);
-        published.current.take_if(|_| self.is_apart);
+        let published = Publication::of(anchor.fingerprint(), path).filter(|_| !self.is_apart);
+        let binds = |it: &Publication| self.is_for_operator || it.is_made_at(path);
         Ok(Certificate {
+            is_decided: published.as_ref().is_some_and(binds),
             published,
             anchor,
             crossed: crossed.transpose().map_err(unusable(path))?,
@@ -90,6 +94,18 @@ impl Files {
         let path = self.state.display();
         let damaged = |error: &_| tracing::warn!("{path} is damaged, and is begun afresh: {error}");
         State::from_json(&json).inspect_err(damaged).ok()
+    }
+
+    /// The loss that an operator has accepted for `state` in a folder of which this is a copy.
+    pub(super) fn accepted_elsewhere(&self, state: &State) -> Option<Stop> {
+        let published = state.published.as_ref()?;
+        (published.admits.clone()).filter(|_| !published.is_made_at(&self.certificate))
+    }
+
+    /// The same, if it stops this client. It is not stored, since the operator shares the state.
+    pub(super) fn unaccepted(&self, state: &State) -> Option<Stop> {
+        self.accepted_elsewhere(state)
+            .filter(|_| !self.is_for_operator)
     }
 
     pub(super) fn lock(&self) -> io::Result<Lock> {

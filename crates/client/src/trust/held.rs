@@ -119,7 +119,7 @@ impl Trust {
             is_answered: belief.first_answer.is_some(),
             stated,
             began_after: state.began_after,
-            crossed: state.crossed.as_ref().map(Stop::halt),
+            crossed: (belief.unaccepted.as_ref().or(state.crossed.as_ref())).map(Stop::halt),
         }
     }
 }

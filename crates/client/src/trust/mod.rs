@@ -88,6 +88,8 @@ struct Belief {
     is_lock_stuck: bool,
     /// Whether this process may go on past the state's `crossed`, as far as its checkpoints hold.
     has_crossed: bool,
+    /// A loss that only an operator has accepted, in the folder of which this is a copy.
+    unaccepted: Option<Stop>,
     /// Changes when [`Trust::listed`] may have.
     listing: u64,
 }
@@ -130,6 +132,7 @@ impl Trust {
                     .as_ref()
                     .is_some_and(|it| it.supplied != Some(it.identity))
                 && in_file.crossed == state.crossed,
+            unaccepted: files.unaccepted(&state),
             state,
             successor: None,
             approved: Vec::new(),
@@ -340,6 +343,7 @@ impl Belief {
     /// having lost nothing. The clerk's next command would find the new identity, and pay on.
     fn stop(&self) -> Option<Stop> {
         let crossed = self.state.crossed.clone().filter(|_| !self.has_crossed);
+        let crossed = self.unaccepted.clone().or(crossed);
         self.state.halted.clone().or(crossed.map(|mut stop| {
             stop.claimed = self.state.identity;
             stop.why =

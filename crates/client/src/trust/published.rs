@@ -1,4 +1,4 @@
-//! The identities that `kedge recover` has put in a certificate's file.
+//! The identities that an operator has put in a certificate's file, by recovering or by accepting.
 //!
 //! In that very folder, each is a person's decision. A bank is told of a payment that a recovery
 //! loses, and is then given a copy of the operator's folder. With the operator's decision, it would
@@ -19,32 +19,20 @@ use super::files::open_own;
 pub(super) struct Publication {
     identity: Fingerprint,
     inode: u64,
-    /// What this recovery or an earlier one in the list admits: the loss that reaches furthest back.
+    /// What this step or an earlier one in the list admits: the loss that reaches furthest back.
     pub(super) admits: Option<Stop>,
 }
 
-/// The list, as one client finds it.
-#[derive(Clone, PartialEq)]
-pub(super) struct List {
-    /// That of the identity in the certificate's file.
-    pub(super) current: Option<Publication>,
-    inode: Option<u64>,
-    is_for_operator: bool,
-}
-
-impl List {
-    pub(super) fn read(certificate: &Path, in_file: Fingerprint, is_for_operator: bool) -> Self {
-        let path = published_beside(certificate);
-        Self {
-            current: all_in(&path).into_iter().rfind(|it| it.identity == in_file),
-            inode: path.metadata().ok().map(|it| it.ino()),
-            is_for_operator,
-        }
+impl Publication {
+    /// The last line for `identity` in the list beside `certificate`.
+    pub(super) fn of(identity: Fingerprint, certificate: &Path) -> Option<Self> {
+        let all = all_in(&published_beside(certificate));
+        all.into_iter().rfind(|it| it.identity == identity)
     }
 
-    /// Whether it is a decision for this client. The operator's holds wherever he takes his folder.
-    pub(super) fn binds(&self, publication: &Publication) -> bool {
-        self.is_for_operator || self.inode == Some(publication.inode)
+    /// Whether it was made beside `certificate`, and not in a folder of which this is a copy.
+    pub(super) fn is_made_at(&self, certificate: &Path) -> bool {
+        (published_beside(certificate).metadata()).is_ok_and(|it| it.ino() == self.inode)
     }
 }
 
@@ -56,10 +44,19 @@ pub fn published_beside(certificate: &Path) -> PathBuf {
 
 /// Lists `identity`, to which `link` leads, before it is put in `certificate`. Blocks.
 pub fn publish(certificate: &Path, identity: Fingerprint, link: Option<&Link>) -> io::Result<()> {
+    list(certificate, identity, link.and_then(Halt::claimed_by)).map(drop)
+}
+
+/// Lists `identity`, the way to which has `admitted` so much. Blocks.
+pub(super) fn list(
+    certificate: &Path,
+    identity: Fingerprint,
+    admitted: impl IntoIterator<Item = Halt>,
+) -> io::Result<Publication> {
     let path = published_beside(certificate);
     let earlier = all_in(&path).pop().and_then(|it| it.admits);
     let admitted = (earlier.iter().map(Stop::halt))
-        .chain(link.and_then(Halt::claimed_by))
+        .chain(admitted)
         .min_by_key(|it| it.lost_after().unwrap_or(Seqno(u64::MAX)));
     let mut file = open_own(&path, OpenOptions::new().append(true))?;
     let publication = Publication {
@@ -70,7 +67,8 @@ pub fn publish(certificate: &Path, identity: Fingerprint, link: Option<&Link>) -
     // The line's end comes first, so that one which a crash has cut short spoils no other.
     file.write_all(format!("\n{}", serde_json::to_string(&publication)?).as_bytes())?;
     file.sync_all()?;
-    File::open(path.with_file_name("."))?.sync_all()
+    File::open(path.with_file_name("."))?.sync_all()?;
+    Ok(publication)
 }
 
 fn all_in(path: &Path) -> Vec<Publication> {

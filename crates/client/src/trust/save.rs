@@ -99,7 +99,7 @@ impl Trust {
         let due = Certificate {
             anchor: belief.anchor.clone(),
             crossed: belief.state.crossed.clone(),
-            published: in_files.certificate.published.clone(),
+            ..in_files.certificate.clone()
         };
         let may_write = due.crossed.is_none() || self.own_stack.is_some() && belief.has_crossed;
         let is_outdated = in_files.is_left_by(&belief.state) && due != in_files.certificate;
@@ -145,6 +145,9 @@ impl Trust {
         if state != belief.state {
             belief.change_to(state);
         }
+        let unaccepted = self.files.unaccepted(&belief.state);
+        belief.era.0 += u64::from(unaccepted.is_some() && belief.stop().is_none());
+        belief.unaccepted = unaccepted;
         let found = certificate.anchor.fingerprint();
         let has_changed = std::mem::replace(&mut belief.in_file, found) != found;
         belief.era.0 += u64::from(has_changed && belief.state.is_handed(found));

@@ -47,7 +47,7 @@ pub(super) struct State {
     /// Its `claimed` is the identity that the last such loss led to.
     pub(super) crossed: Option<Stop>,
     /// The last that was taken as a decision. In a copy of the folder it is none.
-    published: Option<Publication>,
+    pub(super) published: Option<Publication>,
 }
 
 impl State {
@@ -56,6 +56,7 @@ impl State {
             anchor,
             crossed,
             published,
+            ..
         }: &Certificate,
     ) -> Self {
         Self {
@@ -74,7 +75,7 @@ impl State {
             follow: None,
             halted: None,
             crossed: crossed.clone(),
-            published: published.current.clone(),
+            published: published.clone(),
         }
     }
 
@@ -97,10 +98,6 @@ impl State {
     /// A bank is told of a payment that a recovery loses, and a deployment copies the new certificate
     /// in. That is no decision either, so the bank finds its own way there, or halts.
     pub(super) fn meet(&mut self, certificate: &Certificate) {
-        let list = &certificate.published;
-        if let Some(anothers) = self.published.take_if(|it| !list.binds(it)) {
-            self.crossed = anothers.admits.or(self.crossed.take());
-        }
         let (in_file, held) = (&certificate.anchor, self.anchor());
         let found = in_file.fingerprint();
         let is_met = [Some(self.identity), self.replaces, self.supplied].contains(&Some(found));
@@ -108,10 +105,9 @@ impl State {
         let can_follow = |held: &Anchor| {
             held.roster().is_some() && ledger(held) == ledger(in_file) && !is_before(in_file, held)
         };
-        let published = list.current.as_ref().filter(|it| list.binds(it));
-        if is_new && published.is_some() && certificate.crossed.is_none() {
+        if is_new && certificate.is_decided && certificate.crossed.is_none() {
             self.decide(in_file);
-            self.published = published.cloned();
+            self.published.clone_from(&certificate.published);
         } else if held.is_some_and(|held| is_met || is_new && can_follow(&held)) {
             return;
         }

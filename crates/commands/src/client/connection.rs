@@ -12,7 +12,7 @@ use kedge_trust::Anchor;
 
 use super::nodes::find;
 use crate::admin::certificate::opening_beside;
-use crate::admin::folder::{Folder, shut_others_out, take_turn};
+use crate::admin::folder::{Folder, keys_in_certificates, shut_others_out, take_turn};
 use crate::admin::node_lists::{self, List};
 use crate::output::Output;
 
@@ -82,7 +82,13 @@ impl Connection {
                 setting.clone_from(path);
             }
         }
-        settings.is_operator &= self.cert.is_none();
+        if let (Some(dir), Some(cert)) = (&self.dir, &self.cert) {
+            let (operators, own) = (
+                Folder::new(dir)?.operator_keys(),
+                keys_in_certificates(cert),
+            );
+            settings.is_operator = own.is_ok_and(|own| own.iter().all(|it| operators.contains(it)));
+        }
         (settings.state, settings.follow) = (self.state.clone(), self.follow);
         settings.patience = Duration::from_secs(self.timeout.into());
         Ok(settings)
