@@ -89,7 +89,8 @@ impl Client {
 
 impl Batcher {
     /// Each call is a new payment, even if the call is dropped. After [`Error::Pending`], learn its
-    /// result from [`Pending::resolve`]. After any other error this call has moved no money.
+    /// result from [`Pending::resolve`]. [`Error::Abandoned`] says what to do. After any other error
+    /// this call has moved no money.
     pub async fn pay(&self, payment: Payment) -> Result<Paid, Arc<Error>> {
         // One that the service would refuse must not take the others with it.
         let checked = payment.borrowed().check();

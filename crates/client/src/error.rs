@@ -35,7 +35,8 @@ pub enum Error {
     /// The same, and the batcher is gone.
     #[error(
         "the batcher's runtime has ended, and this payment may have been made. Send it again only \
-         if it has an id. Otherwise look for it in the ledger"
+         if it has an id. Otherwise it may still be on its way, so send a payment that is sure to be \
+         rejected on each of the batcher's channels, and only then look for it in the ledger"
     )]
     Abandoned,
     #[error("the service's reply is not the expected JSON: {0}")]

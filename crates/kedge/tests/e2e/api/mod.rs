@@ -1,5 +1,6 @@
 //! The HTTPS API, and the commands that call it.
 
+mod abandoned;
 mod access;
 mod capped;
 mod certificates;
