@@ -177,6 +177,19 @@ def test_a_halt_dates_a_loss_that_took_the_folders_first_checkpoint(site, servic
     assert expect_a_halt_before(desk, kept + 1) == 512
 
 
+@known_issue("a new folder has no checkpoint from before the ledger's last power of two")
+def test_a_halt_dates_a_loss_that_spans_a_power_of_two(site, service):
+    service.pay(1000)
+    backup = image_of(service, site.dir / "backup")
+    require((kept := service.seqno) < 1024, "the backup is too long")
+    service.pay(100)
+    require((desk := Desk(service, site.dir / "desk")).pay("command") == "settled", "no payment")
+    go_back_to(service, backup)
+    after = desk.run("follow", "--once").json["claims"]["after"]
+    require(after <= kept, f"seqno {after} is lost")
+    expect(after > 0, "some of the history to be kept", after)
+
+
 @pytest.mark.parametrize("by", ["command", "python"])
 def test_a_deployed_certificate_stops_nobody_at_lossless_recoveries(site, service, desk, by):
     def recover():

@@ -14,4 +14,4 @@ Taking the recovery's word instead would hide a rollback before the loss from a 
 
 **Cost.** One more request at a folder's first call, and after each acceptance.
 
-**Test.** `test_a_halt_dates_a_loss_that_took_the_folders_first_checkpoint`.
+**Test.** `test_a_halt_dates_a_loss_that_took_the_folders_first_checkpoint`. What is left is `test_a_halt_dates_a_loss_that_spans_a_power_of_two`, marked as a known issue.
