@@ -5,20 +5,11 @@ import pytest
 from rigs.bank_programs import Desk, go_back_to, image_of
 from rigs.holds import add_payee, funds
 from rigs.iso20022 import Gateway, agents_file, new_uetr, pacs008, transfer
-from rigs.service import expect, known_issue, require
-
-UNBARRED = known_issue("`kedge pay` neither sets nor heeds the bar of a duplicate")
+from rigs.service import expect, require
 
 
-@pytest.mark.parametrize(
-    ("before", "after"),
-    [
-        ("gateway", "gateway"),
-        pytest.param("gateway", "pay", marks=UNBARRED),
-        pytest.param("pay", "pay", marks=UNBARRED),
-        pytest.param("pay", "gateway", marks=UNBARRED),
-    ],
-)
+@pytest.mark.parametrize("before", ["gateway", "pay"])
+@pytest.mark.parametrize("after", ["gateway", "pay"])
 def test_a_duplicate_stays_rejected_after_a_loss(site, before, after):
     def settles(by, message):
         if by == "pay":
@@ -38,3 +29,17 @@ def test_a_duplicate_stays_rejected_after_a_loss(site, before, after):
     desk.accept(service)
     said = settles(after, duplicate), settles(after, first), funds(service)
     expect(said == (False, True, (-100, 0)), "only the first to settle", said)
+
+
+def test_a_new_msgid_makes_no_duplicate(site):
+    def pay(name):
+        (path := site.dir / "message.xml").write_text(pacs008(only, id=name))
+        return desk.run("pay", "--file", path, "--agents", agents_file(site))
+
+    service = add_payee(site.service(names=["replica1"]), limit=10**6)
+    desk, backup = Desk(service, site.dir / "desk"), image_of(service, site.dir / "backup")
+    only = transfer(new_uetr(), "1.00")
+    require(pay("m1").ok and pay("m2").names("id_conflict"), "one of the two")
+    go_back_to(service, backup)
+    desk.accept(service)
+    expect((done := pay("m1")).ok and funds(service) == (-100, 0), "the lost one to settle", done)

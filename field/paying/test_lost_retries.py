@@ -143,3 +143,22 @@ def test_a_rejection_that_was_paid_under_a_new_id_stays_one_after_a_loss(
     another = Desk(site, service, "another")
     assert code(another.pay(*file(0), "--resume")) == "payment_rejected"
     assert another.pay(*file(1), "--resume").ok and funds(service) == (-100, 0)
+
+
+def test_half_of_a_group_whose_rejection_was_lost_is_not_retried(site, service, desk, rows):
+    backup, ids = image_of(service, site.dir / "backup"), ("X", "Y")
+    require(desk.pay(*rows(*ids, amount=6000), "--atomic").names("group_failed"), "the rejection")
+    go_back_to(service, backup)
+    accept(service, desk)
+    retries = [f"{it}~retry1" for it in ids]
+    for part, flag in (retries, "--resume"), (retries[:1], "--atomic"):
+        done = desk.pay(*rows(*part), flag)
+        expect(code(done) == "bad_request" and funds(service) == (0, 0), "a refusal", done)
+    assert desk.pay(*rows(*retries), "--atomic").ok and funds(service) == (-200, 0)
+
+
+def test_another_payment_under_a_stand_ins_id_is_not_called_settled(service, desk, rows):
+    require(desk.pay(*rows("X~retry1")).ok, "the retry")
+    done = desk.pay(*rows("X", amount=77))
+    expect(told(done) == ("payment_rejected", [("X", "refused")]), "id_conflict", done)
+    assert told(desk.pay(*rows("X"))) == (None, [("X~retry1", "settled")])

@@ -1,9 +1,15 @@
-# `kedge pay` lets a duplicate settle after a loss
+# `kedge pay` let a duplicate settle after a loss
 
 **Found by** a model, testing the fixes to the clients. A UETR settled for 1.00, and the same UETR for 900.00 was turned away. After an accepted loss the 900.00 came first and settled, and the 1.00 was refused.
 
-**Cause.** Only a gateway sets and looks up [the id that bars a duplicate](duplicate-settled-after-a-loss.md). `kedge pay --agents` does neither. By reading, a CSV row that got `id_conflict` is the same.
+**Cause.** Only a gateway set and looked up [the id that bars a duplicate](duplicate-settled-after-a-loss.md). `kedge pay --agents` did neither, nor did a CSV row that got `id_conflict`.
 
-**Open.** No fix has been tried. `pay` should share the gateway's `Bars`: look them up before it sends, and note one on `id_conflict`. A row needs a bar from its id and values.
+**Fix.** `pay` notes a bar before it reports `id_conflict`. It looks up the bars of each row with a given id that the ledger lacks, and refuses a barred row and its group. A transfer has the gateway's bars, and a row one from its id and values.
 
-**Test.** `field/gateway/test_duplicates.py`, marked as a known issue.
+A row that differs from the first only in its deadline, hold, attachment or group gets no bar, nor does a transfer under a new `MsgId`. It is the lost payment, which must still be able to settle.
+
+A UUIDv7's bar is a UUIDv7 of the same time. Any other would need every old id to be readable, and so stop payments that the service still takes.
+
+**Cost.** Two more reads before each 8,192 rows with given ids, on the command's path of payment. A bar is put back only from the folder that noted it, like any rejection.
+
+**Test.** `field/gateway/test_duplicates.py` and `field/paying/test_duplicate_rows.py`.

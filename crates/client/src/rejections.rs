@@ -107,6 +107,15 @@ impl Rejections {
         self.append(lines.collect()).await
     }
 
+    /// Notes that these, which are about to be noted, were rejected as one atomic request.
+    pub async fn note_group(&self, members: Vec<PaymentId>) -> Result<(), Error> {
+        let bank = self.bank().await?;
+        if (members.iter()).all(|id| self.noted.lock().group_of(bank, *id).is_some()) {
+            return Ok(());
+        }
+        self.append(vec![Line::Group(bank.into(), members)]).await
+    }
+
     /// Uses up again each of these ids that was noted, and that a loss has taken from the ledger.
     pub async fn restore(&self, mut ids: Vec<PaymentId>) -> Result<(), Error> {
         ids.retain(|id| self.noted.lock().has(*id));
@@ -114,6 +123,7 @@ impl Rejections {
             let Some(bank) = self.bank_if_any().await? else {
                 break;
             };
+            self.restore_groups(bank, ids).await?;
             let own = |id: &PaymentId| self.noted.lock().find(bank, *id).cloned();
             let own = Vec::from_iter(ids.iter().filter_map(own));
             let ids = Vec::from_iter(own.iter().map(|it| it.rejection.id));
@@ -137,6 +147,39 @@ impl Rejections {
             // Their seqnos may have changed.
             self.note(own.into_iter().map(|it| it.rejection).collect())
                 .await?;
+        }
+        Ok(())
+    }
+
+    /// Puts back whole each lost group that has one of these ids.
+    ///
+    /// A group is rejected, and a loss takes that. If its stand-ins came one by one, nothing would
+    /// keep half of it from being retried.
+    async fn restore_groups(&self, bank: &str, ids: &[PaymentId]) -> Result<(), Error> {
+        let groups = ids
+            .iter()
+            .filter_map(|id| self.noted.lock().group_of(bank, *id));
+        let groups = HashMap::<_, _>::from_iter(groups.map(|members| (members[0], members)));
+        for members in groups.into_values() {
+            let note = |id: &PaymentId| self.noted.lock().find(bank, *id).cloned();
+            let Some(notes) = members.iter().map(note).collect::<Option<Vec<_>>>() else {
+                continue;
+            };
+            if self
+                .client
+                .payments(&members)
+                .await?
+                .iter()
+                .all(Option::is_none)
+                && self.unless_forgotten(bank, &notes[0]).await.is_some()
+            {
+                let all = Vec::from_iter(notes.into_iter().map(|it| it.rejection));
+                let stand_ins = all.iter().filter_map(|it| it.stand_in.as_deref().cloned());
+                self.client
+                    .pay_atomically(&mut Vec::from_iter(stand_ins))
+                    .await?;
+                self.note(all).await?;
+            }
         }
         Ok(())
     }

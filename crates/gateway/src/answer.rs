@@ -14,7 +14,7 @@ use kedge_iso20022::{Body, Fault, Item, Query, Transfer, Verdict};
 use crate::agents::{id_of, id_of_uetr};
 use crate::bars::Bars;
 use crate::gather::Unanswered;
-use crate::inbox::{attached, rejection};
+use crate::inbox::rejection;
 use crate::{Gateway, check_due, reasons};
 
 pub(crate) struct Answer {
@@ -89,12 +89,10 @@ impl Gateway {
         };
         let result = PaymentResult::of(&earlier).ok_or_else(|| fault.clone())?;
         let result = self.noted(id, result, Some(&earlier)).await?;
-        let first = earlier.payment().and_then(attached);
-        if first.as_ref().is_some_and(|first| item.repeats(first)) {
+        let Some(bar) = Bars::against(item, earlier.payment()) else {
             return Ok(result);
-        }
+        };
         if !has_failed(result) {
-            let bar = bars.sparing(first.as_ref());
             self.notes.ask(rejection(bar, None)).await?;
         }
         Err(fault.into())

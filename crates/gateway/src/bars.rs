@@ -6,13 +6,16 @@
 //!
 //! A release that derived other bars would let those transfers through.
 
+use kedge_books::RecordedPayment;
 use kedge_client::{Client, Error, PaymentId};
 use kedge_iso20022::{Item, Transfer};
 use kedge_trust::Hash;
 
+use crate::inbox::attached;
+
 /// The ids that can bar one transfer.
 #[derive(Clone, Copy)]
-pub(crate) struct Bars {
+pub struct Bars {
     /// For its own element, in any message.
     anywhere: PaymentId,
     /// For that element between its agents, which the group's header may give.
@@ -34,11 +37,14 @@ impl Bars {
         [self.anywhere, self.between]
     }
 
-    /// The widest that lets `first` through, which is the transfer that has the UETR.
-    pub fn sparing(self, first: Option<&Item<Transfer>>) -> PaymentId {
-        match first.is_some_and(|it| Self::of(it).anywhere == self.anywhere) {
-            true => self.between,
-            false => self.anywhere,
+    /// The widest of `item`'s that lets `first` through, which is the payment that has the UETR.
+    /// `None` if they are the same transfer.
+    pub fn against(item: &Item<Transfer>, first: Option<&RecordedPayment>) -> Option<PaymentId> {
+        let own = Self::of(item);
+        match first.and_then(attached) {
+            Some(first) if item.repeats(&first) => None,
+            Some(first) if Self::of(&first).anywhere == own.anywhere => Some(own.between),
+            _ => Some(own.anywhere),
         }
     }
 }

@@ -24,9 +24,9 @@ use kedge_iso20022::status::Header;
 use kedge_trust::Time;
 
 pub use agents::{Agents, Route, check_due};
+pub use bars::Bars;
 pub use listen::{Tls, serve};
 
-use crate::bars::Bars;
 use crate::gather::Gatherer;
 
 /// Of one batch. The service takes each in a request of its own.

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::PaymentId;
@@ -27,6 +28,8 @@ pub(super) enum Line {
     /// All of the bank's were put back, after so many of a person's decisions.
     Restored(String, u64),
     Release(String, Release),
+    /// These were rejected as one atomic request.
+    Group(String, Vec<PaymentId>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,6 +46,8 @@ pub(super) struct Noted {
     by_id: HashMap<PaymentId, Vec<(String, Note)>>,
     releases: HashMap<PaymentId, Vec<(String, Release)>>,
     restored: HashMap<String, u64>,
+    /// For each bank, by member.
+    groups: HashMap<String, HashMap<PaymentId, Arc<[PaymentId]>>>,
 }
 
 impl Noted {
@@ -68,6 +73,11 @@ impl Noted {
                 let of_id = self.by_id.entry(note.rejection.id).or_default();
                 of_id.reserve_exact(1);
                 of_id.push((bank, note));
+            }
+            Line::Group(bank, members) => {
+                let members = Arc::<[_]>::from(members);
+                let of_bank = self.groups.entry(bank).or_default();
+                of_bank.extend(members.iter().map(|id| (*id, members.clone())));
             }
             Line::Restored(bank, decisions) => _ = self.restored.insert(bank, decisions),
             Line::Release(bank, release) => {
@@ -102,6 +112,10 @@ impl Noted {
         let own = (self.by_id.get(&id)?.iter()).filter(|(name, _)| name == bank);
         let (_, own) = own.max_by_key(|(_, it)| it.rejection.stand_in.is_some())?;
         Some(own)
+    }
+
+    pub(super) fn group_of(&self, bank: &str, id: PaymentId) -> Option<Arc<[PaymentId]>> {
+        self.groups.get(bank)?.get(&id).cloned()
     }
 
     /// The banks whose rejections have not been put back since the last of so many `decisions`.

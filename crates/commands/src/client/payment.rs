@@ -1,9 +1,11 @@
 //! `kedge payment`: what became of the payment with an id.
 
-use anyhow::bail;
-use kedge_books::{Invalid, PaymentId};
-use kedge_client::Client;
-use kedge_client::wire::PaymentStatus;
+use std::iter::successors;
+
+use anyhow::{Context, bail};
+use kedge_books::{Detail, Invalid, PaymentId};
+use kedge_client::wire::{PaymentResult, PaymentStatus};
+use kedge_client::{Client, Rejection, Rejections, Transaction};
 use kedge_trust::Code;
 
 use super::connection::Connection;
@@ -11,6 +13,9 @@ use super::pay::tries::{self, Last, Try};
 use super::table::word;
 use super::transactions::table;
 use crate::output::{Output, Refusal};
+
+const UNNOTED: &str = "its outcome is not shown, since a loss could undo it unless it is noted. Run this \
+    again before you pay it anew";
 
 #[derive(clap::Args)]
 pub struct Payment {
@@ -44,6 +49,9 @@ impl Payment {
                     format!("{bank:?} has no payment with the id {id:?} that this key may read");
                 bail!(Refusal::new(Code::NotFound, message));
             };
+            note_failure(&client, self.id, &found)
+                .await
+                .context(UNNOTED)?;
             return out.print(&found, table(std::slice::from_ref(&found)));
         }
         // The sender must name the first try, or no later one could be found.
@@ -56,6 +64,9 @@ impl Payment {
             bail!(Refusal::new(Code::NotFound, message));
         };
         let (result, found) = (last.result, last.transaction);
+        note_failure(&client, last.of, &found)
+            .await
+            .context(UNNOTED)?;
         let text = table(std::slice::from_ref(&found));
         let obstacle = match result.status {
             PaymentStatus::Settled => Some("it has settled, and cannot be cancelled"),
@@ -93,5 +104,43 @@ impl Payment {
                 bail!(Refusal::new(Code::PaymentRejected, message));
             }
         }
+    }
+}
+
+/// Keeps a payment of the caller's from ever settling, if its `last` try is about to be shown as one
+/// that moved no money.
+///
+/// A clerk sees that a row was rejected, and pays it under a new id. A loss takes both, and the row's
+/// file is sent again.
+async fn note_failure(client: &Client, last: Try, found: &Transaction) -> anyhow::Result<()> {
+    if rejection(found).is_none() {
+        return Ok(());
+    }
+    let rejections = Rejections::open(client)?;
+    let own = rejections.bank_if_any().await?;
+    if own.is_none() || own != sender(found) {
+        return Ok(());
+    }
+    let earlier = Vec::from_iter(successors(last.previous(), |it| it.previous()).map(Try::id));
+    let earlier = client.payments(&earlier).await?;
+    let all = earlier.iter().flatten().chain([found]);
+    let placed = all.filter_map(|it| Some((Some(it.seqno), rejection(it)?)));
+    Ok(rejections.note_at(placed.collect()).await?)
+}
+
+/// How to put it back, if it is a failed payment or a cancellation.
+fn rejection(found: &Transaction) -> Option<Rejection> {
+    let result = PaymentResult::of(found)?;
+    let id = result.id?;
+    match found.payment() {
+        Some(it) => tries::has_failed(result).then(|| Rejection::retriable(id, it.payment())),
+        None => Some(Rejection { id, stand_in: None }),
+    }
+}
+
+fn sender(found: &Transaction) -> Option<&str> {
+    match &found.detail {
+        Detail::Cancellation { bank, .. } => Some(bank),
+        _ => Some(&found.payment()?.bank),
     }
 }

@@ -3,6 +3,7 @@
 //! Every row has an [id](ids), and the service makes one payment for each id. So any desk can finish
 //! what another began.
 
+mod duplicates;
 mod equals;
 mod ids;
 mod packed;
@@ -108,6 +109,8 @@ struct Row {
     result: Option<PaymentResult>,
     /// The number of the last try that this run sent, unless it was refused, and who sent it first.
     sending: Option<(u32, Sent)>,
+    /// Whether later tries have been looked for since it got its result.
+    is_followed: bool,
     /// Whether the result is an earlier try's, which is held or has settled with other values.
     is_overtaken: bool,
     /// Whether it may have been paid under another id or none, for all that a search has shown.
@@ -136,6 +139,7 @@ impl Row {
             source,
             result: None,
             sending: None,
+            is_followed: false,
             is_overtaken: false,
             is_unsearched: false,
             rejected_in: None,
@@ -186,7 +190,11 @@ impl Row {
 
     fn note_earlier(&mut self, mut result: PaymentResult) {
         result.repeated = true;
-        self.result = Some(result);
+        self.set_result(result);
+    }
+
+    fn set_result(&mut self, result: PaymentResult) {
+        (self.result, self.is_followed) = (Some(result), false);
     }
 }
 
@@ -212,6 +220,7 @@ impl Pay {
             client,
             rows,
             is_atomic: self.atomic,
+            is_message: self.agents.is_some(),
             retries_group: false,
             has_cancelled_row: false,
             may_resume: self.resume,
@@ -221,6 +230,7 @@ impl Pay {
             out.say(format_args!("This payment's id is {}.", job.rows[0].asked));
         }
         let paid = job.pay(!batch.is_empty(), self.resume).await;
+        job.drop_unfollowed();
         let paid = match (paid, job.note_failures().await) {
             (Err(Stop::Failed(error)), _) | (_, Err(error)) => Err(Stop::Failed(error)),
             (paid, Ok(())) => paid,

@@ -6,7 +6,7 @@ use std::iter::successors;
 use kedge_client::wire::{
     MAX_BODY_BYTES, MAX_ITEMS, PaymentResult, PaymentStatus, PaymentsRequest, Unread,
 };
-use kedge_client::{Client, Error, Payment, Rejections};
+use kedge_client::{Client, Error, Payment, Rejections, Transaction};
 use serde_json::json;
 
 use super::sent::{self, Sent};
@@ -22,6 +22,8 @@ pub struct Job {
     pub rejections: Rejections,
     pub rows: Vec<Row>,
     pub is_atomic: bool,
+    /// Whether the rows are the transfers of an ISO 20022 message.
+    pub is_message: bool,
     /// Whether some row that is due last failed as a member of a group.
     pub retries_group: bool,
     /// Whether some id to be sent has been cancelled, so that the service will fail any group with it.
@@ -88,17 +90,29 @@ impl Job {
             return Err(Stop::SentBefore);
         }
         self.may_resume = true;
+        self.refuse_barred().await?;
         let mut is_first_batch =
             is_batch && !equals::may_have_files(&self.client.channels().await?);
         while self.rows.iter().any(|row| row.result.is_none()) {
             self.send(std::mem::take(&mut is_first_batch)).await?;
-            self.note_stand_ins().await?;
             (self.look_up(|row| row.needs_stand_in() || row.may_have_been_retried())).await?;
         }
         match is_unexpected(&self.rows) {
             _ if self.rows.iter().any(|row| row.is_overtaken) => Err(Stop::Overtaken),
             true => Err(Stop::SentMeanwhile),
             false => Ok(()),
+        }
+    }
+
+    /// Drops each result that a retry may have overtaken, unless that has been looked for.
+    ///
+    /// A row is rejected, and its retry settles. A rerun of its file is cut short, and lists the
+    /// rejection. The clerk pays it anew.
+    pub fn drop_unfollowed(&mut self) {
+        for row in self.rows.iter_mut().filter(|row| !row.is_followed) {
+            if row.may_have_been_retried() {
+                row.result = None;
+            }
         }
     }
 
@@ -112,6 +126,11 @@ impl Job {
                 .filter(|it| it.id.is_some() && tries::has_failed(*it))
         };
         let mut noted = Ok(());
+        let is_rejected = |row: &Row| failure(row).is_some() && row.is(PaymentStatus::Rejected);
+        if self.is_atomic && self.rows.iter().all(is_rejected) {
+            let members = self.rows.iter().map(|row| row.tried.id()).collect();
+            noted = self.rejections.note_group(members).await;
+        }
         for part in self.rows.chunks_mut(MAX_ITEMS) {
             if noted.is_ok() {
                 let placed =
@@ -128,9 +147,13 @@ impl Job {
         noted.map_err(Error::in_doubt)
     }
 
+    /// The rows that have no result.
+    pub(super) fn due(&self) -> Vec<usize> {
+        Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].result.is_none()))
+    }
+
     async fn send(&mut self, is_first_batch: bool) -> Result<(), Stop> {
-        let mut due =
-            Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].result.is_none()));
+        let mut due = self.due();
         if self.is_atomic && due.len() < self.rows.len() {
             return Err(Stop::Divided);
         }
@@ -175,27 +198,39 @@ impl Job {
                      from this run or from another desk at the same moment.",
                 );
             }
+            let mut refused = Vec::new();
             for ((&at, result), sent) in part.iter().zip(results).zip(senders) {
-                if are_stand_ins && result.place().is_some() {
-                    continue;
-                }
                 let row = &mut self.rows[at];
-                row.result = Some(result);
-                row.sending = result.place().map(|_| (row.tried.number, sent));
+                if result.place().is_none() {
+                    row.sending = None;
+                    refused.push((at, result));
+                } else if !are_stand_ins {
+                    row.set_result(result);
+                    row.sending = Some((row.tried.number, sent));
+                }
             }
+            self.note_refusals(refused).await?;
         }
         Ok(())
     }
 
-    /// An id that a stand-in has used is no other payment's. Its row has been rejected, and retried.
-    async fn note_stand_ins(&mut self) -> Result<(), Error> {
-        let refused = (self.rows.iter_mut()).filter(|row| row.is(PaymentStatus::Refused));
-        let refused = Vec::from_iter(refused);
-        let ids = Vec::from_iter(refused.iter().map(|row| row.tried.id()));
-        for (row, found) in refused.into_iter().zip(self.client.payments(&ids).await?) {
-            let stand_in = found.filter(tries::is_stand_in);
-            if let Some(result) = stand_in.as_ref().and_then(PaymentResult::of) {
-                row.note_earlier(result);
+    /// Gives these rows their refusals, once a loss can no longer turn a duplicate into a payment.
+    async fn note_refusals(&mut self, refused: Vec<(usize, PaymentResult)>) -> Result<(), Error> {
+        let ids = Vec::from_iter(refused.iter().map(|(at, _)| self.rows[*at].tried.id()));
+        let (found, mut bars) = (self.client.payments(&ids).await?, Vec::new());
+        for ((at, _), found) in refused.iter().zip(&found) {
+            let row = &self.rows[*at];
+            let first =
+                (found.as_ref()).filter(|it| !row.needs_stand_in() && !row.is_stood_for(it));
+            bars.extend(first.and_then(|it| self.bar(row, it.payment()?)));
+        }
+        self.rejections.note(bars).await?;
+        for ((at, refusal), found) in refused.into_iter().zip(found) {
+            let row = &mut self.rows[at];
+            let stand_in = found.filter(|it| row.is_stood_for(it));
+            match stand_in.as_ref().and_then(PaymentResult::of) {
+                Some(result) => row.note_earlier(result),
+                None => row.set_result(refusal),
             }
         }
         Ok(())
@@ -212,6 +247,7 @@ impl Job {
                 .zip(tries::last(&self.client, &tried).await?)
             {
                 row.note_last(last.as_ref());
+                row.is_followed = true;
                 let Some(last) = last.filter(|_| row.result.is_none()) else {
                     continue;
                 };
@@ -235,6 +271,19 @@ impl Job {
 }
 
 impl Row {
+    /// Whether `found`, which has its id, is a stand-in for it, so that it has been rejected.
+    ///
+    /// An invoice's number is used twice. Taken for the stand-in's payment, the second would be told
+    /// that its retry has settled.
+    fn is_stood_for(&self, found: &Transaction) -> bool {
+        tries::is_stand_in(found) && (self.needs_stand_in() || self.has_values_of(found))
+    }
+
+    fn has_values_of(&self, found: &Transaction) -> bool {
+        let paid = found.payment().map(|it| ids::values(&it.payment()));
+        paid == Some(ids::values(&self.payment.unpack()))
+    }
+
     /// Whether its result may not be the payment's last word. A refusal is not, unless the caller gave
     /// that very id: another desk's copy of the row, with other spaces in it, may have come first.
     fn may_have_been_retried(&self) -> bool {
@@ -268,9 +317,8 @@ impl Row {
     /// A row of 1,500 is rejected, corrected to 150 and paid. A loss takes both, and this time the
     /// 1,500 settle. Or it takes a hold's release, and its decider will refuse that hold again.
     fn is_overtaken_by(&self, earlier: &Last) -> bool {
-        let paid = (earlier.transaction.payment()).map(|it| ids::values(&it.payment()));
         match earlier.result.status {
-            PaymentStatus::Settled => paid != Some(ids::values(&self.payment.unpack())),
+            PaymentStatus::Settled => !self.has_values_of(&earlier.transaction),
             status => status == PaymentStatus::Held,
         }
     }
