@@ -1,13 +1,12 @@
 """A recovery finds the archive and the keepers, although the operator's files are few or old."""
 
-import re
 import shutil
 
 import pytest
 
 from rigs.keepers import counts
 from rigs.mirrors import await_mirror
-from rigs.operators import await_archive, code, copy_office, kept, put_office_back
+from rigs.operators import await_archive, code, copy_office, kept, put_office_back, set_archive
 from rigs.service import KEEPERS, LONG, empty, expect, kedge, known_issue, require, within
 
 
@@ -41,11 +40,6 @@ def new_machine(site, service, name):
     require(made.ok, made)
     shutil.copytree(site.dir / "backup", new.data(name), dirs_exist_ok=True)
     return new
-
-
-def set_archive(file, place):
-    line = f'archive = "{place}"' if place else ""
-    file.write_text(re.sub(r"(?m)^archive = .*", line, file.read_text()))
 
 
 @pytest.mark.parametrize(("name", "has_description"), [("spare1", False), ("replica2", True)])
@@ -201,3 +195,22 @@ def test_a_mirror_shows_the_keepers_that_the_backup_and_the_folder_lack(site):
     recovery = service.recover("--onto", "spare1")
     expect(recovery.json.get("completeness") == "keepers", "the keepers' word", recovery)
     assert kept(new) == service.paid
+
+
+@pytest.mark.parametrize("command", ["rehearse", "inspect", "audit"])
+def test_a_drill_of_the_place_that_the_archive_has_left_names_the_new_one(site, command):
+    service, store, moved = archiving(site), site.dir / "store", site.dir / "moved"
+    move_archive(service, store, moved)
+    service.start()
+    await_note(store)
+    service.pay(10)
+    await_archive(service)
+    service.stop()
+
+    def drill(place):
+        return kedge(command, "--archive", place, "--identity", service.identity)
+
+    old = drill(store)
+    expect(old.names("archive_unread") and old.names(moved), "the new place", old)
+    assert old.ok == (command != "rehearse")
+    assert (new := drill(moved)).ok and not new.names("archive_unread"), new

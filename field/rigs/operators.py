@@ -1,6 +1,7 @@
 """The operators in a disaster, on top of the rig: plans, approvals and copies of `office/`."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -90,6 +91,11 @@ def settle(service, *names):
     """Waits until these nodes have all that was acknowledged."""
     names = names or service.names
     require(within(LONG, lambda: all(map(service.is_current, names))), f"{names} lag")
+
+
+def set_archive(file, place):
+    line = f'archive = "{place}"' if place else ""
+    file.write_text(re.sub(r"(?m)^archive = .*", line, file.read_text()))
 
 
 def await_archive(service):

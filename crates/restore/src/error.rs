@@ -35,6 +35,14 @@ pub enum Error {
     ArchiveUnread { place: String, problem: String },
 
     #[error(
+        "{place} has a note that the archive has moved to {to:?}. Set that as `archive` in each \
+         machine's node.toml, and restart it; give a drill or an audit that as --archive. If the \
+         service never used that place, delete {}",
+        kedge_store::Moved::FILE
+    )]
+    ArchiveMoved { place: String, to: String },
+
+    #[error(
         "no source holds the history that reaches seqno {} with root {}; start the machines that \
          held it, and try again", .0.seqno, .0.root
     )]
@@ -169,7 +177,7 @@ impl Error {
         match self {
             Error::UnknownIdentity { .. } => Code::UnknownIdentity,
             Error::StaleIdentity { .. } => Code::StaleIdentity,
-            Error::ArchiveUnread { .. } => Code::ArchiveUnread,
+            Error::ArchiveUnread { .. } | Error::ArchiveMoved { .. } => Code::ArchiveUnread,
             Error::SnapshotUnread(_) => Code::StorageFailed,
             Error::NotReached(_) => Code::LedgerDamaged,
             Error::Ledger(error) => error.code(),

@@ -11,6 +11,7 @@
 mod ahead;
 mod choose;
 mod disputed;
+mod idle;
 mod joining;
 mod known;
 mod lacking;
@@ -39,6 +40,7 @@ pub use self::ahead::{Expected, ReadAhead};
 pub use self::choose::signed_end;
 use self::choose::{Chosen, choose, logs_in};
 pub use self::disputed::Disputed;
+pub(crate) use self::idle::idle_branch;
 use self::known::Known;
 pub use self::lacking::Lacking;
 pub use self::mirror_snapshot::MirrorSnapshot;
@@ -46,9 +48,9 @@ pub use self::refuted::Refuted;
 use self::scan::Scan;
 use self::unreached::Cure;
 pub use self::unreached::Unreached;
-pub use self::unread::Unread;
 use self::unread::Watched;
 pub(crate) use self::unread::is_overwritten;
+pub use self::unread::{Unread, left_behind};
 use crate::branches::Trunk;
 use crate::missing::{last_gap_after, unlinked_history};
 use crate::own_log::without_a_log;
@@ -273,6 +275,9 @@ pub fn drill(
     anchor: &Anchor,
     options: &Options,
 ) -> Result<Finished, Error> {
+    if let Some(moved) = sources.sources.iter().find_map(|it| left_behind(&**it)) {
+        return Err(moved);
+    }
     let meter = Meter::default();
     let end = furthest(&sources.metered(&meter), anchor)?.whole(data)?;
     let restored = restore(sources, anchor, &end.tail, options);

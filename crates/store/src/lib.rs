@@ -72,6 +72,8 @@ pub use set_aside::{
 pub use snapshot::{Packing, Retention, Staged};
 pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, Entries, OpenSegment, Tail};
-pub use unsealed::{LONGEST_RUN, Remains, UNCONFIRMED, UNSEALED, Unsealed, UnsealedName};
+pub use unsealed::{
+    LONGEST_RUN, Remains, UNCONFIRMED, UNSEALED, Unsealed, UnsealedName, idle_since,
+};
 pub use watchdog::Watchdog;
 pub use zeros::{SYNCED, Synced, end_of_zeros};

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use kedge_trust::{Epoch, Hash, Seqno};
 
 use crate::{
-    entry::{Entry, Index},
+    entry::{Entry, Index, Payload},
     error::{Error, InFile, Result},
     frame,
     segment::{
@@ -94,6 +94,21 @@ impl Unsealed {
     }
 }
 
+/// The first entry after the last transaction of a segment's `log`, if an election came after that.
+/// A run that has this index or a later one may have payments where `log` has none.
+pub fn idle_since<'a>(log: impl Iterator<Item = &'a Entry>) -> Option<Index> {
+    let (mut since, mut has_election) = (None, false);
+    for entry in log {
+        if entry.block().is_some_and(|block| block.count > 0) {
+            (since, has_election) = (None, false);
+        } else {
+            since = since.or(Some(entry.id.index));
+            has_election |= entry.payload == Payload::Blank;
+        }
+    }
+    since.filter(|_| has_election)
+}
+
 impl Remains {
     /// Reads the file `name`, which `claims` to hold a run. Damage costs only the frames that it is in.
     pub fn read(source: &dyn FileSource, name: &str, claims: &UnsealedName) -> Self {
@@ -155,6 +170,10 @@ impl Remains {
 }
 
 impl UnsealedName {
+    /// Among so many of an identity's newest runs, readers look for payments that an idle branch
+    /// hides, and so replicas watch as many for a clone's.
+    pub const WATCHED: usize = 64;
+
     fn of(head: &Head, indexes: Range<u64>) -> Self {
         Self {
             epoch: head.epoch,

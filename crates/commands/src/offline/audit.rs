@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::time::Instant;
 
-use kedge_restore::{Audit, Options, audit};
+use kedge_restore::{Audit, Options, Warning, audit, left_behind};
 use kedge_trust::{Code, Fingerprint, Seqno};
 
 use super::{Ledger, gauge, with_warnings};
@@ -31,6 +31,8 @@ impl Arguments {
         let work = || audit(located.data(), sources, anchor, since, &options);
         let mut audit = gauge::showing(&options.progress, work)?;
         audit.report.seconds = started.elapsed().as_secs_f64();
+        let moved = sources.sources.iter().filter_map(|it| left_behind(&**it));
+        (audit.report.warnings).extend(moved.map(|why| Warning::new(why.code(), why)));
         audit.report.warnings.extend(located.warnings);
         let (report, sound) = (&audit.report, soundness(&audit));
         if let Some(unread) = (report.rejected.iter()).find(|it| it.code == Code::CopyUnreadable) {

@@ -54,6 +54,15 @@ impl Forwarder {
         }
     }
 
+    /// New machines may have been given the archive's old place, which lacks the later segments.
+    fn look_for_a_move(&self) {
+        let state = || self.maintenance.state.lock();
+        let lacks_segments = !state().missing().is_empty();
+        if lacks_segments && let Ok(note) = Moved::last_in(&*self.archive) {
+            state().archive().moved_to = note.map(|it| it.to);
+        }
+    }
+
     /// Says whether `old` is another place than the archive, and not the same under another name.
     fn forward(&self, old: &Archive) -> Result<bool> {
         let ledger = self.maintenance.state.lock().inventory.owner.0;
@@ -83,6 +92,7 @@ impl Worker for Forwarder {
             return Pace::Idle;
         }
         self.due = now + INTERVAL;
+        self.look_for_a_move();
         let mut left = self.left.take().unwrap_or_else(|| {
             let open = |place: String| {
                 let opened = Archive::open_marked(&place).inspect_err(|why| warn(&place, why));

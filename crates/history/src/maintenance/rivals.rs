@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kedge_store::{
     Conflict, Entry, FileSource, Index, Prefix, UNSEALED, Unsealed, UnsealedName, encode_note,
-    read_note,
+    idle_since, read_note,
 };
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Checkpoint, Seqno};
@@ -21,8 +21,6 @@ use crate::{Error, History};
 
 const NOTE: &str = Conflict::FILE;
 const RUNS_NOTED: usize = 16;
-/// Enough to get past stray files.
-const NAMES_LISTED: usize = 8;
 
 /// The newest run of some identity, which is not yet known to be of this history.
 struct Suspect {
@@ -147,18 +145,33 @@ fn identity_of(history: &History) -> Prefix {
     (&history.open().head().key.fingerprint()).into()
 }
 
-/// The furthest run of all, unless it is of an earlier epoch, and the furthest of this identity.
+/// The furthest run of all, unless it is of an earlier epoch, and the furthest of this identity. While
+/// that is no further than this replica's log, also those that a recovery would look at beneath it.
 fn newest_runs(archive: &GuardedArchive, history: &History) -> Result<Vec<UnsealedName>, Error> {
     let (epoch, identity) = (history.open().head().epoch, identity_of(history));
-    let first_after = |after: &str| {
-        let names = archive.archive.list_after(UNSEALED, after, NAMES_LISTED);
+    let listed_after = |after: &str| {
+        let names = (archive.archive).list_after(UNSEALED, after, UnsealedName::WATCHED);
         let names = names.map_err(|error| archive.failed(UNSEALED, error))?;
-        let first = names.iter().find_map(|name| UnsealedName::parse(name));
-        Ok::<_, Error>(first.filter(|name| name.epoch >= epoch))
+        let names = names.iter().filter_map(|name| UnsealedName::parse(name));
+        Ok::<_, Error>(Vec::from_iter(names.take_while(|name| name.epoch >= epoch)))
     };
-    let mut newest = Vec::from_iter(first_after("")?);
+    let mut listed = listed_after("")?;
+    let mut newest = Vec::from_iter(listed.first().cloned());
     if newest.iter().any(|name| name.identity != identity) {
-        newest.extend(first_after(&UnsealedName::before(epoch, identity))?);
+        listed = listed_after(&UnsealedName::before(epoch, identity))?;
+        newest.extend(listed.first().cloned());
+    }
+    let open = history.open();
+    let is_within = |name: &UnsealedName| {
+        let last = Index(name.indexes.end.saturating_sub(1));
+        (name.identity, name.first) == (identity, open.head().first())
+            && open.entries_from(last).next().is_some()
+    };
+    if listed.first().is_some_and(is_within)
+        && let Some(since) = idle_since(open.entries_from(Index(0)))
+    {
+        let beneath = listed.into_iter().skip(1);
+        newest.extend(beneath.take_while(|name| is_within(name) && since.0 < name.indexes.end));
     }
     Ok(newest)
 }

@@ -264,10 +264,18 @@ impl State {
             ));
         }
         let problem = self.problem().map(|problem| format!(" (last: {problem})"));
+        let moved_to = self.archive.as_ref().and_then(|it| it.moved_to.as_ref());
+        let moved = moved_to.map(|to| {
+            format!(
+                "the archive has a note that it once moved to {to:?}. If the service used that place, \
+                 set it as `archive` in each machine's node.toml, and restart it. Otherwise "
+            )
+        });
         (!beyond_repair.is_empty()).then(|| {
             format!(
                 "the segments with seqnos {beyond_repair} are damaged or missing, and no good copy \
-                 is at hand; put one back from a backup, or start a former replica that has it{}",
+                 is at hand; {}put one back from a backup, or start a former replica that has it{}",
+                moved.unwrap_or_default(),
                 problem.unwrap_or_default()
             )
         })

@@ -16,6 +16,7 @@ use kedge_store::{
 use kedge_trust::{Chain, Code, Hash, LedgerId, Seqno, Sidecar, merkle};
 
 use super::Findings;
+use crate::furthest::idle_branch;
 use crate::signed::{check_blocks, holds_own_link};
 use crate::{Error, Warning};
 
@@ -108,7 +109,7 @@ pub(super) fn check(
             }
         });
     }
-    files.check_runs(&mut strays, &mut found.damage)?;
+    files.check_runs((&mut unused, &mut strays), &mut found.damage)?;
     let set_aside = files.list(SET_ASIDE)?.into_iter().map(|(name, _)| name);
     let lists = [
         (
@@ -341,7 +342,11 @@ impl Files<'_> {
     }
 
     /// Checks the archive's runs, a segment's at a time.
-    fn check_runs(&self, strays: &mut Vec<String>, damage: &mut Vec<Error>) -> Result<(), Error> {
+    fn check_runs(
+        &self,
+        (unused, strays): (&mut Vec<String>, &mut Vec<String>),
+        damage: &mut Vec<Error>,
+    ) -> Result<(), Error> {
         let mut runs = Vec::new();
         for (name, _) in self.list(UNSEALED)? {
             match UnsealedName::parse(&name) {
@@ -353,7 +358,14 @@ impl Files<'_> {
         runs.retain(|run| run.first >= self.truth.since);
         for same in runs.chunk_by_mut(|a, b| (a.identity, a.first) == (b.identity, b.first)) {
             same.sort_by_key(|run| (run.indexes.start, run.indexes.end));
-            damage.extend(self.runs_of_one_segment(same).err());
+            if self.runs_of_one_segment(same).is_ok() {
+                continue;
+            }
+            let is_own = |head: &Head| self.own_head("", head).is_ok();
+            let idle = idle_branch(self.source, &is_own, same, None);
+            let (idle, rest): (Vec<_>, _) = same.iter().cloned().partition(|it| idle.contains(it));
+            unused.extend(idle.iter().map(UnsealedName::to_string));
+            damage.extend(self.runs_of_one_segment(&rest).err());
         }
         Ok(())
     }

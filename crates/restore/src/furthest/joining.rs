@@ -9,13 +9,15 @@ use std::collections::{BTreeSet, HashMap};
 use std::mem::{replace, take};
 
 use kedge_reader::{place, read_all};
-use kedge_store::{Entry, FileSource, Head, Index, OpenSegment, Remains, Terms, UnsealedName};
+use kedge_store::{
+    Entry, FileSource, Head, Index, OpenSegment, Remains, Terms, UnsealedName, idle_since,
+};
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Anchor, Checkpoint, Seqno};
 
 use super::known::Known;
 use super::runs::{MOST_STEPS, beyond_known, cover, signed_end_of};
-use super::{Cure, Fault};
+use super::{Cure, Fault, idle_branch};
 use crate::Error;
 use crate::signed::{check_head, follow_blocks};
 
@@ -59,8 +61,34 @@ struct Joiner<'a> {
     faults: Vec<Fault>,
 }
 
-/// `names` are one segment's, newest first.
+/// `names` are one segment's, newest first. Those of an idle branch are left out.
 pub(super) fn join(
+    source: &dyn FileSource,
+    (anchor, known): (&Anchor, &Known),
+    mut names: Vec<UnsealedName>,
+) -> Joined {
+    let joined = by_index(source, (anchor, known), names.clone());
+    let Some((segment, _)) = &joined.segment else {
+        return joined;
+    };
+    // Two branches' runs either fail to join, or end in an election that nothing was paid after.
+    let newest = &names[..names.len().min(UnsealedName::WATCHED)];
+    let since = idle_since(segment.entries.iter());
+    let is_doubted = |name: &&UnsealedName| {
+        !joined.faults.is_empty() || since.is_some_and(|since| since.0 < name.indexes.end)
+    };
+    let doubted = Vec::from_iter(newest.iter().filter(is_doubted).cloned());
+    let is_own = |head: &Head| check_head(head, anchor).is_ok();
+    let idle = idle_branch(source, &is_own, &doubted, Some(segment));
+    if idle.is_empty() {
+        return joined;
+    }
+    names.retain(|name| !idle.contains(name));
+    by_index(source, (anchor, known), names)
+}
+
+/// Takes the runs that reach the highest index.
+fn by_index(
     source: &dyn FileSource,
     (anchor, known): (&Anchor, &Known),
     names: Vec<UnsealedName>,

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kedge_reader::read_all;
 use kedge_store::{
-    Entry, FileSource, InFile, Index, LONGEST_RUN, OpenSegment, Prefix, SET_ASIDE, UNSEALED,
+    Entry, FileSource, Head, InFile, Index, LONGEST_RUN, OpenSegment, Prefix, SET_ASIDE, UNSEALED,
     Unsealed, UnsealedName,
 };
 use kedge_trust::{Anchor, BlockHeader, Checkpoint};
@@ -16,7 +16,6 @@ use kedge_trust::{Anchor, BlockHeader, Checkpoint};
 use super::Search;
 use super::known::{Known, as_far_as, from_last_block};
 use crate::Error;
-use crate::signed::check_head;
 
 /// The names asked for at once: one page of an object store's.
 const PAGE: usize = 1000;
@@ -92,7 +91,7 @@ pub(super) fn signed_end_of(entries: &[Entry], anchor: &Anchor) -> Option<Checkp
 /// history's may lie among them, and lead further.
 pub(super) fn leading_to(
     source: &dyn FileSource,
-    anchor: &Anchor,
+    is_own: &dyn Fn(&Head) -> bool,
     last: &UnsealedName,
 ) -> Option<OpenSegment> {
     let (mut read, mut chains) = (HashMap::new(), vec![vec![last.clone()]]);
@@ -104,7 +103,7 @@ pub(super) fn leading_to(
         let Some(Unsealed { head, .. }) = first.as_ref() else {
             continue;
         };
-        if check_head(head, anchor).is_err() {
+        if !is_own(head) {
             continue;
         }
         if chain[0].indexes.start == Index::after(head.previous).0 {

@@ -213,16 +213,17 @@ impl<'a> Scan<'a> {
             return;
         };
         let (source, earlier) = (self.source, runs::Overwritten::of(self.source));
+        let is_own = |head: &Head| check_head(head, anchor).is_ok();
         let rivals = dispute.runs.iter().flat_map(|last| {
             let name = last.to_string();
             let overwritten = (earlier.as_ref()).and_then(|it| {
                 Some((
-                    runs::leading_to(it, anchor, last)?,
+                    runs::leading_to(it, &is_own, last)?,
                     place(source, it.file(&name)),
                 ))
             });
             let standing =
-                runs::leading_to(source, anchor, last).map(|it| (it, place(source, last)));
+                runs::leading_to(source, &is_own, last).map(|it| (it, place(source, last)));
             standing.into_iter().chain(overwritten)
         });
         for (segment, file) in rivals {

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use kedge_reader::{Meter, Reader};
-use kedge_store::{FileSource, Head, LEDGER, Marker, Miss, SegmentName, UNSEALED, read_note};
+use kedge_store::{
+    FileSource, Head, LEDGER, Marker, Miss, Moved, SegmentName, UNSEALED, read_note,
+};
 use kedge_trust::{Anchor, Code, Format, LedgerId};
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +139,18 @@ impl Watched {
 pub(crate) fn is_overwritten(source: &dyn FileSource) -> bool {
     source.is_archive()
         && read_note::<Marker>(source, Marker::FILE).is_err_and(|why| why.miss() == Miss::Damaged)
+}
+
+/// Why `source` may be only what the archive once was.
+pub fn left_behind(source: &dyn FileSource) -> Option<Error> {
+    let place = source.label();
+    Some(match Moved::read(source).transpose()? {
+        Ok(Moved { to, .. }) => Error::ArchiveMoved { place, to },
+        Err(why) => Error::ArchiveUnread {
+            place,
+            problem: format!("may have a note that it has moved ({why})"),
+        },
+    })
 }
 
 fn marker_of(source: &Arc<dyn FileSource>) -> Option<Marker> {

@@ -39,9 +39,14 @@ impl Moved {
         })
     }
 
-    /// The note in `place`, unless it has been withdrawn or no longer holds.
+    /// The note in `place`, unless it has been withdrawn. The place may have been used since.
+    pub fn last_in(place: &dyn FileSource) -> Result<Option<Self>> {
+        read_note::<Option<Self>>(place, Self::FILE).map(Option::flatten)
+    }
+
+    /// The same, if it still holds.
     pub fn read(place: &dyn FileSource) -> Result<Option<Self>> {
-        let Some(note) = read_note::<Option<Self>>(place, Self::FILE)?.flatten() else {
+        let Some(note) = Self::last_in(place)? else {
             return Ok(None);
         };
         let Some(marker) = read_note(place, Marker::FILE)? else {

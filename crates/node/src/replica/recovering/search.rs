@@ -15,11 +15,9 @@ use kedge_protocol::{Connection, Refusal, Request};
 use kedge_reader::Meter;
 use kedge_restore::{
     Backup, Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Refuted, Sources, Unread,
-    furthest_with, holds, verify_blocks,
+    furthest_with, holds, left_behind, verify_blocks,
 };
-use kedge_store::{
-    Conflict, Entry, FileSource, Head, LostLogs, Moved, ReplicaId, SegmentName, Tail,
-};
+use kedge_store::{Conflict, Entry, FileSource, Head, LostLogs, ReplicaId, SegmentName, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
@@ -166,18 +164,6 @@ pub(super) fn beginning(log: &Tail, count: usize) -> Hash {
     Hash::sha256(&bytes)
 }
 
-/// Why `place` may be only what the archive once was.
-fn left_behind(place: &dyn FileSource) -> Option<String> {
-    let (label, note) = (place.label(), Moved::FILE);
-    Some(match Moved::read(place).transpose()? {
-        Ok(Moved { to, .. }) => format!(
-            "{label} has a note that the archive has moved to {to:?}. Set that as `archive` in each \
-             machine's node.toml, and restart it. If the service never used that place, delete {note}"
-        ),
-        Err(why) => format!("{label} may have a note that the archive has moved ({why})"),
-    })
-}
-
 impl Replica {
     /// Opens the other nodes' files that `step` names.
     pub(crate) fn sources_of(&self, step: &Search) -> Merged {
@@ -289,7 +275,7 @@ impl Replica {
                 .and_then(|it| Unread::of(it, anchor.minted_for().map(|(ledger, _)| ledger)))
                 .map(|it| it.error().to_string()),
         };
-        let unread = unread.or_else(|| left_behind(&**archive.as_ref()?));
+        let unread = unread.or_else(|| Some(left_behind(&**archive.as_ref()?)?.to_string()));
         let unread = unread.or_else(|| {
             let (archive, why) = archive.as_ref().zip(watch.failure())?;
             Some(format!("{} could not be read ({why})", archive.label()))

@@ -1,0 +1,36 @@
+"""A recovery through keepers reopens on machines that were given the archive's old place."""
+
+from rigs.disasters import lose_everything
+from rigs.operators import await_archive, copy_live_archive, set_archive
+from rigs.service import KEEPERS, LONG, THREE, expect, require, sealed_ends, within
+
+
+def move_archive(service, place):
+    service.stop()
+    for name in service.names:
+        set_archive(service.node(name) / "node.toml", place)
+    service.start()
+
+
+def test_the_alarm_of_missing_segments_leads_to_the_new_place(site):
+    old, new = site.dir / "old", site.dir / "new"
+    old.mkdir()
+    service = site.service(names=[*THREE, *KEEPERS[:3]], archive=old, disk_budget="50KB")
+    service.pay(2500)
+    await_archive(service)
+    copy_live_archive(old, new)
+    move_archive(service, new)
+    service.pay(8000)
+    await_archive(service)
+    require(within(LONG, (old / "kedge-archive-moved").exists), "no note")
+
+    def have_dropped_segments():
+        return all(len(sealed_ends(service.data(name))) < 3 for name in service.names)
+
+    require(within(LONG, have_dropped_segments), "the disks keep all")
+    lose_everything(service)
+    require((recovery := service.recover()).ok, recovery)
+    is_named = within(LONG, lambda: any(str(new) in alarm for alarm in service.alarms()))
+    expect(is_named, "an alarm that names the new place", service.alarms())
+    move_archive(service, new)
+    assert service.payments_from(1, seconds=LONG)[0] == service.paid
