@@ -6,9 +6,9 @@ import pytest
 
 from rigs.disasters import kept_service, machine_images
 from rigs.network import private_network
-from rigs.operators import await_archive, kept, settle, warnings
+from rigs.operators import await_archive, await_signed, kept, settle, warnings
 from rigs.outages import lose_disks
-from rigs.service import LONG, THREE, expect, require, within
+from rigs.service import LONG, THREE, expect, kedge, require, within
 
 
 def restart_a_few_times(service):
@@ -41,6 +41,24 @@ def test_what_is_paid_after_images_of_a_quiet_ledger_is_found_in_the_archive(sit
     expect(drill.ok and drill.json["seqno"] >= service.seqno, f"seqno {service.seqno}", drill)
     audit = service.offline("audit", service.data("replica1"))
     expect(audit.ok, "a clean audit", audit)
+
+
+def test_a_backup_of_the_undone_elections_is_refreshed(site):
+    service, backup = kept_service(site), site.dir / "backup"
+    words = "backup", "--data", service.data("replica1"), "--to", backup
+    service.pay(5)
+    settle(service)
+    put_back = machine_images(service, *THREE)
+    restart_a_few_times(service)
+    service.stop(*THREE)
+    require((first := kedge(*words)).ok, first)
+    put_back()
+    service.start(*THREE)
+    service.pay(100)
+    await_signed(service, "replica1")
+    service.stop("replica1")
+    expect((refresh := kedge(*words)).ok, "a refresh", refresh)
+    assert service.offline("rehearse", backup).json["seqno"] >= service.seqno
 
 
 def test_a_clones_payments_beneath_the_real_elections_stay_out(isolated_site):

@@ -49,6 +49,8 @@ def test_a_copy_that_is_cut_short_in_the_order_of_its_names_fails_the_drill(site
             file.unlink()
     drill = service.offline("rehearse", copy)
     expect(not drill.ok and drill.names("not whole"), "a refusal", drill)
+    seen = service.offline("inspect", copy)
+    expect(seen.json["refusal"] or seen.names("not whole"), "the same word from inspect", seen)
     replay = kedge("rehearse", "--data", copy, "--identity", service.identity, "--full-replay")
     if cut.startswith("snapshots"):
         expect(replay.ok and replay.json["seqno"] >= service.seqno, "every payment", replay)

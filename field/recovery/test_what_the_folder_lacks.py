@@ -6,8 +6,17 @@ import pytest
 
 from rigs.keepers import counts
 from rigs.mirrors import await_mirror
-from rigs.operators import await_archive, code, copy_office, kept, put_office_back, set_archive
-from rigs.service import KEEPERS, LONG, empty, expect, kedge, known_issue, require, within
+from rigs.operators import (
+    await_archive,
+    code,
+    copy_live_archive,
+    copy_office,
+    kept,
+    put_office_back,
+    set_archive,
+    settle,
+)
+from rigs.service import KEEPERS, LONG, THREE, empty, expect, kedge, known_issue, require, within
 
 
 def backed_up(site, *others, **settings):
@@ -115,6 +124,28 @@ def test_an_archive_that_moved_without_the_operators_files_is_not_read_in_its_ol
     new.start()
     require((recovery := service.recover_as_advised("--onto", "spare1")).ok, recovery)
     expect(kept(new) == service.paid, "every archived payment", kept(new))
+
+
+def test_a_replica_that_missed_the_move_does_not_hide_it(site):
+    store, moved = site.dir / "store", site.dir / "moved"
+    service = site.service(archive=store)
+    service.pay(7)
+    await_archive(service)
+    copy_live_archive(store, moved)
+    for name in THREE[:2]:
+        service.stop(name)
+        set_archive(service.node(name) / "node.toml", moved)
+        service.start(name)
+        require(service.opens(LONG), f"{name} is not back")
+    await_note(store)
+    runs = set(store.glob("unsealed/*"))
+    service.pay(10)
+    settle(service)
+    service.kill(*THREE[:2])
+    service.stop("replica3")  # It still has the old place, and uploads as it stops.
+    require(set(store.glob("unsealed/*")) - runs, "the old place got no run")
+    drill = kedge("rehearse", "--archive", store, "--identity", service.identity)
+    expect(code(drill) == "archive_unread" and drill.names(moved), "the new place", drill)
 
 
 @pytest.mark.parametrize("how", ["moved back", "under another name"])

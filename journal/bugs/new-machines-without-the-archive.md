@@ -9,8 +9,8 @@
 **A move that only the nodes knew of** had the same effect: the new machines read the old place, which looked whole. Now each node remembers the places that it has
 left, and keeps a note there that names the new one. A search that finds the note counts the archive as unread. The note is unsigned, so no machine follows it.
 
-**Tried and dropped.** A note that holds for ever would let a clone with an archive of its own block the real service's recovery. So a later upload to the old place voids it,
-and the nodes that left write it again within 5 s.
+**Tried and dropped.** A later upload to the old place used to void the note, so that a clone with an archive of its own could not hold up the real service's recovery.
+[That lost payments](a-survivor-voided-the-move.md).
 
 **An archive that was first set on the nodes alone** leaves no trace outside them. So if no machine that answers has served, and none has an archive, a loss needs
 `--without-archive`. A machine that has served without an archive reports the one that its peers told it of.

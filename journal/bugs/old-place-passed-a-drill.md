@@ -6,7 +6,7 @@
 
 **Cause.** Only a recovery's search of the archive read the note of the move, and one through keepers searches no archive.
 
-**Fix.** The drill reads the note through the same function, and refuses. The audit warns. A node that lacks segments reads the note too, also one that its own uploads have voided, and its alarm names the new place.
+**Fix.** The drill reads the note through the same function, and refuses. The audit warns. A node that lacks segments reads the note too, and its alarm names the new place.
 
 **Weighed and dropped.** Nothing signs the note, so no node goes where it points. A recovery through keepers does not stop for it either: it loses nothing, and must work with the archive gone.
 

@@ -127,7 +127,6 @@ class Office:
         for bank in service.site.banks():
             introduce(service.site, bank)
         self._stage.followers.start()
-        self._asleep = sleeper.fall_asleep(self._stage)
 
     def reread(self, after: str) -> None:
         self._reread(after, last_seqno(self._service.site))
@@ -174,6 +173,10 @@ class Office:
         change("policy", "--sites-needed", sites.SITES_NEEDED)
         service.look()
         self.ride_out("new machines join", places)
+
+    def put_sleeper_to_bed(self) -> None:
+        """Its client must keep running, so it wakes in the same part."""
+        self._asleep = sleeper.fall_asleep(self._stage)
 
     def wake_sleeper(self) -> None:
         sleeper.wake(self._stage, self._asleep)

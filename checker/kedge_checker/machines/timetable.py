@@ -124,6 +124,7 @@ SECOND = _in_order(
     _prepare(0, A + B, 2),
     [_office(3, "rebuild", A + B, ())],
     [_office(30, "introduce_mirrors"), Step(31, MIRRORS, "take_peers")],
+    [_office(45, "put_sleeper_to_bed")],
     [Outside(60, C, "power"), Outside(60, D, "power"), Outside(64, C + D, "on", "lose_machine")],
     [_office(60, "lose_sites", "every replica", C + D)],
     _prepare(85, C + D, 3),

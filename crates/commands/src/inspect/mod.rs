@@ -7,7 +7,7 @@ mod wording;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use kedge_restore::{Inspection, Options, Warning, inspect};
+use kedge_restore::{Backup, Inspection, Options, Warning, inspect};
 use kedge_store::FileSource;
 use serde::Serialize;
 
@@ -67,6 +67,10 @@ impl Command {
             html: None,
         };
         if let Some(report) = &mut record.found.recovery {
+            // A recovery takes a copy that is not whole, but a drill does not pass it.
+            let copy = (located.data()).map(|data| Backup::check_copy(data, sources, false));
+            let refused = |why: kedge_restore::Error| Some(Warning::new(why.code(), why));
+            (report.warnings).extend(copy.and_then(|it| it.unwrap_or_else(refused)));
             report.warnings.append(&mut record.warnings);
             record.warnings.clone_from(&report.warnings);
         }

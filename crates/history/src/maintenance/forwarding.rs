@@ -11,7 +11,7 @@ use crate::History;
 
 /// The note in the data directory that names those places.
 const LEFT: &str = "archives-left";
-/// Nodes are moved one by one, and each upload by one that has yet to move voids the note.
+/// The old place may be out of reach for a while, or be given a copy that lacks the note.
 const INTERVAL: Duration = Duration::from_secs(5);
 
 impl Maintenance {
@@ -58,7 +58,7 @@ impl Forwarder {
     fn look_for_a_move(&self) {
         let state = || self.maintenance.state.lock();
         let lacks_segments = !state().missing().is_empty();
-        if lacks_segments && let Ok(note) = Moved::last_in(&*self.archive) {
+        if lacks_segments && let Ok(note) = Moved::read(&*self.archive) {
             state().archive().moved_to = note.map(|it| it.to);
         }
     }
@@ -77,7 +77,7 @@ impl Forwarder {
         let (Some(marker), false) = (marker, has_note(old)?) else {
             return Ok(true);
         };
-        Moved::write(Some(&Moved::from(old, marker, self.archive.label())?), old)?;
+        Moved::write(Some(&Moved::from(marker, self.archive.label())), old)?;
         Ok(!withdraw()? || has_note(old)?)
     }
 }

@@ -15,7 +15,7 @@ use kedge_store::{
     Ancestry, FileSource, Head, HighWaterMark, InFile, Marker, SegmentName, Tail, block_ends,
     keep_copy, snapshot,
 };
-use kedge_trust::{Code, Epoch, Link, PublicKey, Seqno};
+use kedge_trust::{Checkpoint, Code, Epoch, Link, PublicKey, Seqno};
 
 use super::{Copier, newest_log};
 use crate::identities::{Identity, identities, names_on};
@@ -73,8 +73,16 @@ impl Held {
                 "{source} holds a drill, and {to} the real ledger; choose another folder"
             )));
         }
-        // Terms of two identities say nothing about each other.
-        let is_further = other.key == own.key && held.last_id() > tail.last_id();
+        let ends = block_ends(other, held.entries());
+        let ancestry = Ancestry::list(from).map_err(|error| Error::storage(from, error))?;
+        // Terms of two identities say nothing about each other, and a rollback uses terms again.
+        let is_passed = |end: &Checkpoint| {
+            signed_commit(tail.entries(), &own.key).max(own.start.seqno()) > end.seqno
+                && ancestry.holds(tail, *end) == Some(true)
+        };
+        let is_further = other.key == own.key
+            && held.last_id() > tail.last_id()
+            && !ends.last().is_some_and(is_passed);
         if other.epoch > own.epoch || is_further {
             return Err(Error::BackupRefused(format!(
                 "{to} reaches seqno {} in epoch {}, which is further than {source} does, at seqno {} \
@@ -86,9 +94,7 @@ impl Held {
             )));
         }
         let commit = signed_commit(held.entries(), &other.key).max(other.start.seqno());
-        let ends = block_ends(other, held.entries());
         let committed = ends[ends.partition_point(|end| end.seqno <= commit).max(1) - 1];
-        let ancestry = Ancestry::list(from).map_err(|error| Error::storage(from, error))?;
         let holds = match ancestry.holds(tail, committed) {
             Some(holds) => holds,
             None => !has_lost_since(from, own, (other, committed.seqno))?,

@@ -1,0 +1,15 @@
+# A replica that missed the archive's move hid it
+
+**Found by** a model, testing the operator's tools.
+
+**How it showed.** One of five replicas crashed before its turn in a move. The others were later destroyed, and it was started, as the runbook says. With an old copy of the operator's folder, the recovery offered a loss, kept 2,524 of 5,524 archived payments, and never named the new place.
+
+**Cause.** The survivor uploaded its last entries to the old place. Any newer run voided the note of the move, and nobody was left to write it again.
+
+**Fix.** The note holds until it is withdrawn or deleted, or an operator vouches for the place.
+
+**Weighed and dropped.** The note could say how far the movers had come, but they would have to rewrite it for ever.
+
+**Cost.** A clone that is given an archive of its own leaves the note in the real one. Drills and a recovery from that archive then refuse until the note is deleted, as their message says.
+
+**Test.** `test_a_replica_that_missed_the_move_does_not_hide_it`.
