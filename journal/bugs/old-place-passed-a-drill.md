@@ -8,6 +8,8 @@
 
 **Fix.** The drill reads the note through the same function, and refuses. The audit warns. A node that lacks segments reads the note too, and its alarm names the new place.
 
+**Tried in vain.** We first added the place to the alarm of damage beyond repair. That waits for former replicas to answer, and never came in 13 starved runs of about 17.
+
 **Weighed and dropped.** Nothing signs the note, so no node goes where it points. A recovery through keepers does not stop for it either: it loses nothing, and must work with the archive gone.
 
 **Cost.** One more read of each source in a drill or an audit, and one every 5 s on a node that lacks segments.

@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use kedge_reader::read_all;
 use kedge_store::{
     Conflict, Entry, FileSource, Index, Prefix, UNSEALED, Unsealed, UnsealedName, encode_note,
     idle_since, read_note,
@@ -21,6 +22,10 @@ use crate::{Error, History};
 
 const NOTE: &str = Conflict::FILE;
 const RUNS_NOTED: usize = 16;
+
+/// A run's name, and its length if it lies beneath the newest. No upload of this replica's builds on
+/// those, so nothing else shows that a clone has overwritten one.
+type Watched = (UnsealedName, Option<u64>);
 
 /// The newest run of some identity, which is not yet known to be of this history.
 struct Suspect {
@@ -35,8 +40,8 @@ struct Suspect {
 #[derive(Default)]
 pub(super) struct Rivals {
     suspects: Vec<Suspect>,
-    /// The runs that were on top at the last look.
-    examined: Vec<UnsealedName>,
+    /// The runs that were watched at the last look.
+    examined: Vec<Watched>,
 }
 
 impl Rivals {
@@ -47,15 +52,15 @@ impl Rivals {
         now: Duration,
     ) -> Result<(), Error> {
         let (conflict, newest) = both(|| read_conflict(archive), || newest_runs(archive, history))?;
-        let own = newest.iter().find(|it| it.identity == identity_of(history));
-        archive.state().archive().listed_end = own.map(|it| Index(it.indexes.end));
+        let own = (newest.iter()).find(|(it, _)| it.identity == identity_of(history));
+        archive.state().archive().listed_end = own.map(|(it, _)| Index(it.indexes.end));
         let generation = archive.state().inventory.archive.generation();
         archive.state().archive().has_rival =
             !conflict.runs.is_empty() && Some(conflict.generation) >= generation;
         if !self.suspects.is_empty() {
             return Ok(());
         }
-        for name in newest.iter().filter(|name| !self.examined.contains(name)) {
+        for (name, _) in newest.iter().filter(|run| !self.examined.contains(run)) {
             if conflict.runs.contains(&name.to_string()) {
                 continue;
             }
@@ -147,7 +152,7 @@ fn identity_of(history: &History) -> Prefix {
 
 /// The furthest run of all, unless it is of an earlier epoch, and the furthest of this identity. While
 /// that is no further than this replica's log, also those that a recovery would look at beneath it.
-fn newest_runs(archive: &GuardedArchive, history: &History) -> Result<Vec<UnsealedName>, Error> {
+fn newest_runs(archive: &GuardedArchive, history: &History) -> Result<Vec<Watched>, Error> {
     let (epoch, identity) = (history.open().head().epoch, identity_of(history));
     let listed_after = |after: &str| {
         let names = (archive.archive).list_after(UNSEALED, after, UnsealedName::WATCHED);
@@ -161,6 +166,7 @@ fn newest_runs(archive: &GuardedArchive, history: &History) -> Result<Vec<Unseal
         listed = listed_after(&UnsealedName::before(epoch, identity))?;
         newest.extend(listed.first().cloned());
     }
+    let mut watched = Vec::from_iter(newest.into_iter().map(|name| (name, None)));
     let open = history.open();
     let is_within = |name: &UnsealedName| {
         let last = Index(name.indexes.end.saturating_sub(1));
@@ -171,9 +177,15 @@ fn newest_runs(archive: &GuardedArchive, history: &History) -> Result<Vec<Unseal
         && let Some(since) = idle_since(open.entries_from(Index(0)))
     {
         let beneath = listed.into_iter().skip(1);
-        newest.extend(beneath.take_while(|name| is_within(name) && since.0 < name.indexes.end));
+        let beneath = Vec::from_iter(
+            beneath.take_while(|name| is_within(name) && since.0 < name.indexes.end),
+        );
+        watched.extend(read_all(&beneath, |name| {
+            let end = archive.archive.read_end(&name.to_string(), 1);
+            (name.clone(), end.ok().map(|(_, length)| length))
+        }));
     }
-    Ok(newest)
+    Ok(watched)
 }
 
 /// A note that is damaged or in cold storage counts as none.

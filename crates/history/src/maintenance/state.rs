@@ -99,7 +99,7 @@ pub(super) struct ArchiveState {
     pub cold: Seqnos,
     /// Whether another history has been written there.
     pub has_rival: bool,
-    /// Where a note there says that it once moved to. It is read only while segments are missing.
+    /// Where a note there says that it has moved to. It is read only while segments are missing.
     pub moved_to: Option<String>,
     pub reach: Option<Reach>,
     /// Where this identity's newest run ends, by its name alone.

@@ -245,6 +245,15 @@ impl State {
     }
 
     fn damage_alarm(&self, missing: &Seqnos) -> Option<String> {
+        let moved_to = self.archive.as_ref().and_then(|it| it.moved_to.as_ref());
+        if let Some(to) = moved_to.filter(|_| !missing.is_empty()) {
+            return Some(format!(
+                "the segments with seqnos {missing} are missing, and the archive has a note that it \
+                 has moved to {to:?}. Set that as `archive` in each machine's node.toml, and restart \
+                 it. If the service never used that place, delete {}",
+                kedge_store::Moved::FILE
+            ));
+        }
         let mut beyond_repair = self.disk.damaged.clone() & &self.disk.work.failed;
         // What never reached any member, as after a move or an import, is no better off.
         if self.disk.work.is_sampled && self.is_on_no_member(missing) {
@@ -264,18 +273,10 @@ impl State {
             ));
         }
         let problem = self.problem().map(|problem| format!(" (last: {problem})"));
-        let moved_to = self.archive.as_ref().and_then(|it| it.moved_to.as_ref());
-        let moved = moved_to.map(|to| {
-            format!(
-                "the archive has a note that it once moved to {to:?}. If the service used that place, \
-                 set it as `archive` in each machine's node.toml, and restart it. Otherwise "
-            )
-        });
         (!beyond_repair.is_empty()).then(|| {
             format!(
                 "the segments with seqnos {beyond_repair} are damaged or missing, and no good copy \
-                 is at hand; {}put one back from a backup, or start a former replica that has it{}",
-                moved.unwrap_or_default(),
+                 is at hand; put one back from a backup, or start a former replica that has it{}",
                 problem.unwrap_or_default()
             )
         })
