@@ -14,31 +14,34 @@ use kedge_store::{
 use super::runs::leading_to;
 use crate::signed::signed_header;
 
-/// Those of `names`, which are one segment's, that are an idle branch beside the ledger. That is `joined`,
-/// unless one of them leads on from its last transaction. `is_own` says whose head to believe.
+/// Those of `names`, which are one segment's, that are an idle branch beside the ledger. That is the
+/// `joined` log, with the run in which it ends, unless one of them leads on from its last transaction.
+/// `is_own` says whose head to believe.
 pub(crate) fn idle_branch(
     source: &dyn FileSource,
     is_own: &dyn Fn(&Head) -> bool,
     names: &[UnsealedName],
-    joined: Option<&OpenSegment>,
+    joined: Option<&(OpenSegment, UnsealedName)>,
 ) -> HashSet<UnsealedName> {
     let ends = |log: &OpenSegment| block_ends(&log.head, log.entries.iter());
-    let reached = joined.and_then(|log| ends(log).pop());
-    let beside = |ledger: Option<&OpenSegment>| {
+    let reached = joined.and_then(|(log, _)| ends(log).pop());
+    let beside = |ledger: Option<&OpenSegment>, held: Option<&UnsealedName>| {
         read_all(names, |name| {
+            // Anyone may have filled it, so it is not read beside its own entries.
+            (Some(name) != held).then_some(())?;
             let run = Unsealed::read(source, name).ok()?;
             let last = block_ends(&run.head, run.entries.iter()).pop()?;
             Some((last.seqno, ledger.and_then(|ledger| parting(&run, ledger))))
         })
     };
-    let mut runs = beside(joined);
+    let mut runs = beside(joined.map(|it| &it.0), joined.map(|it| &it.1));
     let paid = (runs.iter().zip(names)).filter_map(|(run, name)| Some((run.as_ref()?.0, name)));
     let further = (paid.rev().max_by_key(|(last, _)| *last))
         .filter(|(last, _)| reached.is_none_or(|reached| *last > reached.seqno))
         .and_then(|(_, name)| leading_to(source, is_own, name))
         .filter(|log| reached.is_none_or(|reached| ends(log).contains(&reached)));
     if further.is_some() {
-        runs = beside(further.as_ref());
+        runs = beside(further.as_ref(), None);
     }
     let idle = (runs.into_iter().zip(names)).filter_map(|(run, name)| Some((run?.1?, name)));
     let idle = Vec::from_iter(idle);

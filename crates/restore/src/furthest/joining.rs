@@ -79,7 +79,7 @@ pub(super) fn join(
     };
     let doubted = Vec::from_iter(newest.iter().filter(is_doubted).cloned());
     let is_own = |head: &Head| check_head(head, anchor).is_ok();
-    let idle = idle_branch(source, &is_own, &doubted, Some(segment));
+    let idle = idle_branch(source, &is_own, &doubted, joined.segment.as_ref());
     if idle.is_empty() {
         return joined;
     }
