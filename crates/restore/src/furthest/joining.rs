@@ -3,7 +3,7 @@
 //! Sound runs come first. Where none leads on, a damaged one gives each entry that still verifies,
 //! on either side of its damage. So a second search, which knows what the first found, finds no more.
 //!
-//! Each file is read once, and its entries are moved, never copied: anyone may have filled it.
+//! A join reads each file once, and its entries are moved, never copied: anyone may have filled it.
 
 use std::collections::{BTreeSet, HashMap};
 use std::mem::{replace, take};
@@ -20,6 +20,10 @@ use super::runs::{MOST_STEPS, beyond_known, cover, signed_end_of};
 use super::{Cure, Fault, idle_branch};
 use crate::Error;
 use crate::signed::{check_head, follow_blocks};
+
+/// Runs that end within so many entries of where two branches part tell them apart. Those that reach
+/// further are not read for that.
+const NEAR: u64 = 1 << 16;
 
 /// What one segment's runs give.
 #[derive(Default)]
@@ -75,7 +79,8 @@ pub(super) fn join(
     let newest = &names[..names.len().min(UnsealedName::WATCHED)];
     let since = idle_since(segment.entries.iter());
     let is_doubted = |name: &&UnsealedName| {
-        !joined.faults.is_empty() || since.is_some_and(|since| since.0 < name.indexes.end)
+        let is_near = name.indexes.end.saturating_sub(segment.next_index().0) <= NEAR;
+        is_near && (!joined.faults.is_empty() || since.is_some_and(|it| it.0 < name.indexes.end))
     };
     let doubted = Vec::from_iter(newest.iter().filter(is_doubted).cloned());
     let is_own = |head: &Head| check_head(head, anchor).is_ok();
