@@ -20,6 +20,9 @@ BROKEN = 0
 
 OPERATOR = "operator"
 
+UPGRADE = "upgrade from 0.1.0"
+"""The name of a fault. Only a service that began under that release has it."""
+
 TriedCheck = Literal["outcasts", "following", "archive", "alarms"]
 
 ARCHIVE_LAG = 15.0

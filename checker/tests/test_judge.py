@@ -8,6 +8,7 @@ from kedge_checker import digests
 from kedge_checker.judge import CHECKS, judge
 from kedge_checker.ledger import Ledger, as_lines
 from kedge_checker.record import (
+    UPGRADE,
     Alarms,
     Attempt,
     Fault,
@@ -331,6 +332,46 @@ def test_a_confirmation_is_unreconciled_only_between_a_loss_and_the_ending(after
     record.events.append(LossAcknowledged("b2", 1, after, 0, 32, 41))
     record.events.append(IdAnswer("confirm", "b1", "r", {}, start, start + 1, 200, refused))
     assert record.verdicts()["id-answers"] == verdict
+
+
+@pytest.mark.parametrize(
+    ("verb", "status", "message"),
+    [
+        ("pay", 400, "unknown field `id`, expected one of `from`, `to`"),
+        ("confirm", 404, "there is no /v1/decisions; /v1/openapi.json lists the paths"),
+    ],
+)
+def test_only_the_first_release_may_know_no_ids(verb, status, message):
+    def verdict(status, message, upgraded):
+        record, body = Honest(), {"error": {"message": message}}
+        record.events.append(IdAnswer(verb, "b1", "x", {}, 14, 15, status, body))
+        record.events += [Fault(UPGRADE, [], at, 19) for at in upgraded]
+        return record.verdicts()["id-answers"]
+
+    assert verdict(status, message, [16]) == "held"
+    assert verdict(status, message, [14.5]) == "violated"
+    assert verdict(status, message, []) == "violated"
+    assert verdict(status, "another reason", [16]) == "violated"
+    assert verdict(500, message, [16]) == "violated"
+
+
+@pytest.mark.parametrize(
+    ("caller", "seqno", "time", "fault", "verdict"),
+    [
+        ("b1", 1, None, UPGRADE, "held"),
+        ("b1", 1, None, "another", "violated"),
+        ("b1", 1, NOON, UPGRADE, "violated"),
+        ("b2", 1, None, UPGRADE, "violated"),
+        ("operator", 1, None, UPGRADE, "violated"),
+        ("b1", 3, None, UPGRADE, "violated"),
+    ],
+)
+def test_only_a_banks_change_in_format_1_is_denied_a_receipt(caller, seqno, time, fault, verdict):
+    record = Honest()
+    record.ledger[seqno - 1]["time"] = time
+    record.events.append(Fault(fault, [], 7, 8))
+    record.events.append(Read("receipt", str(seqno), caller, "r", False, 9, 10, 403, {}))
+    assert record.verdicts()["replica-reads"] == verdict
 
 
 def test_a_request_is_judged_whole_across_batches(monkeypatch):

@@ -68,7 +68,8 @@ class SiteDisasters:
         self._stage = stage
         self._cluster = stage.cluster
         others = [step for step in STEPS if step not in ("mint", "record")]
-        self._opened: set[str] = set()
+        self.opened: set[str] = set()
+        """The keys of identities that the service has really had."""
         self._deaths = cycle(["mint", None, "record", stage.rng.choice(others), None])
 
     def all(self) -> list[Callable[[], None]]:
@@ -172,7 +173,7 @@ class SiteDisasters:
         stage, program = self._stage, self._cluster.program
         command, killed, held = [*stage.operators.recover, "--approved", plan], 0, set()
         # Past a possible loss, a bank's certificate stays that of an earlier identity.
-        known = self._opened
+        known = self.opened
         known.add(signers.of_certificate(self._cluster.site.identity))
         if step := next(self._deaths):
             killed += program.run(*command, "--die-after", step).status == -signal.SIGKILL

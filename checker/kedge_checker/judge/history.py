@@ -13,7 +13,17 @@ from kedge.model import Json
 from kedge_checker import digests
 from kedge_checker.judge.books import Books, Name, name_of
 from kedge_checker.ledger import BATCH, Ledger
-from kedge_checker.record import Attempt, IdAnswer, IdCall, LossAcknowledged, Read, Record, Request
+from kedge_checker.record import (
+    UPGRADE,
+    Attempt,
+    Fault,
+    IdAnswer,
+    IdCall,
+    LossAcknowledged,
+    Read,
+    Record,
+    Request,
+)
 
 T = TypeVar("T")
 
@@ -77,6 +87,7 @@ class History:
         self.acknowledged = {each.request: each for each in reversed(self.acknowledgements)}
         """Each request's first 200."""
         self.losses = record.all(LossAcknowledged)
+        self.upgrade = next((each for each in record.all(Fault) if each.name == UPGRADE), None)
         self.id_calls: dict[Name, list[IdCall]] = defaultdict(list)
         self.groups: dict[Name, tuple[Name, ...]] = {}
         """For each payment that was sent in a group, all its members."""

@@ -9,6 +9,8 @@ from kedge_checker.judge.verdict import Check
 from kedge_checker.record import BROKEN, IdAnswer
 
 PLACE = "id", "seqno", "time", "status", "reason", "expires"
+KNOWS_NO_IDS = {400: "unknown field `id`", 404: "/v1/openapi.json lists the paths"}
+"""The words with which release 0.1.0 refuses an id, or a path that only ids need."""
 
 
 def used_once(history: History) -> Check:
@@ -24,7 +26,7 @@ def answers_agree(history: History) -> Check:
     check = Check("Whatever any bank is told of an id is its place and status at that time")
     firsts = defaultdict(list)
     for answer in history.record.all(IdAnswer):
-        if answer.status in (BROKEN, 503, 504):
+        if answer.status in (BROKEN, 503, 504) or _predates_ids(history, answer):
             continue
         key = answer.bank, answer.id
         found = history.by_id.get(key, [{}])[0]
@@ -34,6 +36,13 @@ def answers_agree(history: History) -> Check:
     for answers in firsts.values():
         check.expect(len(answers) == 1, "each was told that it came first:", answers)
     return check
+
+
+def _predates_ids(history: History, answer: IdAnswer) -> bool:
+    if not history.upgrade or history.upgrade.start < answer.end:
+        return False
+    message = answer.body.get("error", {}).get("message", "")
+    return answer.status in KNOWS_NO_IDS and KNOWS_NO_IDS[answer.status] in message
 
 
 def _is_right(history: History, answer: IdAnswer, found: Json) -> bool:

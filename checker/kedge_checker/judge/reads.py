@@ -114,6 +114,8 @@ def _receipt(history: History, read: Read, floor: int) -> bool:
     if found is None or not history.books.may_prove(read.caller, found):
         return read.status == 404
     optional = read.caller != OPERATOR and found["kind"] != "payment"
+    if read.status == 403:  # What 0.1.0 recorded has no time, and no salt to hide its neighbours.
+        return optional and history.upgrade is not None and found.get("time") is None
     return read.status == 200 or (read.status == 404 and (optional or found["seqno"] > floor))
 
 

@@ -20,7 +20,7 @@ from kedge_checker.faults.stage import Stage
 from kedge_checker.machines.service import Service
 from kedge_checker.machines.timetable import REPLICAS, SITES, A, B, C, D, name_of
 from kedge_checker.program import Program
-from kedge_checker.record import Fault, PowerLoss, Restore, Writer
+from kedge_checker.record import UPGRADE, Fault, PowerLoss, Restore, Writer
 
 ELSEWHERE = "the nodes are on other machines"
 ONE_STRETCH_IN = 10
@@ -54,12 +54,16 @@ class Office:
         self._stage = Stage(self._service, rng, self._record, scratch, ELSEWHERE, ELSEWHERE, True)
         self._disasters = sites.SiteDisasters(self._stage)
         self._tellers: list[Teller] = []
+        self._opened = home / "opened"
+        """Kept from part to part, since a gateway's certificate stays that of an early identity."""
         if part > 1:
+            self._disasters.opened.update(self._opened.read_text().split())
             self._service.look()
         if part == 2:
             self._stage.followers.start()
 
     def close(self) -> None:
+        self._opened.write_text("\n".join(self._disasters.opened))
         self._stage.followers.stop()
         for teller in self._tellers:
             teller.crash()
@@ -96,7 +100,7 @@ class Office:
     def upgrade(self) -> None:
         service = self._service
         service.program = replace(service.program, path=self._settings.kedge)
-        self.ride_out("upgrade from 0.1.0", REPLICAS)
+        self.ride_out(UPGRADE, REPLICAS)
 
     def prepare(self, places: Sequence[int], generation: int) -> None:
         self._prepared = self._service.prepare(places, generation)
