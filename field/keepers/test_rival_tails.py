@@ -40,8 +40,8 @@ def pay_as_two_keepers_fail(service, clone):
     require(within(LONG, lambda: KEEPERS[4] in holders(service, "acknowledged")), "not on three")
 
 
-def restart_with_two_tails(site, pay):
-    """Two keepers hold a payment that was never acknowledged, and three hold what a clone paid."""
+def branch_on_two_keepers(site):
+    """Gives a service whose last payment reached only two keepers, and a clone from before that."""
 
     def reach_two_keepers():
         site.network.heal()
@@ -58,6 +58,12 @@ def restart_with_two_tails(site, pay):
     settle(service)
     require(within(LONG, reach_two_keepers), "no keeper has the branch")
     require(within(LONG, lambda: holders(service, "branch") == set(KEEPERS[:2])), "not on two")
+    return service, clone
+
+
+def restart_with_two_tails(site, pay):
+    """Two keepers hold a payment that was never acknowledged, and three hold what a clone paid."""
+    service, clone = branch_on_two_keepers(site)
     service.kill("replica1", *KEEPERS[:2])
     clone.start()
     pay(service, clone)
@@ -96,3 +102,20 @@ def test_a_recovery_names_the_rival_histories_that_only_an_attestation_tells_apa
     expect(within(LONG, is_told), "word of the rival histories", "none")
     require((recovery := service.recover("--disks-intact")).ok, recovery)
     assert kept(service) == 1
+
+
+@known_issue("a keeper on a dead branch is no witness, though a release is signed", always=False)
+def test_three_keepers_that_kept_running_suffice_although_two_hold_a_dead_branch(isolated_site):
+    service, clone = branch_on_two_keepers(isolated_site)
+    service.kill("replica1")
+    service.signal(SIGSTOP, *KEEPERS[:2])
+    clone.start()
+    pay_twice(service, clone)
+    clone.kill()
+    service.kill(*KEEPERS[2:4])
+    service.signal(SIGCONT, *KEEPERS[:2])
+    lose_everything(service)
+    recovery = service.recover()
+    expect(code(recovery) != "too_few_keepers", "a recovery", recovery)
+    assert recovery.json.get("completeness") == "keepers", recovery
+    assert kept(service) == 2
