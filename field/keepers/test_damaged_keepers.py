@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from rigs.disasters import expect_nothing_lost, kept_service, lose_everything
+from rigs.disks import lose_unsynced_pledge, watch_pledges
 from rigs.images import flip
 from rigs.keepers import counts, holders, says
 from rigs.operators import code
@@ -57,6 +58,17 @@ def lose_the_replicas_and_spoil(site, faults):
     return service
 
 
+def start_all_but_the_third(service):
+    def has_decided(name):
+        """An emptied keeper has no certificate with which to show its status."""
+        log = service.log(name)
+        return "this keeper counts, from" in log or "links to them: keeper3\n" in log
+
+    four = KEEPERS[:2] + KEEPERS[3:]
+    service.start(*four)
+    require(within(LONG, lambda: all(map(has_decided, four))), "a keeper is still loading")
+
+
 @pytest.mark.parametrize(
     "faults",
     [
@@ -68,20 +80,28 @@ def lose_the_replicas_and_spoil(site, faults):
     ],
 )
 def test_two_damaged_keepers_do_not_call_a_short_log_whole(site, faults):
-    def has_decided(name):
-        """An emptied keeper has no certificate with which to show its status."""
-        log = service.log(name)
-        return "this keeper counts, from" in log or "links to them: keeper3\n" in log
-
-    service, four = lose_the_replicas_and_spoil(site, faults), KEEPERS[:2] + KEEPERS[3:]
-    service.start(*four)
-    require(within(LONG, lambda: all(map(has_decided, four))), "a keeper is still loading")
+    service = lose_the_replicas_and_spoil(site, faults)
+    start_all_but_the_third(service)
     recovery = service.recover()
     expect(code(recovery) == "too_few_keepers", "a call for keeper3", recovery)
     service.start("keeper3")
     wake = within(LONG, lambda: all("counts, from" in service.log(it) for it in KEEPERS))
     expect(wake, "five keepers that count", "fewer")
     expect_nothing_lost(service, service.recover())
+
+
+@pytest.mark.parametrize("faults", ["cut+cut", "old_disk+old_disk"])
+def test_two_damaged_keepers_know_of_their_loss_after_a_power_cut(site, faults):
+    watch_pledges(site)
+    service = lose_the_replicas_and_spoil(site, faults)
+    for name in KEEPERS[:2]:
+        lose_unsynced_pledge(service, name)
+    start_all_but_the_third(service)
+    recovery = service.recover()
+    if recovery.ok:
+        require((balance := service.balance()) is not None, "no balance")
+        expect(balance == service.paid, f"{service.paid} payments", f"{balance}, and no loss")
+    assert code(recovery) == "too_few_keepers", recovery
 
 
 def test_a_recovery_from_three_damaged_keepers_records_a_possible_loss(site):

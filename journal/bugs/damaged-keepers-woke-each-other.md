@@ -15,9 +15,12 @@ the logs of the two that lagged, and counted again. A recovery dropped the payme
 | two machines installed afresh | New keepers wake each other only while their logs show nothing that keepers released. |
 | a witness that is emptied after it has answered | Its answer is void once its later start is known. |
 
-**What is left.** Two images of whole machines look exactly like two restarts. So do two cut logs whose notes a power loss set back as far.
+**After a power cut.** At first that note was not synced. A model, going through the promises, cut two keepers' logs after a power loss that had set their notes back, and a recovery dropped a payment
+and said that nothing was lost. The note is now synced before the keeper answers, and a keeper that has one and cannot write it stops.
 
-**Cost.** One small unsynced write after each of a keeper's syncs, on a payment's path; not measured. A keeper that has lost its log waits if one
+**What is left.** Two images of whole machines look exactly like two restarts.
+
+**Cost.** A second, small sync after each of a keeper's syncs, on a payment's path; not measured. A keeper that has lost its log waits if one
 other is down and a third has restarted. Three that lose theirs at once stop the service.
 
 **Test.** `field/keepers/test_damaged_keepers.py`. The model has damage beside a rollback, and the simulation lets two keepers forget at once.

@@ -26,7 +26,6 @@ pub struct Pledged {
     vault: Arc<dyn Vault>,
     known: Mutex<Option<(Fingerprint, Pledge)>>,
     writing: Mutex<()>,
-    syncs: bool,
 }
 
 impl Pledged {
@@ -46,16 +45,7 @@ impl Pledged {
             vault,
             known: Mutex::new(known),
             writing: Mutex::new(()),
-            syncs: true,
         })
-    }
-
-    /// A keeper's, which a power loss may set back, but never to another identity or term.
-    pub fn unsynced(self) -> Self {
-        Self {
-            syncs: false,
-            ..self
-        }
     }
 
     pub fn identity(&self) -> Option<Fingerprint> {
@@ -75,13 +65,10 @@ impl Pledged {
     ) -> Result<(), Refusal> {
         let _one_at_a_time = self.writing.lock();
         let mut pledge = self.under(&identity);
-        let term = pledge.term;
         change(&mut pledge);
         let numbers = [pledge.term.0, pledge.last.term.0, pledge.last.index.0];
         let numbers = numbers.map(u64::to_be_bytes);
-        let syncs = self.syncs || self.identity() != Some(identity) || pledge.term != term;
-        self.vault
-            .put_pledge(&PledgeNote { identity, numbers }, syncs)?;
+        self.vault.put_pledge(&PledgeNote { identity, numbers })?;
         *self.known.lock() = Some((identity, pledge));
         Ok(())
     }

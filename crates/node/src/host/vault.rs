@@ -58,8 +58,8 @@ pub trait Vault: Send + Sync {
     /// It is written over itself, so damage reads as none. A failed read is an error.
     fn pledge(&self) -> Result<Option<PledgeNote>, Refusal>;
 
-    /// Stores the note durably with one sync, if it `syncs`.
-    fn put_pledge(&self, note: &PledgeNote, syncs: bool) -> Result<(), Refusal>;
+    /// Stores the note durably with one sync.
+    fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal>;
 
     /// The run whose planned stop no fence has followed, unless that is not known.
     fn planned_stop(&self) -> Option<u64>;
@@ -215,11 +215,10 @@ impl Vault for KeyFolder {
         Ok(if_sound(read_note(&LocalDisk::new(&self.0), PLEDGE))?.flatten())
     }
 
-    fn put_pledge(&self, note: &PledgeNote, syncs: bool) -> Result<(), Refusal> {
+    fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal> {
         let path = self.0.join(PLEDGE);
         let written = match File::options().write(true).open(&path) {
-            Ok(mut file) => (file.write_all(&encode_note(note)))
-                .and_then(|()| if syncs { file.sync_data() } else { Ok(()) }),
+            Ok(mut file) => (file.write_all(&encode_note(note))).and_then(|()| file.sync_data()),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 files::replace(&path, &encode_note(note), Readers::Owner)
             }

@@ -2,7 +2,7 @@
 //! was cut, or a data directory that was emptied or put back, from one that merely lags.
 //!
 //! Invariant: the pledge is written after the disk's sync, so it never shows more than was held. It moves
-//! only while the disk is whole, and is synced unless only the log has grown. A keeper that lacks it
+//! only while the disk is whole, and is synced before the keeper answers. A keeper that lacks it
 //! wakes from the others all the same, as one that may have been rolled back.
 
 use std::sync::Arc;
@@ -32,7 +32,7 @@ struct Pending {
 
 impl Pledger {
     pub fn read(host: Arc<Host>) -> Result<Self, Refusal> {
-        let pledged = Pledged::read(host.setup.vault.clone(), |_| true)?.unsynced();
+        let pledged = Pledged::read(host.setup.vault.clone(), |_| true)?;
         Ok(Self {
             host,
             pledged,
@@ -68,10 +68,10 @@ impl Pledger {
     }
 
     /// Takes in that the synced log ends at `last`. Blocks.
-    pub fn note(&self, identity: Fingerprint, last: EntryId) {
+    pub fn note(&self, identity: Fingerprint, last: EntryId) -> Result<(), Refusal> {
         let mut pending = self.pending.lock();
         pending.end = Some((identity, last));
-        self.pledge(&mut pending);
+        self.pledge(&mut pending)
     }
 
     /// Blocks, if a disk with a log has become whole.
@@ -81,18 +81,20 @@ impl Pledger {
     pub fn note_disk(&self, is_whole: bool) {
         let mut pending = self.pending.lock();
         pending.is_whole = is_whole;
-        self.pledge(&mut pending);
+        (self.pledge(&mut pending)).unwrap_or_else(|why| self.host.fail(why));
     }
 
-    fn pledge(&self, Pending { is_whole, end }: &mut Pending) {
+    fn pledge(&self, Pending { is_whole, end }: &mut Pending) -> Result<(), Refusal> {
         let Some((identity, last)) = end.take_if(|_| *is_whole) else {
-            return;
+            return Ok(());
         };
         match self.pledged.change(identity, |pledge| pledge.last = last) {
-            // The pledge that stays would say that the keeper never held this identity's log.
-            Err(why) if self.identity().is_some_and(|it| it != identity) => self.host.fail(why),
-            Err(why) => tracing::debug!("cannot note how far the log reaches: {why}"),
-            Ok(()) => {}
+            Err(why) if self.identity().is_none() => {
+                tracing::debug!("cannot note how far the log reaches: {why}");
+                Ok(())
+            }
+            // A pledge that stayed behind would say that the keeper never held what it now confirms.
+            written => written,
         }
     }
 }
@@ -111,8 +113,7 @@ impl Owner for Pledger {
     }
 
     fn note_synced(&self, identity: Fingerprint, last: EntryId) -> Result<(), Refusal> {
-        self.note(identity, last);
-        Ok(())
+        self.note(identity, last)
     }
 
     fn check_descent(&self, _: &Chain) -> Result<(), Refusal> {

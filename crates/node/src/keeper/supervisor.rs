@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_local::{AppendOnly, Loaded};
+use kedge_local::{AppendOnly, Loaded, Owner};
 use kedge_protocol::Refusal;
 use kedge_restore::Progress;
 use kedge_rules::keepers::End;
@@ -273,7 +273,8 @@ impl Keeper {
             reader: ledger.reader().into(),
             log: offload(move || {
                 let log = AppendOnly::new(ledger);
-                pledger.note(log.ledger.identity, log.end().entry);
+                let noted = pledger.note(log.ledger.identity, log.end().entry);
+                noted.unwrap_or_else(|why| pledger.fail(why));
                 log
             })
             .await,

@@ -105,7 +105,7 @@ impl Vault for MemoryVault {
         Ok(*self.pledge.lock())
     }
 
-    fn put_pledge(&self, note: &PledgeNote, _: bool) -> Result<(), Refusal> {
+    fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal> {
         *self.pledge.lock() = Some(*note);
         Ok(())
     }
