@@ -12,7 +12,7 @@ import pytest
 from rigs.archives import archived_service, pay_into_archive
 from rigs.disasters import destroy
 from rigs.images import flip
-from rigs.mirrors import await_mirror
+from rigs.mirrors import await_mirror, lose_replicas
 from rigs.operators import (
     CLEAN,
     await_evidence,
@@ -31,7 +31,6 @@ from rigs.service import (
     empty,
     expect,
     kedge,
-    known_issue,
     open_segment,
     program,
     require,
@@ -45,7 +44,7 @@ def segments_with(folder, seqno):
 
 
 def one_copy_beside_a_clones_archive(site, harm, copy, flags=("--hold",)):
-    """The segment in which they part is harmed. Gives the service, and the last shared seqno."""
+    """Any `harm` hits the segment where they part. Gives the service and the last shared seqno."""
     mirrors = ["mirror1"] * (copy == "mirror")
     service, archive = archived_service(site, names=[*THREE, *mirrors], snapshot_every=200)
     pay_into_archive(service, 10)
@@ -83,7 +82,10 @@ def one_copy_beside_a_clones_archive(site, harm, copy, flags=("--hold",)):
     require(made.ok, made)
     service.kill()
     (segment,) = segments_with(archive, shared)
-    segment.unlink() if harm == "missing" else flip(segment, segment.read_bytes().index(b"clone"))
+    if harm == "missing":
+        segment.unlink()
+    elif harm:
+        flip(segment, segment.read_bytes().index(b"clone"))
     shutil.rmtree(nodes)
     real.rename(nodes)
     for name in THREE[copy == "disk" :]:
@@ -129,16 +131,33 @@ def test_a_lost_segment_does_not_let_a_clone_beat_a_real_copy(site, copy, harm, 
     assert loss_after(recovery) <= shared
 
 
-@known_issue("a replica that loads a backup sets its older log aside uncompared", always=False)
+def await_set_aside(service, name):
+    require(within(LONG, lambda: any(service.data(name).glob("set-aside/*"))), "it is not loaded")
+
+
 def test_a_clones_log_in_a_backup_that_a_replica_loads_does_not_win(site):
     copy = "backup with the clone's segments and its log"
     service, shared = one_copy_beside_a_clones_archive(site, "missing", copy, flags=())
-    within(LONG, lambda: any(service.data("replica1").glob("set-aside/*")))
+    await_set_aside(service, "replica1")
+    refused = service.recover_as_advised()
+    floor = re.search(r"drop them with --floor (\d+:\w+)", refused.text)
+    expect(not refused.ok and floor, "a choice of the two", refused.text)
+    recovery = service.recover_as_advised("--floor", floor[1])
+    expect(recovery.ok and kept(service) == 60, "the backup's 60 payments", recovery)
+    assert loss_after(recovery) <= shared
+
+
+def test_a_loss_begins_where_a_loaded_backup_parts_from_a_clones_whole_history(site):
+    copy = "backup with the clone's segments and its log"
+    service, shared = one_copy_beside_a_clones_archive(site, None, copy, flags=())
+    await_set_aside(service, "replica1")
     recovery = service.recover_as_advised()
-    expect(not recovery.ok or loss_after(recovery) <= shared, "a choice or a true loss", recovery)
+    expect(recovery.ok and loss_after(recovery) <= shared, f"a loss after {shared}", recovery)
+    expect(recovery.names("history_diverged"), "a warning", recovery.json["warnings"])
 
 
-def test_the_advice_for_a_copy_with_an_old_open_segment_and_rot_loses_nothing(site):
+@pytest.mark.parametrize("machine", [CLEAN[0], "replica1"])
+def test_the_advice_for_a_copy_with_an_old_open_segment_and_rot_loses_nothing(site, machine):
     service, backup, copy = site.service(snapshot_every=250), site.dir / "backup", site.dir / "copy"
     nights = []
     for _ in range(2):
@@ -150,14 +169,19 @@ def test_the_advice_for_a_copy_with_an_old_open_segment_and_rot_loses_nothing(si
         shutil.copytree(backup, copy, dirs_exist_ok=True)
         nights.append(service.seqno)
     segments_with(copy, nights[0])[0].unlink()
-    destroy(service, *THREE)
-    service.prepare(*CLEAN)
-    shutil.copytree(copy, service.data(CLEAN[0]), dirs_exist_ok=True)
+    if machine in CLEAN:
+        destroy(service, *THREE)
+        service.prepare(*CLEAN)
+    else:
+        lose_replicas(service)
+    shutil.copytree(copy, service.data(machine), dirs_exist_ok=True)
     service.start()
+    if machine in THREE:
+        await_set_aside(service, machine)
     refused = service.recover_as_advised()
     last = re.search(r"move the open segments that begin at or before seqno (\d+)", refused.text)
     expect(not refused.ok and last and not refused.names("To keep"), "that advice", refused)
-    for file in service.data(CLEAN[0]).glob("ledger/*-open-*"):
+    for file in service.data(machine).glob("*/*-open-*"):
         if int(file.name.split("-")[0]) <= int(last[1]):
             file.unlink()
     recovery = service.recover_as_advised()

@@ -20,9 +20,13 @@ choose after a killed refresh too was tried first, and broke the promise that su
 backup's log are offered and compared as well, since a clone's log would otherwise hide the backup's own.
 
 An honest copy that never deletes has such segments too. A model found that, with one rotten segment, the refusal called the older one the machine's own history, and
-so advised dropping half of its payments. It now says to move that file away.
+so advised dropping half of its payments. It now says to move that file away. The refusal itself stays, since a copy that lacks that segment looks the same with a clone's files as without.
 
-**What remains.** Only the four newest of those are read, and none that a replica has set aside on loading the backup, which a test shows. A refresh cannot compare across a gap either, so it believes the replica that it is given. If enough disks count, a witness other than the floor that ends inside a lost segment is taken to be behind.
+A listed replica that loaded such files moved the earlier open segments to `set-aside/`, where no search looked. The recovery then took the clone's history, and dated the loss
+after its end. They are now marked as leftovers there, and the search offers them like those in `ledger/`, also from another machine. Offering all of `set-aside/` was rejected: a replica that has
+merely caught up keeps its old log there, often before a gap, and each would have needed the operator's choice.
+
+**What remains.** Only the four newest of those are read. A refresh cannot compare across a gap either, so it believes the replica that it is given. If enough disks count, a witness other than the floor that ends inside a lost segment is taken to be behind.
 
 **Cost.** With a disk, a backup or a mirror that ends inside a lost segment, the operator must choose. So he must if release 0.4.0 was killed in a refresh across a gap. The longer history's loss is then dated from the
 identity's start.

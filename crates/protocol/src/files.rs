@@ -8,8 +8,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use kedge_rules::rights::FileReader;
 use kedge_store::{
-    COMMIT, FileSource, HighWaterMark, LEDGER, PIECES, RANGES, SNAPSHOTS, SYNCED, UNCONFIRMED,
-    UNSEALED,
+    COMMIT, FileSource, HighWaterMark, LEDGER, PIECES, RANGES, SET_ASIDE, SNAPSHOTS, SYNCED,
+    UNCONFIRMED, UNSEALED,
 };
 use kedge_trust::Code;
 
@@ -32,6 +32,7 @@ fn check_folder(folder: &str) -> Result<(), Refusal> {
         UNSEALED,
         UNCONFIRMED,
         RANGES,
+        SET_ASIDE,
         kedge_store::ids::IDS,
     ]
     .contains(&folder);

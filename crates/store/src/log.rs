@@ -20,7 +20,7 @@ use crate::{
     entry::{Entry, EntryId, Index, Membership, Payload},
     error::{Error, InFile, Result},
     segment::{Head, Position, SegmentName},
-    set_aside::{keep_copy, move_aside},
+    set_aside::{keep_copy, move_aside, move_leftover},
     source::LEDGER,
     tail::{self, OpenSegment, REPLACEMENT, Tail},
     zeros::{Synced, end_of_zeros},
@@ -85,8 +85,9 @@ impl Log {
             .map(|segment| Layout::read(&*disk, segment))
             .collect::<Result<_>>()?;
         let current = closed.pop_back().expect("a tail has a segment");
-        let own = tail.head().first()..=current.head.first();
-        set_aside(&*disk, &identity, |first| !own.contains(&first))?;
+        let (oldest, newest) = (tail.head().first(), current.head.first());
+        set_aside(&*disk, &identity, |first| first > newest, move_aside)?;
+        set_aside(&*disk, &identity, |first| first < oldest, move_leftover)?;
         if tail.damage.is_some() {
             keep_copy(&*disk, &current.name)?;
         }
@@ -418,7 +419,7 @@ fn finish_replacing(disk: &dyn Disk, identity: &Fingerprint) -> Result<()> {
         if let Some(name) = waiting.strip_suffix(REPLACEMENT) {
             // A killed process may have left its name unsynced.
             disk::sync_folder(disk, LEDGER)?;
-            set_aside(disk, identity, |_| true)?;
+            set_aside(disk, identity, |_| true, move_aside)?;
             disk.rename(&waiting, name).in_file(name)?;
             disk::sync_folder(disk, LEDGER)?;
         }
@@ -431,10 +432,11 @@ fn set_aside(
     disk: &dyn Disk,
     identity: &Fingerprint,
     unwanted: impl Fn(Seqno) -> bool,
+    move_away: fn(&dyn Disk, &str) -> Result<()>,
 ) -> Result<()> {
     for name in SegmentName::list_open(disk)?.iter().rev() {
         if name.is_open_under(identity) && unwanted(name.first()) {
-            move_aside(disk, &name.to_string())?;
+            move_away(disk, &name.to_string())?;
         }
     }
     Ok(())

@@ -21,6 +21,8 @@ use crate::{
 
 const NOTE: &str = ".branch";
 const COPY: &str = ".lost";
+/// Precedes the number of an open segment that lay before a log as that was opened.
+const LEFTOVER: &str = "leftover-";
 const FORKED: &str = "set-aside/forked";
 
 /// Transactions of an ended identity that the ledger lacks. Copies of their open segments lie beside
@@ -116,18 +118,23 @@ pub struct MovedLog<D> {
     pub name: SegmentName,
     /// Where it lies now.
     pub file: String,
+    /// Whether it lay before a log as that was opened, so that nobody has compared the two.
+    pub is_leftover: bool,
 }
 
 impl<D: Deref<Target: FileSource> + Clone> MovedLog<D> {
     pub fn list(directory: &D) -> Result<Vec<Self>> {
         let moved = |(file, _): (String, u64)| {
             let (name, copy) = file.rsplit_once('.')?;
-            let name = SegmentName::parse(name).filter(|_| copy.parse::<u64>().is_ok())?;
+            let is_leftover = copy.starts_with(LEFTOVER);
+            let is_numbered = copy.trim_start_matches(LEFTOVER).parse::<u64>().is_ok();
+            let name = SegmentName::parse(name).filter(|_| is_numbered)?;
             let directory = directory.clone();
             matches!(name, SegmentName::Open { .. }).then_some(Self {
                 directory,
                 name,
                 file,
+                is_leftover,
             })
         };
         let files = directory.list(SET_ASIDE).in_file(SET_ASIDE)?;
@@ -185,7 +192,18 @@ pub fn remove_log(disk: &dyn Disk, identity: &Fingerprint, keep: bool) -> Result
 
 /// Moves a file of `ledger/` to `set-aside/`, durably.
 pub fn move_aside(disk: &dyn Disk, name: &str) -> Result<()> {
-    disk.rename(name, &name_aside(disk, name)?).in_file(name)?;
+    move_as(disk, name, "")
+}
+
+/// The same for an open segment that lies before the log. It may be another history's only copy, so it
+/// is marked for a recovery to find.
+pub(crate) fn move_leftover(disk: &dyn Disk, name: &str) -> Result<()> {
+    move_as(disk, name, LEFTOVER)
+}
+
+fn move_as(disk: &dyn Disk, name: &str, mark: &str) -> Result<()> {
+    disk.rename(name, &name_aside(disk, name, mark)?)
+        .in_file(name)?;
     disk::sync_folder(disk, SET_ASIDE)?;
     disk::sync_folder(disk, LEDGER)
 }
@@ -206,16 +224,16 @@ pub fn has_forked(source: &dyn FileSource) -> Result<bool> {
 /// Durably copies a file of `ledger/` to `set-aside/`, and gives the copy's name.
 pub fn keep_copy(disk: &dyn Disk, name: &str) -> Result<String> {
     let bytes = disk.read(name, 0..u64::MAX).in_file(name)?;
-    let aside = name_aside(disk, name)?;
+    let aside = name_aside(disk, name, "")?;
     disk::write_atomic(disk, &aside, &bytes).map(|()| aside)
 }
 
 /// A name in `set-aside/` that replaces nothing there.
-fn name_aside(disk: &dyn Disk, name: &str) -> Result<String> {
+fn name_aside(disk: &dyn Disk, name: &str, mark: &str) -> Result<String> {
     let mut copy = 0;
     loop {
         copy += 1;
-        let aside = format!("{SET_ASIDE}/{}.{copy}", source::split(name).1);
+        let aside = format!("{SET_ASIDE}/{}.{mark}{copy}", source::split(name).1);
         if !disk::exists(disk, &aside)? {
             return Ok(aside);
         }

@@ -128,8 +128,8 @@ impl Machine {
                  history found reaches seqno {reach}, but its segment with seqno {at} is missing or \
                  damaged, so the two cannot be compared.\nA copy that is made without deleting keeps \
                  such files. Unless a clone's files may have been added, move the open segments that \
-                 begin at or before seqno {at} out of its ledger/, and run this command again. If the later \
-                 files are a clone's, drop them with {shorter}"
+                 begin at or before seqno {at} out of its ledger/ and set-aside/, and run this command again. \
+                 If the later files are a clone's, drop them with {shorter}"
             ),
             Kind::Backup | Kind::Mirror | Kind::Served => format!(
                 "{name}'s disk is committed up to seqno {at}. A longer history reaches seqno {reach}, \
