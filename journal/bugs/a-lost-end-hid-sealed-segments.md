@@ -15,5 +15,9 @@ the mirror reports that segment's signed end if it has no later one.
 
 **Test.** `field/recovery/test_damaged_ends.py`.
 
-**Not fixed.** If a mirror alone is left and has lost its last sealed segment, the one before is not taken either, although a backup's would be. The cause is not
-confirmed: that segment is proved through the lost one, or through the notes in `ranges/`. `test_a_mirrors_lost_segment_costs_only_its_own_transactions` shows it.
+## A mirror's lost last segment cost the one before
+
+If a mirror alone was left and had lost its last sealed segment, the one before was not taken either. That one is proved through the Merkle range of the lost one. A replica
+copies such ranges to `ranges/`, and a mirror does not. But the manifest of its snapshot has the last four, so the machine that takes the mirror's segments first writes those to its own `ranges/`.
+
+**Cost.** One small file. **Test.** `test_a_mirrors_lost_segment_costs_only_its_own_transactions`.
