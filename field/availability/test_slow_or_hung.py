@@ -14,8 +14,8 @@ import pytest
 from rigs.disks import use_faulty_disks
 from rigs.operators import FIVE
 from rigs.outages import leader_first
-from rigs.service import KEEPERS, LONG, empty, expect, kedge, known_issue, within
-from rigs.slowness import HUNG, SlowBucket, faults, inflict
+from rigs.service import KEEPERS, LONG, empty, expect, kedge, within
+from rigs.slowness import SlowBucket, faults, inflict
 
 MOST_MEMORY = 512 << 20
 LONGEST_RECOVERY = 3 * LONG
@@ -30,8 +30,8 @@ FIXED = {
 
 
 class Trial:
-    def __init__(self, service, fault, request):
-        self.service, self.fault, self.request, self.sent = service, fault, request, 0
+    def __init__(self, service, fault):
+        self.service, self.fault, self.sent = service, fault, 0
         leader, follower, self.bystander, *_ = leader_first(service)
         roles = {"leader": [leader], "follower": [follower], "keeper": [KEEPERS[0]], "the": []}
         self.struck = roles.get(fault.whose, service.names)
@@ -131,9 +131,6 @@ def recovery(trial):
     done = trial.service.recover()
     took = time.monotonic() - began
     expect(took < LONGEST_RECOVERY, "the command to end", f"{done} after {took:.0f} s")
-    is_cut_off = (trial.fault.part, trial.fault.how) == ("link", HUNG)
-    if is_cut_off and done.names("no replica has handed over the key"):
-        trial.request.applymarker(known_issue("a replica that reaches no other may be the minter"))
     expect(done.ok, "a recovery, which accepts no loss unless it is told to", done)
 
 
@@ -151,13 +148,13 @@ def peak_memory(process):
 
 
 @pytest.mark.parametrize(("fault", "work"), list(cases()))
-def test_slow_or_hung(isolated_site, bucket, monkeypatch, request, fault, work):
+def test_slow_or_hung(isolated_site, bucket, monkeypatch, fault, work):
     site = isolated_site
     use_faulty_disks(site)
     archive = SlowBucket(site, bucket, monkeypatch)
     is_proxied = fault.part == "link" and fault.is_slow
     service = site.service(names=FIVE + KEEPERS[:3], archive="s3://b/ledger", proxied=is_proxied)
-    trial = Trial(service, fault, request)
+    trial = Trial(service, fault)
     trial.pay(12)
     trial.expect_current(*service.names)
     mend = inflict(fault, service, trial.struck, archive)

@@ -21,7 +21,6 @@ from rigs.service import (
     LONG,
     THREE,
     expect,
-    known_issue,
     open_segment,
     release,
     require,
@@ -70,7 +69,7 @@ def alter(folder, rng):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_an_alteration_changes_nothing_or_is_named(request, site, seed):
+def test_an_alteration_changes_nothing_or_is_named(site, seed):
     rng, (turn, place) = random.Random(seed), divmod(seed, len(SOURCES))
     source = SOURCES[place]
     has_true_copy = turn % 2 == 1 or source == "keeper"
@@ -82,8 +81,6 @@ def test_an_alteration_changes_nothing_or_is_named(request, site, seed):
     service.start(*(name for name in service.names if not service.is_running(name)))
 
     recovery = service.recover_as_advised()
-    if source == "keeper" and "entry" in change and recovery.names("no other keeper gives it"):
-        request.applymarker(known_issue("an entry that is added to one keeper's log stops it all"))
     if not (recovery.ok and kept(service) == service.paid):
         expect(not has_true_copy, "every payment, beside a true copy", recovery.text)
         expect(recovery.names(file.name), f"{file.name} to be named", recovery.text)

@@ -254,9 +254,8 @@ pub struct Machine {
     calls: BTreeSet<Ticket>,
     sources: Sources,
     seating: Seating,
-    /// The new replicas that are known to reach all that the identity needs.
-    hubs: Ids,
-    /// The nodes that an unattended run does not seat, since their links or their disks fail.
+    /// The nodes that this run does without, since their links or their disks fail: those that an
+    /// unattended one does not seat, and keepers whose log the others could not get.
     passed_over: Ids,
     health: BTreeMap<ReplicaId, Health>,
     restoring: Ids,
@@ -337,7 +336,6 @@ impl Machine {
             calls: BTreeSet::new(),
             sources: Sources::default(),
             seating: Seating::default(),
-            hubs: Ids::new(),
             passed_over: Ids::new(),
             health: BTreeMap::new(),
             restoring: Ids::new(),

@@ -295,7 +295,12 @@ impl Machine {
         }
         self.check_no_successor_is_archived()?;
         let is_in_doubt = self.suspects_successor(fate) || self.has_archived_fork();
-        Ok(!is_in_doubt || self.search(is_fenced)?.forks.is_empty())
+        let has_unloaded = !self.unloaded_keepers().is_empty();
+        if !is_in_doubt && !has_unloaded {
+            return Ok(true);
+        }
+        let found = self.search(is_fenced)?;
+        Ok(found.forks.is_empty() && !(has_unloaded && found.log.seqno > best.log.seqno))
     }
 
     /// The seqno up to which `found` is known to be all that any bank was told.

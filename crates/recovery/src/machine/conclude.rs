@@ -11,7 +11,7 @@ use kedge_rules::disks::Attestation;
 use kedge_rules::notice::{Served, merge};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, BanksFollow, Code, DrillPass, Lineage, Notice, Signed};
+use kedge_trust::{Anchor, BanksFollow, Code, DrillPass, Fingerprint, Lineage, Notice, Signed};
 
 use super::choose::Choice;
 use super::successors::link_of;
@@ -237,8 +237,12 @@ impl Machine {
     /// approvals are used up and the service is closed.
     pub(super) fn resume_opening(&mut self, choice: &Choice) -> Step<Option<Phase>> {
         let (plan, looks) = (self.plan.clone(), self.rounds.looks.clone());
-        let is_rerun = (plan.approval.as_ref())
-            .is_some_and(|it| it.identity == self.banks_anchor().fingerprint());
+        // A plan outlasts an unattended recovery, so its run may have begun from a later identity.
+        let is_rerun = plan.approval.as_ref().is_some_and(|it| {
+            let hash = Fingerprint(it.plan.hash().0);
+            it.identity == self.banks_anchor().fingerprint()
+                || (self.unreported.iter()).any(|done| done.plans.contains(&hash))
+        });
         let Some(opening) = plan
             .opening
             .clone()

@@ -354,12 +354,14 @@ impl Machine {
         self.plan.keepers.iter().filter(has_answered).cloned()
     }
 
-    /// Whether only a merge can show what one of those holds, and none has read it.
+    /// Those of them that name no end, so that only a merge can show what they hold.
+    pub(super) fn unloaded_keepers(&self) -> Ids {
+        let left = self.keepers_left().map(|one| id_of(&one));
+        (left.filter(|id| self.sources.tips[id].end.is_none())).collect()
+    }
+
     pub(super) fn has_unread_keeper(&self) -> bool {
-        let is_unread = |id: ReplicaId| {
-            self.sources.tips[&id].end.is_none() && !self.sources.merged_keepers.contains(&id)
-        };
-        self.keepers_left().any(|one| is_unread(id_of(&one)))
+        !(self.unloaded_keepers()).is_subset(&self.sources.merged_keepers)
     }
 
     /// Chooses from the reports so far, once their logs are compared. With enough of them, it waits
@@ -394,7 +396,7 @@ impl Machine {
                 .and(lingered)?;
         }
         let mut reports = self.keeper_reports(is_fenced).answers.clone();
-        reports.retain(|id, _| !comparing.contains(id));
+        reports.retain(|id, _| !comparing.contains(id) && !self.passed_over.contains(id));
         Ok(chosen.map(|choice| Kept { choice, reports }))
     }
 
@@ -419,6 +421,18 @@ impl Machine {
                 .outlasts_a_rollback(|id| choice.witnesses.contains(id) || is_slow(id))
     }
 
+    /// Has the next attempt do without the `holders` of a log that the other keepers could not get, if
+    /// those have a margin by themselves. That is as if the holders were down, so it drops nothing
+    /// that was released.
+    fn pass_over_keepers(&mut self, holders: &Ids) {
+        let mut others = self.keepers_words(true);
+        others.retain(|id, _| !holders.contains(id));
+        let chosen = keepers::choose(self.plan.anchor.fingerprint(), &others, false);
+        if chosen.is_ok_and(|it| it.grounds == keepers::Grounds::Margin) {
+            self.passed_over.extend(holders);
+        }
+    }
+
     /// Before the fence the logs may be growing, so each keeper's first end stands.
     fn keepers_words(&self, is_fenced: bool) -> Reports {
         let word = |(id, report): (&ReplicaId, &KeeperReport)| {
@@ -430,7 +444,7 @@ impl Machine {
                 .get(id)
                 .filter(|_| !is_fenced);
             (word.holds).extend(later.iter().flat_map(|it| &it.word.statement.report.holds));
-            (word.answer.keeper == *id).then_some((*id, word))
+            (word.answer.keeper == *id && !self.passed_over.contains(id)).then_some((*id, word))
         };
         self.keeper_reports(is_fenced)
             .answers

@@ -16,46 +16,26 @@ use crate::seats::are_enough;
 use crate::{Ids, id_of};
 
 impl Machine {
-    /// Gives the new replicas around which the identity could open. It waits for no more links than
-    /// one of them needs.
-    pub(super) fn find_hubs(&mut self, choice: &Choice, members: &[Member]) -> Step<Ids> {
-        let has_reported = |one: &&Member| self.rounds.looks.answers.contains_key(&id_of(one));
-        let present = Vec::from_iter(members.iter().filter(has_reported).cloned());
-        let needed = self.sites_needed_after(members);
-        let spares = self.seating.kept_spares.iter().filter(has_reported);
-        let spares = Vec::from_iter(spares.filter(|_| needed > 1).cloned());
-        let holders = choice.holders.iter().filter_map(|id| self.plan.source(id));
-        let holders = Vec::from_iter(holders.cloned());
+    /// Waits until the identity could open around one of its replicas, and says whether it could. It
+    /// waits for no more links than that one needs.
+    pub(super) fn find_hub(&mut self, choice: &Choice, members: &[Member]) -> Step<bool> {
+        let (present, spares, holders) = self.to_be_linked(choice, members);
         for from in present.iter().map(id_of) {
             let holders = holders.iter().filter(|_| !choice.holders.contains(&from));
             for to in present.iter().chain(&spares).chain(holders) {
                 self.probe(from, to);
             }
         }
-        let hubs = |hopes: bool| {
-            let reaches = |from: &Member, to: &Member| self.reaches(from, to).unwrap_or(hopes);
-            let is_hub = |hub: &&Member| {
-                let joins = |one: &&Member| {
-                    reaches(hub, one)
-                        && reaches(one, hub)
-                        && holders.iter().any(|holder| reaches(one, holder))
-                };
-                let joined = Vec::from_iter(present.iter().filter(joins));
-                let fed = spares.iter().filter(|spare| reaches(hub, spare));
-                are_enough(members, |id| joined.iter().any(|one| id_of(one) == *id))
-                    && self.count_sites(joined.into_iter().chain(fed)) >= needed
-            };
-            Ids::from_iter(present.iter().filter(is_hub).map(id_of))
-        };
-        let (found, failures) = (hubs(false), self.failed_links());
+        let has_hub = |hopes| !self.hubs(choice, members, hopes).is_empty();
+        let (is_found, failures) = (has_hub(false), self.failed_links());
         let is_pending = self.rounds.probes.values().any(|it| !it.pending.is_empty());
-        if !found.is_empty() || (failures.is_empty() && !is_pending) {
-            return Ok(found);
+        if is_found || (failures.is_empty() && !is_pending) {
+            return Ok(is_found);
         }
         for round in self.rounds.probes.values() {
             self.look_again_if_quiet(round, "reach the others")?;
         }
-        require(!failures.is_empty() && hubs(true).is_empty())?;
+        require(!failures.is_empty() && !has_hub(true))?;
         let message = format!(
             "the new identity could not open, since its replicas do not reach enough other nodes.\n\
              {failures}\nMend those links, or name other replicas with --onto"
@@ -66,6 +46,43 @@ impl Machine {
             0 => Stop::Again(why),
             _ => why.into(),
         })
+    }
+
+    /// The new replicas around which the identity could open. With `hopes`, a link that is still being
+    /// tried is taken to work.
+    pub(super) fn hubs(&self, choice: &Choice, members: &[Member], hopes: bool) -> Ids {
+        let (present, spares, holders) = self.to_be_linked(choice, members);
+        let needed = self.sites_needed_after(members);
+        let reaches = |from: &Member, to: &Member| self.reaches(from, to).unwrap_or(hopes);
+        let is_hub = |hub: &&Member| {
+            let joins = |one: &&Member| {
+                reaches(hub, one)
+                    && reaches(one, hub)
+                    && holders.iter().any(|holder| reaches(one, holder))
+            };
+            let joined = Vec::from_iter(present.iter().filter(joins));
+            let fed = spares.iter().filter(|spare| reaches(hub, spare));
+            are_enough(members, |id| joined.iter().any(|one| id_of(one) == *id))
+                && self.count_sites(joined.into_iter().chain(fed)) >= needed
+        };
+        present.iter().filter(is_hub).map(id_of).collect()
+    }
+
+    /// The `members` that have reported, the spares whose sites they may need, and the log's holders.
+    fn to_be_linked(
+        &self,
+        choice: &Choice,
+        members: &[Member],
+    ) -> (Vec<Member>, Vec<Member>, Vec<Member>) {
+        let has_reported = |one: &&Member| self.rounds.looks.answers.contains_key(&id_of(one));
+        let needs_sites = self.sites_needed_after(members) > 1;
+        let spares = self.seating.kept_spares.iter().filter(has_reported);
+        let holders = choice.holders.iter().filter_map(|id| self.plan.source(id));
+        (
+            members.iter().filter(has_reported).cloned().collect(),
+            spares.filter(|_| needs_sites).cloned().collect(),
+            holders.cloned().collect(),
+        )
     }
 
     /// Whether every machine that has tried it lately has found `id` silent, and two at least have. That
@@ -87,12 +104,12 @@ impl Machine {
         }
     }
 
-    /// What `from` has said of a link that it keeps trying. Only an operator's run tries a bad one again.
+    /// What `from` has said of a link that it keeps trying. Only an unattended run goes by that, for an
+    /// operator's may follow a cut that the nodes have yet to notice.
     fn known_link(&self, from: ReplicaId, to: &Member) -> Option<bool> {
         let links = &self.rounds.looks.answers.get(&from)?.details()?.links;
         let link = links.get(&id_of(to)).filter(|_| from != id_of(to));
-        let works = link.map(|link| *link == Contact::Works);
-        works.filter(|works| *works || self.is_unattended())
+        (link.filter(|_| self.is_unattended())).map(|link| *link == Contact::Works)
     }
 
     /// `None` while it is trying. A link that could not be tried is taken to work.

@@ -161,7 +161,7 @@ impl Machine {
         self.abandons = self.to_fence(&choice)?;
         self.check_approvers(&choice, &members)?;
 
-        self.hubs = self.find_hubs(&choice, &members)?;
+        self.find_hub(&choice, &members)?;
         self.try_choices(&choice, &members)?;
         if self.is_dry_run {
             let preview = self.preview(&choice, members);
@@ -169,7 +169,9 @@ impl Machine {
         }
         // A run hands its successor over, and is killed. The rerun's fence is accepted, and lands just
         // after the election. The approval is then used up, and the service is closed.
-        self.linger(Timer::Opening, self.origin() != self.held.fingerprint())?;
+        // One that this very run has adopted was handed to nobody, and a wait would only let it open.
+        let (held, anchor) = (self.held.fingerprint(), self.plan.anchor.fingerprint());
+        self.linger(Timer::Opening, self.origin() != held && anchor == held)?;
         self.emit(Action::CheckCertificate);
         Ok(Phase::Check)
     }

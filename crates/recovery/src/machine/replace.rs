@@ -167,11 +167,11 @@ impl Machine {
         let has_roots_word = |id: &ReplicaId| {
             named.is_some() && (fenced.reports.get(id)).is_some_and(|it| it.named_by_root == named)
         };
-        let Some((minter, members)) = agreed.max_by_key(|(id, _)| {
+        let Some((minter, members)) = agreed.max_by_key(|(id, members)| {
             (
                 has_roots_word(id),
                 self.is_live(id),
-                self.hubs.contains(id),
+                self.hubs(&fenced.choice, members, false).contains(id),
                 *id == holder,
                 self.plan.unattended.iter().any(|it| it.runner == *id),
             )
@@ -328,7 +328,11 @@ impl Machine {
         let (installs, restores) = (&self.rounds.installs, &self.rounds.restores);
         let enough = |ids: &Ids| are_enough(&fenced.members, |id| ids.contains(id));
         // The others get the key from the minter, and the log from a holder.
-        let lacks_source = !self.is_live(&minter) || !self.is_live(&fenced.choice.holder);
+        // If too few reach the minter, a new attempt tries the links again, and chooses by them.
+        let is_cut_off = installs.refused(Obstacle::Interrupted).is_some()
+            && !enough(&(&installs.answered() | &installs.pending));
+        let lacks_source =
+            is_cut_off || !self.is_live(&minter) || !self.is_live(&fenced.choice.holder);
         if !enough(&installs.answered()) && lacks_source && self.could_begin_again(&fenced) {
             return Err(Stop::Again(installs.shortfall("get the key")));
         }

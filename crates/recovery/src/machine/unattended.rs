@@ -71,11 +71,11 @@ impl Machine {
             let members = self.seats(&choice);
             require(members.is_ok() || !is_coming)?;
             self.seating.planned = members?;
-            let hubs = self.find_hubs(&choice, &self.seating.planned.clone());
-            let has_none = !hubs.as_ref().is_ok_and(|hubs| !hubs.is_empty());
+            let found = self.find_hub(&choice, &self.seating.planned.clone());
+            let has_none = !matches!(found, Ok(true));
             match self.worst_linked(&choice).filter(|_| has_none) {
                 Some(id) => _ = self.passed_over.insert(id),
-                None => break self.hubs = hubs?,
+                None => break found.map(drop)?,
             }
         }
         self.emit(Action::CheckCertificate);

@@ -26,7 +26,7 @@ pub(super) fn kept(seed: u64, keepers: usize, unlisted_keepers: usize) -> World 
     )
 }
 
-fn under_load(seed: u64, shape: Shape) -> World {
+pub(super) fn under_load(seed: u64, shape: Shape) -> World {
     let mut world = World::new(seed, shape);
     world.banks.pay_with_ids_too();
     world.until_acknowledged(40);

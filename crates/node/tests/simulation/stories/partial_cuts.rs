@@ -1,9 +1,10 @@
 //! Faults that stay in place, and leave a majority that could serve.
 
 use super::busy;
+use super::keepers::under_load;
 use super::sites::{SITES, four_sites};
 use crate::runner::for_seeds;
-use crate::world::{SECOND, World};
+use crate::world::{SECOND, Shape, World};
 
 impl World {
     fn cut(&self, side: &[usize], other: &[usize]) {
@@ -75,6 +76,31 @@ fn a_leader_whose_whole_site_takes_no_calls_hands_over_to_another_site() {
         world.banks.targets = outside;
         world.banks.resume();
         world.until_acknowledged(10);
+        world.finish();
+    });
+}
+
+#[test]
+fn a_recovery_gets_past_a_replica_that_only_the_operator_reaches() {
+    for_seeds(0..10, |seed| {
+        let (alone, is_cut_later) = (seed as usize % 5, seed >= 5);
+        let shape = Shape {
+            keepers: 3,
+            ..Shape::of(5)
+        };
+        let mut world = under_load(seed, shape);
+        let plan = world.operator.plan();
+        let run = world.operator.begin(plan, None);
+        if is_cut_later {
+            world.expect("the fence is sent", |it| it.operator.has_fenced(run));
+        }
+        let others = Vec::from_iter((0..5).filter(|place| *place != alone));
+        world.cut(&[alone], &others);
+        world.expect("the command ends", |it| it.operator.result(run).is_some());
+        let result = world.operator.result(run).unwrap();
+        assert!(result.is_ok(), "{result:?}");
+        world.until_acknowledged(10);
+        world.net.heal();
         world.finish();
     });
 }

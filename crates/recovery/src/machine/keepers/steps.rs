@@ -137,6 +137,9 @@ impl Machine {
              command again",
             self.reasons_of(round, kept.reports.keys())
         );
+        if round.refused(Obstacle::NoTrueLog).is_some() {
+            self.pass_over_keepers(&concluding.fenced.choice.holders);
+        }
         // The others may be enough for a new attempt, which finds whatever this one has recorded.
         Err(Stop::Again(Refusal::new(Code::TooFewKeepers, message)))
     }
