@@ -4,6 +4,7 @@ import os
 
 from rigs.mirrors import (
     await_mirror,
+    await_whole,
     expect_all_kept,
     lose_replicas,
     mirrored,
@@ -53,14 +54,15 @@ def test_a_slow_mirror_is_not_read_to_its_end_if_a_fast_one_has_as_much(site):
 def test_junk_from_a_mirror_earns_it_no_time(site):
     """Its log takes a second to read, and the junk after it four minutes.
 
-    This mirror is honest, and offers no log if it notices the junk first.
+    This mirror is honest, so the junk has a file of its own, which the mirror never looks at.
     """
     service = two_mirrors(site)
     service.stop("mirror2")
     await_mirror(service)
+    await_whole(service)
     lose_replicas(service)
-    with open_segment(service.data("mirror1")).open("ab") as log:
-        log.write(bytes([1]) * (16 << 20))
+    log = open_segment(service.data("mirror1"))
+    log.with_name(f"{service.seqno + 100:020}{log.name[20:]}").write_bytes(bytes([1]) * (16 << 20))
     service.links["mirror1"].rate = 64 << 10
     service.start(*THREE)
     command = begin_recovery(site, service, "--dry-run")

@@ -1,0 +1,38 @@
+"""The archive holds a clone's history beside the real one, which goes further."""
+
+import shutil
+
+from rigs.archives import archived_service, pay_into_archive, runs
+from rigs.mirrors import lose_replicas
+from rigs.operators import kept, loss_after
+from rigs.service import LONG, expect, known_issue, require, sealed_ends, within
+
+
+@known_issue("a rival history that ends in an earlier segment is not looked for")
+def test_a_loss_begins_where_a_shorter_clone_parted(site):
+    """Each side writes to its own copy of the archive, so no replica notes a conflict."""
+    service, archive = archived_service(site, snapshot_every=200)
+    pay_into_archive(service, 10)
+    service.kill()
+    nodes, shared = service.office / "nodes", service.seqno
+    real = {it: shutil.copytree(it, site.dir / f"real-{it.name}") for it in (nodes, archive)}
+    service.start()
+    pay_into_archive(service, 5)
+    service.kill()
+    clones = archive.rename(site.dir / "clones")
+    shutil.rmtree(nodes)
+    for place, copy in real.items():
+        copy.rename(place)
+
+    service.paid, service.seqno = 10, shared
+    service.start()
+    service.pay(750)
+    require(within(LONG, lambda: len(sealed_ends(archive)) > 1), "no segment is archived")
+    pay_into_archive(service, 1)
+    lose_replicas(service)
+    for run in runs(clones):
+        shutil.copy(run, archive / "unsealed")
+    service.start()
+    recovery = service.recover_as_advised()
+    require(recovery.ok and kept(service) == service.paid, recovery)
+    expect(loss_after(recovery) <= shared, f"a loss after {shared}", loss_after(recovery))
