@@ -5,6 +5,7 @@ import pytest
 from rigs.bank_programs import Desk, go_back_to, image_of
 from rigs.holds import add_payee, decide, funds, hold, pay, statuses
 from rigs.iso20022 import OTHER_HELD, Gateway, new_uetr, pacs002, pacs008, transfer
+from rigs.operators import code
 from rigs.service import LONG, expect, require
 
 
@@ -64,3 +65,13 @@ def test_a_confirmation_settles_no_hold_whose_release_was_lost(site, service, de
     require(statuses(pay(service, [hold("lost", 5)])) == ["held"], "the new hold")
     assert ending(desk, "lost", "--confirm") == ["settled"]
     assert funds(service) == (-5, 0)
+
+
+def test_a_release_that_cannot_be_noted_leaves_the_outcome_unknown(site, service, desk):
+    pay(service, [hold("first"), hold("yes"), hold("no")])
+    require(ending(desk, "first", "--confirm") == ["settled"], "no first decision")
+    (rows := site.dir / "rows.csv").write_text("bank,id,confirm\nbank,yes,true\nbank,no,false\n")
+    desk.dir.chmod(0o555)
+    done = desk.run("decide", "--file", rows, obey_modes=True, timeout=10)
+    require(funds(service) == (-2, 0), done)
+    expect(code(done) == "outcome_unknown", "no claim that nothing was applied", done)

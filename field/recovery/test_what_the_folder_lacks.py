@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from rigs.disasters import machine_images
 from rigs.keepers import counts
 from rigs.mirrors import await_mirror
 from rigs.operators import (
@@ -146,6 +147,32 @@ def test_a_replica_that_missed_the_move_does_not_hide_it(site):
     require(set(store.glob("unsealed/*")) - runs, "the old place got no run")
     drill = kedge("rehearse", "--archive", store, "--identity", service.identity)
     expect(code(drill) == "archive_unread" and drill.names(moved), "the new place", drill)
+
+
+MISSED_THE_WAY_BACK = known_issue(
+    "a replica that missed the archive's move back withdraws its note"
+)
+
+
+@pytest.mark.parametrize("third", ["moved", pytest.param("store", marks=MISSED_THE_WAY_BACK)])
+def test_a_replica_that_missed_a_second_move_does_not_hide_it(site, third):
+    service, first, second = archiving(site), site.dir / "store", site.dir / "second"
+    move_archive(service, first, second)
+    service.start()
+    await_note(first)
+    put_back = machine_images(service, "replica1")
+    require(service.opens(LONG), "it is not back")
+    move_archive(service, second, site.dir / third)
+    service.start()
+    require(within(LONG, (second / "kedge-archive-moved").exists), "no second note")
+    put_back()
+    # It writes this again after it has looked at its own archive's.
+    (first / "kedge-archive-moved").unlink()
+    service.start()
+    require(within(LONG, (first / "kedge-archive-moved").exists), "no note again")
+    service.stop()
+    drill = kedge("rehearse", "--archive", second, "--identity", service.identity)
+    expect(code(drill) == "archive_unread", "a refusal", drill)
 
 
 @pytest.mark.parametrize("how", ["moved back", "under another name"])

@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from rigs.operators import APPROVALS, change
-from rigs.service import LONG, THREE, expect, release, require, within
+from rigs.service import LONG, THREE, expect, kedge, release, require, within
 
 
 def upgrade(service, *names):
@@ -86,3 +86,16 @@ def test_operators_force_out_a_dead_replica_that_holds_up_format_4(site):
     service.kill("replica4")
     change(service, "replica", "remove", "replica4", "--force", "--timeout", LONG)
     assert within(LONG, lambda: storage_format(service) == 4)
+
+
+def test_no_unfreeze_is_planned_before_format_4(site):
+    """The ledger could not tell whether a freeze came after that plan."""
+    with release("0.4.0"):
+        service = site.service(names=(*THREE, "spare1"), **APPROVALS)
+    upgrade(service, *THREE)
+    words = "change-accounts", "A", "--unfreeze", "--plan", site.dir / "plan.json"
+    early = kedge(*words, "--dir", service.office, "--timeout", LONG)
+    expect(early.names("format 4") and not words[-1].exists(), "no plan", early)
+    upgrade(service, "spare1")
+    require(within(LONG, lambda: storage_format(service) == 4), "format 4 does not begin")
+    service.operate(*words, "--timeout", LONG)

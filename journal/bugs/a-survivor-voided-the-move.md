@@ -6,10 +6,12 @@
 
 **Cause.** The survivor uploaded its last entries to the old place. Any newer run voided the note of the move, and nobody was left to write it again.
 
-**Fix.** The note holds until it is withdrawn or deleted, or an operator vouches for the place.
+**Fix.** The note holds until it is withdrawn or deleted, or an operator vouches for the place. A second tester showed that a survivor which had ever moved before then withdrew it itself. So a node now withdraws only a note of a place where it has been.
+
+**Still open.** A survivor that missed a move *back* has been in that place. Notes would need a count of moves that all nodes share. That was not tried.
 
 **Weighed and dropped.** The note could say how far the movers had come, but they would have to rewrite it for ever.
 
 **Cost.** A clone that is given an archive of its own leaves the note in the real one. Drills and a recovery from that archive then refuse until the note is deleted, as their message says.
 
-**Test.** `test_a_replica_that_missed_the_move_does_not_hide_it`.
+**Tests.** `test_a_replica_that_missed_the_move_does_not_hide_it`, and `test_a_replica_that_missed_a_second_move_does_not_hide_it`, whose move back is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** The plan names the version of the operators' last request, as a plan to lift a stop names that stop. The leader refuses it if it would unfreeze anything, and one of its accounts has a later version. Versions keep up with the clock, so `kedge approve` shows that one as a time.
 
+A second tester saved such a plan in mid-upgrade, where no freeze's place is recorded. No unfreeze is now planned before format 4 (`test_no_unfreeze_is_planned_before_format_4`).
+
 **Cost.** Accounts share 1,024 versions, and a change of a limit moves them too. So a plan can lapse needlessly, most often one for many accounts. A version for each freeze would make the state grow.
 
 **Test.** `test_a_plan_ends_no_freeze_that_came_after_it`, in `field/keys/test_controls.py`.

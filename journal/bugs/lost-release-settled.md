@@ -8,6 +8,8 @@
 
 **What no fix can do.** Take two runs with one backup, in which a hold is open. In one it is then released, and in the other nothing happens. After the loss, the ledger and a confirmation are the same in both. So the release must come from the decider's folder, or from its books.
 
+At first, a note that could not be written made `kedge decide` say that nothing was applied, after it had settled holds. A second tester found that, and it now says `outcome_unknown`.
+
 **Cost.** A sync for each batch of releases. `kedge decide` reads the folder's notes, and accepting a loss looks up each noted hold.
 
 **Test.** `field/holds/test_lost_releases.py`.

@@ -45,7 +45,7 @@ impl Rejections {
         let results = self.client.send_decisions(decisions, is_atomic).await?;
         let endings = decisions.iter().zip(&results);
         let released = endings.filter_map(|(it, ending)| Release::of(&it.bank, *ending));
-        self.note_releases(released.collect()).await?;
+        (self.note_releases(released.collect()).await).map_err(Error::in_doubt)?;
         Ok(results)
     }
 

@@ -67,10 +67,14 @@ impl Forwarder {
     fn forward(&self, old: &Archive) -> Result<bool> {
         let ledger = self.maintenance.state.lock().inventory.owner.0;
         let has_note = |place| if_sound(Moved::read(place)).map(|it| it.flatten().is_some());
-        // The archive may be back in a place that it once left.
-        let withdraw = || match has_note(&*self.archive)? {
-            true => Moved::write(None, &self.archive).map(|()| true),
-            false => Ok(false),
+        // The archive may be back in a place that it once left. But a note of a place where this node
+        // has never been tells of a move that it has missed.
+        let has_been_at = |place: &String| {
+            *place == self.archive.label() || self.maintenance.places_left().contains(place)
+        };
+        let withdraw = || match if_sound(Moved::read(&*self.archive))?.flatten() {
+            Some(note) if has_been_at(&note.to) => Moved::write(None, &self.archive).map(|()| true),
+            _ => Ok(false),
         };
         withdraw()?;
         let marker = Marker::read(old)?.filter(|marker| marker.ledger == ledger);

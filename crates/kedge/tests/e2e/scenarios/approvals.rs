@@ -331,7 +331,11 @@ fn one_approval_covers_every_rerun_of_a_recovery_that_dies() {
 fn a_loss_needs_its_own_approval_even_on_machines_that_remember_nothing() {
     let (cluster, witness) = two_of_three(3);
     cluster.settle_signed();
-    let lossless = cluster.planned(cluster.recover(), "lossless.json", &[1, 2]);
+    let lossless = cluster.planned(
+        cluster.recover().words("--without-archive"),
+        "lossless.json",
+        &[1, 2],
+    );
     let last = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
     let nodes = cluster.replicas();
