@@ -2,7 +2,7 @@
 
 from rigs.disasters import lose_everything
 from rigs.operators import await_archive, copy_live_archive, set_archive
-from rigs.service import KEEPERS, LONG, THREE, expect, require, sealed_ends, within
+from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require, sealed_ends, within
 
 
 def move_archive(service, place):
@@ -34,3 +34,21 @@ def test_the_alarm_of_missing_segments_leads_to_the_new_place(site):
     expect(is_named, "an alarm that names the new place", service.alarms())
     move_archive(service, new)
     assert service.payments_from(1, seconds=LONG)[0] == service.paid
+
+
+def test_the_place_on_which_the_service_has_reopened_is_the_archive_again(site):
+    old, new = site.dir / "old", site.dir / "new"
+    service = site.service(names=[*THREE, *KEEPERS[:3]], archive=old)
+    service.pay(7)
+    await_archive(service)
+    copy_live_archive(old, new)
+    move_archive(service, new)
+    service.pay(10)
+    require(within(LONG, (old / "kedge-archive-moved").exists), "no note")
+    lose_everything(service)
+    require((recovery := service.recover()).ok, recovery)
+    service.pay(100)
+    await_archive(service)
+    service.kill()
+    drill = kedge("rehearse", "--archive", old, "--identity", service.identity)
+    expect(drill.ok and drill.json["seqno"] >= service.seqno, f"seqno {service.seqno}", drill)

@@ -6,9 +6,11 @@
 
 **Cause.** The survivor uploaded its last entries to the old place. Any newer run voided the note of the move, and nobody was left to write it again.
 
-**Fix.** The note holds until it is withdrawn or deleted, or an operator vouches for the place. A second tester showed that a survivor which had ever moved before then withdrew it itself. So a node now withdraws only a note of a place where it has been.
+**Fix.** The note holds until it is withdrawn or deleted, an operator vouches for the place, or a later epoch uploads there. A second tester showed that a survivor which had ever moved before then withdrew it itself. So a node now withdraws only a note of a place where it has been.
 
 **Still open.** A survivor that missed a move *back* has been in that place. Notes would need a count of moves that all nodes share. That was not tried.
+
+**Tried in vain.** At first no upload ended the note. After a recovery through keepers had reopened on the old place, the next one was then sent to the new place, and kept 17 of 117 payments.
 
 **Weighed and dropped.** The note could say how far the movers had come, but they would have to rewrite it for ever.
 

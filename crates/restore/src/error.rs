@@ -37,7 +37,7 @@ pub enum Error {
     #[error(
         "{place} has a note that the archive has moved to {to:?}. Set that as `archive` in each \
          machine's node.toml, and restart it; give a drill or an audit that as --archive. If the \
-         service never used that place, delete {}",
+         service never used that place, or has come back to this one, delete {}",
         kedge_store::Moved::FILE
     )]
     ArchiveMoved { place: String, to: String },

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_store::{Archive, FileSource, Marker, Moved, Result, if_sound, read_note, write_note};
+use kedge_trust::Epoch;
 
 use super::{Maintenance, Pace, Worker};
 use crate::History;
@@ -58,13 +59,13 @@ impl Forwarder {
     fn look_for_a_move(&self) {
         let state = || self.maintenance.state.lock();
         let lacks_segments = !state().missing().is_empty();
-        if lacks_segments && let Ok(note) = Moved::read(&*self.archive) {
+        if lacks_segments && let Ok(note) = Moved::last_in(&*self.archive) {
             state().archive().moved_to = note.map(|it| it.to);
         }
     }
 
     /// Says whether `old` is another place than the archive, and not the same under another name.
-    fn forward(&self, old: &Archive) -> Result<bool> {
+    fn forward(&self, old: &Archive, epoch: Epoch) -> Result<bool> {
         let ledger = self.maintenance.state.lock().inventory.owner.0;
         let has_note = |place| if_sound(Moved::read(place)).map(|it| it.flatten().is_some());
         // The archive may be back in a place that it once left. But a note of a place where this node
@@ -81,13 +82,13 @@ impl Forwarder {
         let (Some(marker), false) = (marker, has_note(old)?) else {
             return Ok(true);
         };
-        Moved::write(Some(&Moved::from(marker, self.archive.label())), old)?;
+        Moved::write(Some(&Moved::from(marker, epoch, self.archive.label())), old)?;
         Ok(!withdraw()? || has_note(old)?)
     }
 }
 
 impl Worker for Forwarder {
-    fn step(&mut self, _: &History, now: Duration) -> Pace {
+    fn step(&mut self, history: &History, now: Duration) -> Pace {
         let is_idle = {
             let state = self.maintenance.state.lock();
             !state.has_started || state.settings.only_reads_archive
@@ -105,12 +106,13 @@ impl Worker for Forwarder {
             Vec::from_iter(self.maintenance.places_left().into_iter().filter_map(open))
         });
         left.retain_mut(|(old, has_failed)| {
-            self.forward(old).unwrap_or_else(|why| {
-                if !std::mem::replace(has_failed, true) {
-                    warn(&old.label(), &why);
-                }
-                true
-            })
+            self.forward(old, history.open().head().epoch)
+                .unwrap_or_else(|why| {
+                    if !std::mem::replace(has_failed, true) {
+                        warn(&old.label(), &why);
+                    }
+                    true
+                })
         });
         self.left = Some(left);
         Pace::Idle
