@@ -36,7 +36,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A review of the layout](decisions/layout-review.md)
 - [A setting for replicas that are far apart](decisions/leader-timeout.md)
 - [What a revocation cannot reach](decisions/limits-of-revocation.md)
-- [Three limits that no change can lift](decisions/limits-with-no-fix.md)
+- [Limits that no change can lift, and what is only assumed](decisions/limits-with-no-fix.md)
 - [Running nodes from a command that does not stay](decisions/local-cluster.md)
 - [Making a loss loud](decisions/loud-loss.md)
 - [The live feed](decisions/mirror-feed.md)
@@ -142,6 +142,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A halt at attested disks left out that it could not check](bugs/a-halt-that-did-not-say.md)
 - [A halt at an accepted loss hid an earlier rollback](bugs/a-halt-that-hid-a-rollback.md)
 - [A keeper that could get no ledger held up each command for 100 s](bugs/a-keeper-with-no-ledger-was-waited-for.md)
+- [One keeper's log stopped a recovery, although the other four agreed](bugs/a-keepers-log-that-no-other-could-get.md)
 - [A good disk that returned after a recovery did not stop the service](bugs/a-loss-across-a-recovery.md)
 - [Tests dated a loss before the crash that made it](bugs/a-loss-dated-before-the-crash.md)
 - [A damaged open segment hid the sealed ones before it](bugs/a-lost-end-hid-sealed-segments.md)
@@ -154,21 +155,24 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A plan ahead of the keepers](bugs/a-plan-ahead-of-the-keepers.md)
 - [A planned stop that never ended](bugs/a-planned-stop-that-never-ended.md)
 - [A change that was made was called refused](bugs/a-repeat-refused.md)
+- [The rerun of an older plan raced with the identity that it had published](bugs/a-rerun-raced-with-the-opening.md)
 - [A rerun claimed a quorum that the first run lacked](bugs/a-reruns-grounds.md)
 - [A cursor was told of a loss that began too late](bugs/a-rollback-before-a-loss.md)
 - [A silent archive held up a recovery through keepers](bugs/a-silent-archive-held-up-the-keepers-recovery.md)
 - [A healthy recovery gave up a site that had only spares](bugs/a-site-of-spares.md)
 - [A mirror that lies can hold a recovery up](bugs/a-slow-mirror-that-lies.md)
 - [A link that could not be followed kept a replica from opening](bugs/a-stray-link-stopped-a-replica.md)
-- [An operator's `--accept` goes with a copy of his folder](bugs/acceptance-goes-with-a-copy.md)
+- [A replica that missed the archive's move hid it](bugs/a-survivor-voided-the-move.md)
+- [An operator's `--accept` went with a copy of his folder](bugs/acceptance-goes-with-a-copy.md)
 - [`mirror admit --all` took back a mirror that 0.4.0 had revoked](bugs/admit-all-after-an-upgrade.md)
+- [The advice for an abandoned payment could pay twice](bugs/advice-for-an-abandoned-payment.md)
 - [Errors whose advice paid twice](bugs/advice-that-paid-twice.md)
 - [What a bank was told after the operators went back](bugs/after-going-back.md)
 - [A file of agents was taken although it was cut off](bugs/agents-cut-in-a-hold.md)
 - [Alarms about a loss ended too soon, or never](bugs/alarms-about-losses.md)
 - [An emptied keeper lowered its pledge](bugs/an-emptied-keeper-lowered-its-pledge.md)
 - [An upload made the archive's folder afresh](bugs/an-upload-remade-the-archive.md)
-- [One call with another key halts the operator in a copy of his folder](bugs/another-key-halts-a-copied-folder.md)
+- [One call with another key halted the operator in a copy of his folder](bugs/another-key-halts-a-copied-folder.md)
 - [`apply` never revoked a mirror whose URL another had taken](bugs/apply-kept-a-replaced-mirror.md)
 - [`apply` could not do without a site that was down](bugs/apply-with-a-site-down.md)
 - [`apply` succeeded while only a removed replica had some history](bugs/apply-without-hand-over.md)
@@ -177,7 +181,9 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An edit of the archive gave an outsider a seat](bugs/archive-seated-an-outsider.md)
 - [One attachment made a page of an inbox unreadable](bugs/attachment-spoiled-an-inbox.md)
 - [An audit advised removing sound snapshots that it could not read](bugs/audit-advised-removing-unread-snapshots.md)
+- [A backup of undone elections could not be refreshed](bugs/backup-of-undone-elections.md)
 - [Refreshing a backup erased the only copy of payments](bugs/backup-refresh.md)
+- [A mirror that has been taken over gives its readers any balance](bugs/balances-from-a-lying-mirror.md)
 - [A bank whose last checkpoint lay in a hole was told to try again for ever](bugs/banks-in-a-hole.md)
 - [Clients gave up what was still moving](bugs/banks-on-slow-links.md)
 - [What a recovery found out too late, or misjudged](bugs/before-the-fence.md)
@@ -199,6 +205,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A cursor read on across a rollback of every disk](bugs/cursors-and-rollbacks.md)
 - [A drill passed a copy with a cut segment before a gap](bugs/cut-before-a-gap.md)
 - [A replica that reached no other was chosen to make the new key](bugs/cut-off-minter.md)
+- [A rerun that was cut short listed a rejection whose retry had settled](bugs/cut-short-rerun-listed-a-stale-rejection.md)
 - [A damaged segment in the archive waited for the daily scrub](bugs/damage-in-the-archive.md)
 - [A damaged archive counted as agreeing with the disks](bugs/damaged-archive-agreed.md)
 - [Damaged keepers woke each other](bugs/damaged-keepers-woke-each-other.md)
@@ -212,6 +219,8 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A removed replica that restarted left only by chance](bugs/dismissal-by-chance.md)
 - [A note of a clone made a recovery pass over the real archive](bugs/disputed-archive.md)
 - [A distant desk's file never got in](bugs/distant-desks.md)
+- [A drill takes a segment that is archived only as a run for a lost one](bugs/drill-misses-a-segment-in-a-run.md)
+- [A test did not expect a drill to name an uncommitted end](bugs/drill-of-an-uncommitted-end.md)
 - [A drill passed a backup whose segments or ids had rotted](bugs/drill-passed-rot.md)
 - [One failed read let a rotten backup pass its drill](bugs/drill-skipped-its-checks-after-an-error.md)
 - [A drill served the real ledger to revoked keys, and its changes edited the real files](bugs/drills-and-revoked-keys.md)
@@ -223,6 +232,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An emptied mirror did not find the new replicas](bugs/emptied-mirror-in-a-recovery.md)
 - [After an import, empty keepers copied the whole history](bugs/empty-keepers-copied-an-imported-history.md)
 - [An identity that a recovery had ended paid again](bugs/ended-identities.md)
+- [The rig for wrong clocks left files in shared memory](bugs/faketime-left-its-files.md)
 - [A false end of a segment dropped payments, or stopped every recovery](bugs/false-end-of-a-segment.md)
 - ["Nothing is lost", against witnesses that were not heard](bugs/false-lossless.md)
 - [Statuses, drills and audits that claimed too much, or too little](bugs/false-verdicts.md)
@@ -237,6 +247,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Finding the log without a listing](bugs/finding-the-log.md)
 - [A new folder dated a loss after seqno 0](bugs/first-checkpoint-was-lost.md)
 - [The operator's folder undid what the ledger had](bugs/folders-that-missed-a-change.md)
+- [One operator could add force to an approved removal](bugs/force-added-to-a-plan.md)
 - [A forced removal waited for a replica that never joined](bugs/forced-behind-a-newcomer.md)
 - [A replica that was removed by force went on voting](bugs/forced-removal-waited-for-history.md)
 - [A payment was called cancelled although its retry had settled](bugs/forgotten-first-try.md)
@@ -245,10 +256,12 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A formula after a semicolon, and a file that is cut off](bugs/formulas-and-cut-files.md)
 - [Replicas that were frozen through a recovery paid as they woke](bugs/frozen-through-a-recovery.md)
 - [A full replay refused a backup whose newest snapshot had rotted](bugs/full-replay-wanted-a-snapshot.md)
+- [With no snapshot, a lost segment costs all that follows it](bugs/gap-with-no-snapshot.md)
 - [After a loss, a gateway barred another desk's retry](bugs/gateway-barred-a-retry.md)
 - [A large message on a slow link never got its answer](bugs/gateway-gave-up-on-a-slow-link.md)
+- [A gateway kept the connection of a caller that stopped reading](bugs/gateway-kept-unread-replies.md)
 - [A group's digest let one payee guess the other payments' ids](bugs/group-digest-gave-away-ids.md)
-- [A leader takes a forgotten id for used](bugs/half-forgotten-id.md)
+- [A leader took a forgotten id for used](bugs/half-forgotten-id.md)
 - [Old replicas left on the strength of an archive that was known to be lost](bugs/hand-over-counted-a-lost-archive.md)
 - [A removal succeeded with no history handed over](bugs/hand-overs-that-nobody-watched.md)
 - [A flooded replica was taken for lost](bugs/handshakes-in-a-flood.md)
@@ -256,11 +269,14 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A locked bucket's successor stayed hidden from an outdated certificate](bugs/hidden-successor.md)
 - [A recovery left a hole, or was refused, although a mirror held everything](bugs/holes-that-a-mirror-could-fill.md)
 - [A replica whose disk hung left reads of history unanswered](bugs/hung-disk-left-reads-unanswered.md)
+- [An unattended recovery waits 15 s for keepers whose disks hang](bugs/hung-keepers-are-awaited.md)
+- [Elections that a rollback undid hid later payments in the archive](bugs/idle-branch-hid-payments.md)
 - [A replica showed a payment that was never made, after images had used a term again](bugs/images-used-a-term-again.md)
 - [An import kept the other service's spares, mirrors and settings](bugs/import-kept-old-nodes.md)
 - [An inbox showed a hold that paid another bank](bugs/inbox-showed-decided-holds.md)
 - [An inbox skipped payments between a bank's own accounts](bugs/inbox-skipped-own-accounts.md)
 - [`init` aborted if its folder's name was not UTF-8](bugs/init-aborted-on-a-folders-name.md)
+- [`inspect` said nothing of a backup that was not whole](bugs/inspect-passed-a-cut-copy.md)
 - [A recovery never heard of keepers that had just been added](bugs/keepers-known-only-to-a-mirror.md)
 - [A dry run without keepers let machines read from them for good](bugs/keepers-readers-from-a-dry-run.md)
 - [Sound keepers that started with the newest certificate called themselves damaged](bugs/keepers-that-were-handed-a-certificate.md)
@@ -280,7 +296,9 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An archive that was slow, or whose uploads hung, raised no alarm](bugs/late-archive-raised-no-alarm.md)
 - [A late request could undo an `apply` that had nothing to do](bugs/late-attempt-after-apply.md)
 - [An abandoned attempt undid a freeze or a revocation](bugs/late-attempts.md)
+- [An approved plan ended a freeze that came after it](bugs/late-plan-ended-a-freeze.md)
 - [A snapshot that was published late hid a newer one](bugs/late-snapshot-hid-a-newer-one.md)
+- [A sound replica remembered a later term than the images](bugs/later-term-than-the-images.md)
 - [Payments stopped although a healthy majority was there](bugs/leaders-that-cannot-serve.md)
 - [A good disk that had lost its seat found nothing lost](bugs/left-out-good-disk.md)
 - [Links that dropped large packets stopped payments, and the status said that they flowed](bugs/links-that-drop-large-packets.md)
@@ -289,6 +307,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [One bank's lists of channels held up the others' payments](bugs/lists-of-channels.md)
 - [A replica whose log was cut in its opening block stayed out](bugs/log-cut-in-its-opening.md)
 - [A replica whose log was overwritten at its own length went on acknowledging](bugs/log-overwritten-in-place.md)
+- [`kedge payment` showed a rejection that a loss could undo](bugs/look-up-showed-an-unnoted-rejection.md)
 - [The clients threw away a mirror's answer to a look-up](bugs/look-ups-at-a-mirror.md)
 - [A client went on past a loss that no person had accepted](bugs/losses-that-nobody-accepted.md)
 - [A lost archive hid the way back](bugs/lost-archive-hid-the-way-back.md)
@@ -298,6 +317,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [`kedge lost` listed payments that the recovery had kept](bugs/lost-lists-what-was-kept.md)
 - [`kedge lost` on a mirror listed too little, and then too much](bugs/lost-on-mirrors.md)
 - [`kedge lost` passed what nobody had compared](bugs/lost-passed-the-uncompared.md)
+- [A released hold settled after a loss](bugs/lost-release-settled.md)
 - [A recovery without keepers left lost replicas listed](bugs/lost-replicas-outlived-the-keepers.md)
 - [Lost replicas stayed listed after the recovery from ransomware](bugs/lost-replicas-stayed-as-spares.md)
 - [`kedge lost` said "nothing" of a disk with lost payments](bugs/lost-says-nothing.md)
@@ -323,11 +343,13 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Machines that were prepared in a disaster got no archive](bugs/new-machines-without-the-archive.md)
 - [A checkpoint that is known to be the newest](bugs/newest-checkpoint.md)
 - [A node that cannot start a thread exits](bugs/no-thread-ends-the-node.md)
+- [A rejected file slows every later payment in its folder](bugs/notes-burden-later-payments.md)
 - ["Nothing was applied", after it was](bugs/nothing-was-applied.md)
 - [Notices that ended nothing](bugs/notices-that-ended-nothing.md)
 - [A lost payment's number went to a new one](bugs/numbers-after-a-loss.md)
 - [An old file paid its last rows again, after another old one that began alike](bugs/old-files-alike.md)
 - [An old file, whose rows had been sent since](bugs/old-files-and-their-rows.md)
+- [The place that an archive had left passed a drill](bugs/old-place-passed-a-drill.md)
 - [Two old runs that were not looked for](bugs/old-runs-not-looked-for.md)
 - [A recovery refused the sound archive of 0.1.0](bugs/oldest-archive-called-unread.md)
 - [One altered head stopped every recovery](bugs/one-altered-head-stopped-recoveries.md)
@@ -344,8 +366,9 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Two callers were not told the truth because their own key had changed](bugs/own-key-changed.md)
 - [Half of a rejected group was saved, and settled alone](bugs/part-of-a-group-saved.md)
 - [An identity that was passed over opened afterwards](bugs/passed-over-and-opened.md)
-- [`kedge pay` lets a duplicate settle after a loss](bugs/pay-ignores-bars.md)
+- [`kedge pay` let a duplicate settle after a loss](bugs/pay-ignores-bars.md)
 - [A dry run called a bank's lost payment found](bugs/payments-called-found.md)
+- [A plan from before approvals were required lists a revoked key again](bugs/plan-from-before-approvals.md)
 - [Approved plans were misjudged across an unattended recovery](bugs/plans-across-unattended-recoveries.md)
 - [Tests that had failed once, hunted and counted](bugs/rare-failures-counted.md)
 - [Under steady payments a node never read its earlier entries again](bugs/read-back-followed-the-end.md)
@@ -406,6 +429,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The seats of a withdrawn recovery waited for its command](bugs/seats-waited-for-a-dead-command.md)
 - [A halt at a second loss hid the first](bugs/second-loss-hid-the-first.md)
 - [An entry in one keeper's log stopped a recovery](bugs/seeded-alterations.md)
+- [A settled transfer was answered AM05](bugs/settled-transfer-got-am05.md)
 - [One message took the gateway 14 s of work](bugs/shared-parts-read-a-thousand-times.md)
 - [A silent bucket holds up a recovery from a backup](bugs/silent-bucket-and-a-backup.md)
 - [Payments never resumed when the site that returned was behind the leader's log](bugs/site-behind-the-leaders-log.md)
@@ -413,11 +437,14 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A client took a slow or distant node for a dead one](bugs/slow-is-not-dark.md)
 - [Slow keepers weakened a recovery's grounds](bugs/slow-keepers-weakened-the-grounds.md)
 - [Time limits on slow and long links](bugs/slow-links.md)
+- [A payment that was never sent is left in doubt](bugs/slow-store-passes-for-a-send.md)
 - [A Python bank that had slept through recoveries ran out of patience](bugs/slow-to-wake.md)
 - [Three small departures from the manual](bugs/small-refusals.md)
 - [Sound segments of formats 1 and 2 can be hidden](bugs/sound-segments-hidden.md)
 - [The mirror that a recovery started from could not follow it](bugs/source-mirror-left-behind.md)
 - [A recovery went by a file, a plan or an impression that was out of date](bugs/stale-words-in-a-recovery.md)
+- [A stand-in made another payment with its id pass for settled](bugs/stand-in-hid-a-conflict.md)
+- [Half of a rejected group settled after a loss](bugs/stand-ins-forgot-their-group.md)
 - [After a recovery, the balances were in the archive alone](bugs/state-in-the-archive-alone.md)
 - [A statement opened with an earlier balance](bugs/statement-that-began-ahead.md)
 - [The status counted on a spare that had no history](bugs/status-counted-a-spare-with-no-history.md)
@@ -433,8 +460,11 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A replica that a roster had dropped never came back](bugs/taken-back.md)
 - [Tests that raced with the service](bugs/tests-that-raced-with-the-service.md)
 - [Going back behind a recovery called a sound archive unread](bugs/the-archives-reader-refused-the-fence.md)
+- [The checker's timetable lost its sleeping bank](bugs/the-checkers-sleeper.md)
 - [With three sites, a payment could be in only one](bugs/three-sites-needed-one.md)
 - [A lost segment failed searches for a time far from it](bugs/times-beside-a-lost-segment.md)
+- [The checker's timetable blamed the service for three things that were right](bugs/timetable-blamed-the-service.md)
+- [An image from a clean stop undid the fence of a whole site](bugs/token-undid-a-fence.md)
 - [Two payments taken for one](bugs/two-payments-taken-for-one.md)
 - [Two searches of one damaged archive ended differently](bugs/two-searches-ended-differently.md)
 - [A status said that nothing was unarchived, just after a payment](bugs/unarchived-said-too-early.md)

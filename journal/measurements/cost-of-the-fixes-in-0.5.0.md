@@ -38,3 +38,14 @@ The last replica opened up to 0.24 s later. Which fix did that was not looked fo
 
 The median payment took 0.3 ms longer, and the leader used 3.3 to 3.4 cores instead of 3.2. The likeliest cause is the roots that each append now carries; that fix was not timed alone.
 These commands use neither the gateway nor `kedge pay`, whose added reads and syncs were not timed.
+
+| | 182dfb7 | 872a65f |
+| --- | --- | --- |
+| median, ms | 11.6, 12.4, 11.5 | 12.4, 19.1, 15.9 |
+| 99th percentile, ms | 35, 36, 45 | 40, 89, 71 |
+| peak, million a second | 0.96, 0.78, 1.12 | 1.02, 0.87, 0.91 |
+| reopening, s | 0.51, 0.63, 0.50 | 0.44, 0.66, 0.46 |
+| until every replica is open, s | 1.31, 1.33, 1.49 | 1.34, 1.41, 1.58 |
+
+The median payment took 0.8 to 6.7 ms longer, and the slowest up to 53 ms longer. Each keeper now [syncs its pledge](../bugs/) too, which is the likely cause.
+The host held up the machine's cores in the second run of both, and in the third of the later commit, so the first pair is the fairest.
