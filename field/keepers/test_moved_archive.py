@@ -1,8 +1,18 @@
 """A recovery through keepers reopens on machines that were given the archive's old place."""
 
-from rigs.disasters import lose_everything
-from rigs.operators import await_archive, copy_live_archive, set_archive
-from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require, sealed_ends, within
+from rigs.disasters import destroy, lose_everything
+from rigs.operators import CLEAN, await_archive, copy_live_archive, set_archive, settle
+from rigs.service import (
+    KEEPERS,
+    LONG,
+    THREE,
+    expect,
+    kedge,
+    known_issue,
+    require,
+    sealed_ends,
+    within,
+)
 
 
 def move_archive(service, place):
@@ -52,3 +62,31 @@ def test_the_place_on_which_the_service_has_reopened_is_the_archive_again(site):
     service.kill()
     drill = kedge("rehearse", "--archive", old, "--identity", service.identity)
     expect(drill.ok and drill.json["seqno"] >= service.seqno, f"seqno {service.seqno}", drill)
+
+
+@known_issue("a replica that missed the move, and keeps its seat, ends the note", always=False)
+def test_a_seated_survivor_that_missed_the_move_does_not_hide_it(site):
+    old, new, clean = site.dir / "old", site.dir / "new", CLEAN[:2]
+    service = site.service(names=[*THREE, *KEEPERS[:3]], archive=old)
+    service.pay(7)
+    await_archive(service)
+    copy_live_archive(old, new)
+    for name in THREE[:2]:
+        service.stop(name)
+        set_archive(service.node(name) / "node.toml", new)
+        service.start(name)
+        require(service.opens(LONG), f"{name} is not back")
+    require(within(LONG, (old / "kedge-archive-moved").exists), "no note")
+    destroy(service, *THREE[:2])
+    service.prepare(*clean)
+    for name in clean:
+        set_archive(service.node(name) / "node.toml", new)
+    service.start(*clean)
+    require((done := service.recover("--onto", ",".join([*clean, "replica3"]))).ok, done)
+    service.pay(1)
+    settle(service)
+    service.stop("replica3")
+    service.pay(100)
+    service.kill()
+    drill = kedge("rehearse", "--archive", old, "--identity", service.identity)
+    expect(not drill.ok, "a refusal", drill)

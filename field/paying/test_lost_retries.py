@@ -157,6 +157,16 @@ def test_half_of_a_group_whose_rejection_was_lost_is_not_retried(site, service, 
     assert desk.pay(*rows(*retries), "--atomic").ok and funds(service) == (-200, 0)
 
 
+def test_a_group_of_three_whose_ids_are_times_is_put_back_whole(site, service, desk, rows):
+    backup = image_of(service, site.dir / "backup")
+    ids = [f"2027-01-07T10:00:0{second}Z" for second in range(3)]
+    require(desk.pay(*rows(*ids, amount=4000), "--atomic").names("group_failed"), "the rejection")
+    go_back_to(service, backup)
+    accept(service, desk)
+    done = desk.pay(*rows(f"{ids[0]}~retry1"), "--resume")
+    expect(code(done) == "bad_request" and funds(service) == (0, 0), "a refusal", done)
+
+
 def test_another_payment_under_a_stand_ins_id_is_not_called_settled(service, desk, rows):
     require(desk.pay(*rows("X~retry1")).ok, "the retry")
     done = desk.pay(*rows("X", amount=77))

@@ -79,12 +79,12 @@ def test_a_rerun_finishes_a_plan_from_before_an_unattended_recovery(request, sit
     service.kill(*THREE)
     pay_as_bank(service)
     killed_recovery(service, step, *flags)
-    certificate = service.identity.read_text()
+    certificate = (published := service.office / "service.pem").read_text()
     again = service.recover(*flags)
     if step == "record" and code(again) == "not_approved":
         request.applymarker(known_issue("the successor can open before the rerun's fence"))
     expect(again.ok, "the rerun to finish", again)
-    is_opened = service.identity.read_text() == certificate
+    is_opened = published.read_text() == certificate
     expect(is_opened or step == "record", "the published identity to open", again)
     pay_as_bank(service)
 

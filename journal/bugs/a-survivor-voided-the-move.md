@@ -8,7 +8,7 @@
 
 **Fix.** The note holds until it is withdrawn or deleted, an operator vouches for the place, or a later epoch uploads there. A second tester showed that a survivor which had ever moved before then withdrew it itself. So a node now withdraws only a note of a place where it has been.
 
-**Still open.** A survivor that missed a move *back* has been in that place. Notes would need a count of moves that all nodes share. That was not tried.
+**Still open.** A survivor that missed a move *back* has been in that place. Notes would need a count of moves that all nodes share. That was not tried. And a survivor that keeps its seat in a recovery through keepers uploads the new epoch to the old place, while the new machines know of no move. The seats would have to compare their archives (`test_a_seated_survivor_that_missed_the_move_does_not_hide_it`).
 
 **Tried in vain.** At first no upload ended the note. After a recovery through keepers had reopened on the old place, the next one was then sent to the new place, and kept 17 of 117 payments.
 

@@ -20,7 +20,7 @@ and said that nothing was lost. The note is now synced before the keeper answers
 
 **What is left.** Two images of whole machines look exactly like two restarts.
 
-**Cost.** A second, small sync after each of a keeper's syncs, on a payment's path; not measured. A keeper that has lost its log waits if one
+**Cost.** A second, small sync after each of a keeper's syncs, on a payment's path; [measured with other fixes](../measurements/cost-of-the-fixes-in-0.5.0.md). A keeper that has lost its log waits if one
 other is down and a third has restarted. Three that lose theirs at once stop the service.
 
 **Test.** `field/keepers/test_damaged_keepers.py`. The model has damage beside a rollback, and the simulation lets two keepers forget at once.

@@ -8,6 +8,8 @@
 
 **Fix.** `pay` notes the group, and its stand-ins go as one atomic request. Like any rejection, it is put back only from the folder that noted it.
 
+A second tester found that the note of three ids, the last of them a time, was read back as a hold's release. A group is now tried first.
+
 **Cost.** One more line in the notes, and one more read when such a file is run again.
 
-**Test.** `test_half_of_a_group_whose_rejection_was_lost_is_not_retried`.
+**Tests.** `test_half_of_a_group_whose_rejection_was_lost_is_not_retried` and `test_a_group_of_three_whose_ids_are_times_is_put_back_whole`.

@@ -47,5 +47,5 @@ These commands use neither the gateway nor `kedge pay`, whose added reads and sy
 | reopening, s | 0.51, 0.63, 0.50 | 0.44, 0.66, 0.46 |
 | until every replica is open, s | 1.31, 1.33, 1.49 | 1.34, 1.41, 1.58 |
 
-The median payment took 0.8 to 6.7 ms longer, and the slowest up to 53 ms longer. Each keeper now [syncs its pledge](../bugs/) too, which is the likely cause.
+The median payment took 0.8 to 6.7 ms longer, and the slowest up to 53 ms longer. Each keeper now [syncs its pledge](../bugs/damaged-keepers-woke-each-other.md) too, which is the likely cause.
 The host held up the machine's cores in the second run of both, and in the third of the later commit, so the first pair is the fairest.

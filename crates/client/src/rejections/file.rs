@@ -27,9 +27,10 @@ pub(super) enum Line {
     Note(String, Note),
     /// All of the bank's were put back, after so many of a person's decisions.
     Restored(String, u64),
-    Release(String, Release),
-    /// These were rejected as one atomic request.
+    /// These were rejected as one atomic request. It is tried first, since a list of three could
+    /// also be read as a release's fields.
     Group(String, Vec<PaymentId>),
+    Release(String, Release),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
