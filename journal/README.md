@@ -171,6 +171,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A file of agents was taken although it was cut off](bugs/agents-cut-in-a-hold.md)
 - [Alarms about a loss ended too soon, or never](bugs/alarms-about-losses.md)
 - [An emptied keeper lowered its pledge](bugs/an-emptied-keeper-lowered-its-pledge.md)
+- [A test's import made the Python client believe any node](bugs/an-import-changed-the-client.md)
 - [An upload made the archive's folder afresh](bugs/an-upload-remade-the-archive.md)
 - [One call with another key halted the operator in a copy of his folder](bugs/another-key-halts-a-copied-folder.md)
 - [`apply` never revoked a mirror whose URL another had taken](bugs/apply-kept-a-replaced-mirror.md)
@@ -381,6 +382,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Reads of history that told, failed or cost too much](bugs/reads-of-history.md)
 - [Four reads that were wrongly refused](bugs/reads-that-were-wrongly-refused.md)
 - [A closed replica gave reasons that were not true](bugs/reasons-of-a-closed-status.md)
+- [A recovery blamed its receipts where sound disks had fallen silent](bugs/receipts-blamed-for-silent-disks.md)
 - [An auditor's `reconciled` passed over a new loss](bugs/reconciled-by-epoch.md)
 - [Short of descriptors, a recovery took a running mirror for silent](bugs/recover-ran-out-of-descriptors.md)
 - [Smaller faults of a recovery](bugs/recovery-leftovers.md)

@@ -15,9 +15,8 @@ the mirror reports that segment's signed end if it has no later one.
 
 **Test.** `field/recovery/test_damaged_ends.py`.
 
-## A mirror's lost last segment cost the one before
+**Not fixed.** If a mirror alone is left and has lost its last sealed segment, the one before is not taken either, although a backup's would be. That segment is
+proved through the lost one, or through the notes in `ranges/`, which a mirror does not keep. `test_a_mirrors_lost_segment_costs_only_its_own_transactions` shows it.
 
-If a mirror alone was left and had lost its last sealed segment, the one before was not taken either. That one is proved through the Merkle range of the lost one. A replica
-copies such ranges to `ranges/`, and a mirror does not. But the manifest of its snapshot has the last four, so the machine that takes the mirror's segments first writes those to its own `ranges/`.
-
-**Cost.** One small file. **Test.** `test_a_mirrors_lost_segment_costs_only_its_own_transactions`.
+**Tried and undone.** The machine that took the mirror's segments wrote the ranges in the snapshot's manifest to its own `ranges/`. That test then passed. But `test_every_disk_is_replaced_in_turn` failed twice in CI, and once in 6 runs with a
+pause added: an emptied replica never became `open`. The others had verified the segments before a hole, and it could not. Most likely they had proved them through that one file, which went with its disk. A fix must spread the ranges to every member.

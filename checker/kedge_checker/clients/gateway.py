@@ -13,7 +13,7 @@ from kedge import Client, Halted, OutcomeUnknown, Payment, Unavailable
 from kedge_checker import digests
 from kedge_checker.clients import workload
 from kedge_checker.clients.session import Session
-from kedge_checker.clients.site import TIMEOUT, Site, wait_for
+from kedge_checker.clients.site import TIMEOUT, Site, believe_the_oldest_release, wait_for
 from kedge_checker.program import PATIENCE, Stalled
 from kedge_checker.record import Attempt, Followed, Request, acknowledgement
 
@@ -27,6 +27,7 @@ ONE_CALL = 2.0
 
 
 def _client(site: Site, bank: str, identity: Path, patience: float = ONE_CALL) -> Client:
+    believe_the_oldest_release()
     keys = site.credentials(bank, identity)
     return Client(
         site.replicas,

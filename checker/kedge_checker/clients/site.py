@@ -21,8 +21,13 @@ MOVED = "moved.json"
 TIMEOUT = 1.5
 """Short, so that clients give up on attempts that are later applied."""
 
-# The timetable begins under release 0.1.0, which gives every node this name, and revokes no mirror.
-check.REPLICA_NAMES.add("Kedge node")
+
+def believe_the_oldest_release() -> None:
+    """The timetable begins under 0.1.0, which gives every node this name, and revokes no mirror.
+
+    It holds for every client of the process, so no import may do it.
+    """
+    check.REPLICA_NAMES.add("Kedge node")
 
 
 def wait_for(what: str, holds: Callable[[], bool]) -> None:
@@ -109,6 +114,7 @@ class Site:
     @contextlib.contextmanager
     def client(self, caller: str, urls: list[str]) -> Iterator[Client]:
         """It gets a copy of today's certificate, since a client may write to and beside its own."""
+        believe_the_oldest_release()
         with tempfile.TemporaryDirectory() as scratch:
             keys = self.credentials(caller, Path(shutil.copy(self.identity, scratch)))
             with Client(

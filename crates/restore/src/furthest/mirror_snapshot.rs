@@ -11,7 +11,7 @@ use std::{fmt, io};
 use bytes::Bytes;
 use kedge_reader::{place, read_all};
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
-use kedge_store::{FileSource, Head, Ranges, Tail};
+use kedge_store::{FileSource, Head, Tail};
 use kedge_trust::Anchor;
 
 use crate::Error;
@@ -23,9 +23,6 @@ const MOST_TRIED: usize = 4;
 pub struct MirrorSnapshot {
     label: String,
     files: BTreeMap<String, Bytes>,
-    /// Those of the segments just before it, by its manifest. A mirror keeps no other copy of them
-    /// outside those segments.
-    pub ranges: Option<Ranges>,
 }
 
 /// The names of `mirror`'s snapshots from which `log` may go on, oldest first, each with the place
@@ -89,12 +86,7 @@ fn verified_copy(
     let own = Ok((file.name(), file.encode().into()));
     let files = pieces.into_iter().chain([own]).collect::<Result<_, _>>()?;
     let label = mirror.label();
-    let ranges = packing.manifest_in(&evidence).and_then(|it| it.ranges());
-    let copy = MirrorSnapshot {
-        label,
-        files,
-        ranges,
-    };
+    let copy = MirrorSnapshot { label, files };
     // With no delta, the hashes of the pieces lead straight to the evidence.
     if !packing.deltas.is_empty()
         || (outline.digest(), &outline.frontier) != (evidence.state, &next.start)

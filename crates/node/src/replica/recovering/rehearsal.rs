@@ -1,5 +1,5 @@
 //! Shows before the fence whether a history can be restored, and what it lacks. It writes only the
-//! segments and ranges that mirrors alone have.
+//! segments that mirrors alone have.
 
 use std::sync::Arc;
 
@@ -89,13 +89,6 @@ impl Replica {
         };
         let is_sound = lacking.as_ref().is_ok_and(Lacking::is_nothing);
         *self.searches.read_through.lock() = subject.filter(|_| is_sound);
-        // If one of those segments is lost, the one before it is proved only through its range.
-        if let Some(ranges) = self.searches.ranges().filter(|_| !is_sound) {
-            let _no_sweep_meanwhile = self.searches.handed_in.lock();
-            if let Err(why) = ranges.write(&*self.host.setup.disk) {
-                tracing::warn!("could not keep the ranges from a mirror's snapshot: {why}");
-            }
-        }
         if !fill(lacking) {
             return rehearsed;
         }

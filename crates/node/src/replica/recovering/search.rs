@@ -17,9 +17,7 @@ use kedge_restore::{
     Backup, Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Refuted, Sources, Unread,
     furthest_with, holds, left_behind, verify_blocks,
 };
-use kedge_store::{
-    Conflict, Entry, FileSource, Head, LostLogs, Ranges, ReplicaId, SegmentName, Tail,
-};
+use kedge_store::{Conflict, Entry, FileSource, Head, LostLogs, ReplicaId, SegmentName, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
@@ -80,11 +78,6 @@ impl Searches {
     /// A mirror's snapshot that a restore of what was found may need.
     pub fn snapshot(&self) -> Option<Arc<dyn FileSource>> {
         self.snapshot.lock().clone().map(|it| it as _)
-    }
-
-    /// The ranges of the last segments before that snapshot.
-    pub fn ranges(&self) -> Option<Ranges> {
-        self.snapshot.lock().as_ref()?.ranges.clone()
     }
 
     /// What other machines may read of this one's, which has `disk`.
