@@ -141,6 +141,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A halt for slow signatures](bugs/a-halt-for-slow-signatures.md)
 - [A halt at attested disks left out that it could not check](bugs/a-halt-that-did-not-say.md)
 - [A halt at an accepted loss hid an earlier rollback](bugs/a-halt-that-hid-a-rollback.md)
+- [A test's keeper looked at the archive before it was marked](bugs/a-keeper-before-the-marker.md)
 - [A keeper that could get no ledger held up each command for 100 s](bugs/a-keeper-with-no-ledger-was-waited-for.md)
 - [One keeper's log stopped a recovery, although the other four agreed](bugs/a-keepers-log-that-no-other-could-get.md)
 - [A good disk that returned after a recovery did not stop the service](bugs/a-loss-across-a-recovery.md)

@@ -41,6 +41,9 @@ def test_empty_keepers_and_spares_copy_none_of_the_archived_history(site):
     history, archive, empties = site.dir / "history", site.dir / "store", ("spare1", *KEEPERS[:3])
     words = ["--size", "4MB", "--snapshot-every", 2000, "--archive", archive]
     require((made := kedge("synth", "--dir", history, *words)).ok, f"synth: {made}")
+    # A service's archive is marked. Until it is, a node rightly copies everything.
+    marked = kedge("archive", "init", "--archive", archive, "--identity", history / "service.pem")
+    require(marked.ok, marked)
     service = site.machines(site.dir / "office", (*THREE, *empties))
     service.init(banks=["bank"], archive=archive, disk_budget="1MB")
     for name in service.names:
