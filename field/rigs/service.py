@@ -44,6 +44,8 @@ LAST_LINES = 15
 # As a cap on credit.
 NO_LIMIT = 2**63 - 1
 port_holders = []
+# Those that a service gets if it names none.
+default_keepers = list(KEEPERS[:3])
 
 
 class BrokenPromise(AssertionError):
@@ -114,6 +116,11 @@ def released(version):
     return folder
 
 
+def has_keepers():
+    """Whether the program in use knows of them."""
+    return not any(program().is_relative_to(old) for old in releases().glob("0.[1-4].0"))
+
+
 def release(version):
     """Within this block, nodes are started and commands given with that release's program."""
     return patch.dict(os.environ, KEDGE=str(released(version) / "target/release/kedge"))
@@ -169,7 +176,7 @@ def empty(folder):
 
 
 class Service:
-    """Replicas with one operator's folder, `office`, and one bank."""
+    """Nodes with one operator's folder, `office`, and one bank."""
 
     def __init__(self, office, names, network=None):
         """`names` may be a dictionary, which gives each node's site."""
@@ -181,12 +188,26 @@ class Service:
         self.processes, self.links = {}, {}
         self.paid = self.seqno = self.requests = 0
 
+    @property
+    def replicas(self):
+        return [name for name in self.names if self.role(name) == "replica"]
+
+    @property
+    def keepers(self):
+        return [name for name in self.names if self.role(name) == "keeper"]
+
     def init(self, *flags, proxied=False, **settings):
-        """Nodes whose names begin with `mirror`, `spare` or `keeper` are such."""
+        """Nodes whose names begin with `mirror`, `spare` or `keeper` are such.
+
+        A new service that names no keeper gets three.
+        """
         self.settings = settings
+        if "--add" not in flags and not self.keepers and has_keepers():
+            self.names += default_keepers
+            self.ports |= {name: free_port() for name in default_keepers}
         lines = [f"{key} = {json.dumps(value, default=str)}" for key, value in settings.items()]
         # With approvals, only a cap allows credit. Earlier releases know of none.
-        if settings.get("operators_needed", 1) > 1 and not program().is_relative_to(releases()):
+        if settings.get("operators_needed", 1) > 1 and has_keepers():
             lines += ["[[credit_caps]]", 'currency = "EUR"', f"amount = {NO_LIMIT}"]
         for name, port in self.ports.items():
             listen = free_port() if proxied else port
@@ -333,7 +354,7 @@ class Service:
         return [alarm for name in self.names for alarm in self.status(name).get("alarms", [])]
 
     def is_archived(self):
-        holders = (name for name in self.names if self.role(name) != "mirror")
+        holders = (name for name in self.names if self.role(name) in ("replica", "spare"))
         return all(self.status(name).get("unarchived") == 0 for name in holders)
 
     def _patience_with(self, name):
