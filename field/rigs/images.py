@@ -40,18 +40,20 @@ def take_images(service, folder):
     service.stop()
     shutil.rmtree(folder, ignore_errors=True)
     for name in service.names:
-        shutil.copytree(service.data(name), folder / name)
+        shutil.copytree(service.imaged(name), folder / name)
     service.start()
     return folder
 
 
 def go_back(service, images, how):
-    """Loses all since the `images`: by a `rollback` of every disk, or an accepted `loss`."""
+    """Loses all since the `images`: by a `rollback` of every node, or an accepted `loss`."""
     service.kill()
+    if how == "loss":
+        service.lose_keepers()
     for name in service.names:
-        empty(service.data(name))
+        empty(service.imaged(name))
         if how == "rollback" or name == "replica1":
-            shutil.copytree(images / name, service.data(name), dirs_exist_ok=True)
+            shutil.copytree(images / name, service.imaged(name), dirs_exist_ok=True)
     service.seqno = 0
     service.start()
     if how == "loss":

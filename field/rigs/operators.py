@@ -33,7 +33,7 @@ def planned(service, *flags):
 
 
 def killed_recovery(service, step, *flags):
-    words = ["recover", "--config", service.office / "operator.toml", "--die-after", step, *flags]
+    words = service.recovery_words("--die-after", step, *flags)
     run = subprocess.run([program(), *map(str, words)], capture_output=True, check=False)
     if service.is_asked_of_no_archive(run.stderr.decode()):
         return killed_recovery(service, step, *flags, "--without-archive")
@@ -142,14 +142,15 @@ def copy_live_archive(archive, copy):
 
 
 def take_images(service, *names):
-    """Copies the disks of stopped nodes, and gives what puts them back."""
+    """Copies the disks of stopped nodes, a keeper's with its machine. Gives what puts them back."""
+    images = service.office.parent / f"disks{next(plans)}"
     for name in names:
-        shutil.copytree(service.data(name), service.node(name) / "image")
+        shutil.copytree(service.imaged(name), images / name)
 
     def put_back():
         for name in names:
-            empty(service.data(name))
-            shutil.copytree(service.node(name) / "image", service.data(name), dirs_exist_ok=True)
+            empty(service.imaged(name))
+            shutil.copytree(images / name, service.imaged(name), dirs_exist_ok=True)
 
     return put_back
 

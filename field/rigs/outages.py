@@ -67,7 +67,7 @@ def lose_disks(service, *names):
 
 def begin_recovery(site, service, *flags):
     """Gives the running command, which ends with the test at the latest."""
-    words = [program(), "recover", "--config", service.office / "operator.toml", *flags]
+    words = [program(), *service.recovery_words(*flags)]
     command = site.enter_context(Popen(words, stdin=DEVNULL))
     site.callback(command.kill)
     return command

@@ -5,6 +5,7 @@ Every payment moves 1 from account A to account B, so B's balance counts the pay
 
 import ctypes
 import http.client
+import itertools
 import json
 import os
 import re
@@ -46,6 +47,7 @@ NO_LIMIT = 2**63 - 1
 port_holders = []
 # Those that a service gets if it names none.
 default_keepers = list(KEEPERS[:3])
+LAST_RESORT_TAKES_KEEPERS = False
 
 
 class BrokenPromise(AssertionError):
@@ -170,6 +172,12 @@ def sealed_ends(data):
     return {int(name[1]) for name in names if name}
 
 
+def table(role, name, port):
+    """A node's part of `cluster.toml`."""
+    address = f"127.0.0.1:{port}"
+    return f'\n[[{role}s]]\nname = "{name}"\nurl = "https://{address}"\nlisten = "{address}"\n'
+
+
 def empty(folder):
     shutil.rmtree(folder)
     folder.mkdir()
@@ -187,6 +195,7 @@ class Service:
         self.ports = {name: free_port() for name in names}
         self.processes, self.links = {}, {}
         self.paid = self.seqno = self.requests = 0
+        self.needs_last_resort = False
 
     @property
     def replicas(self):
@@ -239,6 +248,10 @@ class Service:
     def data(self, name):
         return self.node(name) / "data"
 
+    def imaged(self, name):
+        """What a rollback puts back. A keeper would know if only its disk went back."""
+        return self.node(name) if self.role(name) == "keeper" else self.data(name)
+
     def log_file(self, name):
         """Outside the node's folder, which tests destroy and put back."""
         return self.office.with_suffix(".logs") / f"{name}.log"
@@ -289,7 +302,7 @@ class Service:
             require(within(LONG, lambda name=name: self._has_started(name)), f"{name} hangs")
 
     def _has_started(self, name):
-        port = self.links[name].node_port if self.links else self.ports[name]
+        port = self.links[name].node_port if name in self.links else self.ports[name]
         with socket.socket() as probe:
             probe.settimeout(1)
             return not self.is_running(name) or probe.connect_ex(("127.0.0.1", port)) == 0
@@ -452,20 +465,61 @@ class Service:
         require(self.opens(LONG), f"{name} did not come back from its backup")
         return folder
 
+    def lose_keepers(self):
+        """Until one has succeeded, each recovery is then the last resort, onto new keepers.
+
+        Gives their names. Their folders stay, so that a test can start them again.
+        """
+        lost = self.keepers
+        for name in lost:
+            self.names.remove(name)
+            if name in self.processes:
+                self.kill(name)
+        self.needs_last_resort = bool(lost or default_keepers)
+        return lost
+
+    def add_empty_keepers(self):
+        """From a file of their own, so that the office learns of no other node that it lacks."""
+        taken = {path.name for path in (self.office / "nodes").glob("keeper*")} | set(self.ports)
+        unused = (
+            name for number in itertools.count(11) if (name := f"keeper{number}") not in taken
+        )
+        new = {name: free_port() for name in itertools.islice(unused, 3)}
+        self.names, self.ports = [*self.names, *new], self.ports | new
+        tables = "".join(table("keeper", name, port) for name, port in new.items())
+        (file := self.office.with_suffix(".keepers")).write_text(tables)
+        require((made := kedge("init", "--config", file, "--dir", self.office, "--add")).ok, made)
+        if (description := self.office.with_suffix(".toml")).exists():
+            description.write_text(description.read_text() + tables)
+        self.start(*new)
+
     def restore(self, backup):
-        """Loses every disk, and starts again with the backup on one of them."""
+        """Loses every disk and the keepers, and starts again with the backup on one replica."""
         if self.processes:
             self.stop()
+        self.lose_keepers()
         for name in self.names:
             empty(self.data(name))
         shutil.copytree(backup, self.data(self.names[0]), dirs_exist_ok=True)
         self.start()
 
+    def recovery_words(self, *flags):
+        """The command. For the last resort, this first starts the keepers that it opens with."""
+        is_aside = {"--drill", "--end-drill", "--import"} & set(flags)
+        if self.needs_last_resort and has_keepers() and not is_aside:
+            if not self.keepers and LAST_RESORT_TAKES_KEEPERS:
+                self.add_empty_keepers()
+            flags = "--without-keepers", *(it for it in flags if it != "--without-keepers")
+        return "recover", "--config", self.office / "operator.toml", *flags
+
     def recover(self, *flags, **options):
-        words = "recover", "--config", self.office / "operator.toml", *flags
+        words = self.recovery_words(*flags)
         done = kedge(*words, **options)
-        must_answer = not done.ok and self.is_asked_of_no_archive(done.text)
-        return kedge(*words, "--without-archive", **options) if must_answer else done
+        if not done.ok and self.is_asked_of_no_archive(done.text):
+            done = kedge(*words, "--without-archive", **options)
+        if done.ok and "--without-keepers" in words and "--dry-run" not in words:
+            self.needs_last_resort = False
+        return done
 
     def is_asked_of_no_archive(self, refusal):
         """Whether it is asked if it had an archive, and its operator knows that it had none."""
@@ -503,11 +557,7 @@ class Site(ExitStack):
     def add_spares(self, service, names):
         spares = self.machines(service.office, names)
         with service.office.with_suffix(".toml").open("a") as settings:
-            for name, port in spares.ports.items():
-                print(f'\n[[spares]]\nname = "{name}"', file=settings)
-                print(
-                    f'url = "https://127.0.0.1:{port}"\nlisten = "127.0.0.1:{port}"', file=settings
-                )
+            settings.writelines(table("spare", *spare) for spare in spares.ports.items())
         added = kedge("init", "--config", settings.name, "--dir", service.office, "--add")
         require(added.ok, f"init: {added}")
         spares.start()
