@@ -39,9 +39,9 @@ pub struct Shape {
     /// Nodes that hold the log with no vote, ready to take a replica's place
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=15))]
     pub spares: u16,
-    /// Nodes of which a majority holds each payment before it is acknowledged: none, or 3 or more
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=15))]
-    pub keepers: u16,
+    /// Nodes of which a majority holds each payment before it is acknowledged [default: 3, or 5 with seven replicas or more]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(..=15))]
+    pub keepers: Option<u16>,
     /// Recover with nobody acting, once the keepers have missed a leader this long [default: off]
     #[arg(long, value_name = "TIME")]
     pub recover_after: Option<RecoverAfter>,
@@ -95,13 +95,20 @@ fn cap(text: &str) -> Result<CapSetting, String> {
     }
 }
 
+impl Shape {
+    pub fn keepers(&self) -> u16 {
+        self.keepers
+            .unwrap_or(if self.replicas < 7 { 3 } else { 5 })
+    }
+}
+
 impl Default for Shape {
     fn default() -> Self {
         let snapshot_every = ClusterConfig::SNAPSHOT_EVERY;
         Self {
             replicas: 7,
             spares: 0,
-            keepers: 0,
+            keepers: None,
             recover_after: None,
             sites: Vec::new(),
             sites_needed: None,
@@ -242,7 +249,7 @@ impl Cluster {
     }
 
     fn describe(&self, shape: &Shape) -> anyhow::Result<ClusterConfig> {
-        let nodes = shape.replicas + shape.spares + shape.keepers + shape.mirrors;
+        let nodes = shape.replicas + shape.spares + shape.keepers() + shape.mirrors;
         let mut addresses = ports::free(nodes.into())?.into_iter();
         let mut machines = |role, count: u16| -> Vec<_> {
             let numbered = (1..=count.into()).zip(&mut addresses);
@@ -265,7 +272,7 @@ impl Cluster {
             credit_caps: Some(shape.credit_cap.clone()).filter(|caps| !caps.is_empty()),
             replicas: machines(NodeRole::Replica, shape.replicas),
             spares: machines(NodeRole::Spare, shape.spares),
-            keepers: machines(NodeRole::Keeper, shape.keepers),
+            keepers: machines(NodeRole::Keeper, shape.keepers()),
             mirrors: machines(NodeRole::Mirror, shape.mirrors),
         };
         let mut sites = shape.sites.iter();
