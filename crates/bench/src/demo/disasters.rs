@@ -10,6 +10,7 @@ use kedge_node::config::NodeRole;
 use kedge_restore::Report;
 
 use super::banks::Banks;
+use super::reopenings::{Backup, open_segments};
 
 /// How many payments each identity gets before its disaster.
 pub const PAYMENTS_AN_EPOCH: usize = 400;
@@ -56,11 +57,12 @@ pub async fn survive(
     cluster: &Cluster,
     banks: &Banks,
     numbers: RangeInclusive<u32>,
+    backup: &mut Backup,
     out: Output,
 ) -> anyhow::Result<u32> {
     let mut killed_halfway = 0;
     for (number, disaster) in numbers.zip(SCHEDULE.into_iter().cycle()) {
-        let story = disaster.strike(cluster).await?;
+        let story = disaster.strike(cluster, backup).await?;
         killed_halfway += u32::from(matches!(disaster, Disaster::Aftershock { .. }));
         let began = Instant::now();
         cluster.command("recover")?.run::<Report>().await?;
@@ -76,7 +78,7 @@ pub async fn survive(
 }
 
 impl Disaster {
-    async fn strike(self, cluster: &Cluster) -> anyhow::Result<String> {
+    async fn strike(self, cluster: &Cluster, backup: &mut Backup) -> anyhow::Result<String> {
         let replicas = cluster.listing()?.names(NodeRole::Replica);
         if !matches!(self, Self::Leak) {
             cluster.kill(&replicas).await?;
@@ -97,12 +99,16 @@ impl Disaster {
                 "every replica is killed, and all their disks are lost".into()
             }
             Self::Aftershock { step, when } => {
+                let before = open_segments(cluster)?;
                 cluster
                     .command("recover")?
                     .with("--die-after", step)
                     .run_to_its_death()
                     .await?;
                 cluster.kill(&replicas).await?;
+                if step == "mint" {
+                    backup.add_branch(cluster, &before)?;
+                }
                 format!("the recovery is killed too, {when}")
             }
         })

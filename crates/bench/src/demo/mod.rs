@@ -61,17 +61,16 @@ impl Arguments {
         let began = Instant::now();
         let shape = Shape {
             spares: 3,
-            keepers: 5,
             snapshot_every: SNAPSHOT_EVERY,
             ..Shape::default()
         };
         cluster.up(&shape).await?;
         out.narrate(format_args!(
             "{} replicas, {} spares and {} keepers are running, each a process with its own disk and port.",
-            shape.replicas, shape.spares, shape.keepers
+            shape.replicas, shape.spares, shape.keepers()
         ));
         let banks = Banks::start(cluster, shape.banks).await?;
-        let snapshot = reopenings::first_snapshot(cluster).await?;
+        let mut backup = reopenings::first_snapshot(cluster).await?;
         out.narrate(format_args!(
             "{} banks are paying over HTTPS, and will keep at it. The first snapshot is written.\n\n\
              Now {} disasters. Each recovery retires the service's key and certificate for good,\n\
@@ -79,11 +78,12 @@ impl Arguments {
             shape.banks, self.recoveries
         ));
         unattended::survive(cluster, &banks, out).await?;
-        let killed_halfway = disasters::survive(cluster, &banks, 2..=self.recoveries, out).await?;
+        let numbers = 2..=self.recoveries;
+        let killed_halfway = disasters::survive(cluster, &banks, numbers, &mut backup, out).await?;
         let acknowledged = banks.stop().await?;
 
         let [oldest_snapshot, deleted_sidecar, forged_chain] =
-            reopenings::show(cluster, &snapshot, out).await?;
+            reopenings::show(cluster, &backup, out).await?;
         let payments_lost = acknowledged.missing_from(cluster).await?;
         anyhow::ensure!(
             payments_lost == 0,
@@ -96,7 +96,7 @@ impl Arguments {
         ));
         Ok(Summary {
             replicas: shape.replicas,
-            keepers: shape.keepers,
+            keepers: shape.keepers(),
             banks: shape.banks,
             recoveries: self.recoveries,
             killed_halfway,

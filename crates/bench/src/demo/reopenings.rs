@@ -8,8 +8,9 @@ use anyhow::{Context, ensure};
 use kedge_commands::cluster::Cluster;
 use kedge_commands::output::Output;
 use kedge_commands::subcommand::Subcommand;
+use kedge_node::config::NodeRole;
 use kedge_restore::{ChainFrom, Report};
-use kedge_store::{LocalDisk, snapshot};
+use kedge_store::{LocalDisk, Prefix, SegmentName, snapshot};
 use kedge_trust::{Epoch, Link, Sidecar};
 use serde::de::IgnoredAny;
 use tokio::time::{sleep, timeout};
@@ -26,10 +27,57 @@ enum Beside {
     Forged,
 }
 
-/// A copy of a snapshot, which outlasts the disasters that take every replica's disk.
+/// Copies of files, which outlast the disasters that take every replica's disk.
 pub struct Backup {
+    /// The snapshot's.
     path: PathBuf,
     bytes: Vec<u8>,
+    /// The opening of each identity that a killed recovery left dangling, by its file's name.
+    branches: Vec<(String, Vec<u8>)>,
+}
+
+impl Backup {
+    /// Adds the opening that a killed recovery has left on some replica, and that none had `before`.
+    pub fn add_branch(&mut self, cluster: &Cluster, before: &OpenSegments) -> anyhow::Result<()> {
+        let identities = Vec::from_iter(before.iter().filter_map(|(name, _)| identity_of(name)));
+        let is_new =
+            |name: &SegmentName| identity_of(name).is_some_and(|it| !identities.contains(&it));
+        let (name, path) = (open_segments(cluster)?.into_iter())
+            .find(|(name, _)| is_new(name))
+            .context("the killed recovery left no branch")?;
+        self.branches.push((name.to_string(), fs::read(path)?));
+        Ok(())
+    }
+
+    fn put_back(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        fs::write(&self.path, &self.bytes)?;
+        for replica in cluster.listing()?.with_role(NodeRole::Replica) {
+            for (name, bytes) in &self.branches {
+                fs::write(replica.data.join(name), bytes)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub type OpenSegments = Vec<(SegmentName, PathBuf)>;
+
+/// Those on any replica's disk.
+pub fn open_segments(cluster: &Cluster) -> anyhow::Result<OpenSegments> {
+    let mut all = OpenSegments::new();
+    for replica in cluster.listing()?.with_role(NodeRole::Replica) {
+        for name in SegmentName::list_open(&LocalDisk::new(&replica.data))? {
+            all.push((name, replica.data.join(name.to_string())));
+        }
+    }
+    Ok(all)
+}
+
+fn identity_of(name: &SegmentName) -> Option<Prefix> {
+    match *name {
+        SegmentName::Open { identity, .. } => Some(identity),
+        _ => None,
+    }
 }
 
 /// Waits for the service's first snapshot, and backs it up.
@@ -40,7 +88,12 @@ pub async fn first_snapshot(cluster: &Cluster) -> anyhow::Result<Backup> {
             if let Some(oldest) = snapshot::list(&disk)?.first() {
                 let path = disk.path(&oldest.name);
                 let bytes = fs::read(&path)?;
-                return Ok(Backup { path, bytes });
+                let branches = Vec::new();
+                return Ok(Backup {
+                    path,
+                    bytes,
+                    branches,
+                });
             }
             sleep(Duration::from_millis(10)).await;
         }
@@ -76,7 +129,7 @@ async fn reopen(
     cluster.until_quiet().await?;
     cluster.down().await?;
     let replayed: Report = offline(cluster, "rehearse --full-replay")?.run().await?;
-    fs::write(&snapshot.path, &snapshot.bytes).context("the backup could not be put back")?;
+    (snapshot.put_back(cluster)).context("the backup could not be put back")?;
     offline(cluster, "sidecars")?.run::<IgnoredAny>().await?;
     beside.arrange(&snapshot.path.with_extension("endorsements"))?;
 
@@ -86,6 +139,16 @@ async fn reopen(
         .run()
         .await?;
     out.narrate(format_args!("     {}", beside.check(&report)?));
+    let (left, ignored) = (snapshot.branches.len(), report.dangling_ignored);
+    ensure!(
+        ignored == left as u64,
+        "killed recoveries left {left} branches, and this one met {ignored}:\n{report}"
+    );
+    if left > 0 {
+        out.narrate(format_args!(
+            "     Identities that killed recoveries left dangling on the disks, and that it ignored: {left}."
+        ));
+    }
     ensure!(
         (report.seqno, report.state_digest) == (replayed.seqno, replayed.state_digest),
         "the recovery reached another state than a full replay:\n{report}\n{replayed}"
@@ -128,9 +191,8 @@ impl Beside {
             .filter(|used| used.epoch == Epoch(0));
         let story = match (self, used, &report.rejected[..]) {
             (Self::Sound, Some(used), []) if used.chain_from == ChainFrom::Sidecar => format!(
-                "The snapshot of epoch 0 is used: {} links in its sidecar lead to the certificate.\n     \
-                 The {} identities that killed recoveries left dangling are ignored.",
-                used.chain_links, report.dangling_ignored
+                "The snapshot of epoch 0 is used: {} links in its sidecar lead to the certificate.",
+                used.chain_links
             ),
             (Self::Nothing, Some(used), []) if used.chain_from == ChainFrom::Ledger => format!(
                 "The snapshot is still used: its {} links are collected from the ledger.",
