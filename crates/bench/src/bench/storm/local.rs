@@ -53,9 +53,8 @@ pub async fn storms(
         ..Shape::default()
     })?;
     let listing = cluster.listing()?;
-    cluster
-        .start(&listing.names(NodeRole::Replica), &Launch::Serve)
-        .await?;
+    let core = [NodeRole::Replica, NodeRole::Keeper].map(|role| listing.names(role));
+    cluster.start(&core.concat(), &Launch::Serve).await?;
     let watcher = Watcher::new(cluster, &arguments.traffic, out).await?;
     let weather = Weather {
         cluster,

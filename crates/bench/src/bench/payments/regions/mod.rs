@@ -67,9 +67,6 @@ pub struct Arguments {
     /// Transactions between snapshots
     #[arg(long, value_name = "N", default_value_t = 200_000)]
     snapshot_every: u64,
-    /// No keepers, and `sites_needed = 3`. Operators recover, and accept a possible loss
-    #[arg(long)]
-    without_keepers: bool,
     /// All 14 banks are busy, and none uses Python
     #[arg(long)]
     only_rust: bool,
@@ -88,14 +85,8 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(mut self, out: Output) -> anyhow::Result<()> {
-        self.by_hand |= self.without_keepers || self.fault == Fault::EveryMachine;
+        self.by_hand |= self.fault == Fault::EveryMachine;
         self.only_rust |= self.traffic.peak;
-        let harms_keepers = self.with.iter().any(|it| *it != Mishap::ArchiveGone)
-            || !self.fault.is_disaster() && self.fault != Fault::Nothing;
-        ensure!(
-            !(self.without_keepers && harms_keepers),
-            "that fault needs keepers"
-        );
         ensure!(
             self.fault.is_disaster() || self.with.is_empty() && !self.cut_off,
             "--with and --cut-off go with a fault that takes replicas"
@@ -132,17 +123,11 @@ impl Arguments {
     /// What `cluster.toml` has besides the nodes.
     fn settings(&self) -> String {
         let banks = Vec::from_iter((0..BANKS).map(bank_name));
-        let protection = match (self.without_keepers, self.by_hand) {
-            // Releases that know no keepers know no such setting.
-            (true, _) if self.program.is_some() => "banks_follow = 'approved'",
-            (true, _) => "banks_follow = 'approved'\nwithout_keepers = true",
-            (false, true) => "",
-            (false, false) => "recover_after = '1s'",
-        };
+        let recover_after = if self.by_hand { "off" } else { "1s" };
         format!(
             "banks = {banks:?}\noperators = 3\noperators_needed = 2\narchive = 'archive'\n\
              credit_caps = [{{ currency = '{CURRENCY}', amount = {} }}]\n\
-             snapshot_every = {}\n{protection}\n",
+             snapshot_every = {}\nrecover_after = '{recover_after}'\n",
             i64::MAX,
             self.snapshot_every
         )

@@ -60,13 +60,8 @@ pub async fn recover(
     if let Some(oldest) = &oldest {
         words += &format!(" --snapshot {oldest}");
     }
-    let loss = if arguments.without_keepers {
-        "--accept-loss"
-    } else {
-        ""
-    };
     phases.note(FIRST_COMMAND);
-    (machines.command(&format!("{words} --dry-run --plan plan.json {loss}"))).await?;
+    (machines.command(&format!("{words} --dry-run --plan plan.json"))).await?;
     phases.note("dry run done");
     approve(machines, "plan.json").await?;
     phases.note(LAST_APPROVAL);

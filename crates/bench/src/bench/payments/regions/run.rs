@@ -122,9 +122,7 @@ pub async fn measure(
 async fn found(arguments: &Arguments, machines: &mut Machines<'_>) -> anyhow::Result<()> {
     machines.describe("replica", &places::REPLICAS)?;
     machines.describe("spare", &places::SPARES)?;
-    if !arguments.without_keepers {
-        machines.describe("keeper", &places::KEEPERS)?;
-    }
+    machines.describe("keeper", &places::KEEPERS)?;
     machines.describe("mirror", &vec![places::MIRRORS; arguments.mirrors.into()])?;
     (machines.command("init --config cluster.toml --dir office")).await?;
     let everyone = machines.names(|_| true);
