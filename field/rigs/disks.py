@@ -74,6 +74,18 @@ int statx(int folder, const char *path, int flags, unsigned mask, void *facts) {
 }
 """
 
+# Opening the ledger's first sealed segment takes two seconds.
+FIRST_SEGMENT = r"""
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int open64(const char *path, int flags, int mode) {
+    if (strstr(path, "ledger/00000000000000000001-0")) sleep(2);
+    return syscall(SYS_openat, -100, path, flags, mode);
+}
+"""
+
 
 def library(site, name, source):
     """Builds a library to preload."""
@@ -101,6 +113,11 @@ def use_freezing_disks(site):
 def slow_notices(site, service, name):
     """Once that node is started again."""
     service.environments[name] = {"LD_PRELOAD": str(library(site, "notices", NOTICES))}
+
+
+def slow_first_segment(site, service, name):
+    """Once that node is started again."""
+    service.environments[name] = {"LD_PRELOAD": str(library(site, "first", FIRST_SEGMENT))}
 
 
 def watch_pledges(site):

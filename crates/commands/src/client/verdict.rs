@@ -45,13 +45,7 @@ impl StatusSummary {
                     .iter()
                     .any(|node| node.name == name && node.confirming().is_some())
         };
-        // Where no node has all of it, one that is open has all that there is.
-        let is_complete = (nodes.iter().filter_map(|node| node.status))
-            .any(|it| it.history_complete && it.role != Role::Mirror);
-        let is_whole = |status: &Status| match is_complete {
-            true => status.history_complete,
-            false => status.state == Readiness::Open,
-        };
+        let is_whole = has_all_history(nodes.iter().filter_map(|node| node.status));
         let has_history = |name: &str| {
             (nodes.iter()).any(|node| node.name == name && node.status.is_some_and(is_whole))
         };
@@ -102,6 +96,18 @@ impl StatusSummary {
             site_losses: sites.losses,
             recover_after: listing.map(|it| RecoverAfter(it.recover_after_ms)),
         }
+    }
+}
+
+/// Whether a node has all the history that `all` of them do. Where none has the whole of it, one that
+/// is open has all that there is.
+pub fn has_all_history<'a>(
+    mut all: impl Iterator<Item = &'a Status>,
+) -> impl Fn(&Status) -> bool + Copy {
+    let is_complete = all.any(|it| it.history_complete && it.role != Role::Mirror);
+    move |status| match is_complete {
+        true => status.history_complete,
+        false => status.state == Readiness::Open,
     }
 }
 

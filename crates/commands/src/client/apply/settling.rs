@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::differences::Goal;
 use crate::client::connection::Connection;
 use crate::client::nodes::find;
-use crate::client::verdict::names;
+use crate::client::verdict::{self, names};
 use crate::client::waits::{
     POLL_GAP, removal_known_in, wait_for_history, wait_for_keepers, wait_for_leader, watch,
 };
@@ -138,7 +138,13 @@ pub async fn until_settled<'a>(
     let is_open = |status: &Status| status.can_commit && status.state == Readiness::Open;
     let running = (replicas.iter().chain(&spares)).filter(|it| !absent.contains(&it.name.as_str()));
     out.say("Waiting until every replica and spare that runs is open.");
-    try_join_all(running.map(|it| watch(&client, it, patience, is_open))).await?;
+    try_join_all((running.clone()).map(|it| watch(&client, it, patience, is_open))).await?;
+    // One that has just started is open before it has checked its history.
+    let all = join_all(running.clone().map(|it| client.status(&it.url))).await;
+    let is_whole = verdict::has_all_history(all.iter().flatten());
+    let is_warm = |status: &Status| is_open(status) && is_whole(status);
+    let spares = running.filter(|it| spares.contains(it));
+    try_join_all(spares.map(|it| watch(&client, it, patience, is_warm))).await?;
     Ok(absent)
 }
 
