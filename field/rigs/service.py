@@ -190,7 +190,7 @@ class Service:
         """`names` may be a dictionary, which gives each node's site."""
         self.office, self.names, self.network = office, list(names), network
         self.sites = dict(names) if isinstance(names, dict) else {}
-        self.settings, self.environments = {}, {}
+        self.settings, self.environments, self.certificates = {}, {}, {}
         self.identity = office / "service.pem"
         self.ports = {name: free_port() for name in names}
         self.processes, self.links = {}, {}
@@ -225,6 +225,8 @@ class Service:
             lines += [f"[[{self.role(name)}s]]", f'name = "{name}"']
             lines += [f'url = "https://127.0.0.1:{port}"', f'listen = "127.0.0.1:{listen}"']
             lines += [f'site = "{self.sites[name]}"'] if self.sites.get(name) else []
+            if name in self.certificates:
+                lines += [f'certificate = "{self.certificates[name]}"']
         config = self.office.with_suffix(".toml")
         config.write_text("\n".join(lines))
         made = kedge("init", "--config", config, "--dir", self.office, *flags)
@@ -567,6 +569,10 @@ class Site(ExitStack):
         """An open service. The settings are those of `cluster.toml`, and `proxied`."""
         service = self.machines(self.dir / name, names)
         service.init(banks=["bank"], snapshot_every=snapshot_every, **settings)
+        return self.open(service)
+
+    def open(self, service):
+        """Starts a new service, and opens the accounts A and B."""
         service.start()
         terms = {"bank": "bank", "currency": "EUR", "credit_limit": 10**9}
         accounts = {"accounts": [{"id": "A", **terms}, {"id": "B", **terms}]}

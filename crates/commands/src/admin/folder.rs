@@ -170,6 +170,12 @@ impl KeyFiles {
         self.fingerprint()
     }
 
+    /// Stores the certificate in `file`, whose key is elsewhere.
+    pub fn take_certificate(&self, file: &Path) -> anyhow::Result<Fingerprint> {
+        replace(&self.certificate, read(file)?)?;
+        self.fingerprint()
+    }
+
     /// Writes a copy of both files. An existing key is never replaced.
     pub fn copy_to(&self, other: &Self) -> anyhow::Result<()> {
         let secret = read(&self.key)?;

@@ -18,7 +18,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::folder::{self, Folder};
-use super::node_lists;
+use super::{keeper_hosts, node_lists};
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Args)]
@@ -72,10 +72,7 @@ impl Arguments {
         }
         text +=
             "Move each folder to its machine, and run `kedge node --config FOLDER/node.toml`.\n";
-        if (cluster.keepers.iter()).any(|keeper| nodes.iter().any(|it| it.name == keeper.name)) {
-            text += "Give each keeper's folder to whoever administers it, and delete it here: an \
-                     intruder who finds those keys can lead every bank away.\n";
-        }
+        text += &keeper_hosts::advice(&cluster, &nodes);
         if !self.add && cluster.operators() > 1 {
             text += "Give each operator their key from operators/, and delete it there: whoever \
                      has that folder can approve alone.\n";
@@ -105,6 +102,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         );
         bail!(Refusal::new(Code::AlreadyInitialised, message));
     }
+    keeper_hosts::check(cluster, &cluster.keepers, Vec::new())?;
     folder.operator().generate("operator")?;
     if cluster.operators.is_some() || cluster.operators() > 1 {
         folder.operator().copy_to(&folder.nth_operator(1))?;
@@ -169,6 +167,11 @@ pub fn add_nodes(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec
             "every node in the file is prepared already; add the new one, under a new name";
         bail!(Refusal::new(Code::BadSettings, message));
     }
+    let keepers = machines.iter().filter(|it| it.0 == NodeRole::Keeper);
+    let known = operator.nodes().chain(&operator.removed);
+    let mut taken = Vec::from_iter(known.map(|node| (node.key, node.name.as_str())));
+    taken.extend((folder.operator_keys().into_iter()).map(|key| (key, "an operator")));
+    keeper_hosts::check(&cluster, keepers.map(|it| it.1), taken)?;
     (machines.par_iter()).try_for_each(|(_, machine)| folder.node(&machine.name).begin())?;
     nodes.extend(prepare_nodes(folder, &cluster, operator)?);
     hand_out(folder, &nodes, &anchor)?;
@@ -250,11 +253,15 @@ fn prepare_nodes(
     mut operator: OperatorConfig,
 ) -> anyhow::Result<Vec<Member>> {
     let machines = new_machines(folder, cluster, &operator)?;
-    let nodes = machines.par_iter().map(|(_, Machine { name, url, .. })| {
+    let nodes = machines.par_iter().map(|(_, machine)| {
+        let Machine { name, url, .. } = machine;
         let node = folder.node(name);
         folder::create_private(node.path())
             .with_context(|| format!("cannot make {}", node.path().display()))?;
-        let key = node.keys().generate(name)?;
+        let key = match &machine.certificate {
+            Some(file) => node.keys().take_certificate(file)?,
+            None => node.keys().generate(name)?,
+        };
         Ok(Member {
             name: name.clone(),
             url: url.clone(),
@@ -340,7 +347,8 @@ fn node_config(
     let others = |nodes: &[Member]| {
         Vec::from_iter(nodes.iter().filter(|it| it.name != machine.name).cloned())
     };
-    let keeps_history = role != NodeRole::Mirror;
+    // A keeper's host has no credentials for it, and so keeps all history itself.
+    let uses_archive = role != NodeRole::Mirror && machine.certificate.is_none();
     Ok(NodeConfig {
         name: machine.name.clone(),
         role: match role {
@@ -356,8 +364,8 @@ fn node_config(
         identity: folder::IDENTITY.into(),
         operator: folder::OPERATOR_CERTIFICATE.into(),
         other_operators: Vec::new(),
-        archive: cluster.archive.clone().filter(|_| keeps_history),
-        disk_budget: cluster.disk_budget.filter(|_| keeps_history),
+        archive: cluster.archive.clone().filter(|_| uses_archive),
+        disk_budget: cluster.disk_budget.filter(|_| uses_archive),
         leader_timeout: cluster.leader_timeout,
         peers: match role {
             NodeRole::Keeper => [&operator.replicas, &operator.spares, &operator.keepers]

@@ -5,6 +5,7 @@ pub mod certificate;
 mod drill;
 pub mod folder;
 pub mod init;
+mod keeper_hosts;
 mod mount;
 mod node;
 pub mod node_lists;

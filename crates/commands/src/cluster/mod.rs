@@ -268,6 +268,7 @@ impl Cluster {
             banks_follow: shape.banks_follow,
             sites_needed: shape.sites_needed,
             without_keepers: false,
+            own_keepers: false,
             recover_after: shape.recover_after,
             credit_caps: Some(shape.credit_cap.clone()).filter(|caps| !caps.is_empty()),
             replicas: machines(NodeRole::Replica, shape.replicas),
@@ -330,5 +331,6 @@ fn machine(role: NodeRole, number: usize, address: std::net::SocketAddr) -> Mach
         listen: Some(address),
         site: None,
         aliases: Vec::new(),
+        certificate: None,
     }
 }

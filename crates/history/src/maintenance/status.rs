@@ -191,13 +191,17 @@ impl State {
 
     fn archive_alarm(&self, now: Duration) -> Option<String> {
         let (Some(archive), place) = (&self.archive, &self.inventory.archive.place) else {
-            return self.former_archive.as_ref().map(|place| {
-                format!(
-                    "this ledger has had the archive {place}, and this node has none set. Set \
+            // One that never uploads leaves no gap there, and with no archive it drops nothing.
+            let former = self.former_archive.as_ref();
+            return former
+                .filter(|_| !self.settings.only_reads_archive)
+                .map(|place| {
+                    format!(
+                        "this ledger has had the archive {place}, and this node has none set. Set \
                      `archive` in its node.toml. To do without one, delete {FORMER_ARCHIVE} from \
                      every node's data directory. Then restart it"
-                )
-            });
+                    )
+                });
         };
         let failure = match archive.recognition(now) {
             Recognition::Refused(why) => {

@@ -228,8 +228,13 @@ fn a_backup_alone_brings_the_service_back_once_the_loss_is_accepted() {
 
 #[test]
 fn init_takes_the_sample_file_and_never_replaces_a_service() {
-    let dir = scratch();
-    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/cluster.toml");
+    let (dir, hosts) = (scratch(), scratch());
+    let sample = hosts.path().join("cluster.toml");
+    fs::write(&sample, include_str!("../../../../deploy/cluster.toml")).unwrap();
+    for number in 1..=5 {
+        let key = hosts.path().join(format!("keeper{number}"));
+        kedge("key").arg("new").arg(key).ok();
+    }
     assert_eq!(
         init(&sample, dir.path()).ok()["nodes"]
             .as_array()

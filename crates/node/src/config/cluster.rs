@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroU64};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use kedge_books::limits::check_name;
@@ -42,6 +42,9 @@ pub struct ClusterConfig {
     /// The operator accepts that the loss of his own machines can take acknowledged payments.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub without_keepers: bool,
+    /// The operator runs keepers on his replicas' or spares' machines, and knows that one fault takes both.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub own_keepers: bool,
     /// How long the keepers must miss a leader before the service recovers by itself.
     pub recover_after: Option<RecoverAfter>,
     pub credit_caps: Option<Vec<CapSetting>>,
@@ -70,6 +73,8 @@ pub struct Machine {
     /// Other host names or addresses by which banks reach this replica.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub aliases: Vec<String>,
+    /// Of a key that this keeper's host has made, and shows nobody.
+    pub certificate: Option<PathBuf>,
 }
 
 impl ClusterConfig {
@@ -174,17 +179,34 @@ impl ClusterConfig {
         }
     }
 
+    /// Refuses a keeper on a replica's or a spare's machine, unless the file says that this is meant.
+    pub fn check_place_of(&self, keeper: &Machine) -> Result<(), String> {
+        let beside = self.log_holders().find(|node| node.host() == keeper.host());
+        match beside.filter(|_| !self.own_keepers && !keeper.is_on_loopback()) {
+            Some(node) => Err(format!(
+                "{} is on the machine of {}, so whatever destroys one destroys both. Have others \
+                 host the keepers. If nobody can, put `own_keepers = true` at the top of the file",
+                keeper.name, node.name
+            )),
+            None => Ok(()),
+        }
+    }
+
     fn log_holders(&self) -> impl Iterator<Item = &Machine> {
         self.replicas.iter().chain(&self.spares)
     }
 }
 
 impl Machine {
+    fn host(&self) -> Option<String> {
+        let (host, _) = kedge_peer::tls::host_and_port(&self.url).ok()?;
+        Some(host.to_ascii_lowercase())
+    }
+
     fn is_on_loopback(&self) -> bool {
         self.listen.is_some_and(|at| at.ip().is_loopback())
-            || kedge_peer::tls::host_and_port(&self.url).is_ok_and(|(host, _)| {
-                host.eq_ignore_ascii_case("localhost")
-                    || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+            || self.host().is_some_and(|host| {
+                host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
             })
     }
 
@@ -215,7 +237,16 @@ impl Settings for ClusterConfig {
                 check_name("a site's name", site).map_err(|invalid| invalid.to_string())?;
             }
             check_aliases(&machine.aliases)?;
+            machine.certificate = machine.certificate.take().map(|file| folder.join(file));
         }
+        let mut others = self.log_holders().chain(&self.mirrors);
+        if let Some(node) = others.find(|one| one.certificate.is_some()) {
+            return Err(format!(
+                "{} has a certificate, but only a keeper's host brings a key of its own",
+                node.name
+            ));
+        }
+        drop(others);
         if let Some(mirror) = self.mirrors.iter().find(|one| !one.aliases.is_empty()) {
             return Err(format!(
                 "the mirror {} has aliases, but its certificate names only the host in its url",
