@@ -33,8 +33,8 @@ def transfer_of_size(size):
 
 def test_the_limits_are_exact_and_a_pacs009_pays(site, service):
     payer = Gateway(site, service, "bank")
-    assert payer.send(pacs008(transfer_of_size(8192))) == ["ACSC"]
-    assert payer.send(pacs008(transfer_of_size(8193))) == ["RJCT FF01"]
+    assert payer.send(pacs008(transfer_of_size(65536))) == ["ACSC"]
+    assert payer.send(pacs008(transfer_of_size(65537))) == ["RJCT FF01"]
     many = [
         f"<CdtTrfTxInf><PmtId><EndToEndId>e</EndToEndId><UETR>{new_uetr()}</UETR></PmtId>"
         f'<IntrBkSttlmAmt Ccy="EUR">0.01</IntrBkSttlmAmt>{agents(Dbtr=BANK, Cdtr=OTHER)}'
@@ -48,7 +48,7 @@ def test_the_limits_are_exact_and_a_pacs009_pays(site, service):
 
 
 def test_the_largest_transfer_is_known_under_a_longer_msgid(site, service):
-    payer, largest = Gateway(site, service, "bank"), transfer_of_size(8192)
+    payer, largest = Gateway(site, service, "bank"), transfer_of_size(65536)
     for id in "m1", "m2":
         require(payer.send(pacs008(largest, id=id)) == ["ACSC"], "it did not settle")
     again = payer.send(pacs008(largest, id="m10"))

@@ -50,7 +50,7 @@ def is_message(item, message):
 
 def test_a_transfer_settles_once_and_its_payee_gets_the_message(site, service, payer, payee):
     uetr = new_uetr()
-    assert payer.send(pacs028(uetr)) == ["NOOR"]
+    assert payer.send(pacs028(uetr)) == ["AG09"]
     message = pacs008(transfer(uetr, "12.5"))
     assert payer.send(message) == ["ACSC"]
     forgetful = Gateway(site, service, "bank", agents=AGENTS.replace(OTHER, "GONEFRPP"))
@@ -95,7 +95,7 @@ def test_the_payee_decides_a_hold_and_returns_it_once(service, payer, payee):
     assert all(is_message(*pair) for pair in zip(held, messages, strict=True))
 
     assert payer.send(pacs002(taken, "ACCP")) == ["AG01"]
-    assert payee.send(pacs002(taken, "ACTC")) == ["NARR"]
+    assert payee.send(pacs002(taken, "ACWC")) == ["NARR"]
     assert payee.send(pacs002(taken, "RJCT", return_id="r1")) == ["AG03"]
     on_a_recall = pacs002(taken, "ACCP", return_id="r1").replace(
         "pacs.004.001.10", "camt.056.001.08"
@@ -110,7 +110,7 @@ def test_the_payee_decides_a_hold_and_returns_it_once(service, payer, payee):
         assert found == [(taken, "ACSC"), (refused, "RJCT MS03")]
     assert payee.inbox("payments")[0] == []
 
-    assert payee.send(pacs004(refused, "1", "r1")) == ["RJCT NOOR"]
+    assert payee.send(pacs004(refused, "1", "r1")) == ["RJCT AG09"]
     assert payee.send(pacs004(taken, "2", "r1")) == ["RJCT AM09"]
     back = pacs004(taken, "0.4", "r2")
     assert payee.send(back) == payee.send(back) == ["ACSC"]

@@ -43,7 +43,7 @@ def test_one_to_an_unknown_agent_stays_rejected_once_that_is_listed(site, servic
 def test_one_that_was_early_or_large_stays_rejected_when_it_no_longer_is(site, service):
     day = f"<IntrBkSttlmDt>{stamp(3 * 86400)[:10]}</IntrBkSttlmDt>"
     early, large = transfer(new_uetr()).replace("<ChrgBr>", day + "<ChrgBr>"), transfer(new_uetr())
-    large = large.replace("A shop", "A shop" + "x" * (8192 - len(pacs008(large).encode())))
+    large = large.replace("A shop", "A shop" + "x" * (65536 - len(pacs008(large).encode())))
     said = Gateway(site, service, "bank").send(pacs008(early, large, id="m10"))
     assert said == ["RJCT DT01", "RJCT FF01"]
     with clocks_off_by("+3d"):
@@ -64,7 +64,11 @@ def test_a_file_of_agents_that_is_cut_off_in_a_hold_is_refused(site, service):
     ("before", "fault", "code"),
     [
         ("</GrpHdr>", "<IntrBkSttlmDt>2025-01-31T00:00:00</IntrBkSttlmDt>", "DT01"),
-        ("</FIToFICstmrCdtTrf>", f"<SplmtryData><Envlp>{'x' * 8200}</Envlp></SplmtryData>", "FF01"),
+        (
+            "</FIToFICstmrCdtTrf>",
+            f"<SplmtryData><Envlp>{'x' * 65600}</Envlp></SplmtryData>",
+            "FF01",
+        ),
     ],
     ids=["a date", "shared data"],
 )

@@ -87,7 +87,7 @@ def text(element, path):
 def told(report):
     """Each transaction's status and reason, such as `RJCT AM04`."""
     return [
-        " ".join(filter(None, (text(each, "TxSts"), text(each, "Rsn/Cd"))))
+        " ".join(filter(None, (text(each, "TxSts"), each.findtext(".//{*}Rsn/*"))))
         for each in report.iterfind(".//{*}TxInfAndSts")
     ]
 

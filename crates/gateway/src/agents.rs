@@ -2,15 +2,14 @@
 
 use std::collections::HashMap;
 
-use chrono::{TimeDelta, Utc};
 use kedge_books::limits::{MAX_ATTACHMENT_BYTES, check_name};
 use kedge_client::{Attachment, Hold, Payment, PaymentId, PaymentName};
-use kedge_iso20022::{Agent, Amount, Fault, MAX_SINGLE_BYTES, Names, Transfer, Uetr};
+use kedge_iso20022::{Agent, Amount, Fault, MAX_PACKED_BYTES, Names, Transfer, Uetr};
 use kedge_trust::Hash;
 
-const _: () = assert!(MAX_SINGLE_BYTES <= MAX_ATTACHMENT_BYTES);
-/// How far the earliest time zone is ahead of UTC.
-const EARLIEST_ZONE: TimeDelta = TimeDelta::hours(14);
+use crate::terms;
+
+const _: () = assert!(MAX_PACKED_BYTES <= MAX_ATTACHMENT_BYTES);
 
 /// An agent's account in one currency.
 pub struct Route {
@@ -54,7 +53,16 @@ impl Agents {
         Ok(())
     }
 
+    /// The payment to send for `transfer`, if it may be sent now.
     pub fn payment(&self, names: &Names, transfer: &Transfer) -> Result<Payment, Fault> {
+        let terms = transfer.terms.as_ref().map_err(Fault::clone)?;
+        let mut payment = self.movement(names, transfer)?;
+        terms::apply(terms, self, &mut payment)?;
+        Ok(payment)
+    }
+
+    /// The same, whatever its terms say.
+    pub(crate) fn movement(&self, names: &Names, transfer: &Transfer) -> Result<Payment, Fault> {
         let currency = transfer.amount.currency();
         let from = self.route(&transfer.payer, currency)?;
         let to = self.route(&transfer.payee, currency)?;
@@ -78,38 +86,57 @@ impl Agents {
     }
 
     pub(crate) fn bank(&self, agent: &Agent) -> Result<&str, Fault> {
-        Ok(&self.routes(agent)?[0].bank)
+        Ok(&self.routes(agent)?[0][0].bank)
     }
 
     pub(crate) fn owner(&self, account: &str) -> Option<&str> {
         self.banks_by_account.get(account).map(String::as_str)
     }
 
-    fn routes(&self, Agent { element, names }: &Agent) -> Result<&[Route], Fault> {
-        let found = names.iter().find_map(|it| self.routes.get(main_office(it)));
-        found.map(Vec::as_slice).ok_or_else(|| {
-            Fault::new(
-                "RC01",
-                format!("{element} {:?} is not in the file of agents", names[0]),
-            )
-        })
+    /// For each of the agent's names that is listed, its routes. They are all of one bank.
+    fn routes(&self, agent: &Agent) -> Result<Vec<&[Route]>, Fault> {
+        let listed = |name: &String| {
+            let name = main_office(name);
+            let bare = || self.routes.get(routing_number(name)?);
+            self.routes.get(name).or_else(bare).map(Vec::as_slice)
+        };
+        let found = Vec::from_iter(agent.exact_names.iter().filter_map(listed));
+        let Some(first) = found.first() else {
+            let (element, name) = (&agent.element, &agent.exact_names[0]);
+            let text = format!("{element} {name:?} is not in the file of agents");
+            return Err(Fault::new("RC01", text));
+        };
+        match found.iter().all(|it| it[0].bank == first[0].bank) {
+            true => Ok(found),
+            false => Err(ambiguous(agent, "banks")),
+        }
     }
 
     fn route(&self, agent: &Agent, currency: &str) -> Result<&Route, Fault> {
-        let found = self
-            .routes(agent)?
-            .iter()
-            .find(|it| it.currency == currency);
-        found.ok_or_else(|| {
-            Fault::new(
-                "AM03",
-                format!(
-                    "{} has no {currency} account in the file of agents",
-                    agent.element
-                ),
-            )
-        })
+        let routes = self.routes(agent)?;
+        let element = &agent.element;
+        let found = routes[0].iter().find(|it| it.currency == currency);
+        let found = found.ok_or_else(|| {
+            let text = format!("{element} has no {currency} account in the file of agents");
+            Fault::new("AM03", text)
+        })?;
+        let is_another = |it: &Route| it.currency == currency && it.account != found.account;
+        match routes.into_iter().flatten().any(is_another) {
+            true => Err(ambiguous(agent, "accounts")),
+            false => Ok(found),
+        }
     }
+}
+
+fn ambiguous(Agent { element, .. }: &Agent, what: &str) -> Fault {
+    let text = format!("{element} has names of two {what} in the file of agents");
+    Fault::new("RC01", text)
+}
+
+/// A file may list a routing number of the United States without its system.
+fn routing_number(name: &str) -> Option<&str> {
+    let is_one = |it: &&str| it.len() == 9 && it.bytes().all(|it| it.is_ascii_digit());
+    name.strip_prefix("USABA:").filter(is_one)
 }
 
 /// A BIC of eight characters is the same as with the branch `XXX`.
@@ -118,17 +145,6 @@ fn main_office(name: &str) -> &str {
     name.strip_suffix("XXX")
         .filter(|it| it.len() == 8)
         .unwrap_or(name)
-}
-
-/// The ledger settles at once, so a transfer for a day that has begun nowhere is refused.
-pub fn check_due(transfer: &Transfer) -> Result<(), Fault> {
-    match transfer.date > Some((Utc::now() + EARLIEST_ZONE).date_naive()) {
-        true => Err(Fault::new(
-            "DT01",
-            "IntrBkSttlmDt is in the future, and the ledger settles at once",
-        )),
-        false => Ok(()),
-    }
 }
 
 pub(crate) fn id_of_uetr(uetr: &Uetr) -> PaymentId {

@@ -9,13 +9,13 @@ use kedge_books::Reason;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
 use kedge_client::{Decision, PaymentId, Transaction};
 use kedge_iso20022::status::{Status, Told};
-use kedge_iso20022::{Body, Fault, Item, Query, Transfer, Verdict};
+use kedge_iso20022::{Amount, Body, Fault, Item, Names, Query, Transfer, Verdict};
 
 use crate::agents::{id_of, id_of_uetr};
 use crate::bars::Bars;
 use crate::gather::Unanswered;
-use crate::inbox::rejection;
-use crate::{Gateway, check_due, reasons};
+use crate::inbox::{attached, rejection};
+use crate::{Gateway, reasons, terms};
 
 pub(crate) struct Answer {
     pub told: Vec<Told>,
@@ -52,7 +52,14 @@ type Done = Result<PaymentResult, Failure>;
 impl Gateway {
     pub(crate) async fn answer(&self, body: &Body) -> Answer {
         match body {
-            Body::Transfers(all) => each(all, Status::Rejected, |it| self.pay(it)).await,
+            Body::Transfers(all) => {
+                let mut answer = each(all, Status::Rejected, |it| self.pay(it)).await;
+                (all.iter().zip(&mut answer.told)).for_each(name_the_deadline);
+                answer
+            }
+            Body::Announcements(all, why) => {
+                each(all, Status::Rejected, |it| self.turn_away(it, why)).await
+            }
             Body::Queries(all) => each(all, Status::Untold, |it| self.find(it)).await,
             Body::Verdicts(all) => each(all, Status::Untold, |it| self.decide(it)).await,
         }
@@ -60,7 +67,7 @@ impl Gateway {
 
     async fn pay(&self, item: &Item<Transfer>) -> Done {
         let payment = (item.content.as_ref().map_err(Fault::clone))
-            .and_then(|it| check_due(it).and_then(|()| self.agents.payment(&item.names, it)));
+            .and_then(|it| self.agents.payment(&item.names, it));
         // One whose own ids cannot be read can settle in no message.
         let uetr = item.names.uetr.as_ref().filter(|_| item.spelling.is_some());
         let Some(id) = uetr.map(|uetr| id_of(&item.names, uetr)) else {
@@ -98,6 +105,17 @@ impl Gateway {
         Err(fault.into())
     }
 
+    /// An announcement shares its UETR with the cover that pays, so it must leave that free.
+    async fn turn_away(&self, item: &Item<Transfer>, why: &Fault) -> Done {
+        let uetr = item.names.uetr.as_ref().ok_or_else(|| why.clone())?;
+        let id = id_of(&item.names, uetr);
+        // It may have been paid under another header, or by an earlier release.
+        let is_this = |it: &Transaction| Bars::against(item, it.payment()).is_none();
+        let found = self.lookups.ask(id).await?.filter(is_this);
+        let result = found.as_ref().and_then(PaymentResult::of);
+        (self.noted(id, result.ok_or_else(|| why.clone())?, found.as_ref())).await
+    }
+
     /// Gives `result` back once a loss can no longer turn it from a rejection into a payment.
     async fn noted(
         &self,
@@ -125,22 +143,32 @@ impl Gateway {
         self.lookups.ask(id).await?.ok_or_else(open)
     }
 
-    async fn find(&self, Item { names, content, .. }: &Item<Query>) -> Done {
+    async fn find(&self, item: &Item<Query>) -> Done {
+        let Item { names, content, .. } = item;
         let id = id_of(names, &content.as_ref().map_err(Fault::clone)?.uetr);
         let found = self.lookups.ask(id).await?;
         let unknown = "OrgnlUETR names nothing that this bank has sent, but it may be on its way";
         let result = found.as_ref().and_then(PaymentResult::of);
-        let result = result.ok_or_else(|| Fault::new("NOOR", unknown))?;
+        let result = result.ok_or_else(|| Fault::new("AG09", unknown))?;
+        let paid = found.as_ref().and_then(Transaction::payment);
+        // Once a UETR has failed, so has every transfer that has it.
+        if let Some(paid) = paid.filter(|_| !has_failed(result)) {
+            let by_the_api = || Names {
+                end_to_end: Some(paid.reference.chars().take(35).collect()),
+                ..Names::default()
+            };
+            let names = attached(paid).map_or_else(by_the_api, |it| it.names);
+            let amount = Amount::new(paid.amount, &paid.currency).ok();
+            if let Some(element) = item.differs_from(&names, amount.as_ref()) {
+                let text = format!("OrgnlUETR is that of a payment with another {element}");
+                return Err(Fault::new("AM05", text).into());
+            }
+        }
         self.noted(id, result, found.as_ref()).await
     }
 
-    async fn decide(&self, Item { names, content, .. }: &Item<Verdict>) -> Done {
+    async fn decide(&self, Item { content, .. }: &Item<Verdict>) -> Done {
         let verdict = content.as_ref().map_err(Fault::clone)?;
-        // To accept a request to cancel a transfer must not settle that transfer.
-        if !names.may_be_held() {
-            let text = "OrgnlMsgNmId names no transfer that can be held, such as a pacs.008";
-            return Err(Fault::new("AG03", text).into());
-        }
         let decision = Decision {
             bank: self.agents.bank(&verdict.payer)?.into(),
             id: id_of_uetr(&verdict.uetr),
@@ -148,6 +176,17 @@ impl Gateway {
             was_settled: false,
         };
         Ok(self.decisions.ask(decision).await?)
+    }
+}
+
+fn name_the_deadline((item, told): (&Item<Transfer>, &mut Told)) {
+    if told.status == Status::Rejected(reasons::fault(Reason::TooLate))
+        && let Ok(Transfer {
+            terms: Ok(terms), ..
+        }) = &item.content
+        && let Some(fault) = terms::too_late(terms)
+    {
+        told.status = Status::Rejected(fault);
     }
 }
 

@@ -141,7 +141,7 @@ impl Gateway {
     fn true_message(&self, paid: &RecordedPayment) -> Option<Single> {
         let Item { names, content, .. } = attached(paid)?;
         let transfer = content.ok()?;
-        let said = self.agents.payment(&names, &transfer).ok()?;
+        let said = self.agents.movement(&names, &transfer).ok()?;
         let is_true = (said.id, &said.from, &said.to) == (paid.id, &paid.from, &paid.to)
             && (said.amount, &said.currency) == (paid.amount, &paid.currency)
             && said.returns == paid.returns;

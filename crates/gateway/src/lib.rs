@@ -11,6 +11,7 @@ mod http;
 mod inbox;
 mod listen;
 mod reasons;
+mod terms;
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -23,7 +24,7 @@ use kedge_client::{
 use kedge_iso20022::status::Header;
 use kedge_trust::Time;
 
-pub use agents::{Agents, Route, check_due};
+pub use agents::{Agents, Route};
 pub use bars::Bars;
 pub use listen::{Tls, serve};
 

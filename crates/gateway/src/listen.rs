@@ -109,6 +109,7 @@ async fn converse(
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .keep_alive(is_welcome)
+        .half_close(true)
         .header_read_timeout(if is_welcome {
             IDLE_TIME
         } else {

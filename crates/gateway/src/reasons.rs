@@ -2,7 +2,7 @@
 
 use kedge_books::Reason;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_iso20022::status::{Status, Told};
+use kedge_iso20022::status::{ALREADY_RETURNED, Status, Told};
 use kedge_iso20022::{Fault, Names};
 
 pub(crate) fn told(names: Names, result: PaymentResult) -> Told {
@@ -52,20 +52,20 @@ pub(crate) fn fault(reason: Reason) -> Fault {
         Reason::UnknownDecider => ("AGNT", "its decider is no bank"),
         Reason::TooManyHolds => ("NARR", "too many of this bank's payments are pending"),
         Reason::UnknownOriginal => (
-            "NOOR",
+            "AG09",
             "OrgnlUETR names no payment that settled from InstdAgt to this bank",
         ),
         Reason::ReturnMismatch => (
             "AM09",
             "RtrdIntrBkSttlmAmt is more than was paid, or the agents differ",
         ),
-        Reason::AlreadyReturned => ("ARDT", "OrgnlUETR has been returned already"),
+        Reason::AlreadyReturned => (ALREADY_RETURNED, "OrgnlUETR has been returned already"),
         Reason::BankStopped => ("AG01", "this bank's payments are stopped"),
         Reason::IdConflict => ("AM05", "its UETR or RtrId is that of another payment"),
         Reason::IdFromTheFuture | Reason::IdTooOld => {
             ("DT01", "the date in its id is out of range")
         }
-        Reason::UnknownHold => ("NOOR", "OrgnlUETR names no hold from InstdAgt to this bank"),
+        Reason::UnknownHold => ("AG09", "OrgnlUETR names no hold from InstdAgt to this bank"),
         Reason::Unreconciled => (
             "NARR",
             "OrgnlUETR is overdue, and this bank has yet to acknowledge a loss",

@@ -1,7 +1,8 @@
 //! Reads and writes the ISO 20022 messages that Kedge speaks. It knows nothing of the ledger.
 //!
 //! [`read`] takes pacs.008, pacs.009, pacs.004, pacs.028 and pacs.002. It checks the elements that
-//! it uses, and carries the others unread. [`status`] writes pacs.002, and [`cash`] camt.053 and
+//! say whether, when and to whom money moves, and carries the others unread.
+//! [`status`] writes pacs.002, and [`cash`] camt.053 and
 //! camt.054. Whatever text they are given, what they write is valid by ISO's schemas.
 
 mod amount;
@@ -11,11 +12,15 @@ mod message;
 mod parse;
 mod read;
 pub mod status;
+mod terms;
 mod writer;
 
 pub use amount::Amount;
-pub use message::{Agent, Body, Item, Message, Names, Query, Single, Transfer, Uetr, Verdict};
+pub use message::{
+    Agent, Body, Item, Kind, Message, Names, Query, Single, Transfer, Uetr, Verdict,
+};
 pub use read::{read, read_single};
+pub use terms::{Given, Terms};
 pub use writer::Writer;
 
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -23,7 +28,9 @@ pub const MAX_TRANSACTIONS: usize = 1000;
 /// Elements within each other, counting an envelope's.
 pub const MAX_DEPTH: usize = 64;
 /// Bytes in a [`Single`].
-pub const MAX_SINGLE_BYTES: usize = 8 << 10;
+pub const MAX_SINGLE_BYTES: usize = 64 << 10;
+/// Bytes that travel with a payment. A longer [`Single`] is compressed to fit.
+pub const MAX_PACKED_BYTES: usize = 8 << 10;
 
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 
@@ -31,7 +38,7 @@ const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{text} ({code})")]
 pub struct Fault {
-    /// From ISO's list ExternalStatusReason1Code.
+    /// From ISO's list ExternalStatusReason1Code, or [`status::ALREADY_RETURNED`].
     pub code: &'static str,
     pub text: String,
 }

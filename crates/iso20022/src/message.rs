@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use chrono::NaiveDate;
 use uuid::fmt::Hyphenated;
 use uuid::{Uuid, Variant, Version};
 
-use crate::{Amount, Fault, MAX_SINGLE_BYTES, Writer, read_single};
+use crate::status::UNKNOWN;
+use crate::{Amount, Fault, MAX_PACKED_BYTES, MAX_SINGLE_BYTES, Terms, Writer, read_single};
+
+/// Attachments are among a payment's values, so this must never change.
+const PACKING_LEVEL: i32 = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
@@ -19,6 +22,8 @@ pub struct Message {
 pub enum Body {
     /// pacs.008, pacs.009 or pacs.004.
     Transfers(Vec<Item<Transfer>>),
+    /// The same, if their money moves elsewhere, as under a cover. The fault says so.
+    Announcements(Vec<Item<Transfer>>, Fault),
     /// pacs.028.
     Queries(Vec<Item<Query>>),
     /// pacs.002.
@@ -48,29 +53,75 @@ pub struct Names {
     pub uetr: Option<Uetr>,
 }
 
-impl Names {
-    /// Whether the message is a transfer, asks or tells of one, or is not named as any of ISO's.
-    pub fn may_be_held(&self) -> bool {
-        let kind = self
-            .kind
-            .as_deref()
-            .unwrap_or_default()
-            .to_ascii_lowercase();
-        let is_a_name = |it: &&[u8]| {
-            it[..4].iter().all(u8::is_ascii_alphabetic)
-                && it[4] == b'.'
-                && it[5..].iter().all(u8::is_ascii_digit)
-        };
-        let name = kind.as_bytes().windows(8).find(is_a_name);
+/// What a message's name stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// None is given, or it is nothing that ISO or SWIFT would call a message.
+    Unnamed,
+    /// pacs.008.
+    CustomerTransfer,
+    /// pacs.009.
+    BankTransfer,
+    /// pacs.004.
+    Return,
+    /// pacs.028.
+    Query,
+    /// camt.054.
+    Notification,
+    /// camt.056.
+    Recall,
+    Other,
+}
+
+impl Kind {
+    /// Banks write these names in many ways, such as `PACS.004`, `pacs004` or a whole namespace.
+    fn of(name: &str) -> Self {
+        let name = name.to_ascii_lowercase();
+        let mut words = name
+            .split(|it: char| !it.is_ascii_alphanumeric())
+            .peekable();
+        while let Some(word) = words.next() {
+            let (area, rest) = word.split_at(word.find(char::is_numeric).unwrap_or(word.len()));
+            let rest = Some(rest).filter(|it| !it.is_empty());
+            let number = rest.or(words.peek().copied()).and_then(|it| it.get(..3));
+            let Some(number) = number.and_then(|it| it.parse::<u16>().ok()) else {
+                continue;
+            };
+            return match (&area[area.len().saturating_sub(4)..], number) {
+                ("pacs", 8) | ("mt", 102 | 103) => Self::CustomerTransfer,
+                ("pacs", 9) | ("mt", 200..=203 | 205) => Self::BankTransfer,
+                ("pacs", 4) => Self::Return,
+                ("pacs", 28) => Self::Query,
+                ("camt", 54) => Self::Notification,
+                ("camt", 56) | ("mt", 192 | 292) => Self::Recall,
+                (area, _) if area.len() == 4 || area == "mt" => Self::Other,
+                _ => continue,
+            };
+        }
+        Self::Unnamed
+    }
+
+    pub fn may_be_a_transfer(self) -> bool {
         matches!(
-            name,
-            None | Some(b"pacs.008" | b"pacs.009" | b"pacs.028" | b"camt.054")
+            self,
+            Self::Unnamed | Self::CustomerTransfer | Self::BankTransfer
         )
+    }
+
+    /// Whether a payee may know a transfer by it.
+    pub(crate) fn may_tell_of_a_transfer(self) -> bool {
+        self.may_be_a_transfer() || matches!(self, Self::Query | Self::Notification)
+    }
+}
+
+impl Names {
+    pub fn kind(&self) -> Kind {
+        Kind::of(self.kind.as_deref().unwrap_or_default())
     }
 
     /// If so, the UETR is that of the payment which is returned.
     pub fn is_return(&self) -> bool {
-        (self.kind.as_ref()).is_some_and(|it| it.starts_with("pacs.004"))
+        self.kind() == Kind::Return
     }
 }
 
@@ -99,6 +150,15 @@ pub struct Agent {
     pub element: String,
     /// At least one of its BIC, `SYSTEM:MEMBER`, `MEMBER` and its LEI, in that order.
     pub names: Vec<String>,
+    /// Those that stand for it and no other. A member's id is without its system only if the
+    /// message names none, since two systems can give one number to different banks.
+    pub exact_names: Vec<String>,
+}
+
+impl Agent {
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        (self.exact_names.iter()).any(|it| other.exact_names.contains(it))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,8 +167,8 @@ pub struct Transfer {
     pub payer: Agent,
     pub payee: Agent,
     pub amount: Amount,
-    /// `IntrBkSttlmDt`.
-    pub date: Option<NaiveDate>,
+    /// A fault in these stops a new payment. One that was made is still read as it was.
+    pub terms: Result<Terms, Fault>,
     pub single: Single,
 }
 
@@ -118,7 +178,7 @@ impl Transfer {
     /// A transfer settles, but what was stored with it reads otherwise. It comes again, is taken for
     /// another payment with its UETR, and is rejected. Its bank pays a second time.
     pub fn attachment(&self) -> Result<Vec<u8>, Fault> {
-        let bytes = self.single.check_size()?.to_bytes();
+        let bytes = self.single.packed()?;
         match read_single(&bytes).map(|it| it.content) {
             Some(Ok(copy)) if copy.single.own == self.single.own && copy.has_agents_of(self) => {
                 Ok(bytes)
@@ -154,13 +214,20 @@ pub struct Single {
 }
 
 impl Single {
-    /// Whether it can travel with a payment.
-    fn check_size(&self) -> Result<&Self, Fault> {
-        if self.head.len() + self.own.len() + self.tail.len() > MAX_SINGLE_BYTES {
-            let text = format!("the transaction with GrpHdr is over {MAX_SINGLE_BYTES} bytes");
-            return Err(Fault::new("FF01", text));
+    /// As it is if that fits, and otherwise as a Zstandard frame.
+    fn packed(&self) -> Result<Vec<u8>, Fault> {
+        let over = |most, how| {
+            Fault::malformed(format!(
+                "the transaction with GrpHdr is over {most} bytes{how}"
+            ))
+        };
+        match self.head.len() + self.own.len() + self.tail.len() {
+            ..=MAX_PACKED_BYTES => Ok(self.to_bytes()),
+            size if size > MAX_SINGLE_BYTES => Err(over(MAX_SINGLE_BYTES, "")),
+            _ => (zstd::bulk::compress(&self.to_bytes(), PACKING_LEVEL).ok())
+                .filter(|it| it.len() <= MAX_PACKED_BYTES)
+                .ok_or_else(|| over(MAX_PACKED_BYTES, " even when compressed")),
         }
-        Ok(self)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -177,6 +244,34 @@ impl Single {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Query {
     pub uetr: Uetr,
+    /// `OrgnlTxRef/IntrBkSttlmAmt`, if a transfer is asked about.
+    pub amount: Option<Amount>,
+}
+
+impl Item<Query> {
+    /// The element by which it asks about something else than `paid`, which has its UETR.
+    ///
+    /// A second transfer with one UETR is rejected, and that answer is lost. Its bank asks, is told
+    /// that the first has settled, and books the second as paid.
+    pub fn differs_from(&self, paid: &Names, amount: Option<&Amount>) -> Option<&'static str> {
+        fn differ<T: PartialEq>(asked: Option<T>, paid: Option<T>) -> bool {
+            asked.zip(paid).is_some_and(|(asked, paid)| asked != paid)
+        }
+        let ids = |of: fn(&Names) -> &Option<String>| {
+            let [asked, paid] = [&self.names, paid].map(|it| of(it).as_deref().map(str::trim));
+            differ(asked.filter(|it| *it != UNKNOWN), paid)
+        };
+        let kind = |of: &Names| Some(of.kind()).filter(|it| *it != Kind::Unnamed);
+        let asked = self.content.as_ref().ok().and_then(|it| it.amount.as_ref());
+        let differences = [
+            ("OrgnlMsgNmId", differ(kind(&self.names), kind(paid))),
+            ("OrgnlInstrId", ids(|it| &it.instruction)),
+            ("OrgnlEndToEndId", ids(|it| &it.end_to_end)),
+            ("OrgnlTxId", ids(|it| &it.transaction)),
+            ("OrgnlTxRef/IntrBkSttlmAmt", differ(asked, amount)),
+        ];
+        Some(differences.into_iter().find(|it| it.1)?.0)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use encoding_rs::UTF_8;
 use quick_xml::events::Event;
 use roxmltree::{Document, NS_XML_URI, Node};
 
-use crate::{Fault, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_SINGLE_BYTES, MAX_TRANSACTIONS, NAMESPACE};
+use crate::{Fault, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_PACKED_BYTES, MAX_TRANSACTIONS, NAMESPACE};
 
 /// Tags, texts and comments. Each takes memory in the tree, however short it is.
 const MAX_PARTS: usize = 500_000;
@@ -28,10 +28,10 @@ impl TagLimits {
         attributes: 64,
         bytes: 4 << 10,
     };
-    /// Only its size bounds a single, since copying adds declarations and escapes to a tag.
+    /// Copying adds declarations and escapes to a tag. These allow all that fits uncompressed.
     pub const OF_SINGLE: Self = Self {
-        attributes: MAX_SINGLE_BYTES,
-        bytes: MAX_SINGLE_BYTES,
+        attributes: MAX_PACKED_BYTES / 4,
+        bytes: MAX_PACKED_BYTES,
     };
 }
 
@@ -57,7 +57,7 @@ fn check_shape(text: &str, TagLimits { attributes, bytes }: TagLimits) -> Result
     let mut reader = quick_xml::Reader::from_str(text);
     reader.config_mut().expand_empty_elements = true;
     // For each open element, the attributes on and around it, and its children so far.
-    let mut open = Vec::new();
+    let (mut open, mut has_root) = (Vec::new(), false);
     for _ in 0..=MAX_PARTS {
         match reader.read_event().map_err(ill_formed)? {
             Event::DocType(_) => return refuse("a DOCTYPE, and no DTD is allowed"),
@@ -67,7 +67,11 @@ fn check_shape(text: &str, TagLimits { attributes, bytes }: TagLimits) -> Result
             Event::Start(tag) if tag.len() > bytes => {
                 return refuse(&format!("a tag of over {bytes} bytes"));
             }
+            Event::Start(_) if open.is_empty() && has_root => {
+                return refuse("two elements at its top; put AppHdr and Document in one envelope");
+            }
             Event::Start(tag) => {
+                has_root = true;
                 let mut outside = (0, 0);
                 let (around, siblings) = open.last_mut().unwrap_or(&mut outside);
                 *siblings += 1;

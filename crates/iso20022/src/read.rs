@@ -9,14 +9,15 @@ use chrono::NaiveDate;
 use crate::amount::decimal;
 use crate::element::Element;
 use crate::parse::TagLimits;
+use crate::terms::{check_is_direct, is_of_four_digits};
 use crate::{
-    Agent, Amount, Body, Fault, Item, MAX_SINGLE_BYTES, MAX_TRANSACTIONS, Message, Names, Query,
-    Single, Transfer, Uetr, Verdict, Writer, parse,
+    Agent, Amount, Body, Fault, Item, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES, MAX_TRANSACTIONS,
+    Message, Names, Query, Single, Terms, Transfer, Uetr, Verdict, Writer, parse,
 };
 
 const TOTALS: [&str; 3] = ["CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"];
-/// ACTC is not among them: it says only that the syntax is right, and a rejection may follow.
-const ACCEPTANCES: [&str; 5] = ["ACCP", "ACSP", "ACSC", "ACCC", "ACWP"];
+/// ACTC is how a payee accepts in FedNow and RTP. ACWC is not among them, since it changes something.
+const ACCEPTANCES: [&str; 6] = ["ACTC", "ACCP", "ACSP", "ACSC", "ACCC", "ACWP"];
 
 /// Where a transaction has its instruction's id, its end-to-end id, its own id, and the UETR.
 type NamePaths = [&'static str; 4];
@@ -37,9 +38,13 @@ pub fn read(bytes: &[u8]) -> Message {
 
 /// The one transfer in what travels with a payment.
 pub fn read_single(bytes: &[u8]) -> Option<Item<Transfer>> {
-    let bytes = Some(bytes).filter(|it| it.len() <= MAX_SINGLE_BYTES)?;
+    let bytes = Some(bytes).filter(|it| it.len() <= MAX_PACKED_BYTES)?;
+    let is_packed = bytes.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
+    let unpacked = is_packed.then(|| zstd::bulk::decompress(bytes, MAX_SINGLE_BYTES));
+    let unpacked = unpacked.transpose().ok()?;
+    let bytes = unpacked.as_deref().unwrap_or(bytes);
     let body = read_body(bytes, TagLimits::OF_SINGLE, &mut Names::default());
-    let Ok(Body::Transfers(all)) = body else {
+    let Ok(Body::Transfers(all) | Body::Announcements(all, _)) = body else {
         return None;
     };
     let [only] = <[_; 1]>::try_from(all).ok()?;
@@ -116,26 +121,78 @@ fn transfers(group: &Group) -> Result<Body, Fault> {
         group.agent("InstdAgt", payees),
     );
     let day_of_all = day_of(header);
-    let transfer = |item: Element, uetr| {
+    let (terms_of_all, original) = (Terms::of_header(header), group.original());
+    let terms = |item: &Element, day, agents: [&Agent; 2]| {
+        if is_return {
+            check_can_be_returned(original(*item)?.kind())?;
+        } else {
+            check_chain(item, agents)?;
+        }
+        terms_of_all.clone()?.with(*item, day, agents)
+    };
+    let transfer = |item: Element, _: &Names, uetr| {
         let day = day_of(item)?.or(day_of_all.clone()?);
+        let amount = Amount::read(item.need(amount)?)?;
+        let (payer, payee) = (payer(&item)?, payee(&item)?);
         Ok(Transfer {
             uetr,
-            amount: Amount::read(item.need(amount)?)?,
-            payer: payer(&item)?,
-            payee: payee(&item)?,
-            date: day.transpose()?,
+            amount,
+            terms: terms(&item, day.transpose()?, [&payer, &payee]),
+            payer,
+            payee,
             single: single(&head, item, &tail)?,
         })
     };
-    Ok(Body::Transfers(group.each(
-        paths,
-        |_| Ok(group.names.clone()),
-        transfer,
-    )))
+    let all = group.each(paths, |_| Ok(group.names.clone()), transfer);
+    Ok(match check_is_direct(header, "SttlmInf") {
+        Ok(()) => Body::Transfers(all),
+        Err(why) => Body::Announcements(all, why),
+    })
+}
+
+/// The return of a direct debit, or of a return, moves money the other way.
+fn check_can_be_returned(original: Kind) -> Result<(), Fault> {
+    let is_sound = original.may_tell_of_a_transfer() || original == Kind::Recall;
+    require_kind(is_sound, "no transfer that can be returned")
+}
+
+/// The debtor's agent pays only if nobody stands between, and then pays the very next agent.
+fn check_chain(item: &Element, [payer, payee]: [&Agent; 2]) -> Result<(), Fault> {
+    let is_guessed = |agent: &Agent, roles: &[&str]| {
+        (agent.element.rsplit('/').next()).is_some_and(|it| roles.contains(&it))
+    };
+    for between in item.children() {
+        let lacking = match between.name() {
+            name if name.starts_with("PrvsInstgAgt") && !is_guessed(payer, &["InstgAgt"]) => {
+                "InstgAgt"
+            }
+            "IntrmyAgt2" | "IntrmyAgt3" if is_guessed(payee, &["CdtrAgt", "Cdtr"]) => "InstdAgt",
+            _ => continue,
+        };
+        return Err(between.fault("CH21", format_args!("is given, so {lacking} must be too")));
+    }
+    Ok(())
+}
+
+fn require_kind(is_sound: bool, what: &str) -> Result<(), Fault> {
+    let text = || format!("OrgnlMsgNmId names {what}, such as a pacs.008");
+    (is_sound.then_some(())).ok_or_else(|| Fault::new("AG03", text()))
 }
 
 fn queries(group: &Group) -> Result<Body, Fault> {
-    let query = |_, uetr| Ok(Query { uetr });
+    let query = |item: Element, original: &Names, uetr| {
+        // The UETR of a recall is that of its transfer, which has settled although the recall has not.
+        let is_return = original.is_return();
+        let is_payment = is_return || original.kind().may_be_a_transfer();
+        require_kind(is_payment, "no transfer or return")?;
+        check_is_direct(item, "OrgnlTxRef/SttlmInf")?;
+        let amount = item.find("OrgnlTxRef/IntrBkSttlmAmt")?;
+        let amount = amount
+            .filter(|_| !is_return)
+            .map(Amount::read)
+            .transpose()?;
+        Ok(Query { uetr, amount })
+    };
     Ok(Body::Queries(group.each(
         OF_ORIGINAL,
         group.original(),
@@ -147,8 +204,15 @@ fn verdicts(group: &Group) -> Result<Body, Fault> {
     let of_all = group.root.find("OrgnlGrpInfAndSts/GrpSts");
     let of_all = of_all.and_then(|it| it.map(accepts).transpose());
     let payer = group.agent("InstdAgt", &["OrgnlTxRef/DbtrAgt"]);
-    let verdict = |item: Element, uetr| {
+    let verdict = |item: Element, original: &Names, uetr| {
+        // To accept a request to cancel a transfer must not settle that transfer.
+        let may_be_held = original.kind().may_tell_of_a_transfer();
+        require_kind(may_be_held, "no transfer that can be held")?;
+        check_is_direct(item, "OrgnlTxRef/SttlmInf")?;
         let accepts = match item.find("TxSts")? {
+            Some(own) if accepts(own)? && of_all == Ok(Some(false)) => {
+                return Err(own.fault("NARR", "accepts what GrpSts rejects"));
+            }
             Some(own) => accepts(own)?,
             None => of_all.clone()?.ok_or_else(|| item.lacks("TxSts"))?,
         };
@@ -170,7 +234,7 @@ impl<'a> Group<'a> {
         &self,
         [ids @ .., uetr_path]: NamePaths,
         message_of: impl Fn(Element<'a>) -> Result<Names, Fault>,
-        content: impl Fn(Element<'a>, Uetr) -> Result<T, Fault>,
+        content: impl Fn(Element<'a>, &Names, Uetr) -> Result<T, Fault>,
     ) -> Vec<Item<T>> {
         let read = |&item: &Element<'a>| {
             let (message, uetr) = (message_of(item), item.need(uetr_path).and_then(uetr));
@@ -178,16 +242,19 @@ impl<'a> Group<'a> {
             let mut faults = ids.iter().filter_map(|it| it.as_ref().err());
             let fault = faults.next().or(message.as_ref().err()).cloned();
             let [instruction, end_to_end, transaction] = ids.map(Result::unwrap_or_default);
+            let names = Names {
+                instruction,
+                end_to_end,
+                transaction,
+                uetr: uetr.clone().ok(),
+                ..message.unwrap_or_default()
+            };
             Item {
-                names: Names {
-                    instruction,
-                    end_to_end,
-                    transaction,
-                    uetr: uetr.clone().ok(),
-                    ..message.unwrap_or_default()
-                },
                 spelling: (fault.is_none() && uetr.is_ok()).then(|| spelling(item)),
-                content: fault.map_or(uetr, Err).and_then(|it| content(item, it)),
+                content: fault
+                    .map_or(uetr, Err)
+                    .and_then(|it| content(item, &names, it)),
+                names,
             }
         };
         self.items.iter().map(read).collect()
@@ -202,9 +269,17 @@ impl<'a> Group<'a> {
                 ..Names::default()
             })
         };
-        let next = self.header.0.next_sibling_element().map(Element);
-        let of_all = next.filter(|it| it.name().starts_with("OrgnlGrpInf"));
-        let of_all = of_all.map_or_else(|| Ok(Names::default()), names);
+        let mut groups = (self.root.children()).filter(|it| it.name().starts_with("OrgnlGrpInf"));
+        let of_all = groups.next().map_or_else(|| Ok(Names::default()), names);
+        let of_all = of_all.and_then(|first| {
+            match groups.find(|it| !names(*it).is_ok_and(|it| it.kind() == first.kind())) {
+                Some(other) => Err(other.fault(
+                    "CH21",
+                    "names several kinds of message, so each transaction needs its own OrgnlGrpInf",
+                )),
+                None => Ok(first),
+            }
+        });
         move |item| (item.find("OrgnlGrpInf")?).map_or_else(|| of_all.clone(), names)
     }
 
@@ -307,14 +382,19 @@ fn day_of(parent: Element) -> Result<Option<Result<NaiveDate, Fault>>, Fault> {
     Ok(parent.find("IntrBkSttlmDt")?.map(date))
 }
 
-fn agent_at(parent: Element, path: &str) -> Option<Result<Agent, Fault>> {
+pub(crate) fn agent_at(parent: Element, path: &str) -> Option<Result<Agent, Fault>> {
     let found = parent.find(path).transpose();
     found.map(|it| it.and_then(agent))
 }
 
 fn date(element: Element) -> Result<NaiveDate, Fault> {
     match NaiveDate::parse_and_remainder(&element.token()?, "%Y-%m-%d") {
-        Ok((date, zone)) if zone.is_empty() || zone.starts_with(['Z', '+', '-']) => Ok(date),
+        Ok((date, zone))
+            if is_of_four_digits(date)
+                && (zone.is_empty() || zone.starts_with(['Z', '+', '-'])) =>
+        {
+            Ok(date)
+        }
         _ => Err(element.fault("DT01", "is not a date such as 2027-01-31")),
     }
 }
@@ -323,14 +403,21 @@ fn agent(element: Element) -> Result<Agent, Fault> {
     let id = element.need("FinInstnId")?;
     let member = id.id_at("ClrSysMmbId/MmbId")?;
     let system = id.id_at("ClrSysMmbId/ClrSysId/Cd")?;
-    let in_system = system
-        .zip(member.as_ref())
-        .map(|(system, member)| format!("{system}:{member}"));
-    let names = [id.id_at("BICFI")?, in_system, member, id.id_at("LEI")?];
-    let names = Vec::from_iter(names.into_iter().flatten());
+    let within = |system: Option<String>| Some(format!("{}:{}", system?, member.as_ref()?));
+    let in_system = within(system);
+    let exact = (in_system.clone())
+        .or(within(id.id_at("ClrSysMmbId/ClrSysId/Prtry")?))
+        .or(member.clone());
+    let (bic, lei) = (id.id_at("BICFI")?, id.id_at("LEI")?);
+    let exact_names = Vec::from_iter([&bic, &exact, &lei].into_iter().flatten().cloned());
+    let names = Vec::from_iter([bic, in_system, member, lei].into_iter().flatten());
     if names.is_empty() {
         return Err(element.fault("RC01", "has no BICFI, ClrSysMmbId or LEI"));
     }
     let element = element.path();
-    Ok(Agent { element, names })
+    Ok(Agent {
+        element,
+        names,
+        exact_names,
+    })
 }

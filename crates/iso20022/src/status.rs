@@ -3,7 +3,9 @@
 use crate::{Fault, Names, Writer};
 
 /// ISO's word for an id that must be given, but is not known.
-const UNKNOWN: &str = "NOTPROVIDED";
+pub(crate) const UNKNOWN: &str = "NOTPROVIDED";
+/// ISO has this code for recalls, but no status reason like it. So it is given as proprietary.
+pub const ALREADY_RETURNED: &str = "ARDT";
 
 /// What every message that is written begins with.
 pub struct Header {
@@ -113,7 +115,10 @@ fn original(out: &mut Writer, names: &Names) {
 
 fn reason(out: &mut Writer, fault: &Fault) {
     out.within("StsRsnInf", |out| {
-        out.text("Rsn/Cd", fault.code);
+        match fault.code {
+            ALREADY_RETURNED => out.text("Rsn/Prtry", fault.code),
+            _ => out.text("Rsn/Cd", fault.code),
+        }
         out.lines("AddtlInf", &fault.text, 105);
     });
 }

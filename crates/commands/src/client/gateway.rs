@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use kedge_client::Client;
 use kedge_gateway::Tls;
 use kedge_peer::tls::{Acceptor, NodeKey};
-use kedge_trust::{Fingerprint, certificate_from_pem};
+use kedge_trust::Fingerprint;
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -23,7 +23,7 @@ pub struct Gateway {
     /// Any but a loopback address needs TLS
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:20022")]
     listen: SocketAddr,
-    /// Speak HTTPS under this certificate
+    /// Speak HTTPS under this certificate, and any intermediate ones that follow it
     #[arg(long, value_name = "PEM", requires_all = ["tls_key", "callers"])]
     tls_cert: Option<PathBuf>,
     /// Its private key
@@ -64,7 +64,8 @@ impl Gateway {
             return Ok(None);
         };
         let acceptor = Acceptor::new(NodeKey::load(certificate, key)?);
-        acceptor.present(Some(certificate_from_pem(&std::fs::read(certificate)?)?));
+        (acceptor.present_for_http1(&std::fs::read(certificate)?))
+            .with_context(|| format!("cannot use {}", certificate.display()))?;
         let callers = self.callers.clone();
         Ok(Some(Tls { acceptor, callers }))
     }

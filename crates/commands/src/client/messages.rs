@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, anyhow, bail};
 use kedge_client::wire::files;
 use kedge_client::{Movement, Statement};
-use kedge_gateway::{Agents, Route, check_due, new_header};
+use kedge_gateway::{Agents, Route, new_header};
 use kedge_iso20022::cash::{Account, Balance, Entry};
 use kedge_iso20022::{Body, Item, MAX_MESSAGE_BYTES, Transfer, Uetr, Writer};
 use kedge_trust::Time;
@@ -60,11 +60,13 @@ pub fn agents(path: &Path) -> anyhow::Result<Agents> {
 pub fn orders(path: &Path, agents: &Agents) -> anyhow::Result<Vec<Numbered<Order>>> {
     let unusable = || format!("cannot use {}", path.display());
     let message = kedge_iso20022::read(&folder::read_at_most(path, MAX_MESSAGE_BYTES)?);
-    let Body::Transfers(transfers) = message.body.with_context(unusable)? else {
-        bail!("{}: only a pacs.008, pacs.009 or pacs.004 pays", unusable());
+    let transfers = match message.body.with_context(unusable)? {
+        Body::Transfers(all) => all,
+        Body::Announcements(_, why) => return Err(why).with_context(unusable),
+        _ => bail!("{}: only a pacs.008, pacs.009 or pacs.004 pays", unusable()),
     };
     let order = |(line, Item { names, content, .. }): (usize, Item<Transfer>)| {
-        let payment = content.and_then(|it| check_due(&it).and(agents.payment(&names, &it)));
+        let payment = content.and_then(|it| agents.payment(&names, &it));
         let mut payment = payment.with_context(|| format!("{}: transaction {line}", unusable()))?;
         let id = payment.id.take().map(Into::into);
         let row = Order { id, payment };

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use kedge_trust::Fingerprint;
 use parking_lot::Mutex;
 use rustls::ServerConfig;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::sign::SingleCertAndKey;
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
@@ -67,7 +69,7 @@ impl Acceptor {
         }
         let next = certificate.map(|certificate| Https {
             config: Arc::new(server_config(
-                self.key.under(&certificate),
+                self.key.under(vec![certificate.clone().into()]),
                 vec![b"h2".to_vec(), b"http/1.1".to_vec()],
             )),
             certificate,
@@ -76,6 +78,21 @@ impl Acceptor {
         if let Some(previous) = std::mem::replace(&mut *https, next) {
             previous.retired.cancel();
         }
+    }
+
+    /// For a server that speaks only HTTP/1.1, under all the certificates in `pem` and no others, ever.
+    pub fn present_for_http1(&self, pem: &[u8]) -> Result<(), pem::Error> {
+        let chain = CertificateDer::pem_slice_iter(kedge_wire::without_byte_order_mark(pem));
+        let chain = chain.collect::<Result<Vec<_>, _>>()?;
+        *self.https.lock() = Some(Https {
+            certificate: chain.first().ok_or(pem::Error::NoItemsFound)?.to_vec(),
+            config: Arc::new(server_config(
+                self.key.under(chain),
+                vec![b"http/1.1".to_vec()],
+            )),
+            retired: CancellationToken::new(),
+        });
+        Ok(())
     }
 
     /// Waits for the caller's first message.

@@ -93,9 +93,8 @@ impl NodeKey {
         Arc::new(self.certified.clone().into())
     }
 
-    /// This key under a certificate that the service key issued for it.
-    pub(super) fn under(&self, certificate: &[u8]) -> Arc<SingleCertAndKey> {
-        let chain = vec![CertificateDer::from(certificate.to_vec())];
+    /// This key under a certificate that was issued for it, which comes first in `chain`.
+    pub(super) fn under(&self, chain: Vec<CertificateDer<'static>>) -> Arc<SingleCertAndKey> {
         Arc::new(CertifiedKey::new(chain, self.certified.key.clone()).into())
     }
 }

@@ -1,0 +1,55 @@
+//! Holds a payment to its transfer's [`Terms`], or refuses it and names the element.
+
+use chrono::{DateTime, Utc};
+use kedge_client::Payment;
+use kedge_iso20022::{Fault, Given, Terms};
+use kedge_trust::Time;
+
+use crate::Agents;
+
+pub(crate) fn apply(terms: &Terms, agents: &Agents, payment: &mut Payment) -> Result<(), Fault> {
+    let is_another =
+        |it: &&Given<String>, own| it.value != own && agents.owner(&it.value).is_some();
+    let (from, to) = (&*payment.from, &*payment.to);
+    let mut strays = (terms.settles_on.iter())
+        .filter(|it| it.value != from && it.value != to)
+        .chain((terms.payers_accounts.iter()).filter(|it| is_another(it, from)))
+        .chain((terms.payees_accounts.iter()).filter(|it| is_another(it, to)));
+    if let Some(Given { element, .. }) = strays.next() {
+        let text = format!("{element} is not the account that the file of agents gives");
+        return Err(Fault::new("AC01", text));
+    }
+    if let Some(Given { element, .. }) = terms.first.as_ref().filter(|it| it.value > Utc::now()) {
+        let text = format!("{element} is in the future, and the ledger settles at once");
+        return Err(Fault::new("DT01", text));
+    }
+    if let Some(last) = &terms.last {
+        set_deadline(payment, millis(last.value), terms.created.map(millis));
+    }
+    Ok(())
+}
+
+/// A hold may be confirmed until it expires, so it must be placed early enough to expire by `last`.
+/// It takes at most three quarters of the message's life, and leaves the rest for the way here.
+///
+/// No clock goes into this, so that a message always becomes the same payment.
+fn set_deadline(payment: &mut Payment, last: u64, created: Option<u64>) {
+    let mut held = 0;
+    if let Some(hold) = &mut payment.hold {
+        let life = last.saturating_sub(created.unwrap_or(0));
+        hold.ms = (life - life / 4).clamp(1, hold.ms.into()) as u32;
+        held = hold.ms.into();
+    }
+    payment.not_after = Some(Time::from_millis(last.saturating_sub(held).max(1)));
+}
+
+/// Says which element the ledger's `too_late` is about.
+pub(crate) fn too_late(terms: &Terms) -> Option<Fault> {
+    let element = &terms.last.as_ref()?.element;
+    let text = format!("too_late: {element} had passed, or left too little time for a hold");
+    Some(Fault::new("TM01", text))
+}
+
+fn millis(time: DateTime<Utc>) -> u64 {
+    time.timestamp_millis().try_into().unwrap_or(0)
+}
