@@ -1,5 +1,6 @@
 //! The steps of a disaster recovery, in the order in which the command sends them.
 
+mod founding;
 mod keepers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use kedge_trust::{
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
 
+pub use self::founding::*;
 pub use self::keepers::*;
 use super::Start;
 use super::request::requests;
@@ -65,6 +67,9 @@ requests! {
         Stage(Stage) -> (),
         WatchStaging(WatchStaging) -> Option<Progress>,
         TryChoices(TryChoices) -> (),
+        AskVacancy(AskVacancy) -> Vacancy,
+        Enlist(Enlist) -> Enlisted,
+        AskLacking(AskLacking) -> Lacking,
     }
 }
 
@@ -706,6 +711,9 @@ impl RecoveryStep {
             | Self::EndDrill(_)
             | Self::KeepFile(_)
             | Self::Reach(_)
+            | Self::AskVacancy(_)
+            | Self::Enlist(_)
+            | Self::AskLacking(_)
             | Self::KeeperLook(_)
             | Self::KeeperWithdraw(_)
             | Self::Rehearse(_)

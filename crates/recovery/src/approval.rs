@@ -20,7 +20,8 @@ impl Plan {
         };
         let spares = preview.kept_spares.iter().map(place);
         let replaced = (self.unreported.iter()).filter(|_| preview.subject != preview.identity);
-        let planned = RecoveryPlan {
+        let was_last_resort = replaced.clone().any(|it| it.is_last_resort);
+        let mut planned = RecoveryPlan {
             onto: preview.onto.iter().map(Into::into).collect(),
             sites: spares.chain(preview.sites.clone()).collect(),
             sites_needed: preview.sites_needed,
@@ -29,7 +30,7 @@ impl Plan {
             accept_loss_after,
             without_archive: self.without_archive,
             supersedes: (self.supersedes.union(&preview.abandons).copied())
-                .chain(self.without_keepers.then_some(RecoveryPlan::KEEPERS))
+                .chain((self.without_keepers || was_last_resort).then_some(RecoveryPlan::KEEPERS))
                 .chain(replaced.flat_map(|it| it.plans.clone()))
                 .collect(),
             banks_follow: match preview.settings.follows_approved {
@@ -37,6 +38,7 @@ impl Plan {
                 false => BanksFollow::Lossless,
             },
         };
+        (preview.new_keepers.iter()).for_each(|it| planned.add_new_keeper(it.into()));
         let planned = match self.drill {
             true => Drill(planned),
             false => Recovery(planned),
@@ -53,10 +55,14 @@ impl Plan {
     pub fn adopt(&mut self, proposal: Proposal) {
         if let Recovery(approved) | Drill(approved) = proposal.plan.clone() {
             let onto = Vec::from_iter(approved.onto.iter().map(Member::from));
+            let keepers = Vec::from_iter(approved.new_keepers().iter().map(Member::from));
             self.sites
-                .retain(|name, _| onto.iter().all(|one| one.name != *name));
-            self.placed = approved.sites.keys().cloned().collect();
-            self.sites.extend(approved.sites);
+                .retain(|name, _| onto.iter().chain(&keepers).all(|one| one.name != *name));
+            self.placed = approved.placements().into_keys().collect();
+            self.sites.extend(approved.placements());
+            (self.keepers).retain(|own| keepers.iter().all(|it| it.key != own.key));
+            self.keepers.extend(keepers.clone());
+            self.new_keepers = Some(keepers);
             self.replicas = Some(onto);
             self.attestation = Attestation {
                 disks_intact: approved.disks_intact,

@@ -100,8 +100,10 @@ pub struct Plan {
     pub archive: Option<String>,
     /// Go on although a configured archive cannot be read.
     pub without_archive: bool,
-    /// Go on although too few keepers are left, record a possible loss, and open with none.
+    /// The last resort: go on without the keepers, record a possible loss, and open with new ones.
     pub without_keepers: bool,
+    /// Those new ones. `None` takes all of the operator's file that answer and are empty.
+    pub new_keepers: Option<Vec<Member>>,
     /// Earlier successors of the identity that are abandoned.
     pub supersedes: BTreeSet<Fingerprint>,
     /// The plans that were made from the operator's folder, by their hashes. Those may be superseded too.
@@ -149,6 +151,7 @@ impl Plan {
             keepers: Vec::new(),
             succession: None,
             without_keepers: false,
+            new_keepers: None,
             operator: None,
             own_key: None,
             notices: Vec::new(),

@@ -23,7 +23,9 @@ mod choices;
 mod choose;
 mod conclude;
 mod directory;
+mod founders;
 mod keepers;
+mod last_resort;
 mod links;
 mod look;
 mod mirrors;
@@ -43,8 +45,8 @@ use std::sync::Arc;
 use kedge_books::Member;
 use kedge_protocol::SourceReport;
 use kedge_protocol::steps::{
-    Gap, KeeperRecorded, KeeperReport, KeptSuccessor, LogEnd, Prepared, Rehearsed, Searched,
-    SignatureOrDoubt, Vitals,
+    Enlisted, Gap, KeeperRecorded, KeeperReport, KeptSuccessor, Lacking, LogEnd, Prepared,
+    Rehearsed, Searched, SignatureOrDoubt, Vacancy, Vitals,
 };
 use kedge_protocol::{Call, DiskReport, Minted, RecoveryStep, Refusal, Reply, Request};
 use kedge_store::ReplicaId;
@@ -143,6 +145,9 @@ enum Topic {
     KeeperFence,
     KeeperPrepare,
     KeeperRecord,
+    Vacancy,
+    Enlist,
+    Lacking,
 }
 
 #[derive(Clone, Default)]
@@ -176,6 +181,9 @@ struct Rounds {
     keeper_fences: Round<KeeperReport>,
     keeper_restores: Round<()>,
     keeper_records: Round<KeeperRecorded>,
+    vacancies: Round<Vacancy>,
+    enlistments: Round<Enlisted>,
+    lackings: Round<Lacking>,
 }
 
 #[derive(Clone)]
@@ -240,6 +248,15 @@ pub struct Machine {
     abandons: BTreeSet<Fingerprint>,
     /// Whether any source has shown a list of the identity's keepers.
     has_keepers: bool,
+    /// The keepers of the operator's own file, and those with which the last resort opens.
+    filed_keepers: Ids,
+    new_keepers: Vec<Member>,
+    /// Whether it was begun as a last resort, and found that an earlier run's new keepers count.
+    is_finishing: bool,
+    /// Why each new keeper last failed to answer.
+    unenlisted: BTreeMap<ReplicaId, Refusal>,
+    /// How much history the new replicas lacked when [`Timer::Stall`] was started.
+    lacked: Option<u64>,
     /// Each address that a source has shown for a keeper, and whether it has been given up.
     keeper_addresses: BTreeMap<Member, bool>,
     /// What each keeper was last asked to compare its log with, before the fence and behind it.
@@ -321,6 +338,11 @@ impl Machine {
             witnesses: Witnesses::default(),
             unopened: BTreeSet::new(),
             abandons: BTreeSet::new(),
+            filed_keepers: plan.keepers.iter().map(id_of).collect(),
+            new_keepers: Vec::new(),
+            is_finishing: false,
+            unenlisted: BTreeMap::new(),
+            lacked: None,
             plan,
             is_dry_run,
             setbacks: 0,
@@ -394,6 +416,8 @@ impl Machine {
             gap: self.gap,
             passed_over: std::mem::take(&mut self.passed_over),
             has_keepers: self.has_keepers,
+            filed_keepers: std::mem::take(&mut self.filed_keepers),
+            is_finishing: self.is_finishing,
             keeper_addresses: std::mem::take(&mut self.keeper_addresses),
             misplaced: std::mem::take(&mut self.misplaced),
             unreported: self.unreported.take(),
@@ -447,6 +471,9 @@ impl Machine {
             Topic::KeeperFence => &mut rounds.keeper_fences,
             Topic::KeeperPrepare => &mut rounds.keeper_restores,
             Topic::KeeperRecord => &mut rounds.keeper_records,
+            Topic::Vacancy => &mut rounds.vacancies,
+            Topic::Enlist => &mut rounds.enlistments,
+            Topic::Lacking => &mut rounds.lackings,
         }
     }
 

@@ -31,6 +31,9 @@ pub struct Outcome {
     pub stopped: Vec<String>,
     /// The replicas of the new identity.
     pub onto: Vec<Member>,
+    /// The keepers that the last resort or an import has brought in.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub new_keepers: Vec<Member>,
     /// The sites that it gave to nodes.
     #[serde(skip)]
     pub sites: BTreeMap<String, String>,
@@ -71,6 +74,9 @@ pub struct Preview {
     /// The replicas of the new identity, and the site of each that names one.
     pub onto: Vec<Member>,
     pub sites: BTreeMap<String, String>,
+    /// The keepers that the last resort would bring in.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub new_keepers: Vec<Member>,
     /// The spares that stay listed.
     #[serde(skip)]
     pub kept_spares: Vec<Member>,
@@ -278,6 +284,9 @@ impl fmt::Display for Outcome {
             let (onto, lost) = (names(&self.onto), self.lost.join(", "));
             writeln!(f, "It runs on {onto}, without {lost}.")?;
         }
+        if !self.new_keepers.is_empty() {
+            writeln!(f, "Its keepers are {}.", names(&self.new_keepers))?;
+        }
         let time = |step: &StepTime| format!("{} {:.2}", step.name, step.seconds);
         let steps = Vec::from_iter(self.steps.iter().map(time));
         write!(f, "Seconds in each step: {}.", steps.join(", "))
@@ -313,6 +322,9 @@ impl fmt::Display for Preview {
         if self.operators_needed > 1 {
             let needed = self.operators_needed;
             writeln!(f, "It needs the approval of {needed} operators.")?;
+        }
+        if !self.new_keepers.is_empty() {
+            writeln!(f, "Its new keepers would be {}.", names(&self.new_keepers))?;
         }
         write!(f, "It would open a new identity on {}.", names(&self.onto))
     }

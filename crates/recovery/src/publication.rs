@@ -9,7 +9,7 @@ use kedge_books::Member;
 use kedge_protocol::steps::Prepared;
 use kedge_restore::Warning;
 use kedge_rules::notice::Served;
-use kedge_trust::{Completeness, Fingerprint, Lineage, Link};
+use kedge_trust::{Completeness, Fingerprint, Lineage, Link, Seqno};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -45,6 +45,11 @@ pub struct Opening {
 pub struct Minting {
     pub restored: Prepared,
     pub lineage: Lineage,
+    /// The keepers that it brings in, and the last seqno of its opening.
+    #[serde(default)]
+    pub founders: Vec<Member>,
+    #[serde(default)]
+    pub opened_at: Seqno,
 }
 
 /// All that a recovery has done since the identity that last served.
@@ -71,6 +76,9 @@ pub struct Unreported {
     /// Whether a later plan has taken that one's place, so that nothing can.
     #[serde(default)]
     pub is_stranded: bool,
+    /// Whether some step went without its keepers, and brought in new ones.
+    #[serde(default)]
+    pub is_last_resort: bool,
     /// The names of the nodes that were dropped.
     pub lost: Vec<String>,
     /// And of those that were seated although the ledger did not list them.

@@ -68,6 +68,14 @@ pub enum Timer {
     /// For the new replicas' word that the identity has opened. Payments flow meanwhile, and
     /// without it the report says that every bank stops.
     Lineage,
+    /// Before new keepers are asked again how far they have come. This one repeats.
+    Founders,
+    /// Before the operator is told that. This one repeats.
+    News,
+    /// With a majority of them holding the history, for the others.
+    SlowFounders,
+    /// For replicas that lack some history, and are not sure that nobody has it, to gain any.
+    Stall,
 }
 
 impl Timer {
@@ -75,6 +83,9 @@ impl Timer {
     pub fn length(self, run: Duration) -> Duration {
         match self {
             Self::Disks => millis(30),
+            Self::Founders => millis(100),
+            Self::News | Self::SlowFounders => millis(5_000),
+            Self::Stall => millis(30_000),
             Self::SlowComparisons(_) => millis(1000),
             Self::Unheard => (run / 2).min(millis(250)),
             Self::SlowLooks | Self::SlowFences | Self::SlowKeepers(_) | Self::Aftermath => {

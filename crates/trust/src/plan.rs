@@ -18,7 +18,7 @@ use crate::{
 pub struct RecoveryPlan {
     /// Exactly the replicas of the new identity.
     pub onto: Vec<RosterEntry>,
-    /// The site of each that names one, by the replica's name.
+    /// The site of each node that names one, by its name. See also [`Self::new_keepers`].
     pub sites: BTreeMap<String, String>,
     /// How many sites must have a payment from then on, if the plan sets that.
     pub sites_needed: Option<u32>,
@@ -66,6 +66,24 @@ impl RecoveryPlan {
         self.supersedes.contains(&Self::KEEPERS)
     }
 
+    /// The keepers with which the last resort opens, in order of name. For the same reason they stand
+    /// among the `sites`: each as `keeper KEY NAME`, which is longer than any node's name, with its URL.
+    pub fn new_keepers(&self) -> Vec<RosterEntry> {
+        let mut keepers = Vec::from_iter(self.sites.iter().filter_map(keeper_in));
+        keepers.sort();
+        keepers
+    }
+
+    pub fn add_new_keeper(&mut self, RosterEntry { name, url, key }: RosterEntry) {
+        self.sites.insert(format!("keeper {key} {name}"), url);
+    }
+
+    /// The `sites` that are such.
+    pub fn placements(&self) -> BTreeMap<String, String> {
+        let placed = self.sites.iter().filter(|it| keeper_in(*it).is_none());
+        (placed.map(|(name, site)| (name.clone(), site.clone()))).collect()
+    }
+
     /// Whether a link may claim `completeness`. More history may turn up after the approvals.
     pub fn allows(&self, completeness: Completeness) -> bool {
         match completeness {
@@ -82,6 +100,15 @@ impl RecoveryPlan {
     pub fn is_onto(&self, replicas: &[RosterEntry]) -> bool {
         BTreeSet::from_iter(&self.onto) == BTreeSet::from_iter(replicas)
     }
+}
+
+fn keeper_in((label, url): (&String, &String)) -> Option<RosterEntry> {
+    let (key, name) = label.strip_prefix("keeper ")?.split_once(' ')?;
+    Some(RosterEntry {
+        name: name.into(),
+        url: url.clone(),
+        key: key.parse().ok()?,
+    })
 }
 
 /// Whether a plan that `supersedes` those abandons all that an `earlier` one did, and something more.

@@ -49,7 +49,10 @@ pub fn after_recovery(config: &Path, outcome: &Outcome) -> anyhow::Result<()> {
             has_joined(&node.name) || before.replicas.iter().all(|it| it.key != node.key)
         })
         .map(|node| (node.name.as_str(), List::Replicas));
-    let moves = Vec::from_iter(lost.chain(seated));
+    let keepers = (outcome.new_keepers.iter()).map(|node| (node.name.as_str(), List::Keepers));
+    let has_joined =
+        |name: &str| has_joined(name) || outcome.new_keepers.iter().any(|it| it.name == name);
+    let moves = Vec::from_iter(lost.chain(seated).chain(keepers));
     // `operator.toml` comes last, since it tells a rerun what is left to do.
     describe(config, &moves, has_joined).and(file(config, &moves))?;
     let filed = before.sites;

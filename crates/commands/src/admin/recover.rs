@@ -78,8 +78,8 @@ pub struct Flags {
     /// their word against it
     #[arg(long)]
     pub without_archive: bool,
-    /// Go on although too few keepers are left. This records a possible loss, and the service
-    /// reopens with no keepers
+    /// The last resort, when most keepers are gone: record a possible loss, and reopen with the
+    /// keepers of the operator's file that run on empty disks, three at least
     #[arg(long)]
     pub without_keepers: bool,
     /// Abandon this earlier successor of the identity, or the earlier plan with this hash

@@ -61,12 +61,9 @@ impl Held {
     /// Whether this log has nothing that these keepers are known to have released. A leader sends nothing
     /// beyond an opening until a majority of that opening's list counts.
     pub(super) fn has_kept_nothing(&self) -> bool {
-        let (reach, identity) = (self.log.reach.borrow(), &self.log.ledger.identity);
-        let lists = reach.newest_directory().lineage().keeper_lists();
+        let (reach, identity) = (self.log.reach.borrow().clone(), &self.log.ledger.identity);
         match reach.synced.entry.term {
-            Term(0) => {
-                !matches!(lists, [.., old, new] if old.statement.keepers == new.statement.keepers)
-            }
+            Term(0) => self.is_founding(),
             _ => reach.released_directory().keeper_list(identity).is_none(),
         }
     }

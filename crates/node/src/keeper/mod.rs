@@ -14,6 +14,7 @@ mod access;
 mod appending;
 mod calls;
 mod catching_up;
+mod enlisting;
 mod fellows;
 mod following;
 mod front;

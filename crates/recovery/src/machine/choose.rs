@@ -191,7 +191,7 @@ impl Machine {
             self.learn_directory(&chosen, is_fenced)?;
             return Ok(chosen);
         }
-        if self.abandons_keepers() {
+        if self.is_last_resort() {
             if !is_fenced {
                 self.check_keepers_fall_short()?;
             }
@@ -212,7 +212,9 @@ impl Machine {
             let whole = Completeness::Quorum { disks: 1, of: 1 };
             return Ok(Choice::on_disk(reports, best, whole));
         }
+        // The keepers may have held more than any disk, or chosen a successor of their own.
         let counted = choice::lossless(&logs, plan.attestation.disks_intact)
+            .filter(|_| !self.is_last_resort())
             .map(|(holder, how)| Choice::on_disk(reports, (holder, &logs[&holder]), how))
             .filter(|best| with_tokens_out(reports, &logs, &best.log).is_empty())
             .filter(|best| keeps_pledges(reports, &logs, &best.log));
@@ -262,10 +264,6 @@ impl Machine {
             chosen.abandons = self.abandoned(&fate);
         } else if plan.attestation.accept_loss_after > Some(chosen.log.seqno) {
             return Err(self.ends_sooner(chosen.log.seqno).into());
-        } else if self.abandons_keepers() {
-            // The keepers may have chosen a successor of their own, whatever these disks hold.
-            let ((disks, of), after) = (chosen.completeness.disks(), chosen.log.seqno);
-            chosen.completeness = Completeness::LossAccepted { disks, of, after };
         }
         chosen.abandons.extend(&self.unopened);
         if let Fate::Unopened(successor) = fate {
@@ -374,19 +372,29 @@ impl Machine {
         };
         // A number that is too low may be a slip, unless more can have come to light since it was named.
         let is_moving = last < found.log.seqno && lost.is_none() && found.forks.is_empty();
-        let lowest =
-            match is_fenced || is_moving || (plan.approval.is_some() && plan.floor.is_some()) {
-                true => Seqno(0),
-                false => (adopted.and_then(|it| it.claims().lost_after())).unwrap_or(last),
-            };
+        let is_rerun = self.follows_a_last_resort() && !self.have_banks_come();
+        let lowest = match is_fenced
+            || is_moving
+            || is_rerun
+            || (plan.approval.is_some() && plan.floor.is_some())
+        {
+            true => Seqno(0),
+            false => (adopted.and_then(|it| it.claims().lost_after())).unwrap_or(last),
+        };
         // The refusal has more to tell where there is another way on, or where more is known to be lost.
         let is_plain = lost.is_none()
             && self.partings_of_successors(fate).is_empty()
             && found.forks.is_empty()
             && self.unwilling_mirrors().is_none()
-            && choice::lossless(&logs, true).is_none()
+            && (self.is_last_resort() || choice::lossless(&logs, true).is_none())
             && choice::lost_through(&logs, &found.log).is_none();
-        let proposed = (self.is_dry_run && plan.proposes_loss && is_plain).then_some(last);
+        // The last resort says that a loss is possible. The operator must see its seqno too if
+        // replicas that he could yet start may hold more.
+        let is_implied = self.is_last_resort()
+            && plan.approval.is_none()
+            && choice::lossless(&logs, plan.attestation.disks_intact).is_some();
+        let is_proposed = is_implied || (self.is_dry_run && plan.proposes_loss);
+        let proposed = (is_proposed && is_plain).then_some(last);
         let accepted = plan.attestation.accept_loss_after.or(proposed);
         match choice::with_loss(&logs, &found.log, lowest.min(last)..=last, accepted) {
             Some(record) => Ok(record),

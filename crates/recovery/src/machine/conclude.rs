@@ -231,7 +231,8 @@ impl Machine {
         Ok(Phase::Open(concluding))
     }
 
-    /// Goes on with the approved run that published this identity and was killed, if it can open.
+    /// Goes on with the approved run or the last resort that published this identity and was killed,
+    /// if it can open.
     ///
     /// The rerun would fence the identity instead. If that lands just after its first election, the
     /// approvals are used up and the service is closed.
@@ -243,12 +244,12 @@ impl Machine {
             it.identity == self.banks_anchor().fingerprint()
                 || (self.unreported.iter()).any(|done| done.plans.contains(&hash))
         });
-        let Some(opening) = plan
-            .opening
-            .clone()
-            .filter(|_| is_rerun && !self.is_dry_run)
-        else {
+        let Some(opening) = plan.opening.clone().filter(|_| !self.is_dry_run) else {
             return Ok(None);
+        };
+        let may_resume = match self.may_finish_founding(&opening.minting) {
+            true => is_rerun || plan.approval.is_none(),
+            false => is_rerun && !choice.is_lossy(),
         };
         let own = plan.approval.as_ref().map(|it| it.approval().statement);
         let lineage = &opening.minting.lineage;
@@ -263,10 +264,10 @@ impl Machine {
         let mut keepers = self.rounds.keeper_looks.answers.values();
         let is_stopped = looks.answers.values().any(is_stopped)
             || keepers.any(|it| it.word.statement.fence.is_some());
-        if is_anothers || is_stopped || choice.is_lossy() || !are_enough(&opening.replicas, counts)
-        {
+        if !may_resume || is_anothers || is_stopped || !are_enough(&opening.replicas, counts) {
             return Ok(None);
         }
+        self.new_keepers.clone_from(&opening.minting.founders);
         let fenced = Fenced {
             ballot: Default::default(),
             reports: looks.answers.clone(),
@@ -366,6 +367,15 @@ impl Machine {
 
     /// One replica that has applied an entry of the new epoch shows that a majority committed it.
     pub(super) fn open(&mut self, concluding: Arc<Concluding>) -> Step {
+        self.call_founders(&concluding);
+        if self.is_a_founder_restoring() {
+            // A replica that lives has only tired of waiting.
+            let tired = self.rounds.openings.refusals.iter();
+            let tired = tired.filter(|(id, why)| why.is(Code::NoReply) && self.is_live(id));
+            for id in Ids::from_iter(tired.map(|(id, _)| *id)) {
+                self.rounds.openings.refusals.remove(&id);
+            }
+        }
         self.await_openings(&concluding);
         let (handovers, openings) = (&self.rounds.handovers, &self.rounds.openings);
         if openings.answers.is_empty() {
@@ -383,7 +393,12 @@ impl Machine {
                 } else {
                     openings
                 };
-                return Err(failed.shortfall("open").into());
+                let mut why = failed.shortfall("open");
+                if !concluding.founders().is_empty() {
+                    let troubles = self.founders_troubles(concluding.founders().iter());
+                    why.message += &format!(".\nIt needs its new keepers too:{troubles}");
+                }
+                return Err(why.into());
             }
             // One that was restarting just then may be needed for the others' roll call. And with a
             // site down, nothing is acknowledged until the spares have the new anchor too.
@@ -481,10 +496,11 @@ impl Machine {
             rounds.archivings.answers.is_empty() && any_live(&rounds.archivings.pending);
         let archived = self.linger(Timer::Archive, is_archiving);
         let opening = self.linger(Timer::SlowOpenings, is_opening);
-        self.linger(Timer::Aftermath, is_telling)
-            .and(opening)
-            .and(archived)?;
-        let outcome = self.outcome(concluding, &minted.restored, lineage);
+        let told = self.linger(Timer::Aftermath, is_telling);
+        let of_keepers = self.await_founders(concluding)?;
+        told.and(opening).and(archived)?;
+        let mut outcome = self.outcome(concluding, &minted.restored, lineage);
+        outcome.report.warnings.extend(of_keepers);
         Ok(self.end(Ending::Opened(outcome.into())))
     }
 }

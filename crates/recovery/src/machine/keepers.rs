@@ -11,7 +11,7 @@ mod steps;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kedge_books::{Member, default_sites_needed};
+use kedge_books::Member;
 use kedge_protocol::steps::{KeeperLook, KeeperReport, Stage};
 use kedge_protocol::{Call, RecoveryStep, Refusal, Successor};
 use kedge_rules::disks::LogSummary;
@@ -52,29 +52,12 @@ impl Kept {
 
 impl Machine {
     /// A drill ends nothing, and an import leaves the service alone whose history it takes.
-    fn heeds_keepers(&self) -> bool {
+    pub(super) fn heeds_keepers(&self) -> bool {
         !self.plan.drill && self.plan.import.is_none()
     }
 
     pub(super) fn goes_through_keepers(&self) -> bool {
         self.has_keepers && !self.plan.without_keepers
-    }
-
-    pub(super) fn abandons_keepers(&self) -> bool {
-        let may_have = self.has_keepers || (self.heeds_keepers() && !self.plan.keepers.is_empty());
-        may_have && self.plan.without_keepers
-    }
-
-    /// The first list of keepers set `sites_needed` to 1. A successor without them would otherwise
-    /// acknowledge payments that one site holds alone.
-    pub(super) fn sites_in_place_of_keepers(&self) -> u32 {
-        if !(self.has_keepers && self.plan.without_keepers) {
-            return 0;
-        }
-        let sites = self.settings().sites.into_iter();
-        let named =
-            sites.filter(|(id, site)| self.plan.machine(id).is_none_or(|it| it.name != *site));
-        default_sites_needed(BTreeSet::from_iter(named.map(|(_, site)| site)).len())
     }
 
     pub(super) fn keeper_reports(&self, is_fenced: bool) -> &Round<KeeperReport> {
@@ -218,7 +201,7 @@ impl Machine {
         }
     }
 
-    fn ask_keepers(&mut self, topic: Topic, ids: Ids, step: impl Into<RecoveryStep>) {
+    pub(super) fn ask_keepers(&mut self, topic: Topic, ids: Ids, step: impl Into<RecoveryStep>) {
         let (plan, step) = (self.plan.clone(), step.into());
         for keeper in ids.iter().filter_map(|id| plan.keeper(id)) {
             let call = Call::from((plan.anchor.fingerprint(), step.clone()));
@@ -311,7 +294,7 @@ impl Machine {
         }
         match self.judge_keepers(false, self.plan.attestation.disks_intact)? {
             Ok(kept) if self.check_not_outrun(&kept, false).is_ok() => {
-                Err(self.keepers_suffice(&kept).into())
+                Err(self.leave_it_to_the_keepers(self.keepers_suffice(&kept)))
             }
             _ => {
                 self.await_all_keepers(false)?;

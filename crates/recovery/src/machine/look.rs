@@ -58,8 +58,8 @@ impl Machine {
 
     fn ask_other_sources(&mut self) {
         // An import takes the history that it is offered, and a search would only slow its restore.
-        let is_short =
-            self.plan.import.is_none() && enough_disks(&self.rounds.looks.answers).is_none();
+        let is_short = self.is_last_resort()
+            || self.plan.import.is_none() && enough_disks(&self.rounds.looks.answers).is_none();
         let expects_loss =
             self.plan.attestation.accept_loss_after.is_some() || self.plan.proposes_loss;
         self.ask_mirrors();
@@ -75,7 +75,8 @@ impl Machine {
     fn await_looks(&mut self) -> Step<bool> {
         let (plan, looks) = (self.plan.clone(), &self.rounds.looks);
         let has_reported = |id: &ReplicaId| looks.answers.contains_key(id);
-        let needs_no_more = match (enough_disks(&looks.answers), &plan.replicas) {
+        let enough = enough_disks(&looks.answers).filter(|_| !self.is_last_resort());
+        let needs_no_more = match (enough, &plan.replicas) {
             _ if self.is_dry_run => false,
             (Some(_), Some(named)) => are_enough(named, has_reported),
             (Some(best), None) => {
@@ -152,9 +153,11 @@ impl Machine {
             self.await_mirrors()?;
         }
         self.check_directory(&members)?;
+        self.find_vacancies()?;
         if let Some(opening) = self.resume_opening(&choice)? {
             return Ok(opening);
         }
+        self.choose_new_keepers(&members)?;
         if !self.is_dry_run || self.plan.approval.is_some() {
             self.check_approved(&choice)?;
         }

@@ -416,6 +416,16 @@ impl Machine {
                 "Copy every data directory first. Then reopen from the newest log, and tell the \
                  banks, with {accept}"
             );
+        } else if self.is_last_resort() {
+            let silent = absent.filter(|one| !logs.contains_key(&id_of(one)));
+            lines = vec!["without the keepers, nothing shows where the ledger ended.".into()];
+            lines.push(self.absences(silent.collect(), is_fenced));
+            lines.retain(|line| !line.is_empty());
+            way_on = format!(
+                "Later payments may have been acknowledged.\nBring back any machine that may have \
+                 them; or, if the others will never start again with their data, accept the loss \
+                 with {accept}"
+            );
         } else {
             lines = vec![match disks {
                 0 => format!("none of the {of} replicas' disks counts."),

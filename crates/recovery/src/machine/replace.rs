@@ -53,7 +53,7 @@ impl Machine {
         let awaits_some = (fences.pending.iter()).any(|id| looks.answers.contains_key(id));
         let has_enough = match self.goes_through_keepers() {
             true => are_enough(&self.seating.planned, |id| fences.answers.contains_key(id)),
-            false => enough_disks(&fences.answers).is_some(),
+            false => !self.is_last_resort() && enough_disks(&fences.answers).is_some(),
         };
         if has_enough {
             self.linger(Timer::SlowFences, awaits_some)?;
@@ -283,7 +283,7 @@ impl Machine {
             sites: self.sites_of(&fenced.members),
             sites_needed: self.sites_needed(&fenced.members),
             replicas: fenced.members.clone(),
-            changes: self.plan.import.clone().unwrap_or_default(),
+            changes: self.own_changes(),
             replace_keys: self.plan.import.is_some(),
             lineages,
             witnessed: Some(Witnessed {
@@ -304,8 +304,7 @@ impl Machine {
             &mints.answers[&minter].lineage,
             self.plan.anchor.fingerprint(),
         );
-        if !(listed.is_empty() || self.has_keepers || self.plan.drill || self.plan.import.is_some())
-        {
+        if !listed.is_empty() && !self.has_keepers && self.heeds_keepers() {
             self.note_keepers(listed);
             let message = "only the restored ledger has shown that the identity has keepers";
             return Err(Stop::Again(Refusal::new(Code::TooFewKeepers, message)));
@@ -375,6 +374,8 @@ impl Machine {
         Some(Minting {
             restored: self.rounds.restores.answers[minter].clone(),
             lineage: minted.lineage.clone(),
+            founders: self.founders(),
+            opened_at: minted.opening.tail().last_seqno(),
         })
     }
 }

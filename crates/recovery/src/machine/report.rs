@@ -29,7 +29,9 @@ impl Machine {
         sites.retain(|name, _| {
             let is_among = |nodes: &[Member]| nodes.iter().any(|one| one.name == *name);
             let stays = plan.approval.is_some() || is_among(&self.seating.kept_spares);
-            is_among(members) || (stays && plan.placed.contains(name))
+            is_among(members)
+                || is_among(&self.new_keepers)
+                || (stays && plan.placed.contains(name))
         });
         sites
     }
@@ -41,16 +43,16 @@ impl Machine {
         }
         let left = self.sites_running(members);
         let before = self.sites_needed_before();
-        (left < before || self.sites_in_place_of_keepers() > 1).then_some(left.min(before))
+        (left < before).then_some(left)
     }
 
     pub(super) fn sites_needed_before(&self) -> u32 {
-        if self.plan.import.is_some() {
+        if self.plan.import.is_some() || self.is_last_resort() {
             return 1;
         }
         let restored = self.rounds.restores.answers.values();
         let recorded = restored.map(|one| one.sites_needed).max();
-        (recorded.unwrap_or(self.settings().sites_needed)).max(self.sites_in_place_of_keepers())
+        recorded.unwrap_or(self.settings().sites_needed)
     }
 
     /// The number that the opening has set. A minter of release 0.4.0 counts no spare's site.
@@ -147,7 +149,7 @@ impl Machine {
     }
 
     /// Whether a bank has called under this identity, whatever the run that made it failed to say.
-    fn have_banks_come(&self) -> bool {
+    pub(super) fn have_banks_come(&self) -> bool {
         self.has_opened() && !self.claims(false).is_empty()
     }
 
@@ -374,7 +376,7 @@ impl Machine {
         let earlier = self.unreported.iter().flat_map(|it| &it.warnings);
         all.extend(earlier.filter(|it| !choice.warnings.contains(it)).cloned());
         all.extend(choice.warnings.iter().cloned());
-        all.extend(self.abandoned_keepers(choice, is_fenced));
+        all.extend(self.last_resort_warnings(choice, is_fenced));
         all
     }
 
@@ -435,6 +437,7 @@ impl Machine {
             findings: self.findings(choice, completeness, false),
             stops: self.names_of(&self.rounds.looks.answered()),
             sites: self.sites_of(&onto),
+            new_keepers: self.new_keepers.clone(),
             kept_spares: self.seating.kept_spares.clone(),
             sites_needed: self.sites_needed(&onto),
             operators_needed: if self.plan.drill { 1 } else { threshold.needed },
@@ -495,13 +498,13 @@ impl Machine {
         );
         // The real service keeps the spares that a drill's copy drops.
         let dismissed = dismissed.into_iter().filter(|_| !self.plan.drill);
-        let keepers = self.plan.keepers.iter().filter(|_| self.abandons_keepers());
+        let keepers = self.keepers_left_behind();
         // Another service's node may have the name of one of the importer's own.
         let lost = (replicas
             .iter()
             .filter(is_silent)
             .chain(dismissed)
-            .chain(keepers))
+            .chain(&keepers))
         .filter(|_| self.plan.import.is_none());
         let mut done = self.unreported.clone().unwrap_or_else(|| Unreported {
             origin: self.held.pem().into(),
@@ -511,6 +514,7 @@ impl Machine {
             is_unsigned: false,
             plans: BTreeSet::new(),
             is_stranded: false,
+            is_last_resort: false,
             warnings: Vec::new(),
             lost: Vec::new(),
             joined: BTreeSet::new(),
@@ -521,7 +525,10 @@ impl Machine {
         let is_new = |name: &String| !done.lost.contains(name);
         let lost = Vec::from_iter(lost.map(|one| one.name.clone()).filter(is_new));
         done.lost.extend(lost);
-        (done.lost).retain(|name| members.iter().all(|one| one.name != *name));
+        let kept = choice.kept.iter().flat_map(|it| &it.holder().keepers);
+        let staying = Vec::from_iter(members.iter().chain(&self.new_keepers).chain(kept));
+        (done.lost).retain(|name| staying.iter().all(|one| one.name != *name));
+        done.is_last_resort |= self.is_last_resort();
         let is_unlisted =
             |new: &&Member| replicas.iter().chain(&spares).all(|it| it.key != new.key);
         (done.joined).extend(members.iter().filter(is_unlisted).map(|it| it.name.clone()));
@@ -662,6 +669,7 @@ impl Machine {
             replicas: members.iter().filter_map(work).collect(),
             stopped: self.names_of(&stopped),
             onto: members.clone(),
+            new_keepers: concluding.founders().to_vec(),
             sites: (self.sites_of(members).into_iter())
                 .filter(|(name, site)| name != site)
                 .collect(),

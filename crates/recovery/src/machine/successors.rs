@@ -208,6 +208,10 @@ impl Machine {
         let (claims, identity) = (link.claims(), link.signer().fingerprint());
         let accepted = match chosen.completeness {
             Completeness::LossAccepted { after, .. } if self.plan.proposes_loss => Some(after),
+            // It has come this far with no seqno, as the run that it finishes did.
+            _ if self.is_last_resort() && self.plan.attestation.accept_loss_after.is_none() => {
+                claims.lost_after()
+            }
             _ => self.plan.attestation.accept_loss_after,
         };
         let unaccepted =

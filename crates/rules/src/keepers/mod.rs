@@ -14,6 +14,7 @@
 
 mod answer;
 mod ending;
+mod founding;
 mod lists;
 mod recovery;
 mod release;
@@ -25,6 +26,7 @@ mod waking;
 
 pub use answer::{Answer, End, Lead, Start, Starts, Tally};
 pub use ending::{Authority, Ending, Fenced, LONGEST_JUMP, NotFenced};
+pub use founding::{may_enlist, once_enlisted};
 pub use lists::{List, ListRefusal, in_force, may_change, next_list};
 pub use recovery::{Choice, Grounds, PossibleLoss, Report, Reports, choose};
 pub use release::Kept;

@@ -52,7 +52,7 @@ impl PlanFile {
 fn recovery(plan: &RecoveryPlan) -> Vec<String> {
     let RecoveryPlan {
         onto,
-        sites,
+        sites: _,
         sites_needed,
         floor,
         disks_intact,
@@ -62,7 +62,9 @@ fn recovery(plan: &RecoveryPlan) -> Vec<String> {
         banks_follow: _,
     } = plan;
     let mut lines = Vec::from_iter(onto.iter().map(|one| format!("  {}", node(&one.into()))));
-    lines.extend(sites.iter().map(|(name, site)| in_site(name, site)));
+    let keeps = |one| keeper(&Member::from(one));
+    lines.extend(plan.new_keepers().iter().map(keeps));
+    lines.extend((plan.placements().iter()).map(|(name, site)| in_site(name, site)));
     lines.extend(sites_needed.map(needs_sites));
     lines.extend(floor.map(|floor| {
         format!(
@@ -79,7 +81,7 @@ fn recovery(plan: &RecoveryPlan) -> Vec<String> {
     lines.extend(without_archive.then(|| unread.into()));
     let abandon = |one: &_| match *one {
         RecoveryPlan::KEEPERS => {
-            "GO ON WITHOUT THE KEEPERS, which may hold later payments, and open with none".into()
+            "GO ON WITHOUT THE KEEPERS, which may hold later payments, and remove them".into()
         }
         one => format!("ABANDON the earlier successor or plan {one}, with all its payments"),
     };
@@ -89,6 +91,11 @@ fn recovery(plan: &RecoveryPlan) -> Vec<String> {
 
 fn node(Member { name, url, key }: &Member) -> String {
     format!("{name:?} at {url:?}, with the key {key}")
+}
+
+fn keeper(member: &Member) -> String {
+    let keeper = node(member);
+    format!("give the whole ledger, and a say in every recovery, to the keeper {keeper}")
 }
 
 fn in_site(name: &str, site: &str) -> String {
@@ -120,10 +127,7 @@ fn change(change: &Change, proposal: &Proposal) -> String {
         Change::RemoveMirror { name } => format!("revoke the mirror {name:?}"),
         Change::AddSpare(member) => format!("give the whole ledger to the spare {}", node(member)),
         Change::RemoveSpare { name } => format!("remove the spare {name:?}"),
-        Change::AddKeeper(member) => format!(
-            "give the whole ledger, and a say in every recovery, to the keeper {}",
-            node(member)
-        ),
+        Change::AddKeeper(member) => keeper(member),
         Change::RemoveKeeper { name } => format!("remove the keeper {name:?}"),
         Change::Site { name, site } => in_site(name, site),
         Change::SitesNeeded(needed) => needs_sites(*needed),

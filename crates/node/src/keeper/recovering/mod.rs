@@ -18,7 +18,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kedge_protocol::steps::{
-    Deliver, KeeperFence, KeeperLook, KeeperPrepare, KeeperRecord, KeeperWithdraw, Vitals, Watch,
+    AskVacancy, Deliver, Enlist, KeeperFence, KeeperLook, KeeperPrepare, KeeperRecord,
+    KeeperWithdraw, Vitals, Watch,
 };
 use kedge_protocol::{RecoveryStep, Refusal, Reply, Request};
 use kedge_rules::keepers::NotFenced;
@@ -117,6 +118,14 @@ impl Keeper {
         if matches!(step, RecoveryStep::Watch(_)) && !self.is_sure() {
             self.note_step_of(caller);
             return self.vitals();
+        }
+        // These are for a keeper that may have no ledger to go by.
+        match step {
+            RecoveryStep::AskVacancy(step) => {
+                return AskVacancy::reply(self.vacancy(caller, identity, step));
+            }
+            RecoveryStep::Enlist(step) => return Enlist::reply(self.enlist(caller, step).await),
+            _ => {}
         }
         let role = |held: &Held| match self.is_operator(&caller) {
             true => Some(Runner::Operator(caller)),

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use crate::host::Host;
 use crate::replica::Replica;
-use crate::replica::operators::NewOperators;
+use crate::replica::operators::{NewOperators, changes_in};
 
 fn not_approved(why: String) -> Refusal {
     Refusal::new(Code::NotApproved, why)
@@ -234,17 +234,20 @@ impl Replica {
         };
         let plan = approvals::approved(proposal.as_ref(), subject, (&operators.keys, &threshold));
         let plan = plan.map_err(not_approved)?;
-        let adds_nothing = step.changes.is_empty()
+        let keepers = plan.new_keepers();
+        let keepers = keepers.iter().map(|it| Change::AddKeeper(it.into()));
+        // A rerun goes through the keepers that its plan has brought in.
+        let adds_nothing = (step.changes.is_empty() || step.changes.iter().cloned().eq(keepers))
             && !step.replace_keys
-            && (&step.sites, step.sites_needed) == (&plan.sites, plan.sites_needed);
+            && (&step.sites, step.sites_needed) == (&plan.placements(), plan.sites_needed);
         let has_keepers = finished
             .executor
             .committed()
             .directory()
             .keeper_list(&identity)
             .is_some();
-        let leaves_keepers =
-            has_keepers && matches!(step.completeness, Completeness::LossAccepted { .. });
+        let is_loss = matches!(step.completeness, Completeness::LossAccepted { .. });
+        let leaves_keepers = has_keepers && is_loss || !step.changes.is_empty();
         if !adds_nothing
             || (leaves_keepers && !plan.is_without_keepers())
             || !approvals::is_as_planned(plan, &step.replicas, step.completeness)
@@ -347,7 +350,12 @@ fn is_planned(proposal: &Proposal, minted: &Minted) -> bool {
         return false;
     };
     let replicas = Vec::from_iter(membership.members.into_values());
+    let is_named = |(_, change): &(_, Change)| match change {
+        Change::AddKeeper(keeper) => plan.new_keepers().contains(&keeper.into()),
+        _ => true,
+    };
     approvals::is_as_planned(plan, &replicas, link.claims().completeness)
+        && changes_in(&opening.entries).iter().all(is_named)
 }
 
 fn unplanned() -> Refusal {

@@ -1,6 +1,7 @@
 //! Minting and installing a new identity on a restored state.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use kedge_books::{Change, Directory, Member, Principal, Signer};
@@ -82,12 +83,16 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
     // A drill or an import must not feed the real service's keepers. And keepers follow no loss, so a
     // successor that listed them could never acknowledge a payment.
     let is_loss = matches!(step.completeness, Completeness::LossAccepted { .. });
-    let leaves_keepers = is_loss || is_copy;
+    let leaves_keepers = is_loss || is_copy || brings_keepers(step);
     let dismissed = dismissed.chain(old.keepers().filter(|_| leaves_keepers).map(|keeper| {
         Change::RemoveKeeper {
             name: keeper.name.clone(),
         }
     }));
+    // Removing the last keeper turns it off.
+    let recover_after = (old.recover_after()).filter(|_| !is_copy && brings_keepers(step));
+    let recover_after =
+        recover_after.map(|it| Change::RecoverAfter(NonZeroU32::new(it.as_millis() as u32)));
     // Keys can be revoked only while few enough are needed.
     let is_own_count = |change: &&Change| matches!(change, Change::OperatorsNeeded(_));
     let needed = match own.iter().rfind(is_own_count) {
@@ -105,9 +110,15 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
         .chain(uninherited(old, &step.changes).filter(|_| step.replace_keys))
         .chain(added)
         .chain(own)
+        .chain(recover_after)
         .chain(revoked)
         .chain(raised))
     .collect()
+}
+
+/// Whether the opening names its keepers anew, as those of the last resort and of an import do.
+fn brings_keepers(step: &Mint) -> bool {
+    (step.changes.iter()).any(|it| matches!(it, Change::AddKeeper(_)))
 }
 
 /// What else an import takes away before its `own` changes: the other service's spares, and the settings
@@ -139,10 +150,15 @@ fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
     let imported = step.replace_keys.then(|| changed(old, changes));
     let old = imported.as_ref().unwrap_or(old);
     // A plan may place a spare that its first run has removed.
-    let is_node =
-        |name: &str| old.spare(name).is_some() || step.replicas.iter().any(|it| it.name == name);
-    let moved =
-        (step.sites.iter()).filter(|(name, site)| is_node(name) && old.site_of(name) != *site);
+    let after = changed(old, if step.replace_keys { &[] } else { changes });
+    let is_moved = |(name, site): &(&String, &String)| {
+        let is_node = old.spare(name).is_some() || step.replicas.iter().any(|it| it.name == **name);
+        match after.keeper(name) {
+            Some(_) => after.site_of(name) != *site,
+            None => is_node && old.site_of(name) != *site,
+        }
+    };
+    let moved = step.sites.iter().filter(is_moved);
     changes.extend(moved.map(|(name, site)| Change::Site {
         name: name.clone(),
         site: site.clone(),
@@ -317,9 +333,11 @@ fn add_first_keepers(
     (ledger, identity): (LedgerId, Fingerprint),
 ) -> Option<KeeperList> {
     let after = changed(before, changes);
-    let keepers = match after.keepers().eq(before.keepers()) {
-        true => inherited?.keepers.clone(),
-        false => after.keepers().map(Into::into).collect(),
+    let is_of_keepers =
+        |it: &Change| matches!(it, Change::AddKeeper(_) | Change::RemoveKeeper { .. });
+    let keepers = match changes.iter().any(is_of_keepers) {
+        true => after.keepers().map(Into::into).collect(),
+        false => inherited?.keepers.clone(),
     };
     let last = after.lineage().last_keeper_list();
     let list = (!keepers.is_empty()).then(|| KeeperList::after(last, ledger, identity, keepers))?;

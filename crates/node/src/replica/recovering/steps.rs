@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use kedge_history::Coverage;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{
-    AwaitArchive, AwaitLineage, AwaitOpen, CompareRoots, Deliver, EndDrill, Look, Open, Prefetch,
-    Reach, Record, Rehearse, Search, SignatureOrDoubt, Stage, TryChoices, Vitals, Watch,
-    WatchStaging,
+    AskLacking, AwaitArchive, AwaitLineage, AwaitOpen, CompareRoots, Deliver, EndDrill, Lacking,
+    Look, Open, Prefetch, Reach, Record, Rehearse, Search, SignatureOrDoubt, Stage, TryChoices,
+    Vitals, Watch, WatchStaging,
 };
 use kedge_protocol::{RecoveryStep, Reply, Request, Successor};
 use kedge_rules::clearance::Clearance;
@@ -130,7 +131,10 @@ impl Replica {
             RecoveryStep::Deliver(Deliver(lineage)) => {
                 offload(move || Deliver::reply(replica.note_lineage(identity, lineage))).boxed()
             }
-            RecoveryStep::KeeperLook(_)
+            RecoveryStep::AskLacking(_) => done(AskLacking::reply(self.lacking(identity))),
+            RecoveryStep::AskVacancy(_)
+            | RecoveryStep::Enlist(_)
+            | RecoveryStep::KeeperLook(_)
             | RecoveryStep::KeeperFence(_)
             | RecoveryStep::KeeperPrepare(_)
             | RecoveryStep::KeeperWithdraw(_)
@@ -205,6 +209,17 @@ impl Replica {
             sleep(Duration::from_millis(10)).await;
         }
         Err(Refusal::superseded())
+    }
+
+    fn lacking(&self, identity: Fingerprint) -> Result<Lacking, Refusal> {
+        let running = (self.running()).filter(|now| now.engine.core.identity == identity);
+        let status = running.map(|it| it.maintenance.status());
+        let status = (status.filter(|it| it.arrival.is_some()))
+            .ok_or_else(|| Refusal::catching_up("it has yet to read its history"))?;
+        Ok(Lacking {
+            seqnos: status.missing,
+            is_settled: status.coverage != Coverage::Partial,
+        })
     }
 
     fn queue(

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use kedge_books::{Member, Principal};
+use kedge_books::Principal;
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::Warning;
 use kedge_rules::keepers::{self, PossibleLoss};
@@ -10,14 +10,12 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Checkpoint, Code};
 
 use super::Kept;
-use crate::id_of;
 use crate::machine::Machine;
-use crate::machine::choose::Choice;
 use crate::machine::refusals::grouped;
-use crate::outcome::names;
 use crate::round::{Obstacle, Round};
 
-const LAST_RESORT: &str = "add --without-keepers, which records a possible loss";
+const LAST_RESORT: &str = "take the last resort: start three keepers or more on empty disks, and add \
+                           --without-keepers, which records a possible loss";
 const ATTEST: &str = "their administrators, and if none of those disks was restored or damaged, \
                       attest to that with --disks-intact";
 
@@ -85,7 +83,7 @@ impl Machine {
             _ if has_no_list => format!(
                 "the replicas logged their first list of keepers, and were lost before these keepers \
                  got it. So the keepers vouch for no payment. Bring the replicas back, or \
-                 {LAST_RESORT}, and then add the keepers again"
+                 {LAST_RESORT}"
             ),
             PossibleLoss::Conflict if attested.is_ok() => format!(
                 "the keepers hold rival histories. A majority holds one of them, but has restarted \
@@ -176,7 +174,7 @@ impl Machine {
     }
 
     /// The keepers would refuse such an opening, but only behind the fence.
-    pub(super) fn check_sites_are_left_alone(&self) -> Result<(), Refusal> {
+    pub(in crate::machine) fn check_sites_are_left_alone(&self) -> Result<(), Refusal> {
         let message = "with keepers, sites_needed is 1; leave out --sites-needed";
         (self.plan.sites_needed.is_none_or(|needed| needed == 1))
             .then_some(())
@@ -224,38 +222,5 @@ impl Machine {
         let message =
             format!("these keepers take no part, and follow when they return:\n{reasons}");
         Vec::from_iter((!reasons.is_empty()).then(|| Warning::new(Code::NoReply, message)))
-    }
-
-    /// What a recovery without its keepers leaves behind. Those that were only cut off can still
-    /// acknowledge payments, or recover by themselves.
-    pub(in crate::machine) fn abandoned_keepers(
-        &self,
-        choice: &Choice,
-        is_fenced: bool,
-    ) -> Option<Warning> {
-        let is_fenced = |id| {
-            self.reports(is_fenced).answers.contains_key(&id)
-                || self.keeper_reports(is_fenced).answers.contains_key(&id)
-        };
-        let listed = [
-            choice.replicas.clone(),
-            self.listed_spares(),
-            self.plan.keepers.clone(),
-        ]
-        .concat();
-        let unfenced = Vec::from_iter(listed.iter().filter(|one: &&Member| !is_fenced(id_of(one))));
-        let mut message =
-            "the new identity has NO KEEPERS; add some with `kedge keeper add` as soon as \
-                           it is open"
-                .to_owned();
-        if !unfenced.is_empty() {
-            message += &format!(
-                ". These nodes are NOT FENCED, and could go on as a second service, so see that they \
-                 never run again: {}",
-                names(unfenced)
-            );
-        }
-        self.abandons_keepers()
-            .then(|| Warning::new(Code::TooFewKeepers, message))
     }
 }

@@ -21,7 +21,7 @@ use crate::round::Obstacle;
 impl Machine {
     /// With `--without-keepers` too: each one that is fenced is one fewer for the old leader.
     pub(in crate::machine) fn fence_all_keepers(&mut self) {
-        if self.goes_through_keepers() || self.abandons_keepers() {
+        if self.goes_through_keepers() || self.is_last_resort() {
             self.fence_keepers(self.all_keepers());
         }
     }

@@ -1,0 +1,194 @@
+//! The keepers that the last resort or an import brings in: leading them to the new identity, and
+//! waiting until they hold its history.
+//!
+//! Invariant: the command reports no success until a majority of them holds all that the replicas do.
+//! The operator would otherwise give up the old disks, and the next disaster would take the history.
+
+use kedge_books::{Change, Member};
+use kedge_protocol::steps::{AskLacking, Enlist, Enlisted, Lacking};
+use kedge_protocol::{Call, RecoveryStep, Refusal};
+use kedge_restore::Warning;
+use kedge_store::ReplicaId;
+use kedge_trust::{Code, majority};
+
+use super::conclude::Concluding;
+use super::{Action, Machine, Step, Ticket, Topic, require};
+use crate::round::{Obstacle, Replies};
+use crate::{Health, Ids, Timer, id_of};
+
+impl Concluding {
+    pub fn founders(&self) -> &[Member] {
+        self.minted.as_ref().map_or(&[], |it| &it.founders)
+    }
+}
+
+impl Machine {
+    /// The changes that the command adds to the opening.
+    pub(super) fn own_changes(&self) -> Vec<Change> {
+        let keepers = self.new_keepers.iter().cloned().map(Change::AddKeeper);
+        self.plan.import.clone().unwrap_or(keepers.collect())
+    }
+
+    pub(super) fn founders(&self) -> Vec<Member> {
+        let keeper = |change| match change {
+            Change::AddKeeper(keeper) => Some(keeper),
+            _ => None,
+        };
+        self.own_changes().into_iter().filter_map(keeper).collect()
+    }
+
+    /// Enlists the new keepers, and does so again for their news. That waits for the publication, so
+    /// an operator never lacks the certificate that they serve. A keeper may start late, or restart.
+    pub(super) fn call_founders(&mut self, concluding: &Concluding) {
+        let Some(minted) = (concluding.minted.as_ref()).filter(|it| !it.founders.is_empty()) else {
+            return;
+        };
+        if self.timers.get(&Timer::Founders) == Some(&false) {
+            return;
+        }
+        self.timers.remove(&Timer::Founders);
+        self.has_elapsed(Timer::Founders);
+        let (identity, topic) = (concluding.anchor.fingerprint(), Topic::Enlist);
+        let step = RecoveryStep::from(Enlist {
+            lineage: minted.lineage.clone(),
+            approval: self.plan.approval.clone(),
+        });
+        for keeper in &minted.founders {
+            let (node, round) = (id_of(keeper), &mut self.rounds.enlistments);
+            if let Some(why) = round.refusals.get(&node) {
+                round.answers.remove(&node);
+                self.unenlisted.insert(node, why.clone());
+            }
+            if !round.pending.contains(&node) {
+                round.expect(node);
+                let (ticket, call) = (Ticket { node, topic }, Call::from((identity, step.clone())));
+                self.calls.insert(ticket);
+                self.emit(Action::Call(ticket, keeper.clone(), call.into()));
+            }
+        }
+        let open = &self.rounds.openings.answered() - &self.rounds.lackings.pending;
+        self.ask_under(identity, Topic::Lacking, open, AskLacking);
+    }
+
+    /// Whether the opening may only be waiting for a keeper to restore a large state.
+    pub(super) fn is_a_founder_restoring(&self) -> bool {
+        let mut answers = self.rounds.enlistments.answers.iter();
+        answers.any(|(id, it)| *it == Enlisted::Restoring && self.is_live(id))
+    }
+
+    fn lacking(&self, keeper: &ReplicaId) -> Option<&Lacking> {
+        match self.rounds.enlistments.answers.get(keeper)? {
+            Enlisted::Holds(lacking) => Some(lacking),
+            Enlisted::Unsupplied(_) | Enlisted::Restoring => None,
+        }
+    }
+
+    /// Whether `keeper` lacks nothing that the replicas have or can get. A silent replica keeps the
+    /// others from ever being sure of that, so once they are `stalled` their word will do.
+    fn has_the_history(&self, keeper: &ReplicaId, stalled: bool) -> bool {
+        let replicas = || self.rounds.lackings.answers.values();
+        let is_unobtainable = |own: &Lacking| {
+            replicas().all(|it| (own.seqnos.clone() - &it.seqnos).is_empty())
+                && replicas().any(|it| it.is_settled || stalled)
+        };
+        (self.lacking(keeper))
+            .is_some_and(|own| own.is_settled && (own.seqnos.is_empty() || is_unobtainable(own)))
+    }
+
+    /// Why each of `keepers` does not hold the history, a line for each.
+    pub(super) fn founders_troubles<'a>(
+        &self,
+        keepers: impl Iterator<Item = &'a Member>,
+    ) -> String {
+        let why = |keeper: &Member| {
+            let (id, name) = (id_of(keeper), &keeper.name);
+            match (
+                self.rounds.enlistments.answers.get(&id),
+                self.unenlisted.get(&id),
+            ) {
+                (Some(Enlisted::Unsupplied(why)), _) => format!("\n  {name}: {why}"),
+                (Some(Enlisted::Restoring), _) => format!("\n  {name}: it is restoring the state"),
+                (Some(Enlisted::Holds(it)), _) if !it.seqnos.is_empty() => {
+                    format!("\n  {name}: it lacks seqnos {}", it.seqnos)
+                }
+                (Some(Enlisted::Holds(_)), _) => format!("\n  {name}: it has the ledger"),
+                (None, Some(why)) => format!("\n  {why}"),
+                (None, None) => format!("\n  {name}: no answer"),
+            }
+        };
+        keepers.map(why).collect()
+    }
+
+    /// Waits until a majority of the new keepers holds the history, and briefly for the others.
+    pub(super) fn await_founders(&mut self, concluding: &Concluding) -> Step<Vec<Warning>> {
+        let founders = concluding.founders();
+        if founders.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.call_founders(concluding);
+        let (stalled, needed) = (self.have_replicas_stalled(), majority(founders.len()));
+        let (done, behind): (Vec<_>, Vec<_>) =
+            (founders.iter()).partition(|it| self.has_the_history(&id_of(it), stalled));
+        let is_coming = |id: &ReplicaId| {
+            let is_lost = |why: &Refusal| match Obstacle::of(why) {
+                Obstacle::Silent => self.health_of(id) == Health::Gone,
+                _ => !why.is(Code::CatchingUp) && !why.is(Code::Overloaded),
+            };
+            self.rounds.enlistments.answers.contains_key(id)
+                || !self.unenlisted.get(id).is_some_and(is_lost)
+        };
+        let coming = Ids::from_iter(behind.iter().map(|it| id_of(it)).filter(is_coming));
+        let troubles = self.founders_troubles(behind.iter().copied());
+        if done.len() < needed {
+            if self.has_elapsed(Timer::News) {
+                self.timers.remove(&Timer::News);
+                tracing::info!(
+                    "the service is open; its keepers are copying the history:{troubles}"
+                );
+            }
+            require(done.len() + coming.len() < needed)?;
+            let message = format!(
+                "the service is open, but too few of its new keepers hold its history, so a disaster \
+                 could take that.{troubles}\nGive up no old disk, backup or folder. Start those \
+                 keepers, and run the same command again"
+            );
+            return Err(Refusal::new(Code::TooFewKeepers, message).into());
+        }
+        self.linger(
+            Timer::SlowFounders,
+            coming.iter().any(|id| self.is_live(id)),
+        )?;
+        let late = (!behind.is_empty()).then(|| {
+            let message = format!(
+                "these new keepers do not hold the history yet. Give the new service.pem to any that \
+                 was not reached.{troubles}"
+            );
+            Warning::new(Code::TooFewKeepers, message)
+        });
+        let is_named = (self.unreported.iter().flat_map(|it| &it.warnings))
+            .any(|it| it.code == Code::HistoryIncomplete);
+        let holes = done.iter().filter_map(|it| self.lacking(&id_of(it)));
+        let hole = holes.map(|it| &it.seqnos).min_by_key(|it| it.count());
+        let hole = hole.filter(|it| !it.is_empty() && !is_named).map(|seqnos| {
+            let message = format!(
+                "no replica or keeper has found the segments with seqnos {seqnos}. Balances are \
+                 whole. Put them back from a backup"
+            );
+            Warning::new(Code::HistoryIncomplete, message)
+        });
+        Ok(late.into_iter().chain(hole).collect())
+    }
+
+    /// Whether the replicas have gained no history for a whole run of the timer.
+    fn have_replicas_stalled(&mut self) -> bool {
+        let lacked = self.rounds.lackings.answers.values();
+        let lacked = Some(lacked.map(|it| it.seqnos.count()).sum());
+        if self.lacked.is_none() {
+            self.lacked = lacked;
+        }
+        if self.has_elapsed(Timer::Stall) && std::mem::replace(&mut self.lacked, lacked) != lacked {
+            self.timers.remove(&Timer::Stall);
+        }
+        self.has_elapsed(Timer::Stall)
+    }
+}
