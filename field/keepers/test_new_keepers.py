@@ -1,24 +1,22 @@
 """The last resort opens with new keepers, which its plan names, and never with none."""
 
 import json
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 import pytest
+
 from rigs.disasters import destroy, expect_nothing_lost, kept_service, lose_everything
 from rigs.operators import (
     APPROVALS,
-    approve,
     code,
-    kept,
     killed_recovery,
     loss_after,
     planned,
     printed,
     settle,
 )
-from rigs.service import KEEPERS, LONG, SAMPLE, THREE, empty, expect, kedge, require, within
+from rigs.service import KEEPERS, LONG, SAMPLE, empty, expect, kedge, require, within
 
 NEW = ("keeper6", "keeper7", "keeper8")
 
@@ -42,7 +40,8 @@ def expect_keepers(service, names):
     service.pay(1)
     keepers = tuple(keeper["name"] for keeper in listed(service)["keepers"])
     expect(keepers == tuple(names), f"the keepers {names}", keepers)
-    destroy(service, *(name for name in service.keepers if name not in names))
+    for name in set(service.keepers) - set(names):
+        destroy(service, name)
     lose_everything(service)
     flags = ("--approved", planned(service)[1]) if "operators" in service.settings else ()
     expect_nothing_lost(service, service.recover(*flags))
@@ -125,7 +124,7 @@ def test_approvers_see_the_new_keepers_and_nobody_changes_them(site):
 
 
 @pytest.mark.parametrize("settings", [{}, APPROVALS], ids=["alone", "approved"])
-@pytest.mark.parametrize("step", ["fence", "mint", "record", "publish", "enlist", "open"])
+@pytest.mark.parametrize("step", ["fence", "mint", "record", "publish", "open"])
 def test_a_rerun_finishes_it(site, step, settings):
     service = kept_service(site, **settings)
     service.pay(10)

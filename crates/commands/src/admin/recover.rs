@@ -115,6 +115,7 @@ pub enum RecoverCommand {
     Mint,
     Record,
     Publish,
+    Open,
 }
 
 fn checkpoint(text: &str) -> Result<Checkpoint, &'static str> {
@@ -501,6 +502,7 @@ impl From<RecoverCommand> for Milestone {
             RecoverCommand::Mint => Self::Mint,
             RecoverCommand::Record => Self::Record,
             RecoverCommand::Publish => Self::Publish,
+            RecoverCommand::Open => Self::Open,
         }
     }
 }

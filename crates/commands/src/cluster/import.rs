@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use kedge_node::config::ClusterConfig;
+use kedge_node::config::{ClusterConfig, NodeRole};
 use kedge_recovery::Outcome;
 use kedge_store::{Archive, FileSource, LEDGER, LocalDisk, PIECES, SNAPSHOTS, SegmentName};
 use kedge_trust::Code;
@@ -74,6 +74,8 @@ impl Cluster {
                 .context("cluster.toml names no archive")?,
             &data,
         )?;
+        let keepers = self.listing()?.names(NodeRole::Keeper);
+        self.start(&keepers, &Launch::Serve).await?;
         let mut recovery = Recovery::new(&self.folder.config(), &source.flags)?;
         recovery.import(init::admissions(&self.folder, &description)?);
         let report = self
