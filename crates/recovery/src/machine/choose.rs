@@ -187,7 +187,8 @@ impl Machine {
     pub(super) fn choose(&mut self, is_fenced: bool) -> Step<Choice> {
         self.check_current(is_fenced)?;
         if self.goes_through_keepers() {
-            let chosen = self.choose_among_keepers(is_fenced)?;
+            let mut chosen = self.choose_among_keepers(is_fenced)?;
+            self.heed_folder(&mut chosen, is_fenced)?;
             self.learn_directory(&chosen, is_fenced)?;
             return Ok(chosen);
         }

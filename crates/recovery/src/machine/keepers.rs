@@ -294,7 +294,8 @@ impl Machine {
         }
         match self.judge_keepers(false, self.plan.attestation.disks_intact)? {
             Ok(kept) if self.check_not_outrun(&kept, false).is_ok() => {
-                Err(self.leave_it_to_the_keepers(self.keepers_suffice(&kept)))
+                self.leave_it_to_the_keepers(self.keepers_suffice(&kept))?;
+                self.await_all_keepers(false)
             }
             _ => {
                 self.await_all_keepers(false)?;

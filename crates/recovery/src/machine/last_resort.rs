@@ -30,17 +30,20 @@ impl Machine {
         self.unreported.iter().any(|it| it.is_last_resort)
     }
 
-    /// The identity's keepers can do without a last resort. That is a `refusal`, unless they are the
-    /// ones that this very command brought in before it was killed.
-    pub(super) fn leave_it_to_the_keepers(&mut self, refusal: Refusal) -> Stop {
+    /// The identity's keepers can do without a last resort. That is a `refusal`, unless the loss is
+    /// a successor's, or they are the ones that this very command brought in before it was killed.
+    pub(super) fn leave_it_to_the_keepers(&mut self, refusal: Refusal) -> Step<()> {
+        if self.abandons_a_published_successor() {
+            return Ok(());
+        }
         if !self.follows_a_last_resort() {
-            return refusal.into();
+            return Err(refusal.into());
         }
         (
             Arc::make_mut(&mut self.plan).without_keepers,
             self.is_finishing,
         ) = (false, true);
-        Stop::Again(refusal)
+        Err(Stop::Again(refusal))
     }
 
     /// Asks each keeper that may be empty whether it is. One of 0.5.0 would hang up, so a keeper that
@@ -133,8 +136,8 @@ impl Machine {
                 "the last resort opens with {} or more keepers that run this release on empty disks, \
                  and operator.toml has {found}. Nothing was changed.{reasons}\nStart lost keepers \
                  again on empty disks. Or add [[keepers]] tables with new names to cluster.toml, run \
-                 `kedge init --add`, and start those. Empty no disk that still has a ledger, since it \
-                 may hold the last payments. Then run this command again",
+                 `kedge init --add`, and start those; on a local cluster, `kedge cluster add --keeper` \
+                 does that. Empty no disk that still has a ledger, since it may hold the last payments. Then run this command again",
                 KeeperList::FEWEST
             ),
         };

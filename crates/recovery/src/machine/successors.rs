@@ -323,12 +323,44 @@ impl Machine {
         // With the disks gone, the earlier certificate is the way back, and records a loss anyway.
         let mut published = self.published(fate).into_iter().map(|(it, _)| *it);
         let published = published.find(|it| is_whole && !self.plan.supersedes.contains(it));
+        self.check_no_later(later, published)
+    }
+
+    /// Takes account of the operator's folder in a recovery through keepers, which know nothing of a
+    /// last resort that did not reach them. A machine's word is not asked, since it may be a thief's.
+    ///
+    /// The last resort opens and takes payments, and the old keepers return. A recovery through them
+    /// would say that nothing is lost, and leave two services.
+    pub(super) fn heed_folder(&mut self, chosen: &mut Choice, is_fenced: bool) -> Step<()> {
+        self.ask_unfinished(is_fenced)?;
+        let fate = (chosen.adopts.clone()).map_or(Fate::NoneRecorded, Fate::Unopened);
+        let rival = self.published(&fate).first().map(|(it, _)| **it);
+        self.check_no_later(None, rival)?;
+        chosen.abandons.extend(&self.unopened);
+        Ok(())
+    }
+
+    /// Whether the operators give up a successor in their folder, which only a last resort can record.
+    pub(super) fn abandons_a_published_successor(&self) -> bool {
+        (self.plan.published.keys()).any(|it| self.plan.supersedes.contains(it))
+    }
+
+    /// Refuses if a named witness knows of a `later` identity, or the folder has one `published`.
+    fn check_no_later(
+        &self,
+        later: Option<(Fingerprint, String)>,
+        published: Option<Fingerprint>,
+    ) -> Result<(), Refusal> {
+        let (anchor, also) = match self.goes_through_keepers() {
+            true => (&self.plan.anchor, " and --without-keepers"),
+            false => (&self.plan.anchor, ""),
+        };
         if let Some(other) = published.filter(|it| later.is_none() && self.may_be_unopened(it)) {
             let message = format!(
                 "a recovery left this identity's branch for {other} and did not finish, and too few \
                  of that one's disks answer to show that it never opened. Start its replicas, on this \
                  release, and run this command again; then nothing is lost. If they are gone, add \
-                 --supersede {other}, which keeps this history and records a loss where the two part"
+                 --supersede {other}{also}, which keeps this history and records a loss where the two part"
             );
             return Err(Refusal::new(Code::StaleIdentity, message));
         }
@@ -339,10 +371,9 @@ impl Machine {
                  payments; recover with the newest certificate",
                 anchor.fingerprint()
             );
-            Err(Self::superseding_hint(Refusal::new(
-                Code::StaleIdentity,
-                message,
-            )))
+            let mut stale = Self::superseding_hint(Refusal::new(Code::StaleIdentity, message));
+            stale.message += also;
+            Err(stale)
         })
     }
 
