@@ -1,4 +1,4 @@
-"""An earlier release's service is upgraded one node at a time, while its own banks pay."""
+"""The last release's service is upgraded one node at a time, keepers last, while its banks pay."""
 
 import os
 import shutil
@@ -7,13 +7,11 @@ import sys
 from contextlib import nullcontext
 from itertools import pairwise
 
-import pytest
-
-from rigs.service import kedge, release, released, require, sealed_ends, within
+from rigs.releases import state
+from rigs.service import KEEPERS, kedge, release, released, require, within
 
 REPLICAS = [f"replica{number}" for number in range(1, 6)]
 MIRRORS = ["mirror1", "mirror2"]
-STATE = ("seqno", "epoch", "state_digest")
 REQUEST = 20
 
 # What a bank wrote against that release's documents. It pays until its input ends.
@@ -62,12 +60,6 @@ class ReleasedBank:
         assert self.process.wait() == 0
 
 
-def state(command, data, identity, *flags):
-    done = kedge(*command.split(), "--data", data, "--identity", identity, *flags)
-    assert done.ok, done
-    return [done.json.get(part) for part in STATE]
-
-
 def change_limit_through_each_replica(service, version):
     """Either release's command, at a node of either release, under a leader of either."""
     for number, name in enumerate(REPLICAS):
@@ -78,31 +70,29 @@ def change_limit_through_each_replica(service, version):
 
 
 def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
-    version = "0.4.0"
+    version, nodes = "0.5.0", [*MIRRORS, "spare1", *REPLICAS, *KEEPERS]
     archive = site.dir / "store"
     archive.mkdir()
     with release(version):
-        service = site.service(names=REPLICAS + MIRRORS, archive=archive)
+        service = site.service(names=[*REPLICAS, *KEEPERS, "spare1", *MIRRORS], archive=archive)
         service.pay(1500)
         require(service.recover().json.get("followed") and service.opens(), "no recovery")
         bank = ReleasedBank(site, service, version)
         bank.pays_on()
 
-    for name in MIRRORS + REPLICAS:
+    for name in nodes:
         service.stop(name)
         service.start(name)
         assert within(60, lambda name=name: service.is_current(name)), service.status(name)
         bank.pays_on()
         change_limit_through_each_replica(service, version)
-    assert within(60, lambda: service.status("replica1").get("storage_format") == 4)
-    bank.pays_on()
     longest_gap = max(later - earlier for earlier, later in pairwise(bank.times()))
     print(f"the longest gap between acknowledgements was {longest_gap:.2f} s")
     # Only a quiet machine can judge a time, so `.ci/run` runs this test alone and sets the limit.
     assert longest_gap <= float(os.environ.get("KEDGE_LONGEST_GAP", "inf"))
 
     recovery = service.recover()
-    assert recovery.json.get("followed"), recovery
+    assert recovery.json.get("followed") and recovery.json["completeness"] == "keepers", recovery
     with release(version):
         # The bank is running, so its drafts come and go. Its own files are replaced whole.
         drafts = shutil.ignore_patterns("*.new")
@@ -127,50 +117,3 @@ def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
     disk = service.data("replica1"), service.identity, "--archive", archive
     state("audit", *disk)
     assert state("rehearse", *disk) == state("rehearse --full-replay", *disk)
-
-
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
-def test_a_released_backup_opens_whole(site, version):
-    with release(version):
-        service = site.service()
-        service.pay(1500)
-        require(service.recover().ok, "no recovery")
-        service.pay(1700)
-        backup = service.back_up(site.dir / "backup")
-        service.stop()
-        stored = state("rehearse", backup, service.identity)
-    assert state("rehearse", backup, service.identity) == stored
-    assert state("rehearse --full-replay", backup, service.identity) == stored
-    state("audit", backup, service.identity)
-
-    service.restore(backup)
-    recovery = service.recover_as_advised()
-    assert recovery.ok, recovery
-    loss = service.ask("/v1/recoveries")[1]["recoveries"][-1]
-    assert service.as_bank("acknowledge", loss["epoch"]).ok
-    service.pay(1200)
-    assert service.balance() == service.paid
-    assert service.payments_from(1, seconds=5) == (service.paid, 200)
-
-
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
-def test_a_released_data_directory_and_its_archive_open_whole(tmp_path, version):
-    folder = tmp_path / "history"
-    archive, data, identity = folder / "archive", folder / "data", folder / "service.pem"
-    with release(version):
-        made = kedge(
-            *("synth", "--dir", folder, "--archive", archive, "--size", "2MB", "--accounts", 200),
-            *("--snapshot-every", 1000, "--recoveries", 3, "--crashed", 1),
-        )
-    require(made.ok, made)
-    stored = [made.json[part] for part in STATE]
-    assert state("rehearse", data, identity, "--archive", archive) == stored
-    assert state("rehearse --full-replay", data, identity, "--archive", archive) == stored
-    state("audit", data, identity, "--archive", archive)
-
-    alone = kedge("rehearse", "--archive", archive, "--identity", identity)
-    assert alone.ok, alone
-    if version == "0.1.0":  # It archived only sealed segments.
-        assert alone.json["seqno"] == max(sealed_ends(archive))
-    else:
-        assert [alone.json[part] for part in STATE] == stored

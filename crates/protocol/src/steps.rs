@@ -70,6 +70,7 @@ requests! {
         AskVacancy(AskVacancy) -> Vacancy,
         Enlist(Enlist) -> Enlisted,
         AskLacking(AskLacking) -> Lacking,
+        PrepareBridge(PrepareBridge) -> Prepared,
     }
 }
 
@@ -695,6 +696,7 @@ impl RecoveryStep {
             Self::Fence(RaiseFence { ballot, .. })
             | Self::MandatedFence(MandatedFence { ballot, .. })
             | Self::Prepare(Prepare { ballot, .. })
+            | Self::PrepareBridge(PrepareBridge(Prepare { ballot, .. }))
             | Self::Mint(Mint { ballot, .. })
             | Self::Install(Install { ballot, .. })
             | Self::KeeperFence(KeeperFence { ballot, .. })
@@ -731,6 +733,7 @@ impl RecoveryStep {
         use RecoveryStep::{Install, Open, Prepare, Rehearse, Search};
         let reads_mirrors = |merge: &Merge| !merge.mirrors.is_empty();
         matches!(self, Rehearse(_) | Prepare(_) | Install(_) | Open(_))
+            || matches!(self, Self::PrepareBridge(_))
             || matches!(
                 self,
                 Self::KeeperPrepare(_) | Self::KeeperRecord(_) | Self::TryChoices(_)

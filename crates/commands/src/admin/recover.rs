@@ -265,6 +265,17 @@ impl Recovery {
         self.plan.notices.clear();
     }
 
+    /// Has `opened` called as soon as the service takes writes, which may be long before the run ends.
+    pub fn once_open(&mut self, opened: impl Fn() + Send + Sync + 'static) {
+        let passed = self.plan.passed.clone();
+        self.plan.passed = Arc::new(move |milestone| {
+            if milestone == Milestone::Open {
+                opened();
+            }
+            passed(milestone);
+        });
+    }
+
     /// Makes it a drill on the replicas named, or else on the spares, or else on all that are listed.
     fn drill(&mut self) {
         let plan = &mut self.plan;

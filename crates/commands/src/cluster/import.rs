@@ -78,10 +78,15 @@ impl Cluster {
         self.start(&keepers, &Launch::Serve).await?;
         let mut recovery = Recovery::new(&self.folder.config(), &source.flags)?;
         recovery.import(init::admissions(&self.folder, &description)?);
+        // An import that has opened cannot be repeated, and its keepers may copy for long.
+        let marker = self.marker();
+        recovery.once_open(move || _ = fs::remove_file(&marker));
         let report = self
             .carry_out(&recovery, &Launch::Hold { from: Some(data) })
             .await?;
-        fs::remove_file(self.marker())?;
+        if self.marker().exists() {
+            fs::remove_file(self.marker())?;
+        }
         self.until_open(Duration::from_secs(1)).await?;
         Ok(report)
     }

@@ -6,6 +6,12 @@ use kedge_history::Seqnos;
 use kedge_trust::Lineage;
 use serde::{Deserialize, Serialize};
 
+use super::Prepare;
+
+/// Restores an identity that never opened, and ends it with an upgrade if its format can name no keepers.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PrepareBridge(pub Prepare);
+
 /// Refused unless the keeper would take an [`Enlist`]. Changes nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AskVacancy {

@@ -26,7 +26,7 @@ pub struct Concluding {
     pub fenced: Arc<Fenced>,
     pub successor: Successor,
     pub anchor: Anchor,
-    /// `None` if it is an earlier attempt's, which has to be recovered in turn.
+    /// `None` if it is an earlier attempt's or a bridge, which has to be recovered in turn.
     pub minted: Option<Minting>,
     /// Its last steps with its succession, if enough replicas have signed that.
     pub signed: Option<Lineage>,
@@ -177,11 +177,19 @@ impl Machine {
     }
 
     /// The certificate is published only once its replicas can show banks the way to it.
-    pub(super) fn deliver(&mut self, concluding: Arc<Concluding>) -> Step {
+    pub(super) fn deliver(&mut self, mut concluding: Arc<Concluding>) -> Step {
         let (voters, round) = (Quorum::new([concluding.members()]), &self.rounds.deliveries);
         let is_kept = voters.may_commit(|id| round.answers.contains_key(id));
         require(is_kept || round.pending.is_empty())?;
         let unreported = self.done_so_far(&concluding);
+        if concluding.is_a_bridge() {
+            if self.plan.anchor != self.held && self.may_be_a_bridge(&concluding.fenced) {
+                let message = "the replicas could not take the ledger to a format that names keepers. \
+                               See that they can read their keys, and run the same command again";
+                return Err(Refusal::new(Code::OpeningInvalid, message).into());
+            }
+            Arc::make_mut(&mut concluding).minted = None;
+        }
         self.unreported = Some(unreported.clone());
         let notice = self.notice(&concluding);
         let plan = Arc::make_mut(&mut self.plan);

@@ -9,16 +9,22 @@ use kedge_protocol::steps::{AskLacking, Enlist, Enlisted, Lacking};
 use kedge_protocol::{Call, RecoveryStep, Refusal};
 use kedge_restore::Warning;
 use kedge_store::ReplicaId;
-use kedge_trust::{Code, majority};
+use kedge_trust::{Code, Term, majority};
 
 use super::conclude::Concluding;
-use super::{Action, Machine, Step, Ticket, Topic, require};
+use super::{Action, Fenced, Machine, Step, Ticket, Topic, require};
 use crate::round::{Obstacle, Replies};
+use crate::seats::are_enough;
 use crate::{Health, Ids, Timer, id_of};
 
 impl Concluding {
     pub fn founders(&self) -> &[Member] {
         self.minted.as_ref().map_or(&[], |it| &it.founders)
+    }
+
+    /// Whether its ledger's format could not name the new keepers, so that it must be recovered in turn.
+    pub fn is_a_bridge(&self) -> bool {
+        !self.founders().is_empty() && self.anchor.keepers().is_none()
     }
 }
 
@@ -35,6 +41,18 @@ impl Machine {
             _ => None,
         };
         self.own_changes().into_iter().filter_map(keeper).collect()
+    }
+
+    /// Whether the identity never opened, has no keepers, and enough of the new replicas have its key.
+    /// They can then take its ledger to a format that names keepers.
+    pub(super) fn may_be_a_bridge(&self, fenced: &Fenced) -> bool {
+        let has_key = |id: &ReplicaId| {
+            (fenced.reports.get(id)).is_some_and(|it| it.log_summary.iter().any(|log| log.counts))
+        };
+        !self.founders().is_empty()
+            && self.plan.anchor.keepers().is_none()
+            && (fenced.choice.log.last).is_some_and(|last| last.term == Term(0))
+            && are_enough(&fenced.members, has_key)
     }
 
     /// Enlists the new keepers, and does so again for their news. That waits for the publication, so
@@ -147,10 +165,14 @@ impl Machine {
                 );
             }
             require(done.len() + coming.len() < needed)?;
+            let way_on = match self.plan.import {
+                Some(_) => "wait until `kedge status` says that they hold it",
+                None => "run the same command again",
+            };
             let message = format!(
                 "the service is open, but too few of its new keepers hold its history, so a disaster \
                  could take that.{troubles}\nGive up no old disk, backup or folder. Start those \
-                 keepers, and run the same command again"
+                 keepers, and {way_on}"
             );
             return Err(Refusal::new(Code::TooFewKeepers, message).into());
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::steps::{
-    Install, KeptSuccessor, Mint, NOTED_STEPS, Prepared, Watch, Witnessed,
+    Install, KeptSuccessor, Mint, NOTED_STEPS, PrepareBridge, Prepared, Watch, Witnessed,
 };
 use kedge_protocol::{DiskReport, Prepare, Refusal, Successor};
 use kedge_rules::fence::Ballot;
@@ -126,7 +126,10 @@ impl Machine {
         };
         let fresh = members.iter().map(id_of);
         let fresh = Ids::from_iter(fresh.filter(|id| !self.rounds.restores.was_asked(id)));
-        self.ask(Topic::Prepare, fresh, step);
+        match self.may_be_a_bridge(fenced) {
+            true => self.ask(Topic::Prepare, fresh, PrepareBridge(step)),
+            false => self.ask(Topic::Prepare, fresh, step),
+        }
     }
 
     /// The machines from which a restore may read. The first holds the log.

@@ -10,7 +10,7 @@ use futures::future::{OptionFuture, join, select_ok};
 use kedge_books::{Member, Plan, Proposal};
 use kedge_local::Loaded;
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
+use kedge_protocol::steps::{Install, LogEnd, Mint, Open, PrepareBridge, Prepared, RaiseFence};
 use kedge_protocol::{DiskReport, Minted, Prepare, RecoveryStep, Reply, Request};
 use kedge_restore::{Finished, FirstSegment};
 use kedge_rules::admission::{self, OperatorsView};
@@ -23,7 +23,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::steps::{admit, change_fence, interrupted};
-use super::{minting, unseated};
+use super::{bridging, minting, unseated};
 use crate::host::Host;
 use crate::replica::Replica;
 use crate::replica::job::{Handover, Runner, SupervisorJob};
@@ -84,6 +84,9 @@ impl Attempt {
                 let prepared = self.prepare(replica, step, job).await;
                 // A file may have gone since the rehearsal, and the next run must find that out.
                 Prepare::reply(prepared.inspect_err(|_| replica.searches.forget_rehearsals()))
+            }
+            RecoveryStep::PrepareBridge(PrepareBridge(step)) => {
+                PrepareBridge::reply(self.prepare_bridge(replica, step, job).await)
             }
             RecoveryStep::Mint(step) => Mint::reply(
                 match runner {
@@ -189,6 +192,45 @@ impl Attempt {
                 finished => finished?,
             },
         };
+        Ok(self.keep_restored(replica, ballot, log, finished))
+    }
+
+    /// The upgrade rests on the state, and an epoch can be ended only once. So this restores twice.
+    async fn prepare_bridge(
+        &mut self,
+        replica: &Arc<Replica>,
+        step: Prepare,
+        job: &SupervisorJob,
+    ) -> Result<Prepared, Refusal> {
+        let prepared = self.prepare(replica, step.clone(), job).await?;
+        let this = replica.clone();
+        let upgrading = self.with_restored(&replica.host, step.ballot, move |restored| {
+            let own = this.read_log(&restored.log.0).ok();
+            let own = own.filter(|own| restored.log.1.is_end_of(own));
+            Ok(own.and_then(|own| bridging::upgraded(&this.host, &mut restored.finished, own)))
+        });
+        let Some(upgraded) = upgrading.await? else {
+            return Ok(prepared);
+        };
+        let RestoredLog { ballot, log, .. } = self.restored.take().expect("it was just lent");
+        self.drafting = None;
+        let step = Prepare {
+            log: LogEnd::Entry(upgraded.last_id(), upgraded.last_seqno()),
+            root: None,
+            shared: None,
+            ..step
+        };
+        let finished = (replica.end_epoch(log.0.clone(), Some(upgraded), step, job)).await?;
+        Ok(self.keep_restored(replica, ballot, log, finished))
+    }
+
+    fn keep_restored(
+        &mut self,
+        replica: &Replica,
+        ballot: Ballot,
+        log: (Anchor, LogEnd),
+        finished: Finished,
+    ) -> Prepared {
         let directory = finished.executor.committed().directory();
         let prepared = Prepared {
             report: finished.report.clone(),
@@ -203,7 +245,7 @@ impl Attempt {
             log,
             finished,
         });
-        Ok(prepared)
+        prepared
     }
 
     async fn mint(

@@ -184,7 +184,12 @@ impl Replica {
         let is_current = **self.anchor.load() == *anchor
             && (self.host.durable_state.get().counts_for).contains(&anchor.fingerprint());
         let read = if is_current { intact_log } else { own_log };
-        self.ledger.log(anchor, &*self.offered(), read)
+        // An import's bridge is on this disk, and not in the folder that is imported.
+        let is_installed = self.installed.lock().contains(&anchor.fingerprint());
+        match is_installed {
+            true => self.ledger.log(anchor, &*self.host.setup.disk, read),
+            false => self.ledger.log(anchor, &*self.offered(), read),
+        }
     }
 
     /// What the identity signed of the log in memory, up to the entry `last`.

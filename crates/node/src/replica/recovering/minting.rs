@@ -18,7 +18,7 @@ use kedge_trust::{
     Statement,
 };
 
-use super::approvals;
+use super::{approvals, bridging};
 use crate::engine::changes_between;
 use crate::host::Host;
 use crate::replica::operators::{NewOperators, changes_in};
@@ -205,6 +205,7 @@ pub fn mint(
         let ((disks, of), after) = (step.completeness.disks(), finished.report.seqno);
         step.completeness = Completeness::Drill { disks, of, after };
     }
+    bridging::narrow(&mut step, finished.executor.committed().format());
     let (ledger, epoch) = (finished.head().ledger, Epoch(finished.head().epoch.0 + 1));
     let signer = Signer {
         key: Arc::new(host.setup.vault.generate()),

@@ -2,6 +2,7 @@
 
 pub(super) mod approvals;
 pub(super) mod attempt;
+mod bridging;
 mod choices;
 pub(super) mod disk_report;
 pub(super) mod drill;
