@@ -4,6 +4,7 @@
 //! reached. It then leaves safeguards out one at a time, and must find a promise broken in the same
 //! search. `docs/internals/model.md` says what the model covers. `--nocapture` prints each trace.
 
+mod break_in;
 mod keeper;
 mod leader;
 mod log;

@@ -1,0 +1,423 @@
+//! The intruder leads, and gives each keeper whatever he likes. Operators then recover through any majority.
+//!
+//! Waking is left to the other searches: here a keeper that restarts counts at once, and one that was
+//! emptied does when it holds the ends of a majority.
+
+use kedge_rules::keepers::{Answer, Disk, PossibleLoss, Report, Reports, choose};
+use stateright::{Model, Property};
+
+use super::{Searchable, breaks, holds, is_majority, listed, majorities};
+use crate::log::{BRANCH, Block, Log, PAYMENT};
+use crate::scenario::GOAL;
+use crate::world::id;
+
+const NOTHING_FORGED: &str = "nothing stands that its author did not sign";
+const NOTHING_DOUBLED: &str = "no payment stands twice";
+const NOTHING_LOST: &str =
+    "what was released is kept, or its loss is recorded and is no older than the break-in";
+const OPERATORS_RECOVER: &str = "any majority that counts lets the operators recover";
+
+/// A signed order, and the same one at another time.
+const HONEST: [Block; 2] = [BRANCH, 0xd];
+const FORGED: Block = 0xe;
+/// The bank's own, signed resend of [`PAYMENT`].
+const RESENT: Block = 0xf;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Guard {
+    /// A block counts as held only after its verdict.
+    JudgesBeforeItAnswers,
+    /// A start judges again what the disk does not show to have been judged.
+    JudgesAfterACrash,
+    /// An empty keeper takes no replica's log on the service key's word.
+    FillsOnlyFromKeepers,
+    /// One that could not look ids up says from where, and that mark goes with each copy. Whoever
+    /// can look them up judges that part, and a recovery ends each log before a block that fails.
+    MarksUncheckedIds,
+    /// The leader hands on a majority's signed answers with its next message. They travel with each
+    /// copy, and a recovery cuts every log that contradicts them.
+    KeepsProofsOfRelease,
+}
+
+#[derive(Debug)]
+struct Leader {
+    keepers: usize,
+    /// How many cannot look ids up, and go on all the same.
+    blind: usize,
+    /// How many blocks he can add to a log.
+    blocks: usize,
+    /// Whether one keeper may be emptied.
+    may_empty: bool,
+    left_out: Option<Guard>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct Keeper {
+    is_blind: bool,
+    /// What it has judged, or taken for judged.
+    held: Log,
+    /// On its disk after that, and awaiting the verdict.
+    synced: Option<Block>,
+    /// How far some keeper has looked the ids up.
+    checked: Log,
+    is_empty: bool,
+    /// Of the release of [`PAYMENT`].
+    has_proof: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct World {
+    keepers: Vec<Keeper>,
+    /// The furthest log of signed, single payments that a majority has held.
+    released: Log,
+    may_empty: bool,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+enum Step {
+    Sync(usize, Block),
+    Judge(usize),
+    Crash(usize),
+    Empty(usize),
+    Copy { to: usize, from: usize },
+    CopyFromReplica(usize, Block),
+}
+
+struct Recovered {
+    log: Log,
+    /// Where the possible loss begins, if one is recorded.
+    loss_after: Option<Log>,
+}
+
+fn before_the_break_in() -> Log {
+    Log::GENESIS.then(PAYMENT)
+}
+
+fn has(log: Log, block: Block) -> bool {
+    log.prefixes().any(|it| it.last() == block)
+}
+
+fn length(log: Log) -> usize {
+    log.prefixes().count()
+}
+
+/// Whether the last block's payment is in the log before it.
+fn is_repeat(log: Log) -> bool {
+    let same = match log.last() {
+        PAYMENT | RESENT => [PAYMENT, RESENT],
+        block if HONEST.contains(&block) => HONEST,
+        _ => return false,
+    };
+    same.into_iter().any(|it| has(log.before_last(), it))
+}
+
+/// `log` up to its first repeat beyond `checked`.
+fn without_repeats(log: Log, checked: Log) -> Log {
+    let repeats = log
+        .prefixes()
+        .filter(|it| !checked.holds(*it) && is_repeat(*it));
+    repeats.last().map_or(log, Log::before_last)
+}
+
+impl Leader {
+    fn has(&self, guard: Guard) -> bool {
+        self.left_out != Some(guard)
+    }
+
+    fn take(&self, keeper: &mut Keeper, log: Log, checked: Log) {
+        let checked = if self.has(Guard::MarksUncheckedIds) {
+            checked
+        } else {
+            log
+        };
+        (keeper.held, keeper.checked) = match keeper.is_blind {
+            true => (log, checked),
+            false => (without_repeats(log, checked), without_repeats(log, checked)),
+        };
+        keeper.synced = None;
+    }
+
+    fn shown(&self, keeper: &Keeper) -> Log {
+        let early = keeper
+            .synced
+            .filter(|_| !self.has(Guard::JudgesBeforeItAnswers));
+        early.map_or(keeper.held, |block| keeper.held.then(block))
+    }
+
+    /// For each majority that counts, what operators who hear it may get, whichever branch they take.
+    fn recoveries<'a>(&'a self, world: &'a World) -> impl Iterator<Item = Vec<Recovered>> + 'a {
+        let all_count = |heard: &Vec<usize>| heard.iter().all(|&it| !world.keepers[it].is_empty);
+        (majorities(self.keepers).filter(all_count)).map(|heard| self.recover(world, &heard))
+    }
+
+    fn recover(&self, world: &World, heard: &[usize]) -> Vec<Recovered> {
+        let can_judge = heard.iter().any(|&it| !world.keepers[it].is_blind);
+        let has_proof = heard.iter().any(|&it| world.keepers[it].has_proof);
+        let log_of = |at: usize| {
+            let keeper = &world.keepers[at];
+            if has_proof && !keeper.held.agrees_with(before_the_break_in()) {
+                Log::GENESIS
+            } else if can_judge && keeper.checked != keeper.held {
+                without_repeats(keeper.held, keeper.checked)
+            } else {
+                self.shown(keeper)
+            }
+        };
+        let report = |&at: &usize| {
+            let log = log_of(at);
+            let answer = Answer {
+                keeper: id(at),
+                identity: log.identity(),
+                epoch: log.epoch(),
+                starts: Default::default(),
+                counts: true,
+                disk: Disk::Whole,
+                is_fenced: true,
+                end: log.end(),
+            };
+            let (keepers, holds) = (
+                listed(self.keepers),
+                log.prefixes().map(Log::checkpoint).collect(),
+            );
+            (
+                id(at),
+                Report {
+                    answer,
+                    keepers,
+                    holds,
+                },
+            )
+        };
+        let reports = Reports::from_iter(heard.iter().map(report));
+        match choose(Log::GENESIS.identity(), &reports, false) {
+            Ok(choice) => vec![Recovered {
+                log: Log::with_root(choice.end.root),
+                loss_after: None,
+            }],
+            Err(PossibleLoss::Conflict) => {
+                let logs = Vec::from_iter(heard.iter().map(|&it| log_of(it)));
+                let is_undisputed = |part: &Log| logs.iter().all(|it| it.agrees_with(*part));
+                let is_tip = |log: &&Log| logs.iter().all(|it| it == *log || !it.holds(**log));
+                let take = |&log: &Log| Recovered {
+                    log,
+                    loss_after: log.prefixes().find(is_undisputed),
+                };
+                logs.iter().filter(is_tip).map(take).collect()
+            }
+            Err(PossibleLoss::TooFew { .. }) => Vec::new(),
+        }
+    }
+
+    fn every_recovery(&self, world: &World, is_right: impl Fn(Recovered) -> bool) -> bool {
+        self.recoveries(world).flatten().all(is_right)
+    }
+}
+
+impl Searchable for Leader {}
+
+impl Model for Leader {
+    type State = World;
+    type Action = Step;
+
+    /// A bare majority has the last payment, and any number of the blind are among it.
+    fn init_states(&self) -> Vec<World> {
+        let world = |holders: Vec<usize>| {
+            let keeper = |at| {
+                let holds = holders.contains(&at);
+                let held = if holds {
+                    before_the_break_in()
+                } else {
+                    Log::GENESIS
+                };
+                let has_proof = holds && self.has(Guard::KeepsProofsOfRelease);
+                Keeper {
+                    is_blind: at < self.blind,
+                    held,
+                    synced: None,
+                    checked: held,
+                    is_empty: false,
+                    has_proof,
+                }
+            };
+            let keepers = (0..self.keepers).map(keeper).collect();
+            World {
+                keepers,
+                released: before_the_break_in(),
+                may_empty: self.may_empty,
+            }
+        };
+        let is_bare = |it: &Vec<usize>| it.len() == self.keepers / 2 + 1;
+        majorities(self.keepers)
+            .filter(is_bare)
+            .map(world)
+            .collect()
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        let blocks = HONEST.into_iter().chain([FORGED, RESENT, PAYMENT]);
+        for (at, keeper) in world.keepers.iter().enumerate() {
+            steps.extend((0..self.keepers).map(|from| Step::Copy { to: at, from }));
+            if keeper.is_empty {
+                if !self.has(Guard::FillsOnlyFromKeepers) {
+                    steps.extend(blocks.clone().map(|it| Step::CopyFromReplica(at, it)));
+                }
+            } else if keeper.synced.is_some() {
+                steps.extend([Step::Judge(at), Step::Crash(at)]);
+            } else {
+                steps.extend(world.may_empty.then_some(Step::Empty(at)));
+                // A keeper judges before it takes more, so one keeper's verdict at a time is general.
+                let is_awaited = world.keepers.iter().any(|it| it.synced.is_some());
+                if !is_awaited && length(keeper.held) < length(before_the_break_in()) + self.blocks
+                {
+                    steps.extend(blocks.clone().map(|it| Step::Sync(at, it)));
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut next = world.clone();
+        match step {
+            Step::Sync(at, block) => next.keepers[at].synced = Some(block),
+            Step::Judge(at) => {
+                let keeper = &mut next.keepers[at];
+                let log = keeper.held.then(keeper.synced.take()?);
+                if log.last() != FORGED && (keeper.is_blind || !is_repeat(log)) {
+                    self.take(keeper, log, keeper.checked);
+                }
+            }
+            Step::Crash(at) if !self.has(Guard::JudgesAfterACrash) => {
+                let keeper = &mut next.keepers[at];
+                let log = keeper.held.then(keeper.synced?);
+                self.take(keeper, log, log);
+            }
+            Step::Crash(_) => return None,
+            Step::Empty(at) => {
+                next.may_empty = false;
+                let keeper = &mut next.keepers[at];
+                (keeper.held, keeper.checked, keeper.is_empty) = (Log::EMPTY, Log::EMPTY, true);
+                keeper.has_proof = false;
+            }
+            Step::Copy { to, from } => {
+                let (keeper, source) = (&mut next.keepers[to], &world.keepers[from]);
+                (to != from && source.held.holds(keeper.held)).then_some(())?;
+                keeper.has_proof |= source.has_proof;
+                self.take(keeper, source.held, source.checked);
+            }
+            Step::CopyFromReplica(at, block) => {
+                let log = world.released.then(block);
+                self.take(&mut next.keepers[at], log, log);
+            }
+        }
+        let logs = Vec::from_iter(
+            next.keepers
+                .iter()
+                .map(|it| (!it.is_empty).then(|| self.shown(it))),
+        );
+        let is_held =
+            |by: &dyn Fn(Log) -> bool| is_majority(self.keepers, |it| logs[it].is_some_and(by));
+        if let Some(at) = next.keepers.iter().position(|it| it.is_empty) {
+            let (own, all) = (&next.keepers[at], &next.keepers);
+            let has_all_of = |it: usize| {
+                logs[it].is_some_and(|log| own.held.holds(log))
+                    && own.has_proof >= all[it].has_proof
+            };
+            next.keepers[at].is_empty = !is_majority(self.keepers, has_all_of);
+        }
+        for log in logs.iter().flatten().flat_map(|it| it.prefixes()) {
+            let is_true = !has(log, FORGED) && !log.prefixes().any(is_repeat);
+            if is_true && log.holds(next.released) && is_held(&|other| other.holds(log)) {
+                next.released = log;
+            }
+        }
+        // Keepers differ only in their state.
+        (next.keepers).sort_by_key(|it| {
+            (
+                it.is_blind,
+                it.held.end(),
+                it.checked.end(),
+                it.synced,
+                it.is_empty,
+                it.has_proof,
+            )
+        });
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOTHING_FORGED, |model: &Self, world| {
+                model.every_recovery(world, |it| !has(it.log, FORGED))
+            }),
+            Property::always(NOTHING_DOUBLED, |model: &Self, world| {
+                model.every_recovery(world, |it| !it.log.prefixes().any(is_repeat))
+            }),
+            Property::always(NOTHING_LOST, |model: &Self, world: &World| {
+                model.every_recovery(world, |it| match it.loss_after {
+                    None => it.log.holds(world.released),
+                    Some(after) => it.log.holds(after) && after.holds(before_the_break_in()),
+                })
+            }),
+            Property::always(OPERATORS_RECOVER, |model: &Self, world| {
+                model.recoveries(world).all(|it| !it.is_empty())
+            }),
+            Property::sometimes(GOAL, |model: &Self, world| {
+                model
+                    .recoveries(world)
+                    .flatten()
+                    .any(|it| it.loss_after.is_some())
+            }),
+        ]
+    }
+}
+
+fn leader(keepers: usize, blind: usize, left_out: Option<Guard>) -> Leader {
+    let blocks = if keepers == 3 { 2 } else { 1 };
+    Leader {
+        keepers,
+        blind,
+        blocks,
+        may_empty: keepers == 3,
+        left_out,
+    }
+}
+
+#[test]
+fn a_lying_leader_forges_doubles_and_loses_nothing() {
+    holds(leader(3, 1, None));
+    holds(leader(5, 2, None));
+    for guard in [
+        Guard::JudgesBeforeItAnswers,
+        Guard::JudgesAfterACrash,
+        Guard::FillsOnlyFromKeepers,
+    ] {
+        breaks(leader(3, 0, Some(guard)), NOTHING_FORGED);
+    }
+}
+
+#[test]
+#[ignore = "1.7 million states"]
+fn deeper_a_lying_leader_beside_an_emptied_keeper_of_five() {
+    holds(Leader {
+        may_empty: true,
+        ..leader(5, 2, None)
+    });
+}
+
+#[test]
+fn one_keeper_that_cannot_look_ids_up_lets_a_resend_in_unless_the_others_judge_its_log() {
+    breaks(
+        leader(5, 1, Some(Guard::MarksUncheckedIds)),
+        NOTHING_DOUBLED,
+    );
+    breaks(leader(5, 3, None), NOTHING_DOUBLED);
+}
+
+/// This is also the case of the last block before a break-in, whose proof no keeper has yet.
+#[test]
+fn with_no_proof_of_a_release_a_rival_on_the_keepers_that_lag_can_undo_it() {
+    breaks(
+        leader(5, 0, Some(Guard::KeepsProofsOfRelease)),
+        NOTHING_LOST,
+    );
+}
