@@ -47,7 +47,6 @@ NO_LIMIT = 2**63 - 1
 port_holders = []
 # Those that a service gets if it names none.
 default_keepers = list(KEEPERS[:3])
-LAST_RESORT_TAKES_KEEPERS = False
 
 
 class BrokenPromise(AssertionError):
@@ -208,10 +207,11 @@ class Service:
     def init(self, *flags, proxied=False, **settings):
         """Nodes whose names begin with `mirror`, `spare` or `keeper` are such.
 
-        A new service that names no keeper gets three.
+        A new service that names no keeper gets three, unless it is one of 0.5.0 `without_keepers`.
         """
         self.settings = settings
-        if "--add" not in flags and not self.keepers and has_keepers():
+        is_new = "--add" not in flags and not settings.get("without_keepers")
+        if is_new and not self.keepers and has_keepers():
             self.names += default_keepers
             self.ports |= {name: free_port() for name in default_keepers}
         lines = [f"{key} = {json.dumps(value, default=str)}" for key, value in settings.items()]
@@ -288,19 +288,23 @@ class Service:
             return "\n".join(pool.map(account, self.processes))
 
     def start(self, *names, flags=()):
-        """Returns once each node listens or has exited."""
-        for name in names or self.names:
+        """Returns once each listens or has exited. With no names, all that are down start.
+
+        A keeper gets the `flags` only if it is named.
+        """
+        starting = names or [name for name in self.names if not self.is_running(name)]
+        for name in starting:
             with self._new_log(name) as log:
                 command = [program(), "node", "--config", self.node(name) / "node.toml"]
                 self.processes[name] = subprocess.Popen(
-                    [*command, *flags],
+                    [*command, *(flags if names or self.role(name) != "keeper" else ())],
                     stdin=subprocess.PIPE,
                     stdout=log,
                     stderr=log,
                     env=os.environ | self.environments.get(name, {}),
                     group=self.network and self.network.group_of(self.ports[name]),
                 )
-        for name in names or self.names:
+        for name in starting:
             require(within(LONG, lambda name=name: self._has_started(name)), f"{name} hangs")
 
     def _has_started(self, name):
@@ -467,18 +471,34 @@ class Service:
         require(self.opens(LONG), f"{name} did not come back from its backup")
         return folder
 
-    def lose_keepers(self):
+    def lose_keepers(self, but=()):
         """Until one has succeeded, each recovery is then the last resort, onto new keepers.
 
-        Gives their names. Their folders stay, so that a test can start them again.
+        All leave `names`, and all `but` these are killed. Their folders stay. Gives their names.
         """
         lost = self.keepers
         for name in lost:
             self.names.remove(name)
-            if name in self.processes:
+            if name in self.processes and name not in but:
                 self.kill(name)
         self.needs_last_resort = bool(lost or default_keepers)
         return lost
+
+    def take_keepers_back(self, names=KEEPERS[:3]):
+        """These lost ones run again. Any others leave `names`, and run on."""
+        self.names = [*(name for name in self.names if self.role(name) != "keeper"), *names]
+        self.needs_last_resort = False
+        for name in names:
+            if not self.is_running(name):
+                self.start(name)
+
+    def await_keepers(self):
+        """A keeper counts only once it has woken."""
+
+        def counts(name):
+            return self.status(name).get("keeper", {}).get("counts")
+
+        require(within(LONG, lambda: all(map(counts, self.keepers))), "a keeper does not count")
 
     def add_empty_keepers(self):
         """From a file of their own, so that the office learns of no other node that it lacks."""
@@ -509,7 +529,7 @@ class Service:
         """The command. For the last resort, this first starts the keepers that it opens with."""
         is_aside = {"--drill", "--end-drill", "--import"} & set(flags)
         if self.needs_last_resort and has_keepers() and not is_aside:
-            if not self.keepers and LAST_RESORT_TAKES_KEEPERS:
+            if not self.keepers:
                 self.add_empty_keepers()
             flags = "--without-keepers", *(it for it in flags if it != "--without-keepers")
         return "recover", "--config", self.office / "operator.toml", *flags
