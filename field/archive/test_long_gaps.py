@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from rigs.service import LONG, expect, kedge, known_issue, require, sealed_ends, within
+from rigs.service import LONG, expect, kedge, require, sealed_ends, within
 
 EARLY = 2500
 
@@ -106,7 +106,6 @@ def test_a_search_goes_on_from_a_cursor_whose_segment_is_away(site):
     expect(status == 200, "the late payment", reply)
 
 
-@known_issue("the state is built from slices only beside a snapshot")
 def test_a_gap_is_crossed_although_no_snapshot_is_left(site):
     flags = "--size", "2MB", "--accounts", 200, "--snapshot-every", 500, "--snapshots", "ends"
     require((made := kedge("synth", "--dir", site.dir / "history", *flags)).ok, made)

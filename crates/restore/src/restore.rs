@@ -67,6 +67,7 @@ pub fn restore(
         rejected: Vec::new(),
         second_chances: Vec::new(),
         behind_gap: None,
+        must_replay: options.full_replay,
     };
     let found = match &options.snapshot {
         _ if options.full_replay => search.run([].into_iter()),
@@ -116,6 +117,7 @@ struct Search<'a> {
     second_chances: Vec<Candidate>,
     /// The newest snapshot that a gap kept from being verified or used.
     behind_gap: Option<Candidate>,
+    must_replay: bool,
 }
 
 struct Found {
@@ -143,7 +145,10 @@ impl Search<'_> {
             self.progress.advance(0)?;
             let second_chances = std::mem::take(&mut self.second_chances);
             let found = self.first_usable(second_chances.into_iter().map(Ok), Sidecars::Ignore);
+            let has_gap = self.behind_gap.is_some() || matches!(error, Error::Ledger(_));
             if let Ok(None) | Err(Error::Ledger(_)) = found
+                && has_gap
+                && !self.must_replay
                 && let Some(found) = self.slices_alone()?
             {
                 return Ok(found);
@@ -313,17 +318,13 @@ impl Search<'_> {
         until_copies_run_out(|| self.cross((State::empty(), None), Jump::default(), Mode::Full))
     }
 
-    /// With a sidecar, the snapshot would have lent its terms, which may lie in the gap too. So
+    /// With a sidecar, a snapshot would have lent its terms, which may lie in the gap too. So
     /// they are tried here, as mere bytes.
     fn slices_alone(&self) -> Result<Option<Found>, Error> {
-        let Some(candidate) = self
-            .behind_gap
-            .as_ref()
-            .filter(|_| self.ledger.format > Format::V1)
-        else {
+        if self.ledger.format == Format::V1 {
             return Ok(None);
-        };
-        let terms = self.pieces.terms(candidate);
+        }
+        let terms = (self.behind_gap.as_ref()).and_then(|candidate| self.pieces.terms(candidate));
         let attempt = |terms| {
             until_copies_run_out(|| {
                 let jumped = self.slices.jump(Older::Terms(terms))?;
