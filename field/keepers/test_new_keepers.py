@@ -1,6 +1,7 @@
 """The last resort opens with new keepers, which its plan names, and never with none."""
 
 import json
+import os
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -136,6 +137,9 @@ def test_a_rerun_finishes_it(site, step, settings):
     recovery = service.recover(*flags)
     expect(loss_after(recovery) is not None, "a possible loss", recovery)
     expect(not settings or recovery.json["followed"], "banks to follow", recovery.text)
+    said = [it["message"] for it in recovery.json["warnings"] if it["code"] == "too_few_keepers"]
+    named = [message.rpartition(": ")[2] for message in said]
+    expect(named == [", ".join(KEEPERS[:3]), ", ".join(KEEPERS[3:])], "those left behind", said)
     operator = (service.office / "operator.toml").read_text().split("[[removed]]")[0]
     expect("keeper4" not in operator, "the old keepers to be filed as removed", operator)
     expect_keepers(service, NEW)
@@ -158,3 +162,35 @@ def test_sound_disks_are_not_called_rolled_back(site):
         finally:
             is_over.set()
     expect(dry_run.ok and not dry_run.names("rolled back"), "a plan", dry_run)
+
+
+def test_the_last_keeper_gives_its_history_although_it_restarts(isolated_site):
+    service = isolated_site.service(names=[*THREE, *KEEPERS[:3]], snapshot_every=2000)
+    network = isolated_site.network
+    for _ in range(160):
+        service.pay(250, os.urandom(64).hex())
+    require(service.opens(), "a node lags")
+    require(within(LONG, lambda: service.snapshot_seqno("keeper3") > 38_000), "no snapshot")
+    lose_everything(service)
+    destroy(service, *KEEPERS[:2])
+    service.prepare(*NEW)
+    service.start(*NEW)
+    # At 4 Mbit/s, 8 MB stand for a real ledger.
+    slow = "meta length > 4000 limit rate over 500 kbytes/second drop"
+    network.rules.append(f"tcp sport {service.ports['keeper3']} {slow}")
+    network.block([])
+
+    before = service.identity.read_text()
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(service.recover_as_advised, "--without-keepers")
+        try:
+            require(within(LONG, lambda: service.identity.read_text() != before), "no successor")
+            require(service.try_to_pay(), "it did not open")
+            service.stop("keeper3")
+            service.start("keeper3")
+        finally:
+            network.heal()
+    require(running.result().ok, running.result())
+    destroy(service, "keeper3")
+    read = service.payments_from(1)
+    expect(read == (service.paid, 200), f"{service.paid} payments in the history", read)

@@ -148,6 +148,7 @@ enum Topic {
     Vacancy,
     Enlist,
     Lacking,
+    Visit,
 }
 
 #[derive(Clone, Default)]
@@ -184,6 +185,7 @@ struct Rounds {
     vacancies: Round<Vacancy>,
     enlistments: Round<Enlisted>,
     lackings: Round<Lacking>,
+    visits: Round<KeeperReport>,
 }
 
 #[derive(Clone)]
@@ -232,6 +234,8 @@ pub struct Machine {
     /// The certificate with which the command began.
     held: Anchor,
     setbacks: u32,
+    /// The machines that had a log in an earlier attempt.
+    had_logs: Ids,
     /// Whether a restore has failed, so that every log must be verified before it counts.
     distrusts_logs: bool,
     /// What keeps the furthest history from being restored, if a rehearsal has found that.
@@ -253,8 +257,8 @@ pub struct Machine {
     new_keepers: Vec<Member>,
     /// Whether it was begun as a last resort, and found that an earlier run's new keepers count.
     is_finishing: bool,
-    /// Why each new keeper last failed to answer.
-    unenlisted: BTreeMap<ReplicaId, Refusal>,
+    /// Why each new keeper, or old one that is still read, last failed to answer.
+    unanswered: BTreeMap<ReplicaId, Refusal>,
     /// How much history the new replicas lacked when [`Timer::Stall`] was started.
     lacked: Option<u64>,
     /// Each address that a source has shown for a keeper, and whether it has been given up.
@@ -341,11 +345,12 @@ impl Machine {
             filed_keepers: plan.keepers.iter().map(id_of).collect(),
             new_keepers: Vec::new(),
             is_finishing: false,
-            unenlisted: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
             lacked: None,
             plan,
             is_dry_run,
             setbacks: 0,
+            had_logs: Ids::new(),
             distrusts_logs: false,
             has_keepers: false,
             keeper_addresses: BTreeMap::new(),
@@ -410,7 +415,11 @@ impl Machine {
     }
 
     fn begin_again(&mut self) -> Phase {
+        let looks = self.rounds.looks.answers.iter();
+        let with_logs = looks.filter(|(_, it)| it.log_summary.is_some());
+        self.had_logs.extend(with_logs.map(|(id, _)| *id));
         *self = Self {
+            had_logs: std::mem::take(&mut self.had_logs),
             held: self.held.clone(),
             setbacks: self.setbacks,
             gap: self.gap,
@@ -474,6 +483,7 @@ impl Machine {
             Topic::Vacancy => &mut rounds.vacancies,
             Topic::Enlist => &mut rounds.enlistments,
             Topic::Lacking => &mut rounds.lackings,
+            Topic::Visit => &mut rounds.visits,
         }
     }
 

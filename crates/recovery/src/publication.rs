@@ -50,6 +50,9 @@ pub struct Minting {
     pub founders: Vec<Member>,
     #[serde(default)]
     pub opened_at: Seqno,
+    /// The keepers that it leaves behind, and from which its replicas may have to copy the history.
+    #[serde(default)]
+    pub survivors: Vec<Member>,
 }
 
 /// All that a recovery has done since the identity that last served.

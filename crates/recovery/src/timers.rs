@@ -70,7 +70,9 @@ pub enum Timer {
     Lineage,
     /// Before new keepers are asked again how far they have come. This one repeats.
     Founders,
-    /// Before the operator is told that. This one repeats.
+    /// Before the old keepers that are left are told again who may read them. This one repeats.
+    Survivors,
+    /// Before the operator is told how far the new ones have come. This one repeats.
     News,
     /// With a majority of them holding the history, for the others.
     SlowFounders,
@@ -94,7 +96,7 @@ impl Timer {
             Self::Signatures | Self::SlowReplicas | Self::Latecomers => millis(2_000),
             Self::Lineage | Self::Margin(_) => GONE_AFTER,
             Self::Archive | Self::SlowSeats(_) => millis(5_000),
-            Self::Opening | Self::Growth => millis(1_000),
+            Self::Opening | Self::Growth | Self::Survivors => millis(1_000),
             Self::HandOver => QUIET_AFTER,
             Self::SlowOpenings => (run / 8).clamp(millis(250), millis(1_000)),
         }

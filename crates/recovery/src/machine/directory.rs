@@ -133,7 +133,7 @@ impl Machine {
             }
             // Any other failure may be this one disk's, which the others can make up for.
             let denial = rehearsals.refused(Obstacle::Receipt);
-            return denial.map_or(Ok(()), |why| Err(why.clone().into()));
+            return denial.map_or(Ok(()), |why| Err(self.unless_disks_fell_silent(why).into()));
         };
         match rehearsed.outlook.transpose() {
             Ok(outlook) => {

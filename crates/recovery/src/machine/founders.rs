@@ -5,7 +5,7 @@
 //! The operator would otherwise give up the old disks, and the next disaster would take the history.
 
 use kedge_books::{Change, Member};
-use kedge_protocol::steps::{AskLacking, Enlist, Enlisted, Lacking};
+use kedge_protocol::steps::{AskLacking, Enlist, Enlisted, KeeperLook, Lacking};
 use kedge_protocol::{Call, RecoveryStep, Refusal};
 use kedge_restore::Warning;
 use kedge_store::ReplicaId;
@@ -13,7 +13,8 @@ use kedge_trust::{Code, Term, majority};
 
 use super::conclude::Concluding;
 use super::{Action, Fenced, Machine, Step, Ticket, Topic, require};
-use crate::round::{Obstacle, Replies};
+use crate::outcome::names;
+use crate::round::Obstacle;
 use crate::seats::are_enough;
 use crate::{Health, Ids, Timer, id_of};
 
@@ -61,31 +62,75 @@ impl Machine {
         let Some(minted) = (concluding.minted.as_ref()).filter(|it| !it.founders.is_empty()) else {
             return;
         };
-        if self.timers.get(&Timer::Founders) == Some(&false) {
+        if self.is_due_again(Timer::Survivors) {
+            self.call_survivors(&minted.survivors);
+        }
+        if !self.is_due_again(Timer::Founders) {
             return;
         }
-        self.timers.remove(&Timer::Founders);
-        self.has_elapsed(Timer::Founders);
-        let (identity, topic) = (concluding.anchor.fingerprint(), Topic::Enlist);
+        let identity = concluding.anchor.fingerprint();
         let step = RecoveryStep::from(Enlist {
             lineage: minted.lineage.clone(),
             approval: self.plan.approval.clone(),
         });
         for keeper in &minted.founders {
-            let (node, round) = (id_of(keeper), &mut self.rounds.enlistments);
-            if let Some(why) = round.refusals.get(&node) {
-                round.answers.remove(&node);
-                self.unenlisted.insert(node, why.clone());
+            let (id, round) = (id_of(keeper), &mut self.rounds.enlistments);
+            if let Some(why) = round.refusals.get(&id) {
+                round.answers.remove(&id);
+                self.unanswered.insert(id, why.clone());
             }
-            if !round.pending.contains(&node) {
-                round.expect(node);
-                let (ticket, call) = (Ticket { node, topic }, Call::from((identity, step.clone())));
-                self.calls.insert(ticket);
-                self.emit(Action::Call(ticket, keeper.clone(), call.into()));
-            }
+            self.call_again(Topic::Enlist, keeper, (identity, step.clone()).into());
         }
         let open = &self.rounds.openings.answered() - &self.rounds.lackings.pending;
         self.ask_under(identity, Topic::Lacking, open, AskLacking);
+    }
+
+    /// Keeps the old keepers' files open to the new replicas.
+    ///
+    /// The one keeper that is left restarts while they copy its history. It has forgotten whom its
+    /// fence let in, and turns them away for good.
+    fn call_survivors(&mut self, survivors: &[Member]) {
+        let step = RecoveryStep::from(KeeperLook {
+            succession: None,
+            visitors: self.plan.machines().map(|it| it.key).collect(),
+            points: Default::default(),
+        });
+        for keeper in survivors {
+            let (id, round) = (id_of(keeper), &self.rounds.visits);
+            match round
+                .refusals
+                .get(&id)
+                .filter(|why| Obstacle::Silent.is(why))
+            {
+                Some(why) => drop(self.unanswered.insert(id, why.clone())),
+                None if round.pending.contains(&id) => {}
+                None => drop(self.unanswered.remove(&id)),
+            }
+            let call = (self.plan.anchor.fingerprint(), step.clone()).into();
+            self.call_again(Topic::Visit, keeper, call);
+        }
+    }
+
+    /// Calls `to` unless a call is under way, even if it has been given up: it may have restarted.
+    fn call_again(&mut self, topic: Topic, to: &Member, call: Call) {
+        let ticket = Ticket {
+            node: id_of(to),
+            topic,
+        };
+        if self.calls.insert(ticket) {
+            self.round(topic).expect(ticket.node);
+            self.emit(Action::Call(ticket, to.clone(), call.into()));
+        }
+    }
+
+    /// True at first, and then once each time that `timer` has run.
+    fn is_due_again(&mut self, timer: Timer) -> bool {
+        let is_due = self.timers.get(&timer) != Some(&false);
+        if is_due {
+            self.timers.remove(&timer);
+            self.has_elapsed(timer);
+        }
+        is_due
     }
 
     /// Whether the opening may only be waiting for a keeper to restore a large state.
@@ -101,13 +146,13 @@ impl Machine {
         }
     }
 
-    /// Whether `keeper` lacks nothing that the replicas have or can get. A silent replica keeps the
-    /// others from ever being sure of that, so once they are `stalled` their word will do.
-    fn has_the_history(&self, keeper: &ReplicaId, stalled: bool) -> bool {
+    /// Whether `keeper` lacks nothing that the replicas have or can get. If they `may_be_sure`, that is
+    /// once they have sought the rest in vain. Otherwise, or with one silent, it is once they have `stalled`.
+    fn has_the_history(&self, keeper: &ReplicaId, (may_be_sure, stalled): (bool, bool)) -> bool {
         let replicas = || self.rounds.lackings.answers.values();
         let is_unobtainable = |own: &Lacking| {
             replicas().all(|it| (own.seqnos.clone() - &it.seqnos).is_empty())
-                && replicas().any(|it| it.is_settled || stalled)
+                && replicas().any(|it| it.is_settled && may_be_sure || stalled)
         };
         (self.lacking(keeper))
             .is_some_and(|own| own.is_settled && (own.seqnos.is_empty() || is_unobtainable(own)))
@@ -122,7 +167,7 @@ impl Machine {
             let (id, name) = (id_of(keeper), &keeper.name);
             match (
                 self.rounds.enlistments.answers.get(&id),
-                self.unenlisted.get(&id),
+                self.unanswered.get(&id),
             ) {
                 (Some(Enlisted::Unsupplied(why)), _) => format!("\n  {name}: {why}"),
                 (Some(Enlisted::Restoring), _) => format!("\n  {name}: it is restoring the state"),
@@ -144,16 +189,23 @@ impl Machine {
             return Ok(Vec::new());
         }
         self.call_founders(concluding);
+        let is_named = (self.unreported.iter().flat_map(|it| &it.warnings))
+            .any(|it| it.code == Code::HistoryIncomplete);
+        let survivors = concluding.minted.iter().flat_map(|it| &it.survivors);
+        let survivors =
+            Vec::from_iter(survivors.filter(|it| self.plan.keeper(&id_of(it)).is_some()));
+        // Replicas do not wait for the word of a keeper that is not theirs.
+        let may_be_sure = is_named || survivors.is_empty();
         let (stalled, needed) = (self.have_replicas_stalled(), majority(founders.len()));
-        let (done, behind): (Vec<_>, Vec<_>) =
-            (founders.iter()).partition(|it| self.has_the_history(&id_of(it), stalled));
+        let (done, behind): (Vec<_>, Vec<_>) = (founders.iter())
+            .partition(|it| self.has_the_history(&id_of(it), (may_be_sure, stalled)));
         let is_coming = |id: &ReplicaId| {
             let is_lost = |why: &Refusal| match Obstacle::of(why) {
                 Obstacle::Silent => self.health_of(id) == Health::Gone,
                 _ => !why.is(Code::CatchingUp) && !why.is(Code::Overloaded),
             };
             self.rounds.enlistments.answers.contains_key(id)
-                || !self.unenlisted.get(id).is_some_and(is_lost)
+                || !self.unanswered.get(id).is_some_and(is_lost)
         };
         let coming = Ids::from_iter(behind.iter().map(|it| id_of(it)).filter(is_coming));
         let troubles = self.founders_troubles(behind.iter().copied());
@@ -187,14 +239,24 @@ impl Machine {
             );
             Warning::new(Code::TooFewKeepers, message)
         });
-        let is_named = (self.unreported.iter().flat_map(|it| &it.warnings))
-            .any(|it| it.code == Code::HistoryIncomplete);
         let holes = done.iter().filter_map(|it| self.lacking(&id_of(it)));
         let hole = holes.map(|it| &it.seqnos).min_by_key(|it| it.count());
-        let hole = hole.filter(|it| !it.is_empty() && !is_named).map(|seqnos| {
+        let hole = hole.filter(|it| !it.is_empty() && !is_named);
+        let is_silent = |it: &&Member| self.unanswered.contains_key(&id_of(it));
+        let silent = Vec::from_iter(survivors.into_iter().filter(is_silent));
+        if let Some(seqnos) = hole.filter(|_| !silent.is_empty()) {
+            let message = format!(
+                "the service is open, but it has yet to copy seqnos {seqnos}, and these old keepers \
+                 have stopped answering: {}. Start them, and run the same command again. If they are \
+                 gone for good, first delete their tables from operator.toml",
+                names(silent)
+            );
+            return Err(Refusal::new(Code::HistoryIncomplete, message).into());
+        }
+        let hole = hole.map(|seqnos| {
             let message = format!(
                 "no replica or keeper has found the segments with seqnos {seqnos}. Balances are \
-                 whole. Put them back from a backup"
+                 whole. Put them back from a backup, or from an old disk"
             );
             Warning::new(Code::HistoryIncomplete, message)
         });

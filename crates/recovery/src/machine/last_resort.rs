@@ -183,10 +183,18 @@ impl Machine {
         old.filter(is_left).cloned().collect()
     }
 
+    /// Those of them that have answered.
+    pub(super) fn survivors(&self) -> Vec<Member> {
+        let mut left = self.keepers_left_behind();
+        left.retain(|it| self.sources.tips.contains_key(&id_of(it)));
+        left
+    }
+
     /// What the last resort leaves behind. Nodes that were only cut off can still acknowledge payments,
     /// or recover by themselves.
     pub(super) fn last_resort_warnings(&self, choice: &Choice, is_fenced: bool) -> Vec<Warning> {
-        if !self.is_last_resort() {
+        // The first step of the run has said it.
+        if !self.is_last_resort() || (self.follows_a_last_resort() && !self.has_opened()) {
             return Vec::new();
         }
         let answers = |one: &Member| {

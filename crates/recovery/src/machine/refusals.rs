@@ -313,6 +313,20 @@ impl Machine {
         Err(Refusal::new(Code::TooFewReplicas, message))
     }
 
+    /// A receipt's `denial` says nothing of the ledger while disks that this command has seen are away.
+    pub(super) fn unless_disks_fell_silent(&self, denial: &Refusal) -> Refusal {
+        let silent = &self.had_logs - &self.rounds.looks.answered();
+        if silent.is_empty() || !denial.is(Code::ReceiptNotInLedger) {
+            return denial.clone();
+        }
+        let message = format!(
+            "{} had the ledger, and stopped answering in the course of this command. The history on \
+             the others lacks one of the receipts. Start them, and run the same command again",
+            names(silent.iter().filter_map(|id| self.plan.machine(id)))
+        );
+        Refusal::new(Code::TooFewReplicas, message)
+    }
+
     pub(super) fn beyond_gap(Gap { first, last }: Gap) -> Refusal {
         let message = format!(
             "seqnos {first} to {last} are in no sound segment on any source, so the files that follow them \

@@ -378,6 +378,7 @@ impl Machine {
             restored: self.rounds.restores.answers[minter].clone(),
             lineage: minted.lineage.clone(),
             founders: self.founders(),
+            survivors: self.survivors(),
             opened_at: minted.opening.tail().last_seqno(),
         })
     }

@@ -376,7 +376,9 @@ impl Machine {
         let earlier = self.unreported.iter().flat_map(|it| &it.warnings);
         all.extend(earlier.filter(|it| !choice.warnings.contains(it)).cloned());
         all.extend(choice.warnings.iter().cloned());
-        all.extend(self.last_resort_warnings(choice, is_fenced));
+        if self.is_dry_run {
+            all.extend(self.last_resort_warnings(choice, false));
+        }
         all
     }
 
@@ -548,6 +550,7 @@ impl Machine {
         };
         done.warnings
             .extend(choice.warnings.iter().filter(is_of_history).cloned());
+        (done.warnings).extend(self.last_resort_warnings(choice, true));
         done.is_unsigned |= concluding.signed.is_none();
         done.bare_majority = barest(done.bare_majority.into_iter().chain([how]));
         done.loss = earliest_loss(done.loss.into_iter().chain([how]));

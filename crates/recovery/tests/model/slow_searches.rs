@@ -21,7 +21,7 @@ fn has_disks(call: &Call) -> Option<bool> {
     }
 }
 
-fn sound_answer(world: &mut World, at: usize, call: &Call) -> Reply {
+pub fn sound_answer(world: &mut World, at: usize, call: &Call) -> Reply {
     let mut nodes = Nodes {
         world,
         without: None,
