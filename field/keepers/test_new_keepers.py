@@ -17,7 +17,7 @@ from rigs.operators import (
     printed,
     settle,
 )
-from rigs.service import KEEPERS, LONG, SAMPLE, empty, expect, kedge, require, within
+from rigs.service import KEEPERS, LONG, SAMPLE, THREE, empty, expect, kedge, require, within
 
 NEW = ("keeper6", "keeper7", "keeper8")
 

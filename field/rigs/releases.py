@@ -1,8 +1,80 @@
 """What earlier releases stored, and its way back into service."""
 
-from rigs.service import LONG, empty, expect, kedge, require
+import os
+import shutil
+import subprocess
+import sys
+
+from rigs.service import (
+    KEEPERS,
+    LONG,
+    default_keepers,
+    empty,
+    expect,
+    kedge,
+    release,
+    released,
+    require,
+    within,
+)
 
 STATE = ("seqno", "epoch", "state_digest")
+REQUEST = 20
+
+# What a bank wrote against that release's documents. It pays until its input ends.
+RELEASED_BANK = f"""
+import pathlib, select, sys, time
+import kedge
+
+home, urls = pathlib.Path(sys.argv[1]), sys.argv[2:]
+assert pathlib.Path(kedge.__file__).is_relative_to(sys.path[0]), kedge.__file__
+keys = {{"certificate": home / "bank.pem", "key": home / "bank.key"}}
+with kedge.Client(urls, identity=home / "service.pem", **keys) as bank:
+    channel = bank.channel("gateway")
+    while not select.select([sys.stdin], [], [], 0.005)[0]:
+        outcomes = channel.pay([kedge.Payment("A", "B", 1, "EUR", "old client")] * {REQUEST})
+        print(time.monotonic(), outcomes[-1].seqno, flush=True)
+"""
+
+
+class ReleasedBank:
+    """It holds its own copy of the certificate, which no operator replaces."""
+
+    def __init__(self, site, service, version):
+        self.home = shutil.copytree(service.office / "banks", site.dir / "gateway")
+        shutil.copy(service.identity, self.home)
+        self.urls = [f"https://127.0.0.1:{service.ports[name]}" for name in service.replicas]
+        self.journal = self.home / "journal"
+        with self.journal.open("w") as journal:
+            self.process = subprocess.Popen(
+                [sys.executable, "-P", "-c", RELEASED_BANK, self.home, *self.urls],
+                env=os.environ | {"PYTHONPATH": str(released(version) / "python")},
+                stdin=subprocess.PIPE,
+                stdout=journal,
+            )
+        site.enter_context(self.process)
+        site.callback(self.process.kill)
+
+    def times(self):
+        return [float(line.split()[0]) for line in self.journal.read_text().split("\n")[:-1]]
+
+    def pays_on(self):
+        due = len(self.times()) + 30
+        assert within(60, lambda: len(self.times()) > due), self.process.poll()
+
+    def stop(self):
+        """Gives the number of its payments."""
+        self.process.stdin.close()
+        assert self.process.wait() == 0
+        return REQUEST * len(self.times())
+
+
+def released_service(site, version, keepers=(), **settings):
+    default_keepers[:] = keepers
+    with release(version):
+        service = site.service(snapshot_every=500, **settings)
+    default_keepers[:] = KEEPERS[:3]
+    return service
 
 
 def state(command, data, identity, *flags):

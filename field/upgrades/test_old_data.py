@@ -6,12 +6,11 @@ import pytest
 
 from rigs.imports import import_from, importer
 from rigs.operators import APPROVALS, await_archive, killed_recovery, planned
-from rigs.releases import STATE, expect_kept_whole, state, take_the_last_resort
+from rigs.releases import STATE, expect_kept_whole, released_service, state, take_the_last_resort
 from rigs.service import (
     KEEPERS,
     LONG,
     THREE,
-    default_keepers,
     empty,
     expect,
     kedge,
@@ -22,14 +21,6 @@ from rigs.service import (
 )
 
 VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
-
-
-def released_service(site, version, keepers=(), **settings):
-    default_keepers[:] = keepers
-    with release(version):
-        service = site.service(snapshot_every=500, **settings)
-    default_keepers[:] = KEEPERS[:3]
-    return service
 
 
 @pytest.mark.parametrize("source", ["disks", "backup", "archive"])

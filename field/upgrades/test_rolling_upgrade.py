@@ -2,62 +2,14 @@
 
 import os
 import shutil
-import subprocess
-import sys
 from contextlib import nullcontext
 from itertools import pairwise
 
-from rigs.releases import state
-from rigs.service import KEEPERS, kedge, release, released, require, within
+from rigs.releases import ReleasedBank, state
+from rigs.service import KEEPERS, kedge, release, require, within
 
 REPLICAS = [f"replica{number}" for number in range(1, 6)]
 MIRRORS = ["mirror1", "mirror2"]
-REQUEST = 20
-
-# What a bank wrote against that release's documents. It pays until its input ends.
-RELEASED_BANK = f"""
-import pathlib, select, sys, time
-import kedge
-
-home, urls = pathlib.Path(sys.argv[1]), sys.argv[2:]
-assert pathlib.Path(kedge.__file__).is_relative_to(sys.path[0]), kedge.__file__
-keys = {{"certificate": home / "bank.pem", "key": home / "bank.key"}}
-with kedge.Client(urls, identity=home / "service.pem", **keys) as bank:
-    channel = bank.channel("gateway")
-    while not select.select([sys.stdin], [], [], 0.005)[0]:
-        outcomes = channel.pay([kedge.Payment("A", "B", 1, "EUR", "old client")] * {REQUEST})
-        print(time.monotonic(), outcomes[-1].seqno, flush=True)
-"""
-
-
-class ReleasedBank:
-    """It holds its own copy of the certificate, which no operator replaces."""
-
-    def __init__(self, site, service, version):
-        self.home = shutil.copytree(service.office / "banks", site.dir / "gateway")
-        shutil.copy(service.identity, self.home)
-        self.urls = [f"https://127.0.0.1:{service.ports[name]}" for name in REPLICAS]
-        self.journal = self.home / "journal"
-        with self.journal.open("w") as journal:
-            self.process = subprocess.Popen(
-                [sys.executable, "-P", "-c", RELEASED_BANK, self.home, *self.urls],
-                env=os.environ | {"PYTHONPATH": str(released(version) / "python")},
-                stdin=subprocess.PIPE,
-                stdout=journal,
-            )
-        site.enter_context(self.process)
-        site.callback(self.process.kill)
-
-    def times(self):
-        return [float(line.split()[0]) for line in self.journal.read_text().split("\n")[:-1]]
-
-    def pays_on(self):
-        due = len(self.times()) + 30
-        assert within(60, lambda: len(self.times()) > due), self.process.poll()
-
-    def stop(self):
-        self.process.stdin.close()
-        assert self.process.wait() == 0
 
 
 def change_limit_through_each_replica(service, version):
@@ -104,8 +56,7 @@ def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
         )
         assert paid.ok, paid
     bank.pays_on()
-    bank.stop()
-    total = service.paid + REQUEST * len(bank.times()) + 1
+    total = service.paid + bank.stop() + 1
     assert service.balance() == total
     assert service.payments_from(1, seconds=5) == (total, 200)
     for mirror in MIRRORS:
