@@ -2,43 +2,45 @@
 
 import pytest
 
-from rigs.mirrors import await_mirror, await_saved, lose_replicas, mirrored
-from rigs.operators import kept, killed_recovery
-from rigs.service import LONG, THREE, expect, release, require, within
+from rigs.disasters import destroy, expect_nothing_lost, lose_everything
+from rigs.operators import code, kept, killed_recovery
+from rigs.releases import released_service, take_the_last_resort
+from rigs.service import KEEPERS, LONG, THREE, expect, release, require, within
+
+ORDER = (*THREE, *KEEPERS[:3])
 
 
-@pytest.mark.parametrize("upgraded", [0, 1, 2, 3])
-@pytest.mark.parametrize("source", ["the disks", "the mirror"])
-def test_a_service_is_recovered_with_some_of_its_nodes_upgraded(site, source, upgraded):
-    new = ("mirror1", *THREE)[:upgraded]
-    with release("0.4.0"):
-        service = mirrored(site)
-        service.pay(1500)
-        await_mirror(service)
-        await_saved(service, 0)
-    for name in new:
+def upgrade(service, *names):
+    for name in names:
         service.stop(name)
         service.start(name)
         require(service.opens(LONG), f"{name} stays closed")
-    service.pay(2500)
-    await_mirror(service)
-    if source == "the mirror":
-        lose_replicas(service)
-        for name in THREE:
-            if name in new:
-                service.start(name)
-            else:
-                with release("0.4.0"):
-                    service.start(name)
-    recovery = service.recover_as_advised()
-    if source == "the mirror" and not recovery.ok and recovery.names("runs 0.4.0"):
-        service.stop(*THREE)
-        service.start(*THREE)
-        recovery = service.recover_as_advised()
-    expect(recovery.ok, "a recovery", recovery.text)
-    kept = service.ask("/v1/accounts/B", seconds=LONG)[1].get("balance")
-    expect(kept == service.paid, f"{service.paid} payments", (kept, recovery.text))
-    service.pay(1)
+
+
+@pytest.mark.parametrize("upgraded", [0, 1, 2, 3, 4, 5])
+@pytest.mark.parametrize("replicas", ["run", "are lost"])
+def test_a_service_is_recovered_with_some_of_its_nodes_upgraded(site, replicas, upgraded):
+    service = released_service(site, "0.5.0", KEEPERS[:3])
+    service.pay(700)
+    upgrade(service, *ORDER[:upgraded])
+    service.pay(700)
+    if replicas == "are lost":
+        lose_everything(service)
+    expect_nothing_lost(service, service.recover())
+
+
+def test_the_last_resort_reads_a_keeper_of_0_5_0_and_seats_no_replica_of_it(site):
+    service = released_service(site, "0.5.0", KEEPERS[:3])
+    service.pay(700)
+    require(service.opens(LONG), "a node lags")
+    destroy(service, *KEEPERS[:2])
+    service.add_empty_keepers()
+    refused = service.recover("--without-keepers")
+    is_early = code(refused) == "too_few_replicas" and refused.names("with this program")
+    expect(is_early and not service.status("keeper3")["keeper"]["fenced"], "a refusal", refused)
+    lose_everything(service)
+    recovery = service.recover_as_advised("--without-keepers")
+    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
 
 
 @pytest.mark.parametrize("step", ["fence", "publish"])
@@ -52,9 +54,9 @@ def test_a_recovery_that_died_under_0_1_0_reads_its_unmarked_archive(site, step)
         service.kill()
     away = (archive / "ledger").rename(site.dir / "away")
     service.start()
+    service.lose_keepers()
     unread = service.recover()
     expect(not unread.ok and unread.names("has no marker"), "an empty place to be refused", unread)
     away.rename(archive / "ledger")
-    recovery = service.recover()
-    expect(recovery.ok and "quorum" in recovery.json["completeness"], "no loss", recovery)
+    take_the_last_resort(service)
     assert kept(service) == service.paid

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kedge_books::{Member, Principal};
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::AskVacancy;
+use kedge_protocol::steps::{AskLacking, AskVacancy};
 use kedge_restore::Warning;
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, KeeperList, Term};
@@ -69,6 +69,38 @@ impl Machine {
         };
         self.ask_keepers(Topic::Vacancy, fresh, step);
         self.hear_out(&self.rounds.vacancies)
+    }
+
+    /// Refuses to seat a machine of 0.5.0, which would turn the new keepers down behind the fence, or
+    /// drop `recover_after`. Only its hanging up at a later step gives it away.
+    pub(super) fn check_seats_are_upgraded(&mut self, members: &[Member]) -> Step<()> {
+        if !self.is_last_resort() {
+            return Ok(());
+        }
+        let (looks, asked) = (&self.rounds.looks, &self.rounds.releases);
+        let is_fresh = |id: &ReplicaId| looks.answers.contains_key(id) && !asked.was_asked(id);
+        let fresh = Ids::from_iter(members.iter().map(id_of).filter(is_fresh));
+        self.ask(Topic::Release, fresh, AskLacking);
+        let round = &self.rounds.releases;
+        self.hear_out(round)?;
+        let has_hung_up = |one: &&Member| {
+            (round.refusals.get(&id_of(one))).is_some_and(|why| Obstacle::Silent.is(why))
+        };
+        let old = Vec::from_iter(members.iter().filter(has_hung_up));
+        if old.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "the last resort seats only machines that run this release, and these do not answer as it \
+             does: {}. Start them with this program, and run the command again",
+            names(old)
+        );
+        // One may have died since the look, and then loses its seat in a new attempt.
+        let why = Refusal::new(Code::TooFewReplicas, message);
+        Err(match self.setbacks {
+            0 => Stop::Again(why),
+            _ => why.into(),
+        })
     }
 
     /// The plan's new keepers, or else all in the operator's file.

@@ -158,6 +158,7 @@ impl Machine {
             return Ok(opening);
         }
         self.choose_new_keepers(&members)?;
+        self.check_seats_are_upgraded(&members)?;
         if !self.is_dry_run || self.plan.approval.is_some() {
             self.check_approved(&choice)?;
         }
