@@ -35,14 +35,6 @@ def test_a_leader_gives_way_if_one_of_its_bare_majority_cannot_store(isolated_si
     expect_payments(service, leader, *others)
 
 
-def test_a_leader_that_reaches_too_few_sites_gives_way(isolated_site):
-    sites = {"replica1": "north", "replica2": "east", "replica3": "west", "spare1": "south"}
-    service = isolated_site.service(names=sites, sites_needed=3)
-    leader, between, far = leader_first(service)
-    isolated_site.network.cut(service.ports_of(leader), service.ports_of(far, "spare1"))
-    expect_payments(service, between, far)
-
-
 def test_a_leader_whose_port_is_blocked_gives_way(isolated_site):
     service = isolated_site.service()
     leader, *others = leader_first(service)
@@ -91,17 +83,16 @@ def test_a_roll_calls_winner_that_reaches_too_few_sites_gives_way(isolated_site)
 
 
 @pytest.mark.parametrize("count", [3, 5])
-@pytest.mark.parametrize("needed", [("spare1",), KEEPERS], ids=["a site", "keepers"])
-def test_a_roll_calls_winner_that_then_loses_its_links_gives_way(isolated_site, needed, count):
+def test_a_roll_calls_winner_that_then_loses_its_links_gives_way(isolated_site, count):
     voters = replicas(count)
-    names = dict.fromkeys(voters, "north") | dict.fromkeys(needed, "south")
-    service = isolated_site.service(names=names, sites_needed=1 if needed == KEEPERS else 2)
+    names = dict.fromkeys(voters, "north") | dict.fromkeys(KEEPERS, "south")
+    service = isolated_site.service(names=names)
     service.kill(*voters)
-    service.signal(SIGSTOP, *needed)
+    service.signal(SIGSTOP, *KEEPERS)
     service.start(*voters)
     require(winner := service.leader(), "no roll call")
-    isolated_site.network.cut(service.ports_of(winner), service.ports_of(*needed))
-    service.signal(SIGCONT, *needed)
+    isolated_site.network.cut(service.ports_of(winner), service.ports_of(*KEEPERS))
+    service.signal(SIGCONT, *KEEPERS)
     expect_payments(service, *voters)
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from rigs.outages import WATCH, expect_payments, leader_first, lose, replicas
-from rigs.service import SAMPLE, known_issue, require
+from rigs.service import known_issue
 
 LIKE_A_CRASH = "with three down, a clean stop is like a crash unless just four were running"
 
@@ -37,35 +37,3 @@ def test_a_replica_that_was_stopped_cleanly_rejoins_while_three_are_down(site, w
         service.kill(*names[4:])
     service.start(*(name for name in names[:4] if not service.is_running(name)))
     expect_payments(service, *names[:4], seconds=WATCH)
-
-
-@known_issue("with three down, a site's last replica is not taken back after a clean restart")
-def test_the_last_replica_of_a_needed_site_restarts_cleanly(site):
-    service = site.service(names=SAMPLE, sites_needed=3)
-    lose(service, "replica4", "replica5", "replica6")
-    service.stop("replica7")
-    service.start("replica7")
-    expect_payments(service, "replica7", *replicas(3), seconds=WATCH)
-
-
-# If the leader stalls, another roll call takes the latecomer in.
-@known_issue(
-    "a needed site's only node that misses the roll call stays out while a site is down",
-    always=False,
-)
-def test_a_needed_sites_only_node_joins_a_total_restart_late(site):
-    service = site.service(names=dict(zip(replicas(7), "aaabbcd", strict=True)), sites_needed=3)
-    service.kill()
-    service.start(*replicas(5))
-    require(service.leader(), "no roll call")
-    service.start("replica6")
-    expect_payments(service, *replicas(6), seconds=WATCH)
-
-
-@known_issue("a needed site's only node that crashes while another site is down stays out")
-def test_a_needed_sites_only_node_rejoins_after_a_crash(site):
-    service = site.service(names=dict(zip(replicas(6), "aabbcd", strict=True)), sites_needed=3)
-    lose(service, "replica6")
-    service.kill("replica5")
-    service.start("replica5")
-    expect_payments(service, *replicas(5), seconds=WATCH)

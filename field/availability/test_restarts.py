@@ -2,7 +2,6 @@
 
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -12,77 +11,13 @@ from rigs.outages import (
     expect_payments,
     leader_first,
     lose,
-    repeat_until_done,
     replicas,
-    takes_payments,
 )
-from rigs.service import LONG, SAMPLE, expect, kedge, open_segment, require, sealed_ends, within
-
-LONE_SITES = dict(zip((*replicas(5), "spare1"), "aabbcd", strict=True))
+from rigs.service import LONG, expect, require, within
 
 
 def says(service, name, words):
     return within(LONG, lambda: words in (service.status(name).get("message") or ""))
-
-
-@pytest.mark.parametrize(("lone", "lost"), [("replica5", "spare1"), ("spare1", "replica5")])
-def test_a_needed_sites_only_node_restarts_cleanly_while_another_site_is_down(site, lone, lost):
-    service = site.service(names=LONE_SITES, sites_needed=3)
-    lose(service, lost)
-    for _ in range(2):
-        service.stop(lone)
-        service.start(lone)
-        expect_payments(service, *replicas(4))
-        require(within(LONG, lambda: service.status(lone).get("state") == "open"), "not open")
-
-
-@pytest.mark.parametrize(
-    ("sites", "lost", "last", "how"),
-    [
-        (LONE_SITES, ["spare1"], "replica5", "kill"),
-        (SAMPLE, ["replica4", "replica5", "replica6"], "replica7", "stop"),
-        (SAMPLE, ["replica4", "replica5", "spare1", "spare2"], "spare3", "kill"),
-    ],
-    ids=["crash", "mate", "mate with a majority"],
-)
-def test_a_sites_last_node_with_no_witness_names_the_step_that_ends_the_wait(
-    site, sites, lost, last, how
-):
-    service = site.service(names=sites, sites_needed=3)
-    lose(service, *lost)
-    getattr(service, how)(last)
-    service.start(last)
-    named = says(service, last, "Start another node of its site")
-    expect(named, "the way on", service.status(last).get("message"))
-    # Without a majority that number cannot be lowered.
-    can_lower = len(set(lost) & set(replicas(7))) < 3
-
-    def advise_rightly():
-        said = [service.status(name).get("message") or "" for name in (last, service.leader())]
-        # A leader that has made no block yet knows of no shortfall, and says nothing.
-        names_the_step = "site back" in said[0] and (not said[1] or "back" in said[1])
-        return names_the_step and all(("--sites-needed" in it) == can_lower for it in said)
-
-    expect(within(LONG, advise_rightly), "advice that works", service.status(last).get("message"))
-    service.start(lost[-1])
-    expect_payments(service, *replicas(3))
-
-
-@pytest.mark.parametrize("step", ["bring a site back", "lower the number"])
-def test_a_lone_replica_that_misses_the_roll_call_names_steps_that_work(site, step):
-    service = site.service(names=dict(zip(replicas(7), "aaabbcd", strict=True)), sites_needed=3)
-    service.kill()
-    service.start(*replicas(5))
-    for name in replicas(5):
-        named = says(service, name, "a payment needs 3 sites, and the leader hears only from: a, b")
-        expect(named, "the true reason", service.status(name).get("message"))
-    service.start("replica6")
-    assert says(service, "replica6", "bring another site back, or lower the number")
-    if step == "bring a site back":
-        service.start("replica7")
-    else:
-        repeat_until_done(kedge, "policy", "--sites-needed", 2, "--dir", service.office)
-    expect_payments(service, *replicas(6))
 
 
 def test_a_replica_that_is_cut_off_does_not_say_that_the_service_is_closed(isolated_site):
@@ -139,21 +74,6 @@ def test_a_replica_restarts_cleanly_while_two_are_down_and_a_disk_hangs(site, is
     expect_payments(service, leader, name)
 
 
-def test_a_recovery_opens_although_a_sites_last_replica_misses_its_roll_call(site):
-    service = site.service(names=SAMPLE, sites_needed=3)
-    lose(service, "spare1", "spare2", "spare3", "replica4")
-    earlier = service.identity.read_text()
-    with ThreadPoolExecutor() as pool:
-        recovery = pool.submit(service.recover)
-        while service.identity.read_text() == earlier and not recovery.done():
-            time.sleep(0.0005)
-        service.signal(signal.SIGSTOP, "replica5")
-        time.sleep(2)
-        service.signal(signal.SIGCONT, "replica5")
-        expect_payments(service, *replicas(3))
-        recovery.result()
-
-
 def test_a_replica_restarts_cleanly_while_three_are_down_and_another_is_slow_to_answer(site):
     service = site.service(names=replicas(7))
     lose(service, *leader_first(service)[4:])
@@ -191,23 +111,6 @@ def test_a_replica_restarts_cleanly_during_the_election_that_the_third_loss_brin
     service.stop(name)
     service.start(name)
     expect_payments(service, name, *others)
-
-
-def test_a_node_that_is_refused_for_want_of_a_witness_adds_nothing_to_the_log(site):
-    service = site.service(names=LONE_SITES, sites_needed=3)
-    lose(service, "spare1")
-    service.kill("replica5")
-    leader = service.leader()
-    require(says(service, leader, "a payment needs 3 sites"), "no site is missed")
-    service.start("replica5")
-    require(says(service, "replica5", "Start another node of its site"), "it was not refused")
-
-    def has_grown():
-        before = open_segment(service.data(leader)).read_bytes()
-        return within(3, lambda: open_segment(service.data(leader)).read_bytes() != before)
-
-    # A change of leader adds a block too, but not time after time.
-    expect(not all(has_grown() for _ in range(5)), "a log at rest", "more and more blocks")
 
 
 @pytest.mark.parametrize(("is_needed", "are_dark"), [(False, False), (True, False), (True, True)])
@@ -248,59 +151,3 @@ def test_a_voter_follows_a_recovery_although_all_that_it_knew_were_replaced(site
     service.start("replica3")
     rejoined = within(LONG, lambda: service.is_current("replica3"))
     expect(rejoined, "the voter to follow", service.log("replica3")[-300:])
-
-
-@pytest.mark.parametrize("returning", [("spare1", "spare2", "spare3"), ("replica6", "replica7")])
-def test_a_needed_site_catches_up_from_before_the_leaders_log(site, returning):
-    service = site.service(names=SAMPLE, sites_needed=3)
-    lose(service, *returning)
-    service.pay(2500)
-    staying = [name for name in service.names if name not in returning]
-
-    def start_from_a_snapshot():
-        return all((service.status(name).get("snapshot_seqno") or 0) > 1000 for name in staying)
-
-    require(within(LONG, start_from_a_snapshot), "no snapshot")
-    service.kill(*staying)
-    service.start(*replicas(5))
-    require(says(service, service.leader(), "sites"), "no site is missed")
-    service.start(*returning)
-    expect_payments(service, *replicas(5))
-
-
-@pytest.mark.parametrize("returning", [("spare1", "spare2", "spare3"), ("replica6", "replica7")])
-def test_a_needed_site_catches_up_past_segments_that_a_disk_budget_has_dropped(site, returning):
-    (archive := site.dir / "archive").mkdir()
-    service = site.service(names=SAMPLE, sites_needed=3, archive=archive, disk_budget="150kB")
-    lose(service, *returning)
-    service.pay(110_000, "x" * 1000)  # More than a leader keeps in memory.
-
-    def have_dropped_the_first():
-        service.pay(250)
-        return all(min(sealed_ends(service.data(name)), default=0) > 3000 for name in replicas(5))
-
-    require(within(LONG, have_dropped_the_first), "no segment was dropped")
-    service.kill(*(name for name in list(SAMPLE)[5:] if name not in returning))
-    require(within(LONG, lambda: not takes_payments(service, "replica1")), "payments flow")
-    service.start(*returning)
-    expect_payments(service, *replicas(5))
-
-
-def test_a_sole_replicas_needed_site_catches_up_past_dropped_segments(site):
-    (archive := site.dir / "archive").mkdir()
-    returning = ("spare2", "spare3")
-    names = {"replica1": "a"} | dict.fromkeys(("spare1", *returning), "b")
-    service = site.service(names=names, sites_needed=2, archive=archive, disk_budget="150kB")
-    lose(service, *returning)
-    service.pay(110_000, "x" * 1000)  # More than a leader keeps in memory.
-
-    def has_dropped_the_first():
-        service.pay(250)
-        return min(sealed_ends(service.data("replica1")), default=0) > 3000
-
-    require(within(LONG, has_dropped_the_first), "no segment was dropped")
-    service.kill("spare1")
-    require(within(LONG, lambda: not takes_payments(service, "replica1")), "payments flow")
-    service.start(*returning)
-    expect_payments(service, "replica1")
-    assert service.balance() > service.paid

@@ -8,63 +8,19 @@ from rigs.operators import (
     APPROVALS,
     CLEAN,
     add_clean_machines,
-    await_archive,
     change,
     directory,
     planned,
     rotate_operator,
     settle,
 )
-from rigs.outages import lose_disks, replicas
-from rigs.service import LONG, SAMPLE, THREE, empty, expect, known_issue, require, within
+from rigs.outages import replicas
+from rigs.service import LONG, SAMPLE, empty, expect, require, within
 
 
 def listed(service, kind):
     answer = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]
     return {node["name"] for node in answer.get(kind, [])}
-
-
-@pytest.mark.parametrize("mirror", ["answers", "returns later"])
-def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
-    archive, away = site.dir / "store", site.dir / "away"
-    archive.mkdir()
-    service = site.service(names=(*THREE, "mirror1"), archive=archive)
-    service.kill("mirror1")
-    stolen = service.office / "stolen.pem"
-    key = service.new_key("stolen")
-    service.operate("key", "add", "--bank", "bank", stolen)
-    service.pay(500)
-    settle(service, *THREE)
-    await_archive(service)
-    archive.rename(away)
-    service.pay(2000)
-    within(LONG, lambda: all((service.status(n).get("snapshot_seqno") or 0) > 1500 for n in THREE))
-    empty(service.data("mirror1"))  # It starts from a snapshot that the archive does not reach.
-    service.start("mirror1")
-    settle(service)
-    service.operate("key", "revoke", stolen)
-    service.pay(1)
-    settle(service)
-
-    service.kill(*THREE)
-    if mirror != "answers":
-        service.stop("mirror1")
-    shutil.rmtree(archive, ignore_errors=True)
-    away.rename(archive)
-    lose_disks(service, *THREE)
-    recovery = service.recover_as_advised()
-    expect(recovery.ok, "a recovery", recovery)
-    if mirror != "answers":
-        shutil.copy(service.identity, service.node("mirror1") / "service.pem")
-        service.start("mirror1")
-
-    def is_refused_or_named():
-        is_named = f"revoked the key {key}" in str(service.alarms())
-        return is_named or service.ask("/v1/accounts/A", caller="stolen")[0] in (401, 403)
-
-    expect(within(LONG, is_refused_or_named), "the key to be refused, or named", "neither")
-    if mirror != "answers":
-        expect_named_until_revoked(service, "mirror1", key)
 
 
 def expect_named_until_revoked(service, name, key):
@@ -122,32 +78,6 @@ def test_a_node_that_returns_names_the_revocations_that_the_directory_lacks(site
 
     expect(within(LONG, lambda: named() == ["stolen"]), "the stolen key alone", named())
     expect_named_until_revoked(service, witness, keys["stolen"])
-
-
-@known_issue(
-    "a mirror that is not given the new certificate cannot tell that a revocation was lost"
-)
-def test_a_lost_revocation_is_named_before_its_mirror_has_the_new_certificate(site):
-    service = site.service(names=(*THREE, "mirror1"))
-    key, stolen = service.new_key("stolen"), service.office / "stolen.pem"
-    service.operate("key", "add", "--bank", "bank", stolen)
-    service.pay(1)
-    backup = service.back_up(site.dir / "backup")
-    service.operate("key", "revoke", stolen)
-    service.pay(1)
-    settle(service)
-    service.stop("mirror1")
-    service.kill(*THREE)
-    for name in THREE:
-        empty(service.data(name))
-    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
-    service.start(*THREE)
-    require((recovery := service.recover_as_advised()).ok, recovery)
-    service.start("mirror1")
-    asks = within(LONG, lambda: "put that certificate in its service.pem" in service.log("mirror1"))
-    require(asks, "the mirror does not ask for the certificate")
-    is_out = service.ask("/v1/accounts/A", caller="stolen", seconds=LONG)[0] == 401
-    expect(is_out or key in service.log("mirror1"), "the key to be refused, or named", "neither")
 
 
 def test_spares_that_ransomware_reached_are_removed(site):

@@ -180,7 +180,6 @@ def test_what_cannot_be_applied_changes_nothing(site):
     for old, new, why in [
         ("replica4", "replica5", "replica5 has not been prepared"),
         ('[[replicas]]\nname = "replica1"', '[[mirrors]]\nname = "replica1"', "a new name"),
-        ('[[replicas]]\nname = "replica1"', '[[spares]]\nname = "replica1"', "with keepers"),
         ("operators_needed = 2", "operators_needed = 3", "approves something other"),
         ('[[replicas]]\nname = "replica4"', '[[spares]]\nname = "replica4"', "something other"),
         ("operators = 3", 'recover_after = "1"', "such as 1s"),

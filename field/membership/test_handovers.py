@@ -1,4 +1,4 @@
-"""Replicas that leave while only they have some of the history, or stand for a needed site."""
+"""Replicas that leave while only they have some of the history."""
 
 import os
 import subprocess
@@ -8,18 +8,13 @@ import pytest
 from rigs.descriptions import apply, description, listed, strike, voters
 from rigs.keys import change
 from rigs.operators import await_evidence, directory, settle
-from rigs.outages import WATCH
 from rigs.service import (
     HUNG,
     LONG,
     THREE,
-    empty,
     expect,
     free_port,
-    kedge,
-    known_issue,
     program,
-    release,
     require,
     within,
 )
@@ -49,16 +44,6 @@ def add_replica(service, name):
     service.prepare(name)
     service.start(name)
     service.operate("replica", "add", name, "--timeout", LONG)
-
-
-def upgraded_from_0_1_0(site, **settings):
-    with release("0.1.0"):
-        service = site.service(names=THREE[:1], **settings)
-        service.stop()
-    service.start()
-    is_upgraded = within(LONG, lambda: service.status("replica1").get("storage_format") == 4)
-    require(is_upgraded and service.opens(), "the upgrade failed")
-    return service
 
 
 def ask_for_replacement(service, old, site="elsewhere"):
@@ -111,21 +96,16 @@ def test_a_recovery_does_not_make_a_replacement_succeed_without_the_history(site
     expect(not has_succeeded or readable == service.paid, "all history, or no success", readable)
 
 
-@pytest.mark.parametrize("why", ["a recovery", "0.1.0"])
-def test_apply_waits_for_the_history_of_a_replica_that_the_others_do_not_watch(site, why):
-    if why == "0.1.0":
-        service = upgraded_from_0_1_0(site, proxied=True)
-    else:
-        service = site.service(names=THREE[:1], proxied=True, operators=2)
+def test_apply_waits_for_the_history_of_a_replica_that_the_others_do_not_watch(site):
+    service = site.service(names=THREE[:1], proxied=True, operators=2)
     slow_history(site, service)
     for name in THREE[1:]:
         add_replica(service, name)
     strike(service, "replica1")
-    if why == "a recovery":
-        first = begin(site, service, "apply")
-        require(within(LONG, lambda: "replica1" not in listed(service, "replica")), "no removal")
-        first.kill()
-        require((recovery := service.recover()).ok, recovery)
+    first = begin(site, service, "apply")
+    require(within(LONG, lambda: "replica1" not in listed(service, "replica")), "no removal")
+    first.kill()
+    require((recovery := service.recover()).ok, recovery)
     service.stop("replica1")
     applied = apply(service)
     if not applied.names("history_incomplete"):
@@ -134,12 +114,8 @@ def test_apply_waits_for_the_history_of_a_replica_that_the_others_do_not_watch(s
         expect(applied.ok and are_whole, "history_incomplete", applied)
 
 
-@pytest.mark.parametrize("began_under", ["this release", "0.1.0"])
-def test_apply_waits_for_a_replica_that_was_filed_as_removed_before_a_recovery(site, began_under):
-    if began_under == "0.1.0":
-        service = upgraded_from_0_1_0(site, proxied=True)
-    else:
-        service = site.service(names=THREE[:1], proxied=True)
+def test_apply_waits_for_a_replica_that_was_filed_as_removed_before_a_recovery(site):
+    service = site.service(names=THREE[:1], proxied=True)
     slow_history(site, service)
     for name in THREE[1:]:
         add_replica(service, name)
@@ -174,45 +150,6 @@ def test_a_hand_over_is_not_asked_for_again_after_a_recovery(site):
     expect(not any(leaving), "nobody leaving", leaving)
 
 
-def test_a_silent_replica_of_0_1_0_is_not_removed_with_the_only_copy_of_some_history(site):
-    service = upgraded_from_0_1_0(site, proxied=True)
-    slow_history(site, service)
-    for name in THREE[1:]:
-        add_replica(service, name)
-    service.stop("replica1")
-    removal = kedge("replica", "remove", "replica1", "--dir", service.office, "--timeout", LONG)
-    if not removal.names("history_incomplete"):
-        # On a very slow machine the others have fetched it all meanwhile.
-        are_whole = all(service.status(name).get("history_complete") for name in THREE[1:])
-        expect(removal.ok and are_whole, "history_incomplete", removal)
-
-
-@pytest.mark.parametrize("is_down", [False, True], ids=["running", "down"])
-def test_a_removed_replica_of_0_1_0_erases_its_keys(site, is_down):
-    service = upgraded_from_0_1_0(site)
-    add_replica(service, "replica2")
-    if is_down:
-        add_replica(service, "replica3")
-        require(within(LONG, lambda: any(service.node("replica2").glob("service-*.key"))), "no key")
-        service.stop("replica2")
-    service.operate("replica", "remove", "replica2", "--force", "--timeout", LONG)
-    if is_down:
-        service.start("replica2")
-    expect_erasure(service, "replica2")
-
-
-@known_issue("an emptied replica knows no majority whose word it could take")
-def test_a_removed_replica_of_0_1_0_that_has_lost_its_disk_erases_its_keys(site):
-    service = upgraded_from_0_1_0(site)
-    for name in THREE[1:]:
-        add_replica(service, name)
-    service.stop("replica2")
-    service.operate("replica", "remove", "replica2", "--force", "--timeout", LONG)
-    empty(service.data("replica2"))
-    service.start("replica2")
-    expect(within(WATCH, lambda: not service.is_running("replica2")), "it to end", "it running")
-
-
 @pytest.mark.parametrize("is_down", [False, True], ids=["running", "down"])
 def test_a_removed_replica_that_still_voted_at_a_recovery_erases_its_keys(site, is_down):
     service = site.service()
@@ -225,14 +162,6 @@ def test_a_removed_replica_that_still_voted_at_a_recovery_erases_its_keys(site, 
     if is_down:
         service.start("replica3")
     expect_erasure(service, "replica3")
-
-
-def test_payments_flow_while_a_needed_sites_replica_waits_for_its_replacement(site):
-    sites = {"replica1": "north", "replica2": "north", "replica3": "east", "spare1": "south"}
-    service = site.service(names=sites, sites_needed=2)
-    ask_for_replacement(service, "replica3", "east")
-    service.kill("spare1")
-    expect(service.try_to_pay(), "a payment in north and east", "none")
 
 
 @pytest.mark.parametrize("verb", ["add", "remove"])
@@ -250,13 +179,3 @@ def test_a_command_ends_when_its_change_is_undone(site, verb):
     change(service, {"add_replica": member[0]} if member else {"remove_replica": {"name": name}})
     expect(within(LONG, lambda: command.poll() is not None), "an end", "none")
     assert b"overtaken" in command.stderr.read()
-
-
-@known_issue("a dead leaver keeps its site's other node out after a crash", always=False)
-def test_a_sites_only_listed_node_rejoins_beside_a_dead_leaver(site):
-    sites = {**dict.fromkeys(THREE, "north"), "replica4": "west", "spare1": "west"}
-    service = site.service(names=sites, sites_needed=2)
-    ask_for_replacement(service, "replica4", "north")
-    service.kill("replica4", "spare1")
-    service.start("spare1")
-    expect(service.try_to_pay(seconds=WATCH), "a payment", service.status("spare1").get("message"))

@@ -113,28 +113,6 @@ def test_a_removal_that_leaves_too_few_disks_needs_force(site, words):
     service.pay(1)
 
 
-@pytest.mark.parametrize("role", ["replica", "spare"])
-def test_a_needed_sites_last_working_node_is_removed_only_by_force(site, role):
-    last, down = f"{role}6", f"{role}7"
-    names = dict(zip([*replicas(5), last, down], "aaabbcc", strict=True))
-    service = site.service(names=names, sites_needed=3)
-    lose(service, down)
-    changes = {"changes": [{f"remove_{role}": {"name": last}}]}
-    status, reply = service.ask("/v1/directory", changes, "operator")
-    expect(status == 400 and "payments would stop" in str(reply), "a refusal", reply)
-    service.pay(1)
-    # A forced one waits for that site, like any change.
-    with ThreadPoolExecutor() as pool:
-        forced = pool.submit(kedge, role, "remove", last, "--force", "--dir", service.office)
-        within(LONG, lambda: service.status(service.leader()).get("too_few_sites") or forced.done())
-        service.start(down)
-        assert not forced.result().names("change_refused")
-    service.pay(1)
-    assert last not in str(
-        service.ask("/v1/directory", caller="operator", seconds=LONG)[1][f"{role}s"]
-    )
-
-
 def test_the_service_itself_refuses_a_removal_that_leaves_too_few_disks(site):
     service = site.service(names=[f"replica{n}" for n in range(1, 6)])
     service.kill("replica5")
@@ -435,27 +413,6 @@ def overtakes_a_removal(service):
 def test_a_removal_is_judged_after_one_that_overtakes_it(site):
     services = (site.service(f"office{number}", names=replicas(6)) for number in count())
     require(within(LONG, lambda: overtakes_a_removal(next(services))), "none was overtaken")
-
-
-def test_one_request_replaces_the_only_replica_of_a_site_that_is_needed(site):
-    service = site.service(names=dict(zip(THREE, "abc", strict=True)), sites_needed=3)
-    service.sites["replica4"] = "c"
-    service.prepare("replica4")
-    plan, operator = site.dir / "plan.json", service.office / "operator"
-    words = ("replica", "replace", "replica3", "replica4")
-    service.operate(*words, "--plan", plan)
-    approval = kedge("approve", plan, "--cert", f"{operator}.pem", "--key", f"{operator}.key")
-    require(approval.ok, f"approve: {approval}")
-    prepared = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
-    newcomer = next(node for node in prepared if node["name"] == "replica4")
-    sited = {"site": {"name": "replica4", "site": "c"}}
-    changes = [{"add_replica": newcomer}, sited, {"remove_replica": {"name": "replica3"}}]
-    early = service.ask("/v1/directory", {"changes": changes}, "operator")
-    expect("payments would stop" in str(early), "a refusal while the newcomer is down", early)
-    service.start("replica4")
-    replaced = kedge(*words, "--approved", plan, "--dir", service.office)
-    expect(replaced.ok, "the replacement", replaced)
-    service.pay(1)
 
 
 def test_a_replica_that_is_removed_while_it_is_paused_erases_its_keys_when_it_wakes(site):

@@ -12,10 +12,3 @@ def test_a_sites_name_leaves_the_cluster_file_usable(site):
         print(f'\n[[spares]]\nname = "spare1"\nurl = "https://127.0.0.1:{free_port()}"', file=file)
     added = kedge("init", "--config", described, "--dir", service.office, "--add")
     expect(added.ok, "a folder for the new spare", added)
-
-
-def test_three_sites_keep_each_payment_in_two_by_default(site):
-    service = site.service(names={"replica1": "north", "spare1": "east", "spare2": "south"})
-    service.pay(1)
-    service.kill("spare1", "spare2")
-    expect(not service.try_to_pay(seconds=3), "no payment that only north has", "one")

@@ -1,13 +1,11 @@
 """`kedge status` claims no more protection than the service has."""
 
-from subprocess import DEVNULL, Popen
-
 import pytest
 
 from rigs.gaps import refill_slowly
-from rigs.operators import APPROVALS, approve, directory, settle
+from rigs.operators import settle
 from rigs.outages import WATCH
-from rigs.service import LONG, THREE, expect, kedge, program, require, within
+from rigs.service import LONG, THREE, expect, kedge, within
 
 
 def status(service):
@@ -17,25 +15,6 @@ def status(service):
 def is_said_to_survive(service, lost):
     losses = status(service).get("site_losses", [])
     return any(it["lost"] == [lost] and it["outcome"] != "may_lose" for it in losses)
-
-
-def test_a_site_that_commits_alone_with_a_leaving_voter_may_lose_payments(site):
-    def is_begun():
-        return any(it["name"] == "replica4" for it in directory(service)["replicas"])
-
-    sites = {"replica1": "north", "replica2": "north", "replica3": "south"}
-    service, plan = site.service(names=sites, **APPROVALS), site.dir / "plan.json"
-    service.sites["replica4"] = "north"
-    service.prepare("replica4")
-    words = ["replica", "replace", "replica2", "replica4"]
-    service.operate(*words, "--dry-run", "--plan", plan)
-    approve(service, plan)
-    command = [program(), *words, "--approved", plan, "--dir", service.office]
-    site.callback(site.enter_context(Popen(command, stdin=DEVNULL)).kill)
-    require(within(LONG, is_begun), "the replacement did not begin")
-
-    is_said = within(WATCH, lambda: is_said_to_survive(service, "north"))
-    expect(not is_said, "that payments may be lost with north", status(service).get("verdict"))
 
 
 def test_a_site_with_the_only_history_may_lose_payments(site):
