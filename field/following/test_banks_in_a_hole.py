@@ -1,20 +1,20 @@
 """A bank whose last payment lies in a hole of history halts, and pays once a person accepts."""
 
-import shutil
 from collections import defaultdict
 
 import pytest
 
 from kedge import Client, Halted, OutcomeUnknown, Payment, new_id
-from rigs.mirrors import await_mirror, lose_replicas, mirrored, without_the_mirror
-from rigs.operators import APPROVALS, copy_office, planned
+from rigs.bank_programs import image_of
+from rigs.gaps import make_hole
+from rigs.operators import APPROVALS, await_evidence, copy_office, planned
 from rigs.service import LONG, THREE, kedge, require, within
 
 
 @pytest.mark.parametrize("client", ["command", "python"])
 @pytest.mark.parametrize("last_paid", ["after", "in"])
-def test_a_bank_pays_after_an_approved_recovery_from_a_mirrors_snapshot(site, client, last_paid):
-    service = mirrored(site, **APPROVALS)
+def test_a_bank_pays_after_an_approved_recovery_from_a_disk_with_a_hole(site, client, last_paid):
+    service = site.service(**APPROVALS)
     desk = copy_office(service, "desk")
     ids = defaultdict(new_id)
     urls = [f"https://127.0.0.1:{port}" for port in service.ports_of(*THREE)]
@@ -40,17 +40,14 @@ def test_a_bank_pays_after_an_approved_recovery_from_a_mirrors_snapshot(site, cl
     def pays():
         return not pay() if client == "command" else within(LONG, lambda: not pay())
 
-    service.pay(1500)
-    backup = service.back_up(site.dir / "backup")
-    service.pay(600)
+    service.pay(2100)
     require(pays(), "the bank cannot pay")
-    without_the_mirror(service, 3000)
-    service.pay(1200)
+    service.pay(4200)
+    await_evidence(service, *THREE)
     require(last_paid == "in" or pays(), "the bank cannot pay")
-    await_mirror(service)
-    lose_replicas(service)
-    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
-    service.start(*THREE)
+    backup = image_of(service, site.dir / "backup")
+    make_hole(backup, range(2000, 5500))
+    service.restore(backup)
     last = service.recover("--dry-run").json["error"]["last"]
     dry_run, plan = planned(service, "--accept-loss-after", last)
     require(dry_run.ok and service.recover("--approved", plan).ok, "no recovery")

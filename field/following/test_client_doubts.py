@@ -6,7 +6,7 @@ from kedge import KedgeError, Payment, Refused
 from rigs.bank_programs import Desk
 from rigs.desk import ONE
 from rigs.liars import lying, stolen
-from rigs.service import LONG, SAMPLE, THREE, kedge, require, within
+from rigs.service import LONG, THREE, kedge, require, within
 
 FORGED = {"message": "forged", "expected": 2, "after": 0, "epoch": 1}
 
@@ -72,19 +72,13 @@ def test_a_revoked_mirrors_refusal_of_a_write_is_not_passed_on(site):
         assert done.json["error"]["code"] == "outcome_unknown"
 
 
-def test_a_change_of_sites_that_gets_no_answer_is_not_said_to_have_applied_nothing(site):
-    service = site.service(names=SAMPLE, sites_needed=4)
-    down = [name for name, place in SAMPLE.items() if place in ("west", "south")]
-    service.kill(*down)
-
-    def is_short():
-        return any(service.status(name).get("too_few_sites") for name in service.names)
-
-    require(within(LONG, is_short), "no shortfall")
-    done = kedge("policy", "--sites-needed", 3, "--timeout", 3, "--dir", service.office)
+def test_a_change_that_gets_no_answer_is_not_said_to_have_applied_nothing(site):
+    service = site.service()
+    service.kill(*(down := service.keepers[1:]))
+    done = kedge("policy", "--recover-after", "1h", "--timeout", 3, "--dir", service.office)
     service.start(*down)
-    needed = kedge("policy", "--timeout", LONG, "--dir", service.office).json["sites_needed"]
-    assert needed == 4 or done.ok or done.json["error"]["code"] == "outcome_unknown"
+    is_set = service.ask("/v1/directory", caller="operator")[1].get("recover_after_ms")
+    assert not is_set or done.json["error"]["code"] == "outcome_unknown"
 
 
 def test_a_revoked_mirrors_key_gives_no_balance(site):

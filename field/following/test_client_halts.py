@@ -15,14 +15,16 @@ from rigs.bank_programs import (
     forgetting,
     go_back_to,
     image_of,
+    images_for_a_rollback,
     pays,
     recover_approved,
     roll_back,
+    rolled_back_afterwards,
     running,
 )
 from rigs.operators import FIVE, add_clean_machines, settle
 from rigs.outages import pay_while_pausing
-from rigs.service import LONG, THREE, empty, require, within
+from rigs.service import LONG, THREE, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
 BOTH = ("command", "python")
@@ -106,12 +108,13 @@ def test_a_bank_that_has_halted_does_not_pay_at_lost_replicas_that_return(site):
         require(desk.pay(by) == "settled", "no payment")
     # Replicas that are paused ask nobody what has become of the service before they go on.
     require(service.opens(LONG), "the spares are not level")
-    service.signal(signal.SIGSTOP, *THREE)
+    lost = *THREE, *service.lose_keepers(but=service.keepers)
+    service.signal(signal.SIGSTOP, *lost)
     recover_approved(service, "--accept-loss")
     for by, desk in desks.items():
         require(desk.pay(by) == "loss_accepted", "it did not halt")
-    service.kill(*SPARES)
-    service.signal(signal.SIGCONT, *THREE)
+    service.kill(*SPARES, *service.keepers)
+    service.signal(signal.SIGCONT, *lost)
     for desk in desks.values():
         assert [desk.pay(by) for by in BOTH] == ["loss_accepted"] * 2
 
@@ -128,16 +131,13 @@ def test_a_bank_that_has_halted_does_not_pay_at_lost_replicas_that_return(site):
 def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site, read):
     service = site.service(names=(*THREE, "mirror1"), snapshot_every=200)
     service.pay(300)
-    service.stop(*THREE)
-    for name in THREE:
-        shutil.copytree(service.data(name), site.dir / "images" / name)
-    service.start(*THREE)
+    images = images_for_a_rollback(service, site.dir / "images")
     desk = Desk(service, site.dir / "desk", THREE)
     require(within(LONG, lambda: service.call("mirror1", "/v1/accounts/B")[0] == 200), "no mirror")
     with desk.client(urls=[f"https://127.0.0.1:{service.ports['mirror1']}"]) as reader:
         require(desk.pay("command") == "settled", "no payment")
         cursor = reader.page(1).cursor
-        roll_back(service, site.dir / "images")
+        roll_back(service, images)
         service.pay(1000)
 
         def has_caught_up():
@@ -156,18 +156,11 @@ def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site, read)
 )
 def test_a_halt_at_attested_disks_says_that_a_payment_is_gone(site, caller, words):
     service = site.service()
-    service.stop()
-    for name in THREE:
-        shutil.copytree(service.data(name), site.dir / "images" / name)
-    empty(site.dir / "images/replica3")
-    service.start()
-    service.operate("key", "add", "--bank", "bank", service.new_key("lost"))
-    desk = Desk(service, site.dir / "desk", caller=caller)
-    require(desk.pay("command") == "settled", "no payment")
-    service.stop()
-    for name in THREE:  # Whole machines go back, or their marks could show the loss.
-        (service.node(name) / "marks").unlink()
-    roll_back(service, site.dir / "images")
+    service.await_keepers()
+    with rolled_back_afterwards(service, returning=(*THREE, "keeper1", "keeper2")):
+        service.operate("key", "add", "--bank", "bank", service.new_key("lost"))
+        desk = Desk(service, site.dir / "desk", caller=caller)
+        require(desk.pay("command") == "settled", "no payment")
     require(within(LONG, lambda: service.recover("--disks-intact").ok), "no recovery")
     assert desk.run("accounts").names(words)
     with desk.client() as bank, pytest.raises(Halted, match=words):
@@ -232,11 +225,12 @@ def test_a_halt_dates_the_loss_before_a_deposed_leaders_tail(site):
     payments = [{"from": "A", "to": "B", "amount": 7, "currency": "EUR"}] * 300
     pay_while_pausing(service, leader, others, payments)
     service.kill()
-    service.start(*others)
+    service.start(*others, *service.keepers)
     desks = {by: Desk(service, site.dir / by) for by in BOTH}
     lost = desks["command"].run(*PAY).json["results"][0]["seqno"]
     require(desks["python"].pay("python") == "settled", "no payment")
     service.kill(*others)
+    service.lose_keepers()
     service.start(leader)
     add_clean_machines(service)
     recovery = service.recover_as_advised()

@@ -8,12 +8,13 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from kedge import KedgeError, Payment
 from rigs.bank_programs import Desk, checkpoint_of, running
-from rigs.disasters import approval_of, destroy, kept_service
+from rigs.disasters import approval_of, kept_service
 from rigs.forgeries import made_up, own_operators, true_plan
 from rigs.liars import lying
 from rigs.link import Link
-from rigs.operators import APPROVALS, approve, change, rotate_operator, settle
+from rigs.operators import APPROVALS, approve, rotate_operator, settle
 from rigs.service import KEEPERS, LONG, THREE, expect, require, within
+from rigs.upgrading import add_first_keepers, restart_in_this_release, service_without_keepers
 
 
 @pytest.mark.parametrize("client", ["python", "follow"])
@@ -67,19 +68,18 @@ def test_rotated_operators_lead_banks_and_a_mirror_that_slept(site, listed, flag
     if listed == "at first":
         service = kept_service(site, (*THREE, "mirror1"), **APPROVALS)
     else:
-        service = site.service(names=(*THREE, "mirror1"), **APPROVALS)
+        service = service_without_keepers(site, names=(*THREE, "mirror1"), **APPROVALS)
     bank = running(site, Desk(service, site.dir / "bank", THREE))
     desk, seen = Desk(service, site.dir / "desk", THREE), checkpoint_of(service)
     require(desk.run("follow", "--once").ok, "no pins")
     service.stop("mirror1")
     if listed == "later":
-        service.prepare(*KEEPERS)
-        service.start(*KEEPERS)
-        change(service, "keeper", "add", *KEEPERS, "--timeout", LONG)
+        add_first_keepers(service, KEEPERS)
+        restart_in_this_release(service)
     rotate_operator(service)
     settle(service, *THREE, *KEEPERS)
     if "--without-keepers" in flags:
-        destroy(service, *KEEPERS)
+        service.lose_keepers()
     else:
         service.kill(*KEEPERS)
         service.start(*KEEPERS[:3])

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from rigs.holds import HOUR, add_payee, decide, funds, hold, ledger, pay, payment
 from rigs.keepers import counts
-from rigs.service import KEEPERS, LONG, THREE, empty, kedge, require, within
+from rigs.service import LONG, THREE, empty, kedge, require, within
 
 WORKERS, LIMIT = 4, 10**7
 ENDINGS = {"settled", "released", "expired"}
@@ -76,7 +76,7 @@ def check_each_step(payments):
 
 
 def test_every_hold_ends_once_and_as_its_banks_were_told(site):
-    service = add_payee(site.service(snapshot_every=40, names=THREE + KEEPERS[:3]), LIMIT)
+    service = add_payee(site.service(snapshot_every=40), LIMIT)
     scheme = Scheme(service)
     with ThreadPoolExecutor(WORKERS) as pool:
         workers = pool.map(scheme.work, range(WORKERS))
@@ -89,7 +89,9 @@ def test_every_hold_ends_once_and_as_its_banks_were_told(site):
             service.kill()
             service.start()
             scheme.goes_on()
-            require(within(LONG, lambda: all(counts(service, it) for it in KEEPERS[:3])), "asleep")
+            require(
+                within(LONG, lambda: all(counts(service, it) for it in service.keepers)), "asleep"
+            )
             service.kill(*THREE)
             for name in THREE:
                 empty(service.data(name))

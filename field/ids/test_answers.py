@@ -21,7 +21,9 @@ def test_the_refusal_of_an_unread_id_names_no_path(site):
     sent = fill(service, 10, 40)
     until_tidy(service, runs=3)
     last = max(seqno for seqno, _ in sent.values())
-    require(within(LONG, lambda: service.snapshot_seqno("replica1") >= last), "no snapshot")
+    require(
+        within(LONG, lambda: min(map(service.snapshot_seqno, service.names)) >= last), "none saved"
+    )
     service.stop()
     id = list(sent)[80]
     name = segment_of(sent[id][0], service.data("replica1")).name

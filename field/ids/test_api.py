@@ -28,7 +28,7 @@ def test_an_id_is_repeated_refused_found_and_cancelled(site):
         assert service.ask(f"/v1/payments/{future}/cancel", CANCEL) == (200, early)
         paid = [service.ask(f"/v1/transactions/{it['seqno']}")[1] for it in first]
         assert service.ask(f"/v1/payments/{id}/cancel", CANCEL) == (200, paid[0])
-        for name in service.names:
+        for name in (*THREE, "mirror1"):
 
             def call(path, body=None, name=name):
                 def final():

@@ -34,6 +34,7 @@ def test_a_damaged_list_of_ids_in_the_archive_stops_no_payment(site, damage, seg
         ]["seqno"]
         await_evidence(service, *THREE)
     pay_into_archive(service, 1)
+    service.lose_keepers()
     lose_disks(service)
     file = sorted(archive.glob("ledger/*.segment"))[segment]
     alter_ids(file, damage == "mended")

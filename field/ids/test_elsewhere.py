@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from rigs.ids import fill, mixed, places, request, segment_of, send, until_tidy
-from rigs.service import KEEPERS, LONG, THREE, empty, kedge, require, within
+from rigs.service import LONG, THREE, empty, kedge, require, within
 
 EACH = 40
 
@@ -42,20 +42,20 @@ def test_a_recovery_takes_runs_from_the_archive_and_so_outlives_a_lost_segment(s
     service.kill()
     lost = list(sent)[2 * EACH]
     lose_the_segment_of(sent[lost][0], archive)
+    service.lose_keepers()
     recover_onto_empty_replicas(service)
     assert_only_its_ids_wait(service, sent, lost)
 
 
 def test_keepers_alone_know_every_id_although_they_lack_a_segment(site):
-    keepers = KEEPERS[:3]
-    service = site.service(snapshot_every=EACH, names=THREE + keepers)
+    service = site.service(snapshot_every=EACH)
     sent = fill(service, 12, EACH)
     until_tidy(service, runs=5)
     sent |= fill(service, 2, EACH)
     until_tidy(service, runs=7)
     service.kill()
     lost = list(sent)[2 * EACH]
-    lose_the_segment_of(sent[lost][0], *map(service.data, keepers))
+    lose_the_segment_of(sent[lost][0], *map(service.data, service.keepers))
     recover_onto_empty_replicas(service)
     assert_only_its_ids_wait(service, sent, lost)
 
@@ -101,9 +101,9 @@ def test_a_repeat_that_waits_for_the_archive_holds_up_no_other_payment(site, buc
 
     def is_dropped():
         fill(service, 1, EACH)
-        return not any((service.data(name) / segment[0]).exists() for name in THREE)
+        return not any((service.data(name) / segment[0]).exists() for name in service.names)
 
-    require(within(LONG, is_dropped), "the replicas keep the segment")
+    require(within(LONG, is_dropped), "the nodes keep the segment")
     service.stop()
     objects.name = segment.string
     service.start()

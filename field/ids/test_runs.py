@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from rigs.ids import fill, mixed, places, request, segment_of, send, standing, until_tidy, uuid7
+from rigs.ids import fill, mixed, places, request, send, standing, until_tidy, uuid7
+from rigs.reads import lose_segment_of
 from rigs.service import LONG, THREE, require, within
 
 EACH = 40
@@ -60,7 +61,7 @@ def test_harm_to_every_copy_of_every_run_pays_nothing_twice_and_is_repaired(site
         for is_running in (True, False):
             if not is_running:
                 service.stop()
-            for name in names:
+            for name in service.names:
                 harm(service.data(name))
             if not is_running:
                 service.start()
@@ -72,16 +73,17 @@ def test_harm_to_every_copy_of_every_run_pays_nothing_twice_and_is_repaired(site
 
 def test_without_a_run_or_its_segment_only_newer_uuids_pay_and_with_the_run_any_new_id(site):
     service = site.service(snapshot_every=EACH, names=ONE)
-    data, aside = service.data("replica1"), site.dir / "aside"
     sent = fill(service, 10, EACH)
     until_tidy(service, runs=3)
     last = max(seqno for seqno, _ in sent.values())
-    require(within(LONG, lambda: service.snapshot_seqno("replica1") >= last), "no snapshot")
+    require(
+        within(LONG, lambda: min(map(service.snapshot_seqno, service.names)) >= last), "none saved"
+    )
     service.stop()
     old = list(sent)[2 * EACH : 2 * EACH + 2]
-    segment = segment_of(sent[old[0]][0], data)
-    (data / "ids").rename(aside)
-    segment.rename(site.dir / "segment")
+    segments = lose_segment_of(service, sent[old[0]][0])
+    for name in service.names:
+        (service.data(name) / "ids").rename(site.dir / name)
 
     def status(id):
         return service.call("replica1", "/v1/payments", request([id]))[0]
@@ -93,11 +95,12 @@ def test_without_a_run_or_its_segment_only_newer_uuids_pay_and_with_the_run_any_
     assert not standing(service, "replica1")["ready"]
 
     service.stop()
-    shutil.copytree(aside, data / "ids", dirs_exist_ok=True)
+    shutil.copytree(site.dir / "replica1", service.data("replica1") / "ids", dirs_exist_ok=True)
     service.start()
     assert {result["status"] for result in send(service, mixed(10))} == {"settled"}
     assert [status(id) for id in old] == [503] * 2
 
-    shutil.copy(site.dir / "segment", segment)
+    segment, content = next(iter(segments.items()))
+    segment.write_bytes(content)
     assert_all_repeat(service, sent)
     assert service.balance() == len(sent) + 11

@@ -7,7 +7,8 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 from rigs.ids import mixed, places, request, send
-from rigs.service import LONG, THREE, empty, require, within
+from rigs.outages import lose_every_disk
+from rigs.service import LONG, THREE, require, within
 
 WORKERS = 6
 
@@ -72,10 +73,7 @@ def test_no_id_is_used_twice_through_elections_restarts_and_recoveries(site):
     require(service.opens(LONG), "the replicas did not come back")
     final = places(send(service, queue.ids))
     require(within(LONG, service.is_archived), "the archive lags")
-    service.kill()
-    for name in THREE:
-        empty(service.data(name))
-    service.start()
+    lose_every_disk(service)
     require((recovered := service.recover_as_advised()).ok, recovered)
 
     again = send(service, queue.ids)

@@ -23,7 +23,7 @@ def down(service, _):
 @contextmanager
 def stalled(service, _):
     leader = service.leader()
-    others = [name for name in service.names if name != leader]
+    others = [name for name in service.replicas if name != leader]
     service.signal(signal.SIGSTOP, *others)
     yield
     service.signal(signal.SIGCONT, *others)

@@ -1,10 +1,9 @@
 """Whoever does what the refusal of a file says pays each row exactly once."""
 
-import shutil
-
 from rigs.desk import Desk, a_week_later, code, expect_paid, ledger, repeated
 from rigs.reads import lose_segment_of, pay_until_saved, payment, post
 from rigs.service import LONG, release, require, within
+from rigs.upgrading import upgrade
 
 
 def test_rows_that_had_just_arrived_from_elsewhere(service, desk, file):
@@ -30,6 +29,7 @@ def test_rows_that_nothing_tells_from_earlier_ones(site, file):
         desk = Desk(site, service)
         require(desk.pay(*file("ab")).ok, "March")
         require(desk.pay(*file("a"), "--again").ok, "a part of April")
+    upgrade(service)
     with a_week_later(service):
         before = service.balance()
         for flags in (), ("--resume",):
@@ -49,14 +49,12 @@ def test_rows_that_unread_history_may_hold(site, file):
         require(desk.pay(*file(["rent"])).ok, "the first run")
         ends = [post(service, cards) for _ in range(5)]
     unsure, due = file(["rent", "fee"], "unsure.csv"), file(["new"], "due.csv")
+    upgrade(service)
     with a_week_later(service):
         pay_until_saved(service, ends[2])
         desk.keep_current()
         service.stop()
-        data, kept = service.data("replica1"), site.dir / "kept"
-        shutil.copytree(data / "ledger", kept)
-        lose_segment_of(data, ends[0])
-        (lost,) = (it for it in kept.glob("*.segment") if not (data / "ledger" / it.name).exists())
+        segment, content = next(iter(lose_segment_of(service, ends[0]).items()))
         service.start()
         before = service.balance()
         for words in unsure, due:
@@ -65,7 +63,7 @@ def test_rows_that_unread_history_may_hold(site, file):
         expect_paid(service, before + 1)
 
         service.stop()
-        shutil.copy(lost, data / "ledger")
+        segment.write_bytes(content)
         service.start()
         assert within(LONG, lambda: code(desk.pay(*unsure)) == "already_sent")
         assert (done := desk.pay(*unsure, "--resume")).ok and repeated(done) == [0], done

@@ -7,6 +7,7 @@ import pytest
 
 from rigs.clocks import clocks_off_by
 from rigs.desk import Desk, a_week_later, code, expect_paid, invoices, payment_file
+from rigs.images import flip
 from rigs.reads import (
     ONE,
     is_indexed,
@@ -17,6 +18,7 @@ from rigs.reads import (
     with_another_bank,
 )
 from rigs.service import LONG, expect, release, require, sealed_ends, within
+from rigs.upgrading import upgrade
 
 # More than two of the index's smallest nodes cover.
 BUSY = 34
@@ -92,8 +94,7 @@ def test_the_index_of_0_3_0_hides_nothing(site):
 
     with release("0.4.0"):
         check()
-    service.stop()
-    service.start()
+    upgrade(service, untouched=["index"])
     check()
     require(is_indexed(service), "no index")
     check()
@@ -111,12 +112,11 @@ def test_a_lost_segment_stops_only_the_files_that_it_may_hold(site, lost):
         ends.setdefault("a recent", ends["a gateway's"])
     ends["a gateway's"] = ends["a recent"]
     pay_until_saved(service, ends["last"])
-    data = service.data("replica1")
 
     def check():
         desk.keep_current()
         service.stop()
-        lose_segment_of(data, ends[lost])
+        lose_segment_of(service, ends[lost])
         service.start()
         before, new = service.balance(), desk.pay(*files[3])
         expect(new.ok, "a new file to be paid", new)
@@ -155,7 +155,7 @@ def test_a_file_is_paid_while_the_replicas_cannot_agree_that_a_time_has_passed(s
         service = site.service()
     leader = service.leader()
     # A restart also makes each forget the leader's clock, if it ever led and heard that.
-    for name, offset in zip(set(service.names) - {leader}, ("-500", "+0"), strict=True):
+    for name, offset in zip(set(service.replicas) - {leader}, ("-500", "+0"), strict=True):
         service.stop(name)
         with clocks_off_by(offset):
             service.start(name)
@@ -198,7 +198,7 @@ def test_a_file_is_paid_while_only_a_follower_can_read_the_archive(site):
 def test_rot_beside_an_old_file_stops_that_file_alone(site):
     """The hole takes the end of the file's request."""
     service = site.service(names=ONE, snapshot_every=10_000)
-    desk, data = Desk(site, service), service.data("replica1")
+    desk = Desk(site, service)
     old, new = (("--file", payment_file(site.dir / it, invoices(5000, it))) for it in "ab")
     require(desk.pay(*old).ok, "the old file")
     post(service, [payment("A", "B", "after")] * 100)
@@ -206,11 +206,11 @@ def test_rot_beside_an_old_file_stops_that_file_alone(site):
     with a_week_later(service):
         desk.keep_current()
         service.stop()
-        segment = next(it for it in data.glob("ledger/*.segment") if b"a 2500" in it.read_bytes())
-        rotten = bytearray(segment.read_bytes())
-        rotten[rotten.index(b"after")] ^= 1
-        segment.chmod(0o600)
-        segment.write_bytes(rotten)
+        for name in service.names:
+            segments = service.data(name).glob("ledger/*.segment")
+            segment = next(it for it in segments if b"a 2500" in it.read_bytes())
+            segment.chmod(0o600)
+            flip(segment, segment.read_bytes().index(b"after"))
         service.start()
         before = service.balance()
         expect(desk.is_left_unread(*old), "a refusal", "none")

@@ -17,6 +17,7 @@ from rigs.payment_files import have_rejected, padded
 from rigs.reads import lose_segment_of, pay_until_saved, payment, post
 from rigs.service import expect, release, require
 from rigs.storm import saved_references
+from rigs.upgrading import upgrade
 
 
 @pytest.fixture
@@ -39,6 +40,7 @@ def service(site):
 def test_a_paid_file_is_known_however_it_comes_back(site, service, desk, file, sender, flags):
     with release(sender):
         require(desk.pay(*padded(site.dir / "day.json", "abb"), *flags).ok, "the first run")
+    upgrade(service)
     with a_week_later(service):
         before = service.balance()
         for rows, known in ("abb", [0, 1, 2]), ("bba", [0, 1, 2]), ("b", [0]), ("cbbb", [1, 2]):
@@ -59,6 +61,7 @@ def test_a_paid_file_is_known_however_it_comes_back(site, service, desk, file, s
 def test_a_half_paid_file_is_finished(service, desk, file, sender, rows):
     with release(sender):
         desk.cut_short(*file(rows), at=2)
+    upgrade(service)
     with a_week_later(service):
         before, refusal = service.balance(), desk.pay(*file(rows))
         assert (code(refusal), repeated(refusal)) == ("already_sent", list(range(REQUEST)))
@@ -76,6 +79,7 @@ def test_only_the_rejected_rows_that_were_not_paid_since_are_saved(
     with release(sender):
         have_rejected(service, desk, *words)
         require(desk.pay(*ONE, "--reference", "a").ok, "one row")
+    upgrade(service)
     with a_week_later(service):
         before = service.balance()
         assert statuses(desk.pay(*words, "--resume")) == ["settled", "rejected"]
@@ -97,11 +101,12 @@ def test_a_lost_segment_that_may_hold_it_stops_a_file(site, file):
         post(service, cards)
         require(desk.pay(*file(["rent"])).ok, "the first run")
         ends = [post(service, cards) for _ in range(5)]
+    upgrade(service)
     with a_week_later(service):
         pay_until_saved(service, ends[2])
         desk.keep_current()
         service.stop()
-        lose_segment_of(service.data("replica1"), ends[0])
+        lose_segment_of(service, ends[0])
         service.start()
         for flags in (), ("--resume",):
             assert code(desk.pay(*file(["rent"]), *flags)) == "history_unread"

@@ -20,6 +20,7 @@ from rigs.payment_files import have_rejected
 from rigs.reads import lose_segment_of, pay_until_saved, payment, post
 from rigs.service import expect, release, require
 from rigs.storm import saved_references
+from rigs.upgrading import upgrade
 
 
 @pytest.fixture
@@ -93,6 +94,7 @@ def test_an_old_rejected_row_whose_twin_settled(site, old):
         post(service, [payment("A", "P")])
         done = desk.pay("--file", path, "--rejected", saved)
         require(statuses(done) == ["settled", "rejected"], done)
+    upgrade(service)
     with a_week_later(service):
         post(service, [payment("A", "P")])
         due = service.balance() + 1
@@ -103,6 +105,7 @@ def test_an_old_rejected_row_whose_retry_is_cut_short(site, old, file):
     (service, desk), saved = old, site.dir / "rejected.csv"
     with release("0.4.0"):
         have_rejected(service, desk, *file("a"))
+    upgrade(service)
     with a_week_later(service):
         desk.pay(*file("a"), "--resume", "--rejected", saved)
         desk.cut_short("--file", saved)
@@ -115,6 +118,7 @@ def test_an_old_repeat_that_was_cut_short(old, file):
     with release("0.4.0"):
         require(desk.pay(*wages).ok, "March")
         desk.cut_short(*wages, "--again", at=2)
+    upgrade(service)
     with a_week_later(service):
         due = service.balance() + 2
         expect_no_false_success(service, desk.pay(*wages, "--resume"), due)
@@ -127,11 +131,12 @@ def test_an_old_file_on_a_named_channel_in_a_lost_segment(site, file):
         post(service, cards)
         require(desk.pay(*file(["rent"]), "--channel", "desk").ok, "the first run")
         ends = [post(service, cards) for _ in range(5)]
+    upgrade(service)
     with a_week_later(service):
         pay_until_saved(service, ends[2])
         desk.keep_current()
         service.stop()
-        lose_segment_of(service.data("replica1"), ends[0])
+        lose_segment_of(service, ends[0])
         service.start()
         desk.pay(*file(["rent"]))
         expect_paid(service, service.paid + 6 * len(cards) + 1)

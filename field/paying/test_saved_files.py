@@ -9,6 +9,7 @@ from rigs.payment_files import have_rejected
 from rigs.reads import lose_segment_of, pay_until_saved, payment, post
 from rigs.service import LONG, release, require, within
 from rigs.storm import saved_references
+from rigs.upgrading import upgrade
 
 
 @pytest.fixture
@@ -67,11 +68,12 @@ def test_an_old_rejected_row_whose_retry_is_unread_is_not_saved(site, file):
             post(service, cards)
         require(desk.pay("--file", saved).ok, "the retry")
         ends = [post(service, cards) for _ in range(5)]
+    upgrade(service)
     with a_week_later(service):
         pay_until_saved(service, ends[2])
         desk.keep_current()
         service.stop()
-        lose_segment_of(service.data("replica1"), ends[0])
+        lose_segment_of(service, ends[0])
         service.start()
         assert code(desk.pay(*words, "--resume")) == "history_unread"
         assert saved_references(saved) == []
@@ -133,8 +135,7 @@ def test_the_index_of_0_4_0_hides_no_row_with_mixed_letters(site, file):
             post(service, [payment("A", "X")] * 8000)
         index = service.data("replica1") / "index"
         require(within(LONG, lambda: any(index.glob("*/*.accounts"))), "no index")
-        service.stop()
-    service.start()
+    upgrade(service, untouched=["index"])
     require(
         within(LONG, lambda: service.ask("/v1/payments/lookup", {"ids": ["X"]})[0] == 200), "ids"
     )

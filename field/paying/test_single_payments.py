@@ -19,7 +19,7 @@ from rigs.desk import (
     use_up_channels,
 )
 from rigs.payment_files import have_rejected
-from rigs.service import LONG, THREE, expect, program, require, within
+from rigs.service import LONG, expect, program, require, within
 from rigs.storm import Storm
 
 
@@ -88,13 +88,13 @@ def test_a_lost_payments_id_after_every_disk_was_rolled_back(site, is_recovered)
     desk = Desk(site, service)
     require(desk.pay(*ONE).ok, "a first payment")
     service.stop()
-    for name in THREE:
+    for name in service.names:
         shutil.copytree(service.node(name), site.dir / name)
     shutil.copytree(desk.dir, site.dir / "image")
     service.start()
     lost = advice(desk.pay(*ONE).text)
     service.stop()
-    for name in THREE:
+    for name in service.names:
         shutil.rmtree(service.node(name))
         shutil.copytree(site.dir / name, service.node(name))
     shutil.copytree(site.dir / "image", desk.dir, dirs_exist_ok=True)

@@ -1,10 +1,8 @@
 """A cursor shows a rollback of every disk, which no recovery records."""
 
-import shutil
-
 import pytest
 
-from rigs.bank_programs import go_back_to, image_of, roll_back
+from rigs.bank_programs import go_back_to, image_of, images_for_a_rollback, roll_back
 from rigs.clocks import clocks_off_by
 from rigs.service import LONG, expect, known_issue, require
 
@@ -19,14 +17,11 @@ def rolled_back(site, service, clocks="+0", read=page):
     service.pay(10)
     shared = read(service)[1]["cursor"]
     require(service.opens(LONG), "the replicas are not level")
-    service.stop()
-    for name in service.names:
-        shutil.copytree(service.data(name), site.dir / "images" / name)
-    service.start()
+    images = images_for_a_rollback(service, site.dir / "images")
     service.pay(100, "lost")
     lost = read(service)[1]["cursor"]
     with clocks_off_by(clocks):
-        roll_back(service, site.dir / "images")
+        roll_back(service, images)
     return shared, lost
 
 

@@ -37,7 +37,7 @@ def test_payments_in_flight_are_on_the_statement_of_their_time(site):
     with ThreadPoolExecutor() as pool:
         payers = [pool.submit(pay, channel) for channel in "abcd"]
         try:
-            for name in service.names * 2:
+            for name in (*THREE, "mirror1") * 2:
                 for read in balance, listed:
                     # A connection takes a few round trips, so the read arrives about then.
                     moment = stamp(0.4)
@@ -113,7 +113,7 @@ def test_one_slow_clock_refuses_no_time(site):
         service = site.service()
     service.pay(5)
     service.stop()
-    service.start("replica1", "replica3")
+    service.start("replica1", "replica3", *service.keepers)
     with clocks_off_by("-1d"):
         service.start("replica2")
     require(service.opens(LONG), "no restart")

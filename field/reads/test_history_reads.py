@@ -8,6 +8,7 @@ from rigs.reads import (
     ONE,
     expect_a_feed_to_sleep,
     is_indexed,
+    lose_segment_of,
     open_accounts,
     pay_until_saved,
     payment,
@@ -72,12 +73,12 @@ def on_a_small_disk(site, **settings):
 def pay_until_dropped(service, seqno):
     def is_dropped():
         service.pay(1000, "x" * 100)
-        return min(sealed_ends(service.data("replica1")), default=0) > seqno
+        return all(min(sealed_ends(service.data(it)), default=0) > seqno for it in service.names)
 
     require(within(LONG, is_dropped), "the old segments were not dropped")
 
 
-@pytest.mark.parametrize("lost_from", ["the disk", "the archive"])
+@pytest.mark.parametrize("lost_from", ["the disks", "the archive"])
 def test_a_lost_segment_hides_nothing_before_it(site, lost_from):
     has_budget = lost_from == "the archive"
     service = on_a_small_disk(site) if has_budget else site.service(names=ONE)
@@ -96,7 +97,8 @@ def test_a_lost_segment_hides_nothing_before_it(site, lost_from):
     if has_budget:
         pay_until_dropped(service, lost)
     service.stop()
-    next(holder.glob(f"ledger/*-{lost:020}-*")).unlink()
+    for folder in [holder] if has_budget else map(service.data, service.names):
+        next(folder.glob(f"ledger/*-{lost:020}-*")).unlink()
     service.start()
     status, page = service.ask(f"/v1/transactions?limit=10000&until={until}", seconds=30)
     expect(status == 200 and len(page["transactions"]) == 500, "500 payments", status)
@@ -164,7 +166,7 @@ def test_a_cursor_at_the_end_of_a_lost_segment_reads_on(site):
     require(within(LONG, lambda: lost in sealed_ends(data)), "no segment ends there")
     cursor = service.ask(f"/v1/transactions?from={lost}&limit=1", seconds=LONG)[1]["cursor"]
     service.stop()
-    next(data.glob(f"ledger/*-{lost:020}-*")).unlink()
+    lose_segment_of(service, lost)
     service.start()
 
     by_seqno = service.ask(f"/v1/transactions?limit=5&from={lost + 1}", seconds=20)

@@ -39,16 +39,17 @@ def test_a_replica_that_is_cut_off_refuses_a_key_that_was_revoked_meanwhile(isol
 
 def test_a_mirror_that_starts_from_a_lost_snapshot_comes_back(site):
     service = site.service(names=["replica1", "mirror1"])
-    service.stop("replica1")
-    put_back = take_images(service, "replica1")
-    service.start("replica1")
+    behind = "replica1", *service.keepers
+    service.stop(*behind)
+    put_back = take_images(service, *behind)
+    service.start(*behind)
     service.pay(1500)
     await_saved(service, 0)
     service.stop()
     put_back()
     service.start("mirror1")
     require(within(LONG, lambda: service.status("mirror1").get("commit")), "it did not resume")
-    service.start("replica1")
+    service.start(*behind)
     service.paid = 0
     service.pay(1)
     is_back = within(WATCH, lambda: shown(service) is not None)

@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 from rigs.clocks import clocks_off_by
 from rigs.desk import ONE
 from rigs.service import LONG, expect, kedge, known_issue, release, require, within
+from rigs.upgrading import upgrade
 
 
 def test_every_clock_a_year_ahead_for_a_moment(site):
@@ -43,9 +44,7 @@ def test_statement_for_the_week_of_the_upgrade(site):
     with release("0.1.0"):
         service = site.service()
         service.pay(40)
-        service.stop()
-    service.start()
-    require(within(LONG, lambda: service.status("replica1").get("format") == 2), "no upgrade")
+    upgrade(service)
     service.pay(2)
     since = time.strftime("%Y-%m-%d", time.gmtime(time.time() - 3 * 86400))
     statement = service.as_bank("statement", "B", "--since", since)

@@ -115,8 +115,9 @@ def forgetting(folder):
 
 
 @contextmanager
-def rolled_back_afterwards(service):
-    """Every machine is then put back from an image that was made before."""
+def rolled_back_afterwards(service, returning=()):
+    """Every machine is then put back from an image that was made before. All start, unless only
+    some are `returning`."""
     nodes, images = service.office / "nodes", service.office.with_suffix(".images")
     service.stop()
     shutil.copytree(nodes, images)
@@ -125,7 +126,7 @@ def rolled_back_afterwards(service):
     service.stop()
     shutil.rmtree(nodes)
     images.rename(nodes)
-    service.start()
+    service.start(*returning)
     service.seqno = 0
 
 
@@ -152,7 +153,7 @@ def image_of(service, folder):
 
 
 def go_back_to(service, backup):
-    """Loses every disk, and with them what was paid since the backup."""
+    """Loses every disk and the keepers, and with them what was paid since the backup."""
     service.restore(backup)
     if service.settings.get("operators_needed"):
         recover_approved(service, "--accept-loss")
@@ -162,11 +163,21 @@ def go_back_to(service, backup):
     service.seqno = 0
 
 
+def images_for_a_rollback(service, folder):
+    """Copies the replicas' disks and the keepers' machines, in a stop of them all."""
+    names = *service.replicas, *service.keepers
+    service.stop(*names)
+    for name in names:
+        shutil.copytree(service.imaged(name), folder / name)
+    service.start(*names)
+    return folder
+
+
 def roll_back(service, images):
-    """Puts back each replica's disk from its folder in `images`."""
+    """Puts back each node that has a folder in `images`."""
     names = [image.name for image in images.iterdir()]
     service.stop(*names)
     for name in names:
-        empty(service.data(name))
-        shutil.copytree(images / name, service.data(name), dirs_exist_ok=True)
+        empty(service.imaged(name))
+        shutil.copytree(images / name, service.imaged(name), dirs_exist_ok=True)
     service.start(*names)

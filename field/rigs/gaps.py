@@ -91,3 +91,31 @@ def expect_kept(service, recovery, payments):
     expect(recovery.ok, "a recovery", recovery)
     require((found := kept(service)) is not None, "the service does not answer")
     expect(found >= payments, f"{payments} payments", found)
+
+
+def make_hole(folder, seqnos):
+    """Removes the sealed segments that end among these seqnos."""
+    for end, segment in sealed(folder).items():
+        if end in seqnos:
+            segment.unlink()
+
+
+def await_history(service):
+    """Until every node has sealed and verified all that it can."""
+
+    def are_complete():
+        return all(service.status(name).get("history_complete") for name in service.names)
+
+    await_evidence(service, *service.names)
+    require(service.opens(LONG) and within(LONG, are_complete), "no history")
+
+
+def hide_first_segment(service, holder):
+    """The others lose it, and the `holder` cannot hand it over until the result is called."""
+    await_history(service)
+    files = {name: min(sealed(service.data(name)).values()) for name in service.names}
+    own, hidden = files.pop(holder), service.office.with_name("hidden")
+    own.rename(hidden)
+    for file in files.values():
+        file.unlink()
+    return lambda: hidden.rename(own)

@@ -87,3 +87,9 @@ def pay_while_pausing(service, leader, others, payments):
         node.request("POST", "/v1/payments", body)
         with suppress(OSError, HTTPException):
             node.getresponse().read()
+
+
+def lose_every_disk(service):
+    """And the keepers, so that only the last resort is left. The other nodes start again."""
+    service.lose_keepers()
+    lose_disks(service, *service.names)

@@ -19,20 +19,31 @@ def payment(payer, payee, reference=""):
     return {"from": payer, "to": payee, "amount": 1, "currency": "EUR", "reference": reference}
 
 
+def holders(service):
+    """The nodes that keep the history."""
+    return [name for name in service.names if service.role(name) != "mirror"]
+
+
 def pay_until_saved(service, seqno):
-    """Until a snapshot lies beyond it. A quiet ledger may skip one."""
+    """Until each node has a snapshot beyond it. A quiet ledger may skip one."""
 
     def is_saved():
         service.pay(1000)
-        return (service.status("replica1").get("snapshot_seqno") or 0) > seqno
+        return min(map(service.snapshot_seqno, holders(service))) > seqno
 
     require(within(LONG, is_saved), "no later snapshot")
 
 
-def lose_segment_of(data, seqno):
-    """A leaf of evidence or time may share a request's block, and so end its segment."""
-    end = min(it for it in sealed_ends(data) if it >= seqno)
-    next(data.glob(f"ledger/*-{end:020}-*.segment")).unlink()
+def lose_segment_of(service, seqno):
+    """From every disk. Gives what each of those files held."""
+    lost = {}
+    for data in map(service.data, holders(service)):
+        # A leaf of evidence or time may share a request's block, and so end its segment.
+        end = min(it for it in sealed_ends(data) if it >= seqno)
+        segment = next(data.glob(f"ledger/*-{end:020}-*.segment"))
+        lost[segment] = segment.read_bytes()
+        segment.unlink()
+    return lost
 
 
 def open_accounts(service, bank, *ids):
