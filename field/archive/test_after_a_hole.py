@@ -1,36 +1,33 @@
-"""A service that was recovered from a mirror's snapshot can be used and kept up as any other."""
-
-import shutil
+"""A service that was recovered across a hole in its history can be used as any other."""
 
 import pytest
 
-from rigs.mirrors import (
-    await_mirror,
-    expect_all_kept,
-    lose_replicas,
-    mirrored,
-    without_the_mirror,
-)
-from rigs.service import LONG, THREE, expect, require, within
+from rigs.bank_programs import image_of
+from rigs.gaps import expect_kept, make_hole
+from rigs.operators import await_evidence
+from rigs.service import LONG, THREE, expect, require
+
+HOLE = range(2000, 4500)
 
 
-def recovered(site, has_hole):
-    service = mirrored(site)
-    service.pay(1500)
-    if has_hole:
-        without_the_mirror(service, 3000)
-    service.pay(1200)
-    await_mirror(service)
-    lose_replicas(service)
-    expect_all_kept(service)
-    service.kill("mirror1")
-    require(within(LONG, lambda: all(map(service.is_current, THREE))), "not open")
+@pytest.fixture
+def service(site):
+    service = site.service()
+    service.pay(5700)
+    await_evidence(service, *THREE)
     return service
 
 
+def restore(site, service, hole):
+    make_hole(backup := image_of(service, site.dir / "backup"), hole)
+    service.restore(backup)
+
+
 @pytest.mark.parametrize("has_hole", [False, True])
-def test_a_new_file_is_paid_or_the_way_is_named(site, has_hole):
-    service = recovered(site, has_hole)
+def test_a_new_file_is_paid_or_the_way_is_named(site, service, has_hole):
+    restore(site, service, HOLE if has_hole else ())
+    expect_kept(service, service.recover_as_advised(), service.paid)
+    require(service.opens(LONG), "not open")
     file = site.dir / "today.csv"
     file.write_text("from,to,amount,currency,reference\nA,B,7,EUR,new\n")
     done = service.as_bank("pay", "--file", file)
@@ -38,20 +35,13 @@ def test_a_new_file_is_paid_or_the_way_is_named(site, has_hole):
 
 
 @pytest.mark.parametrize("paid", ["after", "in"])
-def test_a_receipt_from_the_hole_does_not_condemn_the_mirrors_history(site, paid):
+def test_a_receipt_from_the_hole_does_not_condemn_the_history(site, service, paid):
     """A refusal will do, if it says that the receipt is the reason."""
-    service, file = mirrored(site), site.dir / "bank.cose"
-    service.pay(1500)
-    backup = service.back_up(site.dir / "backup")
-    in_hole = service.seqno + 1000
-    without_the_mirror(service, 3000)
-    service.pay(1200)
-    await_mirror(service)
-    saved = service.as_bank("receipt", in_hole if paid == "in" else service.seqno, "--out", file)
+    file = site.dir / "bank.cose"
+    saved = service.as_bank("receipt", 2500 if paid == "in" else service.seqno, "--out", file)
     require(saved.ok, saved)
-    lose_replicas(service)
-    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
-    service.start(*THREE)
+    restore(site, service, HOLE)
     done = service.recover_as_advised("--receipts", file)
     expect(done.ok or "receipt" in done.json["error"]["code"] or done.names(file.name), "why", done)
-    require(service.recover_as_advised().ok and service.balance() == service.paid, "no recovery")
+    require(done.ok or service.recover_as_advised().ok, "no recovery")
+    assert service.balance() == service.paid

@@ -7,8 +7,9 @@ import pytest
 
 from rigs.archives import archived_service, pay_into_archive, runs
 from rigs.images import files, flip
-from rigs.operators import warnings
-from rigs.service import LONG, THREE, empty, expect, require, sealed_ends, within
+from rigs.operators import take_images, warnings
+from rigs.outages import lose_every_disk
+from rigs.service import LONG, THREE, expect, require, sealed_ends, within
 
 # The seconds by which the archive may trail the ledger.
 PROMISED = 15
@@ -105,10 +106,7 @@ def test_a_recovery_from_a_mended_archive_keeps_every_payment(site):
     min(archive.glob("ledger/*")).unlink()
     min(archive.glob("unsealed/*")).unlink()
     expect(within(LONG, lambda: is_whole(service, archive)), "it to be mended", service.alarms())
-    service.kill()
-    for name in THREE:
-        empty(service.data(name))
-    service.start()
+    lose_every_disk(service)
     recovery = service.recover_as_advised()
     expect(recovery.ok and service.opens(LONG), "a recovery", recovery)
     assert service.payments_from(1, LONG) == (service.paid, 200)
@@ -119,11 +117,10 @@ def test_runs_from_before_a_rollback_are_not_overwritten(site):
     service, archive = archived_service(site, names=["replica1"])
     pay_into_archive(service, 1)
     service.stop()
-    image = shutil.copytree(service.data("replica1"), site.dir / "image")
+    put_back = take_images(service, *service.names)
     held = set()
     for _ in range(2):
-        empty(service.data("replica1"))
-        shutil.copytree(image, service.data("replica1"), dirs_exist_ok=True)
+        put_back()
         service.start()
         for _ in range(2):
             pay_into_archive(service, 1)
@@ -141,8 +138,9 @@ def test_an_opening_counts_as_archived_only_with_what_it_rests_on(site):
     require(service.opens(LONG), "a replica lags")
     service.stop()
     away.rename(archive)
+    service.lose_keepers()
     service.start(flags=["--hold"])
-    require((recovery := service.recover()).ok, recovery)
+    require((recovery := service.recover_as_advised()).ok, recovery)
     service.kill()
     is_kept = (service.office / "service.opening").exists()
     expect(is_kept or service.offline("rehearse", archive).ok, "a way to reopen", "none")

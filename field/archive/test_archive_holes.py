@@ -90,7 +90,7 @@ def test_the_next_uploader_does_not_build_on_a_peers_hole(site):
     """The follower whose turn is first comes back, and hears how far the other has uploaded."""
     service, archive = archived_service(site)
     leader = service.leader()
-    for returning in [name for name in service.names if name != leader]:
+    for returning in [name for name in service.replicas if name != leader]:
         service.stop(returning)
         service.names.remove(returning)
         pay_into_archive(service, 10)

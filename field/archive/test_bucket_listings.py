@@ -37,6 +37,7 @@ def divide_into_runs(objects):
 def archive_all(service):
     require(within(LONG, lambda: service.opens(0) and service.is_archived()), "not archived")
     service.kill()
+    service.lose_keepers()
     empty(service.data("replica1"))
 
 
@@ -89,8 +90,8 @@ def test_a_silent_bucket_holds_up_no_recovery_without_the_archive(site, bucket, 
     bucket.RequestHandlerClass = Silent
     service = site.service(archive="s3://b/p")
     service.pay(2500)
-    await_evidence(service, *service.names)
-    await_signed(service, *service.names)
+    await_evidence(service, *service.replicas)
+    await_signed(service, *service.replicas)
     await_archive(service)
     backup = service.back_up(site.dir / "backup", "reach")
     # The last cut's evidence may have followed the last payment.

@@ -35,6 +35,7 @@ def recovered_from_a_sealed_end(site, how):
     newest = service.data("replica1") / "snapshots" / f"{end:020}.snapshot"
     require(how != "rot" or within(LONG, newest.exists), "no snapshot of the last cut")
     service.kill()
+    service.lose_keepers()
     lose_open_segment(archive)
     add_clean_machines(service)
     service.names = list(CLEAN)
@@ -102,6 +103,7 @@ def test_a_state_that_does_not_fit_fails_no_recovery(isolated_site, restarts):
         service.pay(250, os.urandom(16).hex())
     await_archive(service)
     service.kill()
+    service.lose_keepers()
     lose_open_segment(archive)
     for later in sorted(archive.glob("snapshots/*.snapshot"))[1:]:
         later.unlink()

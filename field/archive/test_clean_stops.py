@@ -5,14 +5,12 @@ import shutil
 import pytest
 
 from rigs.archives import archived_service, pay_into_archive
-from rigs.service import KEEPERS, LONG, THREE, expect, require, sealed_ends, within
+from rigs.service import LONG, THREE, expect, require, sealed_ends, within
 
 
 # With 1,000 the last request fills a segment, which may or may not be sealed by the stop.
 @pytest.mark.parametrize("count", [50, 1000])
-@pytest.mark.parametrize(
-    "names", [THREE[:1], THREE, THREE + KEEPERS[:3]], ids=["one", "three", "keepers"]
-)
+@pytest.mark.parametrize("names", [THREE[:1], THREE], ids=["one", "three"])
 def test_payments_just_before_a_stop_of_all_replicas_reach_the_archive(site, names, count):
     service, archive = archived_service(site, names=names)
     require(within(LONG, lambda: service.status("replica1").get("opening_archived")), "no archive")

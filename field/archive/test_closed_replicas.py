@@ -8,8 +8,8 @@ from rigs.archives import archived_service, pay_into_archive, runs
 from rigs.bucket import Bucket
 from rigs.disks import library
 from rigs.operators import FIVE, await_evidence, settle
-from rigs.outages import leader_first, lose_disks, pay_while_pausing
-from rigs.service import KEEPERS, LONG, THREE, expect, known_issue, open_segment, require, within
+from rigs.outages import leader_first, lose_every_disk, pay_while_pausing
+from rigs.service import LONG, THREE, expect, known_issue, open_segment, require, within
 
 
 @pytest.mark.parametrize("flags", [(), ("--hold",)])
@@ -65,7 +65,7 @@ def test_the_archive_of_a_replica_that_crashed_in_a_seal_passes_the_drill(site):
     settle(service)
     require(within(LONG, lambda: len([*data.glob("ledger/*-open-*")]) == 2), "no seal has begun")
     service.kill()
-    service.start(flags=["--hold"])
+    service.start("replica1", flags=["--hold"])
     require(within(LONG, lambda: service.status("replica1").get("unarchived") in (0, 1)), "late")
     drill = service.offline("rehearse", archive)
     require(drill.ok or drill.names("a recovery would keep those payments"), drill)
@@ -73,7 +73,7 @@ def test_the_archive_of_a_replica_that_crashed_in_a_seal_passes_the_drill(site):
 
 
 def test_a_replica_that_restarts_alone_beside_keepers_uploads_its_last_payments(site):
-    service, archive = archived_service(site, names=THREE + KEEPERS[:3])
+    service, archive = archived_service(site)
     require(within(LONG, lambda: service.status("replica1").get("opening_archived")), "no archive")
     service.pay(1, "before the crash")
     service.pay(1)
@@ -114,13 +114,13 @@ def test_the_payment_just_before_a_power_cut_outlasts_every_disk(site, count):
     name = restart_one_after_paying(service, count)
     expect(has_uploaded(service, name), "its whole log in the archive", service.status(name))
     expect((audit := service.offline("audit", archive)).ok, "a sound archive", audit)
-    lose_disks(service, *THREE)
+    lose_every_disk(service)
     require((recovery := service.recover_as_advised()).ok, recovery)
     expect(abs(service.balance() - balance) == count, "the last payments", recovery)
 
 
 def test_replicas_that_elect_a_leader_and_lack_their_keepers_upload_every_payment(site):
-    service, archive = archived_service(site, names=THREE + KEEPERS[:3])
+    service, archive = archived_service(site)
     require(within(LONG, lambda: service.status("replica1").get("opening_archived")), "no archive")
     service.pay(1)
     service.kill()
@@ -158,7 +158,7 @@ def test_an_end_that_never_committed_is_uploaded_and_is_no_witness_of_a_loss(sit
     service.kill(leader)
     service.start(*others, flags=("--hold",))
     recovery = service.recover()
-    expect(recovery.ok and "quorum" in recovery.json["completeness"], "no loss", recovery)
+    expect(recovery.ok and recovery.json["completeness"] == "keepers", "no loss", recovery)
 
 
 def test_a_closed_replica_whose_upload_hangs_raises_the_alarm(site, bucket, monkeypatch):

@@ -1,37 +1,24 @@
 """Disks can be replaced in a service whose history has a hole, and nothing more is lost by it."""
 
-import shutil
-
 import pytest
 
-from rigs.mirrors import (
-    await_mirror,
-    expect_all_kept,
-    lose_replicas,
-    mirrored,
-    without_the_mirror,
-)
+from rigs.bank_programs import image_of
+from rigs.gaps import expect_kept, make_hole
+from rigs.operators import await_evidence
 from rigs.service import LONG, THREE, empty, expect, require, sealed_ends, within
 
 
-@pytest.mark.parametrize("has_backup", [False, True])
-def test_every_disk_is_replaced_in_turn(site, has_backup):
-    """The backup's segments lie before the hole."""
-    service = mirrored(site)
-    service.pay(2500)
-    require(within(LONG, lambda: len(sealed_ends(service.data("replica1"))) == 2), "not sealed")
-    backup = service.back_up(site.dir / "backup")
-    without_the_mirror(service, 3000)
-    service.pay(1200)
-    await_mirror(service)
-    lose_replicas(service)
-    if has_backup:
-        shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
-    expect_all_kept(service)
-    service.kill("mirror1")
+@pytest.mark.parametrize("hole", [range(5500), range(3000, 5500)], ids=["first", "in the middle"])
+def test_every_disk_is_replaced_in_turn(site, hole):
+    service = site.service()
+    service.pay(6700)
+    await_evidence(service, *THREE)
+    make_hole(backup := image_of(service, site.dir / "backup"), hole)
+    service.restore(backup)
+    expect_kept(service, service.recover_as_advised(), service.paid)
     require(within(LONG, lambda: all(map(service.is_current, THREE))), "not open")
     held = set().union(*(sealed_ends(service.data(name)) for name in THREE))
-    require(not has_backup or sealed_ends(backup) <= held, "the backup's segments have gone")
+    require(sealed_ends(backup) <= held, "the backup's segments have gone")
 
     for name in THREE:
         service.kill(name)

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from rigs.disasters import expect_nothing_lost
 from rigs.network import private_network
 from rigs.operators import (
     await_archive,
@@ -15,7 +16,7 @@ from rigs.operators import (
     take_images,
     warnings,
 )
-from rigs.outages import lose_disks, repeat_until_done
+from rigs.outages import lose_disks, lose_every_disk, repeat_until_done
 from rigs.rivals import archived_service
 from rigs.service import LONG, THREE, expect, kedge, known_issue, require, within
 
@@ -37,7 +38,7 @@ def after_a_clone(site, payments, real_payments=0):
     service.pay(real_payments)
     settle(service)
     await_archive(service)
-    clone = site.machines(copy, THREE)
+    clone = site.machines(copy, service.names)
     clone.ports, clone.requests = service.ports, 100
     with private_network():
         clone.start()
@@ -65,6 +66,7 @@ def test_a_clones_payments_stay_out_after_the_documented_remedy(isolated_site):
     done = kedge("archive", "init", "--archive", store, "--identity", service.identity)
     require(done.ok, done)
     within(20, lambda: not service.alarms())
+    service.lose_keepers()
     lose_disks(service, *THREE[1:])
     recovery = service.recover_as_advised()
     expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)
@@ -82,7 +84,7 @@ def test_with_all_else_lost_the_loss_begins_before_a_clones_payments_and_a_floor
 ):
     service = after_a_clone(isolated_site, 200)
     real_end = max(service.status(name)["commit"] for name in THREE)
-    lose_disks(service, *THREE)
+    lose_every_disk(service)
     offer = service.recover("--dry-run")
     last = offer.json["error"].get("last")
     expect(last and service.seqno <= last <= real_end, f"a loss after seqno {real_end}", offer.text)
@@ -97,21 +99,27 @@ def test_with_all_else_lost_the_loss_begins_before_a_clones_payments_and_a_floor
 @known_issue("with only the archive left, a clone's longer history is taken for the real one")
 def test_with_all_else_lost_a_clones_payments_stay_out_unasked(isolated_site):
     service = after_a_clone(isolated_site, 200)
-    lose_disks(service, *THREE)
+    lose_every_disk(service)
     recovery = service.recover_as_advised()
     require(recovery.ok and "history_diverged" in warnings(recovery), recovery.text)
     expect(kept(service) == service.paid, f"{service.paid} payments", kept(service))
 
 
+def test_a_clone_in_the_archive_costs_a_recovery_through_keepers_nothing(isolated_site):
+    service = after_a_clone(isolated_site, 200)
+    expect_nothing_lost(service, service.recover())
+
+
 @pytest.mark.parametrize("way_on", ["archive init", "--without-archive"])
-def test_disks_that_all_count_lose_nothing_once_the_clone_is_disowned(isolated_site, way_on):
+def test_a_last_resort_with_every_disk_keeps_the_real_history_once_the_clone_is_disowned(
+    isolated_site, way_on
+):
     service, store = after_a_clone(isolated_site, 200), isolated_site.dir / "store"
-    offer = service.recover("--dry-run")
-    expect(not offer.ok and offer.names("--without-archive"), "a refusal", offer)
+    service.lose_keepers()
     if way_on == "archive init":
         disown(service, store)
-    recovery = service.recover(*[way_on] * way_on.startswith("--"))
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    recovery = service.recover_as_advised(*[way_on] * way_on.startswith("--"))
+    expect(recovery.ok and loss_after(recovery) >= service.seqno, "no earlier loss", recovery)
     assert kept(service) == service.paid
 
 
@@ -122,7 +130,8 @@ def disown(service, store):
 def test_a_clones_own_recovery_is_disowned_with_it(isolated_site):
     service, store = archived_service(isolated_site, 100), isolated_site.dir / "store"
     service.kill()
-    clone = isolated_site.machines(shutil.copytree(service.office, store.with_name("clone")), THREE)
+    copy = shutil.copytree(service.office, store.with_name("clone"))
+    clone = isolated_site.machines(copy, service.names)
     clone.ports = service.ports
     clone.start()
     repeat_until_done(clone.recover)
@@ -134,8 +143,9 @@ def test_a_clones_own_recovery_is_disowned_with_it(isolated_site):
     require(within(LONG, (store / "kedge-archive-conflict").exists), "no note")
     disown(service, store)
     service.pay(100)
-    recovery = service.recover()
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    service.lose_keepers()
+    recovery = service.recover_as_advised()
+    expect(recovery.ok and loss_after(recovery) >= service.seqno, "no earlier loss", recovery)
 
 
 def test_the_archive_is_still_heard_after_a_clone_was_disowned(isolated_site):
@@ -153,6 +163,7 @@ def test_the_archive_is_still_heard_after_a_clone_was_disowned(isolated_site):
     await_archive(service)
     service.kill()
     put_back()
+    service.lose_keepers()
     for name in THREE:
         (service.node(name) / "marks").unlink(missing_ok=True)
     service.start(flags=["--hold"])

@@ -38,6 +38,7 @@ def test_the_runbook_brings_back_all_that_was_archived(site, monkeypatch, method
     service = site.service(archive=PLACE)
     pay_into_archive(service, 3400)
     service.kill()
+    service.lose_keepers()
     for name in service.names:
         empty(service.data(name))
     version = bucket.listed("?prefix=ready&versions=", "VersionId")[0]
@@ -65,6 +66,7 @@ def test_an_outdated_certificate_brings_back_its_successor_too(site, monkeypatch
     require((recovery := service.recover()).ok, recovery)
     pay_into_archive(service, 1200)
     service.kill()
+    service.lose_keepers()
     put_office_back(service, office)
     hide(bucket, method, "p/")
     site.add_spares(service, CLEAN)

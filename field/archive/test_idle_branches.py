@@ -68,7 +68,7 @@ def test_a_clones_payments_beneath_the_real_elections_stay_out(isolated_site):
     settle(service)
     await_archive(service)
     service.kill()
-    clone = site.machines(shutil.copytree(service.office, site.dir / "clone"), THREE)
+    clone = site.machines(shutil.copytree(service.office, site.dir / "clone"), service.names)
     service.start()
     restart_a_few_times(service)
     clone.ports, clone.requests = service.ports, 100
@@ -79,6 +79,7 @@ def test_a_clones_payments_beneath_the_real_elections_stay_out(isolated_site):
         clone.kill()
     is_noted = within(LONG, (archive / "kedge-archive-conflict").exists)
     expect(is_noted, "a note of the other history", service.alarms())
+    service.lose_keepers()
     lose_disks(service, *THREE[1:])
     recovery = service.recover_as_advised()
     expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)

@@ -23,7 +23,7 @@ def test_uploads_that_hang_raise_the_alarm_on_every_replica_until_they_end(
     service.pay(10)
 
     def failing():
-        return {service.status(name).get("archive_failing") for name in service.names}
+        return {service.status(name).get("archive_failing") for name in service.replicas}
 
     expect(within(LONG, lambda: failing() == {True}), "the alarm", service.alarms())
     takes_uploads.set()

@@ -94,9 +94,11 @@ def test_a_search_goes_on_from_a_cursor_whose_segment_is_away(site):
 
     def is_dropped():
         service.pay(1000, os.urandom(100).hex())
-        return min(sealed_ends(service.data("replica1")), default=0) > 3 * EARLY
+        return all(
+            min(sealed_ends(service.data(it)), default=0) > 3 * EARLY for it in service.names
+        )
 
-    require(within(LONG, is_dropped), "the replica keeps the segment")
+    require(within(LONG, is_dropped), "a node keeps the segment")
     service.pay(1, "late")
     service.stop()
     service.start()

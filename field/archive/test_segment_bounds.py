@@ -41,7 +41,7 @@ def test_repeats_and_conflicts_leave_the_log_as_it_is(site):
     seqno = service.ask("/v1/payments", request, seconds=LONG)[1]["results"][0]["seqno"]
     log = open_segment(service.data("replica1"))
     before = log.stat().st_size
-    for name in service.names:
+    for name in service.replicas:
         assert send_often(service, name, request, 200) == {(200, seqno)}
         assert send_often(service, name, request | {"sequence": 7}, 200) == {(409, None)}
     # A block for each takes 250 kB. An election, as on a busy machine, takes 300 bytes.
@@ -95,7 +95,7 @@ def test_a_leader_that_is_cut_off_answers_no_conflict(isolated_site):
     """Its successor may have taken the request before."""
     service = isolated_site.service()
     old = service.leader()
-    others = [name for name in service.names if name != old]
+    others = [name for name in service.replicas if name != old]
     isolated_site.network.cut(service.ports_of(old), service.ports_of(*others))
     request = {"channel": "gateway", "sequence": 2, "payments": [PAYMENT]}
     status = service.call(old, "/v1/payments", request)[0]
@@ -114,7 +114,7 @@ def test_a_segment_closes_by_its_bytes_whatever_the_setting(site):
     assert max(path.stat().st_size for path in data.glob("ledger/*.segment")) < 600 << 20
     assert service.ask("/v1/transactions/100", seconds=LONG)[0] == 200
     service.stop()
-    for path in data.glob("ledger/*.segment"):
+    for path in service.office.glob("nodes/*/data/ledger/*.segment"):
         path.unlink()
 
 

@@ -29,6 +29,7 @@ def test_a_loss_begins_where_a_shorter_clone_parted(site):
     service.pay(750)
     require(within(LONG, lambda: len(sealed_ends(archive)) > 1), "no segment is archived")
     pay_into_archive(service, 1)
+    service.lose_keepers()
     lose_replicas(service)
     for run in runs(clones):
         shutil.copy(run, archive / "unsealed")

@@ -1,7 +1,6 @@
 """An archive that stops answering holds up nothing that an active bank needs before it can pay."""
 
 import os
-import re
 import shutil
 import threading
 from contextlib import closing
@@ -15,20 +14,16 @@ from rigs.disasters import kept_service, lose_everything
 from rigs.ids import fill, places, send
 from rigs.service import LONG, expect, require, sealed_ends, within
 
-# What replicas with no keepers must hear before they reopen. It includes no history.
-ABOUT_RECOVERIES = re.compile(r"/kedge-archive(-ended-\w+)?$|prefix=p%2Funsealed")
-
 
 @pytest.fixture
 def is_answering(site, bucket):
     """While it is clear, each reply is held for its `delay`, or for good."""
     is_answering = threading.Event()
-    is_answering.delay, is_answering.tells_of_recoveries = None, False
+    is_answering.delay = None
 
     class Silent(Bucket):
         def reply(self, *words, **headers):
-            if not (is_answering.tells_of_recoveries and ABOUT_RECOVERIES.search(self.path)):
-                is_answering.wait(is_answering.delay)
+            is_answering.wait(is_answering.delay)
             super().reply(*words, **headers)
 
     bucket.RequestHandlerClass = Silent
@@ -50,7 +45,7 @@ def await_dropping(service, seqno):
     """A segment that was uploaded late stays until the disk is over its budget again."""
 
     def is_dropped():
-        return min(sealed_ends(service.data("replica1")), default=0) > seqno
+        return all(min(sealed_ends(service.data(it)), default=0) > seqno for it in service.names)
 
     def is_pushed_out():
         return within(10, is_dropped) or service.pay(2000, os.urandom(100).hex())
@@ -141,10 +136,8 @@ def test_a_replica_that_restarts_beside_a_silent_archive(site, is_answering, pay
     if not is_kept:
         shutil.rmtree(data / "index")
     is_answering.clear()
-    is_answering.tells_of_recoveries = True
     service.start()
     require(service.opens(2 * LONG), service.status("replica1"))
-    is_answering.tells_of_recoveries = False
     done = desk.pay(*new, "--timeout", 2 * LONG)
     require(done.ok or code(done) == "history_unread", done)
     require(desk.is_left_unread(*old), "the old file was read")

@@ -30,6 +30,7 @@ def test_a_damaged_last_segment_costs_only_its_own_payments(site, has_runs):
     ends = [pay_a_segment(service) for _ in range(4)]
     await_segments(archive, ends)
     within(WATCH, lambda: any(archive.glob(f"unsealed/*-{2**64 - 2 - ends[-1]:016x}-*.entries")))
+    service.lose_keepers()
     lose_everything(service)
     # Under load the archive ends on a sealed segment, mostly without that cut's snapshot.
     remove_snapshots(archive, after=ends[-2])
@@ -46,6 +47,7 @@ def test_a_damaged_named_snapshot_costs_no_payment(site):
     ends += pay_to_an_archived_snapshot(service, archive)
     pay_into_archive(service, 1)
     await_segments(archive, ends)
+    service.lose_keepers()
     lose_everything(service)
     sealed(archive)[ends[2]].unlink()
     rot(named := snapshots(shutil.copytree(archive, site.dir / "copy"))[ends[-1]])
@@ -60,6 +62,7 @@ def test_a_snapshot_bridges_a_missing_last_segment(site):
     await_segments(archive, [pay_a_segment(service)])
     cut = pay_to_an_archived_snapshot(service, archive)[-1]
     pay_into_archive(service, 1)
+    service.lose_keepers()
     lose_everything(service)
     remove_segment(archive, cut)
 
@@ -73,6 +76,7 @@ def test_an_openings_snapshot_bridges_the_last_segment_before_it(site):
     pay_into_archive(service, 100)
     require(within(LONG, lambda: snapshots(archive)), "no snapshot was archived")
     await_segments(archive, [cut := max(snapshots(archive))])
+    service.lose_keepers()
     lose_everything(service)
     remove_segment(archive, cut)
     shutil.rmtree(service.office / "service.opening", ignore_errors=True)

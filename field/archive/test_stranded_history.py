@@ -1,27 +1,23 @@
 """History that only a former machine or an imported folder holds is fetched, or alarmed of."""
 
 import shutil
-import subprocess
 
 import pytest
 
-from rigs.mirrors import await_mirror, mirrored
-from rigs.operators import killed_recovery
-from rigs.outages import lose_disks
-from rigs.service import LONG, THREE, empty, expect, kedge, program, require, within
+from rigs.bank_programs import image_of
+from rigs.gaps import make_hole
+from rigs.imports import import_from, importer
+from rigs.operators import await_evidence, killed_recovery
+from rigs.service import LONG, THREE, expect, kedge, require, within
 
 
 def test_imported_history_can_be_read(site):
     history = site.dir / "history"
     made = kedge("synth", "--dir", history, "--size", "2MB", "--snapshot-every", 500)
     require(made.ok, f"synth: {made}")
-    service = site.machines(site.dir / "office", THREE)
-    service.init(banks=["bank"])
-    for name in THREE:
-        empty(service.data(name))
-    service.start(flags=["--hold", "--from", history / "data"])
-    flags = ["--import", site.dir / "office.toml", "--identity", history / "service.pem"]
-    require(service.recover(*flags).ok, "the import failed")
+    service = importer(site, history / "data")
+    service.start(*service.keepers)
+    require((imported := import_from(service, history / "service.pem")).ok, imported)
     status = service.ask("/v1/transactions/2000", caller="operator", seconds=LONG)[0]
     expect(status == 200, "an imported transaction", status)
 
@@ -33,11 +29,12 @@ def test_history_is_fetched_from_the_machines_of_two_moves_ago(site):
     second, third = (["replica4"], ["replica5"])
     service.prepare(*second)
     service.start(*second)
-    move = ["recover", "--config", service.office / "operator.toml", "--onto", *second]
-    subprocess.run([program(), *move, "--die-after", "publish"], check=False, capture_output=True)
-    service.kill(*THREE)
+    killed_recovery(service, "publish", "--onto", *second)
+    service.kill()
+    for name in (*second, *service.keepers):
+        make_hole(service.data(name), range(5000))
     service.prepare(*third)
-    service.start(*third)
+    service.start(*second, *third, *service.keepers)
     moved = service.recover("--onto", *third)
     require(moved.ok, f"the second move: {moved}")
 
@@ -53,12 +50,13 @@ def test_history_is_fetched_from_the_machines_of_two_moves_ago(site):
 
 @pytest.mark.parametrize("restarted", [THREE, [*THREE, "spare1"]], ids=["replicas", "all"])
 def test_a_backup_on_a_machine_without_a_seat_is_fetched_after_a_restart(site, restarted):
-    service = mirrored(site, snapshot_every=500)
+    service = site.service(snapshot_every=500)
     service.pay(6000)
     backup = service.back_up(site.dir / "backup")
-    service.pay(100)
-    await_mirror(service)
-    lose_disks(service, *THREE)
+    service.pay(1100)
+    await_evidence(service, *THREE)
+    make_hole(later := image_of(service, site.dir / "later"), range(5000))
+    service.restore(later)
     service.prepare("spare1")
     shutil.copytree(backup, service.data("spare1"), dirs_exist_ok=True)
     service.start("spare1")

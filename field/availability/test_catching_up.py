@@ -18,7 +18,7 @@ def test_an_emptied_replica_passes_over_a_damaged_neighbour(site):
     service.pay(1)
     settle(service)
     _, emptied, damaged, *far = leader_first(service)
-    for name in far:
+    for name in (*far, *service.keepers):
         service.links[name].delay = 0.05
     with open_segment(service.data(damaged)).open("r+b") as log:
         head = log.read(61)

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 from rigs.outages import WATCH, leader_first
-from rigs.service import LONG, expect, kedge, require, within
+from rigs.service import KEEPERS, LONG, expect, free_port, kedge, require, table, within
 
 
 def sockets(*words):
@@ -26,8 +26,8 @@ def test_a_node_listens_once_its_ipv6_name_resolves(isolated_site):
     service, config = site.machines(site.dir / "office", ["replica1"]), site.dir / "cluster.toml"
     port = service.ports["replica1"]
     config.write_text(
-        'banks = ["bank"]\nwithout_keepers = true\n'
-        f'[[replicas]]\nname = "replica1"\nurl = "https://late.test:{port}"\n'
+        f'banks = ["bank"]\n[[replicas]]\nname = "replica1"\nurl = "https://late.test:{port}"\n'
+        + "".join(table("keeper", name, free_port()) for name in KEEPERS[:3])
     )
     require((made := kedge("init", "--config", config, "--dir", service.office)).ok, made)
     service.start()

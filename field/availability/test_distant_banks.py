@@ -30,14 +30,16 @@ def test_a_bank_that_reaches_the_living_replicas_follows_no_fork(isolated_site, 
     require(service.opens(LONG), "the spares are not level")
     witness = Desk(service, site.dir / "witness", THREE)
     living = service.identity.read_text()
-    site.network.cut(service.ports_of(*THREE), service.ports_of(*SPARES))
-    service.signal(signal.SIGSTOP, *THREE)
+    apart = *THREE, *service.lose_keepers(but=service.keepers)
+    site.network.cut(service.ports_of(*apart), service.ports_of(*SPARES))
+    service.signal(signal.SIGSTOP, *apart)
     recover_approved(service, "--accept-loss")
+    site.network.cut(service.ports_of(*apart), service.ports_of(*service.keepers))
     for name in THREE:
         service.links[name].delay = 0 if has_slept else 0.1
-    service.signal(signal.SIGCONT, *THREE)
+    service.signal(signal.SIGCONT, *apart)
     # The replicas may wake to an election. A bank that finds the successor meanwhile rightly halts.
-    with site.network.out_of_clients_reach(service.ports_of(*SPARES)):
+    with site.network.out_of_clients_reach(service.ports_of(*SPARES, *service.keepers)):
         answer = witness.pay("command")
     require(answer == "settled", f"the old service does not commit: {answer}")
 
@@ -45,7 +47,7 @@ def test_a_bank_that_reaches_the_living_replicas_follows_no_fork(isolated_site, 
         desk.urls = [f"https://127.0.0.1:{port}" for port in service.ports_of(*SPARES)]
         assert desk.pay(by) == "settled"
         assert desk.identity.read_text() == living
-    service.kill(*THREE)
+    service.kill(*apart)
     done = idle.run("follow", "--once", "--checkpoint", kept)
     require(done.ok, f"the successor was not one to follow: {done}")
 

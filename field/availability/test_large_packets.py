@@ -4,7 +4,7 @@ import os
 
 from rigs.operators import FIVE
 from rigs.outages import WATCH, expect_payments, leader_first, takes_payments
-from rigs.service import KEEPERS, THREE, expect, kedge, within
+from rigs.service import expect, kedge, within
 
 
 def test_the_others_go_on_without_a_leader_that_can_send_no_block(isolated_site):
@@ -27,8 +27,8 @@ def test_the_status_fails_while_no_block_can_commit(isolated_site):
 
 
 def test_the_others_go_on_without_a_leader_that_can_send_the_keepers_no_block(isolated_site):
-    service, network = isolated_site.service(names=THREE + KEEPERS[:3]), isolated_site.network
+    service, network = isolated_site.service(), isolated_site.network
     leader, *others = leader_first(service)
-    network.drop_large_calls(service.ports[leader], service.ports_of(*KEEPERS[:3]))
+    network.drop_large_calls(service.ports[leader], service.ports_of(*service.keepers))
     takes_payments(service, leader, 100, os.urandom(500).hex())
     expect_payments(service, *others, leader)

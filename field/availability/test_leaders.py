@@ -67,19 +67,17 @@ def test_a_busy_leader_that_only_its_own_site_can_call_gives_way(isolated_site):
     expect(within(WATCH, pays_outside), "payments outside", "none")
 
 
-def test_a_roll_calls_winner_that_reaches_too_few_sites_gives_way(isolated_site):
-    service, network = isolated_site.service(names=SAMPLE), isolated_site.network
+def test_a_roll_calls_winner_that_reaches_too_few_keepers_gives_way(isolated_site):
+    service, network = isolated_site.service(), isolated_site.network
     service.kill()
     service.start()
     require(service.opens(LONG), "closed")
     winner = service.leader()  # Equal logs are ranked by id, so it usually wins again.
-    near = {SAMPLE[winner], "east" if SAMPLE[winner] == "north" else "north"}
-    far = [name for name in SAMPLE if SAMPLE[name] not in near]
     time.sleep(2)
     service.kill()
-    network.cut(service.ports_of(winner), service.ports_of(*far))
+    network.cut(service.ports_of(winner), service.ports_of(*service.keepers[1:]))
     service.start()
-    expect_payments(service, *replicas(7), seconds=WATCH)
+    expect_payments(service, *service.replicas, seconds=WATCH)
 
 
 @pytest.mark.parametrize("count", [3, 5])
@@ -134,10 +132,12 @@ def test_the_service_reopens_without_a_replica_that_cannot_call_out(isolated_sit
     service = isolated_site.service(names=replicas(7))
     listed = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
     mute = min(listed, key=lambda node: node["key"])["name"]  # It wins a tie between equal logs.
-    others = [name for name in service.names if name != mute]
+    others = [name for name in service.replicas if name != mute]
     time.sleep(2)
     service.kill()
-    isolated_site.network.block(service.ports_of(*others), callers=service.ports_of(mute))
+    isolated_site.network.block(
+        service.ports_of(*others, *service.keepers), callers=service.ports_of(mute)
+    )
     service.start()
     expect_payments(service, *others)
 

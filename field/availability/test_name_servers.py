@@ -5,7 +5,7 @@ import subprocess
 import threading
 from contextlib import suppress
 
-from rigs.service import LONG, THREE, expect, kedge, require
+from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require
 
 
 def name_server(site, address, answers):
@@ -34,13 +34,14 @@ def test_a_service_opens_and_recovers_beside_a_silent_name_server(isolated_site)
     subprocess.run(["mount", "--bind", listing, "/etc/resolv.conf"], check=True)
     site.callback(subprocess.run, ["umount", "--lazy", "/etc/resolv.conf"], check=True)
 
-    service, config = site.machines(site.dir / "office", THREE), site.dir / "cluster.toml"
+    service = site.machines(site.dir / "office", THREE + KEEPERS[:3])
+    config = site.dir / "cluster.toml"
     tables = (
-        f'[[replicas]]\nname = "{name}"\nurl = "https://{name}.kedge.test:{port}"\n'
+        f'[[{service.role(name)}s]]\nname = "{name}"\nurl = "https://{name}.kedge.test:{port}"\n'
         f'listen = "127.0.0.1:{port}"\n'
         for name, port in service.ports.items()
     )
-    config.write_text('banks = ["bank"]\nwithout_keepers = true\n' + "".join(tables))
+    config.write_text('banks = ["bank"]\n' + "".join(tables))
     require(kedge("init", "--config", config, "--dir", service.office).ok, "no service")
     service.start()
     for words in ("directory", "--timeout", LONG), ("status",):

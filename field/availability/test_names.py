@@ -4,7 +4,7 @@ import os
 import subprocess
 from unittest.mock import patch
 
-from rigs.service import THREE, kedge, require, within
+from rigs.service import KEEPERS, THREE, kedge, require, within
 
 NAME = "only-ipv6.test"
 # Stands in for the site's DNS, for the programs that the test starts.
@@ -27,12 +27,12 @@ def test_a_service_whose_names_have_only_ipv6_addresses_opens_and_pays(site):
     library, config = site.dir / "resolver.so", site.dir / "cluster.toml"
     compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-ldl", "-o", library]
     subprocess.run(compiler, input=RESOLVER, text=True, check=True)
-    service = site.machines(site.dir / "office", THREE)
+    service = site.machines(site.dir / "office", THREE + KEEPERS[:3])
     tables = [
-        f'[[replicas]]\nname = "{name}"\nurl = "https://{NAME}:{port}"'
+        f'[[{service.role(name)}s]]\nname = "{name}"\nurl = "https://{NAME}:{port}"'
         for name, port in service.ports.items()
     ]
-    config.write_text("\n".join(['banks = ["bank"]', "without_keepers = true", *tables]))
+    config.write_text("\n".join(['banks = ["bank"]', *tables]))
 
     with patch.dict(os.environ, LD_PRELOAD=str(library)):
         require(kedge("init", "--config", config, "--dir", service.office).ok, "init failed")

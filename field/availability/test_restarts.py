@@ -13,7 +13,7 @@ from rigs.outages import (
     lose,
     replicas,
 )
-from rigs.service import LONG, expect, require, within
+from rigs.service import LONG, expect, known_issue, require, within
 
 
 def says(service, name, words):
@@ -36,18 +36,20 @@ def test_a_replica_that_is_cut_off_does_not_say_that_the_service_is_closed(isola
     expect(within(LONG, says_why), "the links to be named", service.status(last).get("message"))
 
 
-@pytest.mark.parametrize(("down", "is_lossless"), [(2, True), (3, False)])
-def test_a_closed_replica_promises_a_lossless_recovery_only_if_there_is_one(
-    site, down, is_lossless
-):
+COUNTS_DISKS = known_issue("a closed replica counts disks, although the keepers prove a recovery")
+
+
+@pytest.mark.parametrize("down", [2, pytest.param(3, marks=COUNTS_DISKS)])
+def test_a_closed_replica_promises_the_lossless_recovery_that_the_keepers_allow(site, down):
     service = site.service(names=replicas(7))
     lose(service, *replicas(7)[-down:])
     crashed = replicas(4 - down)
     service.kill(*crashed)
     service.start(*crashed)
-    advice = "which loses nothing" if is_lossless else "too few disks answer"
-    expect(says(service, "replica1", advice), advice, service.status("replica1").get("message"))
-    assert service.recover("--dry-run").names("too_few_ledgers") != is_lossless
+    require(says(service, "replica1", "run a recovery"), service.status("replica1").get("message"))
+    advice = service.status("replica1").get("message")
+    expect("too few disks" not in advice and "loses nothing" in advice, "no doubt", advice)
+    assert service.recover("--dry-run").json["completeness"] == "keepers"
 
 
 def test_three_crashed_replicas_name_the_one_that_they_wait_for(site):

@@ -30,7 +30,7 @@ def test_emptied_replica_on_a_slow_link(site):
 def test_lagging_replica_on_a_slow_link(site):
     """The leader's messages each take longer to arrive than any fixed limit would allow."""
     service = site.service(snapshot_every=200_000, proxied=True)
-    lagging = next(name for name in service.names if name != service.leader())
+    lagging = next(name for name in service.replicas if name != service.leader())
     service.stop(lagging)
     service.pay(9000, reference="x" * 950)
     service.slow_down(600_000)
@@ -97,12 +97,12 @@ def test_a_pause_of_the_followers_leaves_no_outcome_unknown(site):
     service, statuses = site.service(), []
 
     def newest_term():
-        return max(service.status(name).get("term", 0) for name in service.names)
+        return max(service.status(name).get("term", 0) for name in service.replicas)
 
     for sequence in range(1, 13):
         leader = service.leader()
         term = service.status(leader)["term"]
-        followers = [service.processes[name] for name in service.names if name != leader]
+        followers = [service.processes[name] for name in service.replicas if name != leader]
 
         def signal_all(number, followers=followers):
             for follower in followers:

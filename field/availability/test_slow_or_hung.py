@@ -153,7 +153,7 @@ def test_slow_or_hung(isolated_site, bucket, monkeypatch, fault, work):
     use_faulty_disks(site)
     archive = SlowBucket(site, bucket, monkeypatch)
     is_proxied = fault.part == "link" and fault.is_slow
-    service = site.service(names=FIVE + KEEPERS[:3], archive="s3://b/ledger", proxied=is_proxied)
+    service = site.service(names=FIVE, archive="s3://b/ledger", proxied=is_proxied)
     trial = Trial(service, fault)
     trial.pay(12)
     trial.expect_current(*service.names)

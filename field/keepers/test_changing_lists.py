@@ -3,27 +3,32 @@
 That moment is short. The others are put back to just before it, which leaves the same disks.
 """
 
+from contextlib import nullcontext
+
 import pytest
 
 from rigs.disasters import expect_nothing_lost, kept_service, lose_everything, machine_images
 from rigs.keepers import counts, heard, holders, name_keepers
 from rigs.keys import change
-from rigs.service import KEEPERS, LONG, require, within
+from rigs.service import KEEPERS, LONG, release, require, within
+from rigs.upgrading import service_without_keepers
 
 
 @pytest.mark.parametrize("newcomers", [KEEPERS, ("keeper6",)], ids=["first", "later"])
 def test_a_list_that_only_a_newcomer_holds_stops_no_recovery(site, newcomers):
-    service = site.service() if newcomers == KEEPERS else kept_service(site)
+    service = service_without_keepers(site) if newcomers == KEEPERS else kept_service(site)
     last = newcomers[-1]
     others = [name for name in KEEPERS if name != last]
-    service.prepare(*newcomers)
-    for name in newcomers[:-1]:
-        service.start(name)
-    name_keepers(service, *newcomers)
-    service.pay(1, "the last")
-    require(within(LONG, lambda: holders(service, "the last", others) == set(others)), "they lag")
-    put_back = machine_images(service, *others)
-    service.start(last)
+    with release("0.5.0") if newcomers == KEEPERS else nullcontext():
+        service.prepare(*newcomers)
+        for name in newcomers[:-1]:
+            service.start(name)
+        name_keepers(service, *newcomers)
+        service.pay(1, "the last")
+        is_held = within(LONG, lambda: holders(service, "the last", others) == set(others))
+        require(is_held, "they lag")
+        put_back = machine_images(service, *others)
+        service.start(last)
     require(within(LONG, lambda: counts(service, last)), "the newcomer is not listed")
     lose_everything(service)
     service.kill(last)

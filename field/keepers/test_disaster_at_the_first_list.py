@@ -4,7 +4,8 @@ import time
 from subprocess import DEVNULL, Popen
 
 from rigs.outages import WATCH, leader_first
-from rigs.service import KEEPERS, SAMPLE, expect, open_segment, program
+from rigs.service import KEEPERS, SAMPLE, expect, open_segment, program, release
+from rigs.upgrading import restart_in_this_release, service_without_keepers
 
 
 def test_a_recovery_does_not_ask_for_more_keepers_while_all_run(site):
@@ -12,22 +13,23 @@ def test_a_recovery_does_not_ask_for_more_keepers_while_all_run(site):
         url = f"127.0.0.1:{service.ports['keeper5']}".encode()
         return open_segment(service.data(leader)).read_bytes().count(url) >= 2
 
-    service = site.service(names=SAMPLE, sites_needed=3)
-    del service.settings["sites_needed"]
-    service.prepare(*KEEPERS)
-    service.start(*KEEPERS)
+    service = service_without_keepers(site, names=SAMPLE, sites_needed=3)
+    with release("0.5.0"):
+        service.prepare(*KEEPERS)
+        service.start(*KEEPERS)
+        words = [program(), "keeper", "add", *KEEPERS, "--dir", service.office]
     leader, *_ = leader_first(service)
     lost = {"north", "west" if SAMPLE[leader] == "west" else "east"}
-    words = [program(), "keeper", "add", *KEEPERS, "--dir", service.office]
     site.callback(site.enter_context(Popen(words, stdin=DEVNULL)).kill)
     deadline = time.monotonic() + WATCH
     while not is_listed() and time.monotonic() < deadline:  # `within` would miss the moment.
         time.sleep(0.001)
     service.kill(*(name for name in SAMPLE if SAMPLE[name] in lost))
+    restart_in_this_release(service)
 
     recovery = service.recover_as_advised()
     expect(not recovery.names("Bring more of them back"), "advice that can be taken", recovery)
     if recovery.names("--without-keepers"):
-        recovery = service.recover_as_advised("--without-keepers")
-        is_said = recovery.names("sites_needed falls from 3") or recovery.names("nothing is lost")
-        expect(is_said, "word of the sites", recovery)
+        service.lose_keepers()
+        recovery = service.recover_as_advised()
+    expect(recovery.ok, "that advice to work", recovery)

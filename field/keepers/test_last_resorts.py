@@ -7,13 +7,8 @@ from rigs.archives import archived_service
 from rigs.disasters import destroy, expect_nothing_lost, kept_service, lose_everything
 from rigs.keepers import copy_machines
 from rigs.operators import await_archive, code, kept, loss_after, settle
-from rigs.service import KEEPERS, LONG, SAMPLE, THREE, expect, kedge, require
-
-
-def give_keepers(service, names):
-    service.prepare(*names)
-    service.start(*names)
-    service.operate("keeper", "add", *names, "--timeout", LONG)
+from rigs.service import KEEPERS, LONG, SAMPLE, THREE, expect, kedge, release, require
+from rigs.upgrading import add_first_keepers, restart_in_this_release, service_without_keepers
 
 
 def lose_all_but(service, backup):
@@ -37,9 +32,11 @@ def test_without_keepers_takes_the_log_of_those_that_are_left(site):
 
 
 def test_prepared_machines_do_not_prove_that_a_service_has_no_keepers(site):
-    service, unused = site.service(), [f"keeper{number}" for number in range(4, 8)]
-    backup = service.back_up(site.dir / "backup")
-    give_keepers(service, KEEPERS[:3])
+    service, unused = service_without_keepers(site), [f"keeper{number}" for number in range(4, 8)]
+    with release("0.5.0"):
+        backup = service.back_up(site.dir / "backup")
+    add_first_keepers(service)
+    restart_in_this_release(service)
     service.pay(100)
     service.prepare(*unused)
     service.start(*unused)
@@ -51,15 +48,27 @@ def test_prepared_machines_do_not_prove_that_a_service_has_no_keepers(site):
     expect_nothing_lost(service, service.recover())
 
 
+def forked_before_the_keepers(site, with_them, without):
+    """Under 0.5.0, replicas go back to before they had keepers, and pay on without them.
+
+    Also gives the last seqno that the keepers hold.
+    """
+    service = service_without_keepers(site)
+    with release("0.5.0"):
+        roll_back = copy_machines(service, site.dir / "images", *THREE)
+        add_first_keepers(service, KEEPERS)
+        service.pay(with_them)
+        held = service.seqno
+        roll_back()
+        service.start(*THREE)
+        for _ in range(3):
+            service.pay(without)
+    restart_in_this_release(service)
+    return service, held
+
+
 def test_a_shorter_branch_that_was_acknowledged_is_a_loss(site):
-    service = site.service()
-    roll_back = copy_machines(service, site.dir / "images", *THREE)
-    give_keepers(service, KEEPERS)
-    service.pay(100)
-    roll_back()
-    service.start(*THREE)
-    for _ in range(3):
-        service.pay(1)
+    service, _ = forked_before_the_keepers(site, with_them=100, without=1)
     recovery = service.recover()
     expect(recovery.json.get("completeness") != "keepers", "no claim of no loss", recovery)
 
@@ -74,15 +83,7 @@ def test_a_number_of_sites_that_keepers_refuse_stops_no_payment(site):
 
 
 def test_a_loss_is_dated_before_the_keepers_payments_that_it_drops(site):
-    service = site.service()
-    roll_back = copy_machines(service, site.dir / "images", *THREE)
-    give_keepers(service, KEEPERS)
-    service.pay(1)
-    dropped = service.seqno
-    roll_back()
-    service.start(*THREE)
-    for _ in range(3):
-        service.pay(100)
+    service, dropped = forked_before_the_keepers(site, with_them=1, without=100)
     service.recover()
     recovery = service.recover_as_advised("--without-keepers")
     after = loss_after(recovery)

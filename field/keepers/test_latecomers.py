@@ -90,7 +90,7 @@ def test_a_keeper_is_added_after_the_archive_was_lost(site, replicas_merge):
 
 
 def test_keepers_that_are_named_but_not_listed_follow_a_recovery(site):
-    service, named = site.service(), KEEPERS[:3]
+    service, named = site.service(), ("keeper4", "keeper5", "keeper6")
     service.prepare(*named)
     early = named[:2]
     service.start(*early)

@@ -3,7 +3,7 @@
 import pytest
 
 from rigs.operators import APPROVALS, approve, change, directory, request_of
-from rigs.outages import replicas
+from rigs.outages import lose, replicas
 from rigs.service import LONG, THREE, expect, kedge, known_issue, require
 
 FORCE = {"Kedge-Force": "true"}
@@ -18,12 +18,11 @@ def test_one_operator_revokes_no_key(site, kind):
 
 
 def test_one_operator_forces_no_removal(site):
-    names = {**dict.fromkeys(THREE, "north"), "spare1": "south", "spare2": "west"}
-    service, plan = site.service(names=names, sites_needed=2, **APPROVALS), site.dir / "plan.json"
-    request = request_of(service, ("spare", "remove", "spare1"), plan, APPROVALS)
-    service.kill("spare2")
-    words = "spare", "remove", "spare1", "--approved", plan, "--dir", service.office
-    require((refusal := kedge(*words, "--timeout", LONG)).names("payments would stop"), refusal)
+    service, plan = site.service(names=replicas(5), **APPROVALS), site.dir / "plan.json"
+    request = request_of(service, ("replica", "remove", "replica4"), plan, APPROVALS)
+    lose(service, "replica5")
+    words = "replica", "remove", "replica4", "--approved", plan, "--dir", service.office
+    require((refusal := kedge(*words, "--timeout", LONG)).names("--force"), refusal)
     forced = kedge(*words, "--force", "--timeout", 10)
     expect(forced.names("not_approved"), "not_approved", forced)
     answer = service.ask("/v1/directory", request, "operator", LONG, FORCE)

@@ -46,10 +46,11 @@ def test_root_cannot_name_a_key_that_has_another_role(site, key):
     use_key(service, service.office / key)
     for name in THREE:
         shutil.copy(service.office / "operator.pem", service.node(name))
+    keepers = service.lose_keepers()
     service.start(flags=["--hold"])
     expect_early_refusal(service, "not_admitted")
     service.stop()
-    service.start()
+    service.start(*THREE, *keepers)
     expect(within(LONG, service.try_to_pay), "payments under the same identity", "none")
 
 

@@ -9,7 +9,7 @@ from rigs.bank_programs import Desk
 from rigs.descriptions import apply, approved_plan, edit
 from rigs.holds import add_payee, decide, hold, pay
 from rigs.operators import APPROVALS, approve, change, code, directory, kept, planned, request_of
-from rigs.service import KEEPERS, LONG, NO_LIMIT, THREE, kedge, within
+from rigs.service import LONG, NO_LIMIT, kedge, within
 
 
 def as_operator(service, *words):
@@ -17,7 +17,7 @@ def as_operator(service, *words):
 
 
 def test_a_stop_holds_against_the_banks_own_key_until_operators_lift_it(site):
-    service = site.service(names=(*THREE, *KEEPERS[:3]), **APPROVALS)
+    service = site.service(**APPROVALS)
     stolen, one = service.office / "banks/bank.pem", [Payment("A", "B", 1, "EUR")]
     bank = site.enter_context(closing(Desk(service, site.dir / "desk").client(patience=LONG)))
     channel = bank.channel("thief")
@@ -147,7 +147,7 @@ def test_one_operator_grants_no_credit_where_there_is_no_cap(site):
 
 
 def test_one_operator_can_freeze_an_account_but_not_unfreeze_it(site):
-    service = site.service(names=(*THREE, *KEEPERS[:3]), **APPROVALS)
+    service = site.service(**APPROVALS)
 
     def frozen():
         return [service.ask(f"/v1/accounts/{id}")[1]["frozen"] for id in "AB"]

@@ -9,6 +9,7 @@ import pytest
 from kedge import AccountChange, Client
 from rigs.operators import APPROVALS, change, request_of
 from rigs.service import LONG, THREE, expect, kedge, release, require
+from rigs.upgrading import upgrade
 
 UNFREEZE = {"changes": [{"id": "A", "frozen": False}]}
 
@@ -21,8 +22,8 @@ def behind_a_paused_follower(service, first, then):
     """`first` is sent to a follower that is paused, and answered by another replica. The follower
     wakes after `then`."""
     leader = service.leader()
-    follower = next(name for name in service.names if name != leader)
-    ports = service.ports_of(follower, *set(service.names) - {follower})
+    follower = next(name for name in service.replicas if name != leader)
+    ports = service.ports_of(follower, *set(service.replicas) - {follower})
     with Client(
         [f"https://127.0.0.1:{port}" for port in ports],
         identity=service.identity,
@@ -166,13 +167,13 @@ def test_a_revocation_wins_over_another_operator_who_restates_the_key(site):
     assert service.ask("/v1/accounts/A", caller="gateway", seconds=LONG)[0] == 403
 
 
-def test_a_late_attempt_does_not_lower_the_sites_needed_again(site):
-    service = site.service(names=dict(zip(THREE, "abc", strict=True)), sites_needed=2)
-    deliver = late_attempt(service, {"sites_needed": 1})
-    for needed in 1, 3:
-        service.operate("policy", "--sites-needed", needed)
+def test_a_late_attempt_does_not_lower_a_setting_again(site):
+    service = site.service(recover_after="2h")
+    deliver = late_attempt(service, {"recover_after_ms": 3_600_000})
+    for time_given in "1h", "3h":
+        service.operate("policy", "--recover-after", time_given)
     expect((answer := deliver())[0] == 409, "it to be turned back", answer)
-    assert service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["sites_needed"] == 3
+    assert service.ask("/v1/directory", caller="operator")[1]["recover_after_ms"] == 10_800_000
 
 
 def test_a_late_attempt_with_no_precondition_does_not_undo_a_freeze(site):
@@ -192,9 +193,10 @@ def test_a_late_attempt_with_no_precondition_does_not_undo_a_revocation(site, si
         service.operate("key", "revoke", key)
     if since == "a recovery":
         require(service.recover().ok, "no recovery")
-    if since != "nothing":
         service.stop()
         service.start()
+    if since == "the upgrade":
+        upgrade(service)
     answer = service.ask("/v1/directory", addition, "operator", LONG)
     expect(answer[0] == 409, "it to be turned back", answer)
     assert service.ask("/v1/accounts/A", caller="gateway", seconds=LONG)[0] == 403

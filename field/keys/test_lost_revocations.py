@@ -62,6 +62,7 @@ def test_a_node_that_returns_names_the_revocations_that_the_directory_lacks(site
     service.pay(1)
     require(service.opens(LONG), "some node is behind")
     service.kill()
+    service.lose_keepers()
     others = [name for name in service.names if name != witness]
     for name in others:
         empty(service.data(name))
@@ -80,15 +81,18 @@ def test_a_node_that_returns_names_the_revocations_that_the_directory_lacks(site
     expect_named_until_revoked(service, witness, keys["stolen"])
 
 
-def test_spares_that_ransomware_reached_are_removed(site):
-    service = site.service(names=SAMPLE, sites_needed=3, **APPROVALS)
+@pytest.mark.parametrize("keepers", ["left", "lost"])
+def test_spares_that_ransomware_reached_are_removed(site, keepers):
+    service = site.service(names=SAMPLE, **APPROVALS)
     service.pay(100)
     settle(service)
     reached = {name for name, place in SAMPLE.items() if place in ("north", "south")}
     service.kill(*reached)
     service.sites |= zip(CLEAN, ("one", "two", "three"), strict=True)
     add_clean_machines(service)
-    dry_run, plan = planned(service, "--accept-loss")
+    if keepers == "lost":
+        service.lose_keepers()
+    dry_run, plan = planned(service, *["--accept-loss"] * (keepers == "lost"))
     expect(dry_run.ok, "a plan", dry_run)
     recovery = service.recover("--approved", plan)
     expect(recovery.ok, "a recovery", recovery)
@@ -107,6 +111,7 @@ def test_a_replica_that_joined_after_the_backup_keeps_a_revoked_key_out(site):
     service.pay(1)
     settle(service)
     service.kill()
+    service.lose_keepers()
     empty(service.data("replica4"))
     service.prepare(*CLEAN)
     shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)

@@ -14,6 +14,7 @@ from rigs.service import LONG, THREE, empty, expect, kedge, require
 
 def lose_all(service, names, backup, holder):
     service.kill()
+    service.lose_keepers()
     for name in names:
         empty(service.data(name))
     shutil.copytree(backup, service.data(holder), dirs_exist_ok=True)
@@ -39,9 +40,9 @@ def test_the_way_back_keeps_a_revocation_whichever_machine_mints(site, backup_on
         service.start("replica0")
         onto = ("replica0", *THREE[:2])
     if certificate == "the earlier":
-        for name in service.names:
+        for name in service.replicas:
             shutil.copy(first, service.node(name) / "service.pem")
-    lose_all(service, service.names, backup, onto[0])
+    lose_all(service, service.replicas, backup, onto[0])
     flags = "--identity", first, "--supersede", left.json["fingerprint"], "--onto", ",".join(onto)
     plan = site.dir / "plan.json"
     dry_run = service.recover_as_advised("--dry-run", "--plan", plan, *flags)
@@ -132,6 +133,7 @@ def test_a_note_of_the_branch_that_is_left_undoes_no_revocation_in_the_history_t
     settle(service, *THREE)
     office = copy_office(service, "older")
     service.kill(*THREE)
+    service.lose_keepers()
     service.start(*spares)
     require((left := service.recover_as_advised()).ok, left)
     service.pay(500)
@@ -140,6 +142,7 @@ def test_a_note_of_the_branch_that_is_left_undoes_no_revocation_in_the_history_t
     service.pay(1)
     settle(service, *spares)
     service.kill(*spares)
+    service.lose_keepers()
     for name in spares:
         empty(service.data(name))
     shutil.copy(office / "operator.toml", service.office)

@@ -11,19 +11,14 @@ from rigs.service import LONG, expect, kedge, within
 NEW = "spare7"
 
 
-def obeys(service, name, folder):
-    """Whether the machine searches the archive for the key in `folder`."""
-    return kedge(
-        "recover", "--config", folder / "operator.toml", "--dry-run", "--onto", name
-    ).names("accept-loss-after")
-
-
-def folder_with(service, operator):
-    """The thief's copy of the operator's folder."""
+def obeys(service, operator):
+    """Whether the new machine searches the archive for a thief with that key and the office."""
+    words = [*service.recovery_words("--dry-run", "--onto", NEW)]
     folder = copy_office(service, f"thief-of-{operator}")
     for kind in ("pem", "key"):
         shutil.copy(folder / f"operators/{operator}.{kind}", folder / f"operator.{kind}")
-    return folder
+    words[words.index("--config") + 1] = folder / "operator.toml"
+    return kedge(*words).names("accept-loss-after")
 
 
 @pytest.fixture
@@ -44,17 +39,19 @@ def test_a_key_that_is_revoked_while_the_machine_waits_stays_out_after_a_disaste
     service.operate("key", "revoke", stolen)
     within(LONG, (service.data(NEW) / "revoked-operators").exists)
     service.kill()
+    service.lose_keepers()
     service.start(NEW)
-    expect(not obeys(service, NEW, folder_with(service, operator)), "a refusal", "a search")
-    assert obeys(service, NEW, folder_with(service, "operator3"))
+    expect(not obeys(service, operator), "a refusal", "a search")
+    assert obeys(service, "operator3")
 
 
 def test_a_machine_that_is_prepared_in_a_disaster_is_not_given_a_revoked_key(service):
     service.operate("key", "revoke", service.office / "operators/operator2.pem")
     service.kill()
+    service.lose_keepers()
     add_clean_machines(service, [NEW])
-    expect(not obeys(service, NEW, folder_with(service, "operator2")), "a refusal", "a search")
-    assert obeys(service, NEW, folder_with(service, "operator3"))
+    expect(not obeys(service, "operator2"), "a refusal", "a search")
+    assert obeys(service, "operator3")
 
 
 def test_no_machine_is_prepared_from_a_folder_whose_own_key_is_revoked(service):

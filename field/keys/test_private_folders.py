@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from rigs.service import expect, kedge, require
+from rigs.service import LONG, expect, kedge, require
 
 
 @pytest.fixture(autouse=True)
@@ -20,17 +20,23 @@ def expect_private(folder):
     expect(mode & 0o077 == 0, f"only its owner to enter {folder.name}", oct(mode))
 
 
+def last_resort(service):
+    """Only it leaves an opening in the office."""
+    service.lose_keepers()
+    require((recovery := service.recover_as_advised()).ok, recovery)
+
+
 def test_the_opening_that_a_recovery_keeps(site):
     service = site.service()
     service.pay(1500)
-    require(service.recover().ok, "the recovery failed")
+    last_resort(service)
     expect_private(service.office / "service.opening")
 
 
 def test_an_opening_that_was_readable_by_all(service):
     (opening := service.office / "service.opening").mkdir(0o705)
     service.pay(1)
-    require(service.recover().ok, "the recovery failed")
+    last_resort(service)
     expect_private(opening)
 
 
@@ -50,9 +56,9 @@ def test_the_archive_of_a_cluster_that_opens_from_a_history(site):
 
 def test_an_opening_that_was_readable_by_all_waits_for_no_recovery(service):
     service.pay(1)
-    require(service.recover().ok, "the recovery failed")
+    last_resort(service)
     (opening := service.office / "service.opening").chmod(0o705)
-    service.operate("directory")
+    service.operate("directory", "--timeout", LONG)
     expect_private(opening)
 
 

@@ -61,7 +61,7 @@ def test_a_bank_that_reaches_only_a_mirror_reads_there(isolated_site):
     service, network = isolated_site.service(names=(*THREE, "mirror1")), isolated_site.network
     service.pay(3)
     desk, group = Desk(service, isolated_site.dir / "desk", ["mirror1"]), network.group_of(999)
-    network.block(service.ports_of(*THREE), [group])
+    network.block(service.ports_of(*THREE, *service.keepers), [group])
     files = "--identity", desk.identity, "--cert", desk.certificate, "--key", desk.key
     for reader in (
         [program(), "--json", "balance", "B", "--url", *desk.urls, *files, "--timeout", str(LONG)],
@@ -94,12 +94,13 @@ def test_python_without_its_dependencies_passes_a_mirror_for_a_replica(site):
 
 
 def upgraded_from_0_1_0(site):
-    """Its certificate names no roster."""
+    """To 0.5.0, the last that serves under its certificate, which names no roster."""
     with release("0.1.0"):
         service = site.service(names=(*THREE, "mirror1"))
         service.pay(3)
         service.stop()
-    service.start()
+    with release("0.5.0"):
+        service.start()
     require(service.opens(LONG), "not open")
     return service
 

@@ -239,7 +239,7 @@ def test_a_recovery_writes_no_table_again_that_the_operator_has_deleted(site, is
     add_clean_machines(service, ["replica4"])
     # replica4 is as one that was prepared from a file of its own.
     strike(service, "replica3", "spare1", "replica4")
-    onto = ("--onto", ",".join(service.names))
+    onto = ("--onto", ",".join(name for name in service.names if name not in service.keepers))
     if is_rerun:
         killed_recovery(service, "publish", *onto)
     recovered = service.recover(*onto)

@@ -6,12 +6,14 @@ import subprocess
 import pytest
 
 from rigs.descriptions import apply, description, listed, strike, voters
+from rigs.gaps import hide_first_segment
 from rigs.keys import change
 from rigs.operators import await_evidence, directory, settle
 from rigs.service import (
     HUNG,
     LONG,
     THREE,
+    empty,
     expect,
     free_port,
     program,
@@ -27,17 +29,24 @@ def begin(site, service, *words):
     return command
 
 
-def slow_history(site, service):
-    """Gives replica1 a history that takes minutes to fetch over its link, and gives that link."""
+def slow_history(service):
+    """Gives replica1 a history that takes minutes to fetch, from it or from the keepers."""
     for _ in range(60):
         service.pay(250, os.urandom(500).hex())
     service.pay(2500)
     await_evidence(service, "replica1")
     require(within(LONG, lambda: service.status("replica1").get("history_complete")), "history")
-    link = service.links.pop("replica1")
-    site.callback(link.close)
-    link.rate = 80_000
-    return link
+    service.slow_down(rate=30_000)
+
+
+def with_history_on_one_replica(site, **settings):
+    """replica1 alone has the first segment, and cannot hand it to the two that join."""
+    service = site.service(names=THREE[:1], **settings)
+    service.pay(2500)
+    put_back = hide_first_segment(service, "replica1")
+    for name in THREE[1:]:
+        add_replica(service, name)
+    return service, put_back
 
 
 def add_replica(service, name):
@@ -46,10 +55,10 @@ def add_replica(service, name):
     service.operate("replica", "add", name, "--timeout", LONG)
 
 
-def ask_for_replacement(service, old, site="elsewhere"):
+def ask_for_replacement(service, old):
     """In one request, by a newcomer that never starts."""
     newcomer = {"name": "new", "url": f"https://127.0.0.1:{free_port()}", "key": "ab" * 32}
-    changes = [{"add_replica": newcomer}, {"site": {"name": "new", "site": site}}]
+    changes = [{"add_replica": newcomer}, {"site": {"name": "new", "site": "elsewhere"}}]
     request = {"changes": [*changes, {"remove_replica": {"name": old}}]}
     replaced = service.ask("/v1/directory", request, "operator", LONG, {"Kedge-Force": "true"})
     require(replaced[0] == 200, replaced)
@@ -65,21 +74,21 @@ def expect_erasure(service, name):
 
 def test_a_forced_removal_takes_the_vote_at_once_and_the_history_still_follows(site):
     service = site.service(names=THREE[:1], proxied=True)
-    link = slow_history(site, service)
+    slow_history(service)
     add_replica(service, "replica2")
     removal = begin(site, service, "replica", "remove", "replica1", "--force")
     within(LONG, lambda: removal.poll() is not None)
     expect(removal.poll() == 0, "the removal", service.status("replica2").get("voters"))
     service.pay(1)
     assert service.is_running("replica1")
-    link.rate = None
+    service.slow_down()
     assert within(LONG, lambda: not service.is_running("replica1"))
     assert service.payments_from(1) == (service.paid, 200)
 
 
 def test_a_recovery_does_not_make_a_replacement_succeed_without_the_history(site):
     service = site.service(names=THREE[:1], proxied=True)
-    link = slow_history(site, service)
+    slow_history(service)
     add_replica(service, "replica2")
     replacement = begin(site, service, "replica", "replace", "replica1", "replica2")
 
@@ -89,7 +98,7 @@ def test_a_recovery_does_not_make_a_replacement_succeed_without_the_history(site
     require(within(LONG, is_unlisted), "the replacement did not begin")
     require((recovery := service.recover()).ok, recovery)
     if not within(3, lambda: replacement.poll() is not None):
-        link.rate = None
+        service.slow_down()
     has_succeeded = replacement.wait(LONG) == 0
     service.kill("replica1")
     readable = has_succeeded and service.payments_from(1)[0]
@@ -97,38 +106,27 @@ def test_a_recovery_does_not_make_a_replacement_succeed_without_the_history(site
 
 
 def test_apply_waits_for_the_history_of_a_replica_that_the_others_do_not_watch(site):
-    service = site.service(names=THREE[:1], proxied=True, operators=2)
-    slow_history(site, service)
-    for name in THREE[1:]:
-        add_replica(service, name)
+    service, put_back = with_history_on_one_replica(site, operators=2)
     strike(service, "replica1")
     first = begin(site, service, "apply")
     require(within(LONG, lambda: "replica1" not in listed(service, "replica")), "no removal")
     first.kill()
     require((recovery := service.recover()).ok, recovery)
     service.stop("replica1")
-    applied = apply(service)
-    if not applied.names("history_incomplete"):
-        # On a very slow machine the others have fetched it all meanwhile.
-        are_whole = all(service.status(name).get("history_complete") for name in THREE[1:])
-        expect(applied.ok and are_whole, "history_incomplete", applied)
+    put_back()
+    expect((applied := apply(service)).names("history_incomplete"), "a refusal", applied)
 
 
 def test_apply_waits_for_a_replica_that_was_filed_as_removed_before_a_recovery(site):
-    service = site.service(names=THREE[:1], proxied=True)
-    slow_history(site, service)
-    for name in THREE[1:]:
-        add_replica(service, name)
+    service, put_back = with_history_on_one_replica(site)
     service.stop("replica1")
+    put_back()
     removal = begin(site, service, "replica", "remove", "replica1")
     require(within(LONG, lambda: "replica1" not in description(service).read_text()), "not filed")
     removal.kill()
     require((recovery := service.recover()).ok, recovery)
     service.operate("follow", "--once", "--accept", recovery.json["fingerprint"])
-    applied = apply(service)
-    # On a very slow machine the others have fetched it all meanwhile.
-    are_whole = any(service.status(name).get("history_complete") for name in THREE[1:])
-    expect(applied.names("history_incomplete") or are_whole, "history_incomplete", applied)
+    expect((applied := apply(service)).names("history_incomplete"), "a refusal", applied)
     service.operate("replica", "remove", "replica1", "--force", "--timeout", LONG)
     expect((applied := apply(service)).ok, "success once its disk is given up", applied)
 
@@ -150,16 +148,18 @@ def test_a_hand_over_is_not_asked_for_again_after_a_recovery(site):
     expect(not any(leaving), "nobody leaving", leaving)
 
 
-@pytest.mark.parametrize("is_down", [False, True], ids=["running", "down"])
-def test_a_removed_replica_that_still_voted_at_a_recovery_erases_its_keys(site, is_down):
+@pytest.mark.parametrize("state", ["running", "down", "emptied"])
+def test_a_removed_replica_that_still_voted_at_a_recovery_erases_its_keys(site, state):
     service = site.service()
     ask_for_replacement(service, "replica3")
     settle(service)
     require("replica3" in voters(service), "it has left")
-    if is_down:
+    if state != "running":
         service.stop("replica3")
+    if state == "emptied":
+        empty(service.data("replica3"))
     require((recovery := service.recover("--onto", "replica1,replica2")).ok, recovery)
-    if is_down:
+    if state != "running":
         service.start("replica3")
     expect_erasure(service, "replica3")
 

@@ -3,7 +3,8 @@
 import json
 
 from rigs.bank_programs import Desk
-from rigs.service import KEEPERS, LONG, THREE, kedge, require, within
+from rigs.service import KEEPERS, LONG, THREE, kedge, release, require, within
+from rigs.upgrading import restart_in_this_release, service_without_keepers
 
 
 def says(service, words):
@@ -26,7 +27,7 @@ def approved(service, *words):
 
 
 def test_a_running_service_is_given_keepers_and_a_connected_bank_pins_them(site):
-    service = site.service(operators_needed=2)
+    service = service_without_keepers(site, operators_needed=2)
     desk = Desk(service, site.dir / "desk")
     bank = site.enter_context(desk.client())
 
@@ -35,13 +36,17 @@ def test_a_running_service_is_given_keepers_and_a_connected_bank_pins_them(site)
         listed = json.loads((desk.dir / "service.pem.state").read_text())["keepers"]
         return tuple(keeper["name"] for keeper in listed["keepers"]) if listed else ()
 
-    assert says(service, "It has no keepers") and not pinned()
-    service.prepare(*KEEPERS[:4])
-    service.start(*KEEPERS[:4])
-    assert kedge("keeper", "add", *KEEPERS[:3], "--dir", service.office).names("must approve")
-    assert approved(service, "keeper", "add", *KEEPERS[:2]).names("at least 3")
-    assert (done := approved(service, "keeper", "add", *KEEPERS[:3])).ok, done
+    with release("0.5.0"):
+        assert says(service, "It has no keepers") and not pinned()
+        service.prepare(*KEEPERS[:4])
+        service.start(*KEEPERS[:4])
+        assert approved(service, "keeper", "add", *KEEPERS[:2]).names("at least 3")
+        assert (done := approved(service, "keeper", "add", *KEEPERS[:3])).ok, done
     assert pinned() == KEEPERS[:3]
+    restart_in_this_release(service)
+    assert kedge("keeper", "add", "keeper4", "--dir", service.office, "--timeout", LONG).names(
+        "must approve"
+    )
     assert says(service, "A recovery is due: the certificate is older than the keepers")
 
     assert approved(service, "keeper", "remove", "keeper1").names("at least 3")

@@ -122,5 +122,5 @@ def test_a_repeat_finishes_a_replacement_with_all_history(site, then):
         service.kill(old)
         service.names.remove(old)
         del service.ports[old]
-        expect(listed(service, "replica") == set(service.names), service.names, "others")
+        expect(listed(service, "replica") == set(service.replicas), service.replicas, "others")
         expect(service.payments_from(1) == (service.paid, 200), "all history", "less")

@@ -7,6 +7,7 @@ import tomllib
 from rigs.descriptions import apply, description, listed
 from rigs.operators import APPROVALS, CLEAN, add_clean_machines, await_archive, change, copy_office
 from rigs.service import LONG, expect, free_port, kedge, program, release, require
+from rigs.upgrading import upgrade
 
 
 def test_adding_a_node_again_from_an_older_folder_does_not_move_it_back(site):
@@ -94,8 +95,7 @@ def test_admitting_all_takes_back_no_mirror_that_0_4_0_has_revoked(site):
         service = site.service(names=("replica1", "mirror1", "mirror2"), operators=2)
         older = copy_office(service, "older")
         service.operate("mirror", "revoke", "mirror1")
-        service.stop()
-    service.start("replica1")
+    upgrade(service)
     refused = kedge("mirror", "admit", "--all", "--dir", older, "--timeout", LONG)
     expect(not refused.ok and refused.names("once revoked: mirror1."), "a refusal", refused)
     service.operate("mirror", "admit", "--all")

@@ -11,8 +11,9 @@ from itertools import count
 import pytest
 
 from rigs.disks import hang_disks, mend_disks, slow_disks, use_faulty_disks
+from rigs.gaps import await_history, hide_first_segment
 from rigs.keys import ask_to_change
-from rigs.operators import APPROVALS, await_evidence, request_of
+from rigs.operators import APPROVALS, request_of
 from rigs.outages import WATCH, leader_first, lose, replicas, takes_payments
 from rigs.service import (
     LONG,
@@ -33,13 +34,15 @@ def service_keys(service, name):
     return list(service.node(name).glob("service-*.key"))
 
 
+def first_segment(service, name):
+    return min(service.data(name).glob("ledger/*-*-*.segment"))
+
+
 def test_the_only_replica_leaves_once_its_replacement_has_the_history(site):
     service = site.service(names=THREE[:1], snapshot_every=250)
     service.pay(2000)
     # The newcomer cannot fetch this one for now, as if the link were slow.
-    first = min(service.data("replica1").glob("ledger/*-*-*.segment"))
-    require(within(LONG, lambda: service.status("replica1").get("history_complete")), "history")
-    hidden = first.rename(site.dir / "hidden")
+    put_back = hide_first_segment(service, "replica1")
     service.prepare("replica2")
     service.start("replica2")
     words = ("replica", "replace", "replica1", "replica2", "--dir", service.office)
@@ -49,7 +52,7 @@ def test_the_only_replica_leaves_once_its_replacement_has_the_history(site):
     require(within(LONG, lambda: "replica2" in service.status("replica2").get("voters", [])), "add")
     has_left = within(3, lambda: not service.is_running("replica1"))
     expect(not has_left, "replica1 to stay", "its exit")
-    hidden.rename(first)
+    put_back()
     assert replacing.wait(LONG) == 0
     assert within(LONG, lambda: not service.is_running("replica1"))
     assert sealed_ends(service.data("replica1")) <= sealed_ends(service.data("replica2"))
@@ -185,17 +188,17 @@ def test_the_status_sees_a_disk_hang_in_the_middle_of_a_removal(site):
 
 @pytest.mark.parametrize("old", ["the follower", "the leader"])
 def test_a_removal_is_checked_during_an_upgrade(site, old):
-    with release("0.4.0"):
+    with release("0.5.0"):
         service = site.service(names=replicas(5))
     leader, asked, *_ = leader_first(service)
-    for name in set(service.names) - {leader if old == "the leader" else asked}:
+    for name in set(service.replicas) - {leader if old == "the leader" else asked}:
         service.stop(name)
         service.start(name)
         require(service.opens(LONG), f"{name} did not come back")
 
     def make_it_follow():
         if service.leader() == asked:
-            with release("0.4.0") if old == "the follower" else nullcontext():
+            with release("0.5.0") if old == "the follower" else nullcontext():
                 service.stop(asked)
                 service.start(asked)
             require(within(LONG, lambda: service.is_current(asked)), f"{asked} did not come back")
@@ -338,17 +341,12 @@ def test_a_forced_removal_does_not_wait_for_anothers_replacement(site):
 def test_a_removal_does_not_succeed_while_only_a_silent_replica_has_some_history(site, returns):
     service = site.service(snapshot_every=250)
     service.pay(2000)
-
-    def are_complete():
-        return all(service.status(name).get("history_complete") for name in THREE)
-
-    await_evidence(service, *THREE)
-    require(service.opens(LONG) and within(LONG, are_complete), "no history")
+    await_history(service)
     service.stop()
-    for name in THREE[:2]:
-        min(service.data(name).glob("ledger/*-*-*.segment")).unlink()
+    for name in (*THREE[:2], *service.keepers):
+        first_segment(service, name).unlink()
     # The one copy is out of reach until its replica is down.
-    first = min(service.data("replica3").glob("ledger/*-*-*.segment"))
+    first = first_segment(service, "replica3")
     hidden = first.rename(site.dir / "hidden")
     service.start()
     require(service.opens(LONG), "closed")
@@ -439,7 +437,8 @@ def expect_to_leave(service, name):
 def test_a_replica_that_restarts_as_it_is_removed_erases_its_keys(site, past):
     service = site.service(names=replicas(4 if past == "none" else 5))
     if past == "an earlier removal":
-        service.operate("replica", "remove", service.names.pop())
+        service.operate("replica", "remove", "replica5")
+        service.names.remove("replica5")
         expect_to_leave(service, "replica5")
     elif past != "none":
         service.pay(1500)

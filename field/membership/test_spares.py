@@ -13,7 +13,7 @@ def test_spares_prepared_before_the_archive(site):
     service = site.service()
     spares = site.add_spares(service, ["spare1", "spare2", "spare3"])
     service.stop()
-    for name in service.names:
+    for name in service.replicas:
         file = service.node(name) / "node.toml"
         file.write_text(f'archive = "{archive}"\n{file.read_text()}')
     service.start()

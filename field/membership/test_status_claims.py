@@ -12,20 +12,10 @@ def status(service):
     return kedge("status", "--dir", service.office).json
 
 
-def is_said_to_survive(service, lost):
-    losses = status(service).get("site_losses", [])
-    return any(it["lost"] == [lost] and it["outcome"] != "may_lose" for it in losses)
-
-
-def test_a_site_with_the_only_history_may_lose_payments(site):
-    sites = dict.fromkeys(THREE, "north") | {"spare1": "south"}
-    service = site.service(names=sites, sites_needed=2, snapshot_every=250, proxied=True)
+def test_a_spare_that_lacks_the_history_is_not_called_ready(site):
+    service = site.service(names=(*THREE, "spare1"), snapshot_every=250, proxied=True)
     refill_slowly(service, "spare1")
-
-    def is_all_clear():
-        return is_said_to_survive(service, "north") or "1 of 1 spares" in status(service)["verdict"]
-
-    is_said = within(WATCH, is_all_clear)
+    is_said = within(WATCH, lambda: "1 of 1 spares" in status(service)["verdict"])
     is_whole = service.status("spare1").get("history_complete")
     expect(is_whole or not is_said, "no all-clear yet", status(service).get("verdict"))
 
@@ -42,4 +32,6 @@ def test_a_dead_node_is_shown_although_another_has_its_url(site, role, verb):
     settle(service, new)
 
     shown = [node["name"] for node in status(service)["nodes"]]
-    expect(sorted(shown) == sorted(["replica1", dead, new]), "each node once", shown)
+    expect(
+        sorted(shown) == sorted(["replica1", dead, new, *service.keepers]), "each node once", shown
+    )

@@ -13,6 +13,7 @@ def test_a_new_machine_that_a_loss_left_without_a_seat_can_be_added(site, holder
     service.pay(2100)
     backup = service.back_up(site.dir / "backup")
     service.kill()
+    service.lose_keepers()
     for name in THREE:
         empty(service.data(name))
     service.prepare("replica4")

@@ -7,6 +7,7 @@ from rigs.keepers import counts, says
 from rigs.operators import APPROVALS
 from rigs.service import KEEPERS, LONG, THREE, empty, require, within
 from rigs.unattended import RECOVER_AFTER, SPARES, pay_as_bank, roles, standing_by
+from rigs.upgrading import add_first_keepers, restart_in_this_release, service_without_keepers
 
 
 def test_keepers_that_were_stopped_while_banks_paid_call_for_a_recovery_once_back(site):
@@ -20,10 +21,9 @@ def test_keepers_that_were_stopped_while_banks_paid_call_for_a_recovery_once_bac
 
 
 def test_spares_that_restart_know_the_keepers_listed_since_their_snapshot(site):
-    service = site.service(names=(*THREE, *SPARES))
-    service.prepare(*KEEPERS)
-    service.start(*KEEPERS)
-    service.operate("keeper", "add", *KEEPERS, "--timeout", LONG)
+    service = service_without_keepers(site, names=(*THREE, *SPARES))
+    add_first_keepers(service, KEEPERS)
+    restart_in_this_release(service)
     service.operate("policy", "--recover-after", RECOVER_AFTER)
     service.identity = shutil.copy(service.identity, site.dir / "bank.pem")
     pay_as_bank(service)
