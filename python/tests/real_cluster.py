@@ -4,6 +4,7 @@ import json
 import os
 import re
 import select
+import shutil
 import signal
 import subprocess
 import time
@@ -47,19 +48,28 @@ class Cluster:
             lines += [f"--- {log}", *log.read_text(errors="replace").splitlines()[-15:]]
         return "\n".join(lines)
 
+    def lose_disks(self, image):
+        """Of a cluster that is down, and its keepers' too. Only replica1 gets one back."""
+        for data in self.home.glob("nodes/*/data"):
+            shutil.rmtree(data)
+        image.rename(self.home / "nodes/replica1/data")
+
     def recover_with_loss(self):
         self.do("recover", *self.flags_for_loss())
 
     def flags_for_loss(self):
-        """Those that accept the loss which the recovery names."""
-        command = [self.program, "cluster", "recover", "--dry-run", "--dir", self.home]
+        """Those of the last resort, which accept the loss that it names."""
+        command = [self.program, "cluster", "recover", "--without-keepers", "--dry-run"]
+        command += ["--dir", self.home]
         refusal = subprocess.run(command, capture_output=True, text=True).stderr
-        return re.findall(r"(--accept-loss-after) (\d+)", refusal)[0]
+        return "--without-keepers", *re.findall(r"(--accept-loss-after) (\d+)", refusal)[0]
+
+    def nodes(self):
+        return json.loads((self.home / "cluster.json").read_text())["nodes"]
 
     def urls(self):
-        return [
-            node["url"] for node in json.loads((self.home / "cluster.json").read_text())["nodes"]
-        ]
+        """Those that a bank is given."""
+        return [node["url"] for node in self.nodes() if node["role"] != "keeper"]
 
     def client(self, name, **more):
         keys = {"certificate": self.home / f"{name}.pem", "key": self.home / f"{name}.key"}
@@ -68,7 +78,7 @@ class Cluster:
     def curl(self, path, *options, node=0):
         bank = ["--cert", self.home / "banks/bank01.pem", "--key", self.home / "banks/bank01.key"]
         command = ["curl", "-fsS", "--retry", "30", "--cacert", self.identity, *bank, *options]
-        return subprocess.check_output([*command, self.urls()[node] + path])
+        return subprocess.check_output([*command, self.nodes()[node]["url"] + path])
 
     def await_first_disk(self):
         """Until replica1 has stored all that was acknowledged."""

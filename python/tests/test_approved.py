@@ -80,15 +80,12 @@ def losing(cluster):
     """Loses what is paid in the block, and recovers with two approvals."""
     nodes, image, plan = (cluster.home / name for name in ("nodes", "image", "plan.json"))
     cluster.await_first_disk()
-    pid = json.loads((cluster.home / "cluster.json").read_text())["nodes"][0]["pid"]
-    os.kill(pid, signal.SIGKILL)
+    os.kill(cluster.nodes()[0]["pid"], signal.SIGKILL)
     cluster.do("stop", "replica1")  # Waits until it has ended.
     shutil.copytree(nodes / "replica1/data", image)
     yield
     cluster.do("down")
-    for data in nodes.glob("*/data"):
-        shutil.rmtree(data)
-    image.rename(nodes / "replica1/data")
+    cluster.lose_disks(image)
     flags = cluster.flags_for_loss()
     cluster.do("recover", *flags, "--dry-run", "--plan", plan)
     for keys in (cluster.home / f"operators/operator{number}" for number in (1, 2)):

@@ -38,7 +38,7 @@ EXAMPLES = {
 def cluster(program, tmp_path):
     cluster = Cluster(program, tmp_path / "cluster")
     try:
-        cluster.do("up", "--replicas", "3", "--keepers", "3", "--banks", "4")
+        cluster.do("up", "--replicas", "3", "--banks", "4")
         yield cluster
     finally:
         cluster.do("down")

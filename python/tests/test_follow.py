@@ -93,8 +93,7 @@ def test_a_distant_bank_halts_without_using_up_its_patience(cluster, held, monke
     with bank(cluster, held) as client:
         client.recoveries()
     cluster.do("down")
-    for name in ("replica2", "replica3"):
-        shutil.rmtree(cluster.home / "nodes" / name / "data")
+    cluster.lose_disks((cluster.home / "nodes/replica1/data").rename(held.with_name("image")))
     cluster.recover_with_loss()
     for name in ("do_handshake", "sendall"):
         monkeypatch.setattr(ssl.SSLSocket, name, after_a_round_trip(getattr(ssl.SSLSocket, name)))
@@ -165,10 +164,7 @@ def test_a_bank_does_not_follow_an_accepted_loss_until_a_person_accepts_it(clust
         (last,) = channel.pay(ONE)
         before = held.read_bytes()
         cluster.do("down")
-        shutil.rmtree(data)
-        shutil.copytree(image, data)
-        for name in ("replica2", "replica3"):
-            shutil.rmtree(cluster.home / "nodes" / name / "data")
+        cluster.lose_disks(image)
         cluster.recover_with_loss()
         with pytest.raises(Halted, match="loss_accepted") as raised:
             client.transaction(last.seqno)

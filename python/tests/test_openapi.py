@@ -16,7 +16,7 @@ from openapi_spec_validator import validate
 from kedge import Hold, Payment
 from kedge.transport import segment
 from kedge.verifier import Anchor, verify_receipt
-from real_cluster import PAYEE, PAYER, Cluster
+from real_cluster import PAYEE, PAYER
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 KEY = "ab" * 32
@@ -181,14 +181,11 @@ def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path,
 
 
 @pytest.fixture
-def keepers_metrics(program, tmp_path):
+def keepers_metrics(cluster):
     """The names of those that only a keeper, or its leader, gives."""
-    cluster = Cluster(program, tmp_path / "cluster")
-    try:
-        cluster.do("up", "--replicas", "1", "--keepers", "3", "--banks", "1")
-        pages = b"".join(cluster.curl("/metrics", node=n) for n in range(len(cluster.urls())))
-    finally:
-        cluster.do("down")
+    with cluster.client("banks/bank01") as bank:
+        bank.account(PAYER)
+    pages = b"".join(cluster.curl("/metrics", node=n) for n in range(len(cluster.nodes())))
     return set(re.findall(r"^kedge_keeper\w+", pages.decode(), re.MULTILINE))
 
 
