@@ -5,7 +5,6 @@ use std::sync::Arc;
 use kedge_reader::{ProvenSegment, Reader, read_all};
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Disk, FileSource, SegmentName, write_atomic};
-use kedge_trust::Code;
 
 use crate::anchored::in_batches;
 use crate::progress::Phase;
@@ -124,7 +123,9 @@ fn is_among(source: &dyn FileSource, disk: &dyn Disk, durable: &[Arc<dyn FileSou
 }
 
 /// A sound copy, or failing that one whose transactions are. The restore may have needed only its
-/// delta or its slice, so the last resort is the one whose summary it used.
+/// delta or its slice, so the last choice is the one whose summary it used. The upkeep mends that later.
+///
+/// A source that cannot be read is not waited for. New keepers would each wait for the others' copies.
 fn best_file(reader: &Reader, segment: &ProvenSegment) -> Result<bytes::Bytes, Error> {
     if let Ok(file) = reader.file(segment, |_, _| Ok(())) {
         return Ok(file.bytes);
@@ -134,7 +135,6 @@ fn best_file(reader: &Reader, segment: &ProvenSegment) -> Result<bytes::Bytes, E
         .map_err(Error::from)
     {
         Ok((copy, _)) => Ok(copy.read_all()?),
-        Err(error) if error.code() == Code::LedgerDamaged => Ok(segment.copy().read_all()?),
-        Err(error) => Err(error),
+        Err(error) => segment.copy().read_all().map_err(|_| error),
     }
 }
