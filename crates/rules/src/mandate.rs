@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kedge_trust::{Fingerprint, KeeperList, Lineage};
 
-use crate::fence::Ballot;
+use crate::fence::{Ballot, Fence};
 
 /// What a keeper has signed behind its fence.
 pub struct Word {
@@ -25,6 +25,16 @@ pub fn is_given(
     let wanted = (identity, Some(ballot), Some(runner));
     let fitting = (words.into_iter()).filter(|it| (it.identity, it.ballot, it.runner) == wanted);
     keepers.has_majority(&fitting.flat_map(|word| word.signers).collect())
+}
+
+/// Whether a node with this `fence` on an identity may run or help its unattended recovery. Only the
+/// last resort leaves a record on a node. A fence with no round is its own, raised on a notice or a
+/// listed node's word, of which the keepers know only if they have a record too.
+///
+/// The last resort opens on clean machines, and the old keepers come back. The old replicas recover
+/// the ended identity through them. No notice names that successor, so it pays for good.
+pub fn may_take_part<S>(fence: Option<&Fence<S>>, keepers_have_record: bool) -> bool {
+    fence.is_none_or(|it| it.record.is_none() && (it.ballot.round > 0 || keepers_have_record))
 }
 
 /// Whether a majority of the `keepers` has signed that `parent` gives way to the certificate in `lineage`.
@@ -60,6 +70,19 @@ mod tests {
             ballot: Some(BALLOT),
             runner: Some(RUNNER),
         }
+    }
+
+    #[test]
+    fn a_node_that_knows_of_a_last_resort_takes_no_part() {
+        let fence = |ballot, record: Option<()>| Fence {
+            ballot,
+            record: record.map(|it| (ballot, it)),
+        };
+        assert!(may_take_part::<()>(None, false));
+        assert!(may_take_part(Some(&fence(BALLOT, None)), false));
+        assert!(!may_take_part(Some(&fence(BALLOT, Some(()))), true));
+        assert!(!may_take_part(Some(&fence(Ballot::default(), None)), false));
+        assert!(may_take_part(Some(&fence(Ballot::default(), None)), true));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use kedge_trust::{
 };
 
 use super::choose::{Choice, Reports, log_summaries};
-use super::{Machine, Step, require};
+use super::{Machine, Step, Stop, require};
 use crate::outcome::names;
 use crate::round::Obstacle;
 use crate::seats::are_enough;
@@ -327,11 +327,18 @@ impl Machine {
     }
 
     /// Takes account of the operator's folder in a recovery through keepers, which know nothing of a
-    /// last resort that did not reach them. A machine's word is not asked, since it may be a thief's.
+    /// last resort that did not reach them. A machine's bare word is not asked, since it may be a thief's.
     ///
     /// The last resort opens and takes payments, and the old keepers return. A recovery through them
     /// would say that nothing is lost, and leave two services.
     pub(super) fn heed_folder(&mut self, chosen: &mut Choice, is_fenced: bool) -> Step<()> {
+        // The folder may be an old copy. A recorded successor that is seen to have opened counts too.
+        if !is_fenced && !self.is_unattended() {
+            match self.fate(false) {
+                Err(Stop::Refuse(why)) if !why.refusal.is(Code::StaleIdentity) => {}
+                fate => _ = fate?,
+            }
+        }
         self.ask_unfinished(is_fenced)?;
         let fate = (chosen.adopts.clone()).map_or(Fate::NoneRecorded, Fate::Unopened);
         let rival = self.published(&fate).first().map(|(it, _)| **it);

@@ -39,6 +39,23 @@ impl Replica {
         )))
     }
 
+    /// Refuses if this node knows of an end of `identity` that its keepers may not.
+    pub(super) fn check_not_ended(
+        &self,
+        identity: &Fingerprint,
+        keepers_have_record: bool,
+    ) -> Result<(), Refusal> {
+        let state = self.host.durable_state.get();
+        if mandate::may_take_part(state.fences.get(identity), keepers_have_record) {
+            return Ok(());
+        }
+        let message = format!(
+            "operators have ended identity {identity} without its keepers, so it is not recovered \
+             unattended. Stop those keepers"
+        );
+        Err(Refusal::new(Code::NotApproved, message))
+    }
+
     /// The step to take for `runner`, or why it may not ask for it. `None` if that is no listed node.
     pub(crate) fn mandated(
         &self,
@@ -96,6 +113,8 @@ impl Replica {
         }: MandatedFence,
     ) -> Result<RecoveryStep, Refusal> {
         admit(&self.host.durable_state.get(), &identity, ballot)?;
+        let mut fences = words.iter().flat_map(|it| &it.statement.fence);
+        self.check_not_ended(&identity, fences.any(|it| it.record.is_some()))?;
         let keepers = (self.known_keepers()).filter(|list| list.identity == identity);
         let keepers = keepers.ok_or_else(unmandated)?;
         // Two lists may be in force.

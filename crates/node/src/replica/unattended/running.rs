@@ -45,6 +45,15 @@ impl Replica {
                 continue;
             };
             let identity = anchor.fingerprint();
+            // It may have been off during a last resort, and has had no roll call to find that out.
+            if self.lasting.lock().open_since.is_none() && !self.host.is_fenced(&identity) {
+                self.look_for_recovery(None).await;
+            }
+            let mut looks = plan.unattended.iter().flat_map(|it| &it.looks);
+            if let Err(why) = self.check_not_ended(&identity, looks.any(|it| it.record.is_some())) {
+                self.note_trouble(Some(why.message));
+                continue;
+            }
             tracing::warn!("the keepers hear no leader of identity {identity}; recovering it");
             match recover_unattended(plan, network.clone(), connections.clone(), &is_due).await {
                 Ok(outcome) => {
