@@ -11,10 +11,12 @@ from rigs.disasters import destroy, expect_nothing_lost, kept_service, lose_ever
 from rigs.operators import (
     APPROVALS,
     code,
+    copy_office,
     killed_recovery,
     loss_after,
     planned,
     printed,
+    put_office_back,
     settle,
 )
 from rigs.service import KEEPERS, LONG, SAMPLE, THREE, empty, expect, kedge, require, within
@@ -194,3 +196,19 @@ def test_the_last_keeper_gives_its_history_although_it_restarts(isolated_site):
     destroy(service, "keeper3")
     read = service.payments_from(1)
     expect(read == (service.paid, 200), f"{service.paid} payments in the history", read)
+
+
+def test_a_removed_keeper_stays_out_although_an_old_office_lists_it(site):
+    service = site.service(names=[*THREE, *KEEPERS[:4]])
+    saved = copy_office(service, "saved")
+    service.operate("keeper", "remove", "keeper4", "--timeout", LONG)
+    service.pay(10)
+    settle(service, *THREE)
+    service.kill(*KEEPERS[:4])
+    empty(service.data("keeper4"))
+    service.start("keeper4")
+    put_office_back(service, saved)
+    service.prepare(*NEW)
+    service.start(*NEW)
+    recovery = service.recover("--without-keepers")
+    expect(new_keepers(recovery) == NEW, "the removed keeper to stay out", recovery.text)

@@ -50,8 +50,11 @@ def test_the_old_replicas_do_not_recover_by_themselves(site, away):
     expect(both == (False, True), "only the new service to pay", both)
 
 
-def test_an_old_office_does_not_recover_it_through_the_old_keepers(site):
+@pytest.mark.parametrize("is_in_sight", [True, False])
+def test_an_old_office_does_not_recover_it_through_the_old_keepers(site, is_in_sight):
     service, _, office = left_behind(site, OLD)
+    if not is_in_sight:
+        service.kill(*CLEAN)
     put_office_back(service, office)
 
     def counts(name):

@@ -33,7 +33,7 @@ impl Machine {
     /// The identity's keepers can do without a last resort. That is a `refusal`, unless the loss is
     /// a successor's, or they are the ones that this very command brought in before it was killed.
     pub(super) fn leave_it_to_the_keepers(&mut self, refusal: Refusal) -> Step<()> {
-        if self.abandons_a_published_successor() {
+        if self.abandons_a_successor() {
             return Ok(());
         }
         if !self.follows_a_last_resort() {
@@ -118,6 +118,17 @@ impl Machine {
             && !(self.rounds.keeper_looks.refusals.get(id)).is_some_and(has_failed)
     }
 
+    /// Whether the ledger once listed `keeper` and has removed it, as an old operator's file does not show.
+    fn was_removed(&self, keeper: &Member) -> bool {
+        let on_keepers = self.rounds.keeper_looks.answers.values();
+        let lineages = (self.rounds.looks.answers.values().map(|it| &it.lineage))
+            .chain(on_keepers.map(|it| &it.lineage));
+        let mut lists = lineages.flatten().flat_map(|it| &it.keeper_lists);
+        !self.follows_a_last_resort()
+            && (self.outlook()).is_some_and(|it| !it.roles.contains_key(&keeper.key))
+            && lists.any(|list| list.statement.keys().contains(&keeper.key))
+    }
+
     /// Settles the new identity's keepers, or refuses while nothing has changed.
     pub(super) fn choose_new_keepers(&mut self, members: &[Member]) -> Result<(), Refusal> {
         if !self.is_last_resort() {
@@ -126,7 +137,7 @@ impl Machine {
         self.check_sites_are_left_alone()?;
         let mut keepers = self.candidates();
         if self.plan.new_keepers.is_none() {
-            keepers.retain(|it| self.is_vacant(&id_of(it)));
+            keepers.retain(|it| self.is_vacant(&id_of(it)) && !self.was_removed(it));
         }
         // New keepers wake each other, which takes one more than a majority.
         if keepers.len() < KeeperList::FEWEST || !are_enough(&keepers, |id| self.is_vacant(id)) {
@@ -138,12 +149,13 @@ impl Machine {
     }
 
     fn too_few_new_keepers(&self) -> Refusal {
-        let (vacant, others): (Vec<_>, Vec<_>) =
-            (self.candidates().into_iter()).partition(|it| self.is_vacant(&id_of(it)));
+        let (vacant, others): (Vec<_>, Vec<_>) = (self.candidates().into_iter())
+            .partition(|it| self.is_vacant(&id_of(it)) && !self.was_removed(it));
         let (looks, vacancies) = (&self.rounds.keeper_looks, &self.rounds.vacancies);
         let why = |keeper: &'_ Member| {
             let id = id_of(keeper);
             match vacancies.refusals.get(&id).or(looks.refusals.get(&id)) {
+                _ if self.was_removed(keeper) => format!("\n  {}: it was removed", keeper.name),
                 Some(why) => format!("\n  {why}"),
                 None if looks.answers.contains_key(&id) => {
                     format!("\n  {}: it still has a ledger", keeper.name)

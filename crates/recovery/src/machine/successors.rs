@@ -332,10 +332,11 @@ impl Machine {
     /// The last resort opens and takes payments, and the old keepers return. A recovery through them
     /// would say that nothing is lost, and leave two services.
     pub(super) fn heed_folder(&mut self, chosen: &mut Choice, is_fenced: bool) -> Step<()> {
-        // The folder may be an old copy. A recorded successor that is seen to have opened counts too.
+        // The folder may be an old copy. So a successor on the replicas' records counts too.
         if !is_fenced && !self.is_unattended() {
             match self.fate(false) {
                 Err(Stop::Refuse(why)) if !why.refusal.is(Code::StaleIdentity) => {}
+                Ok(Fate::Lost(successor)) => self.check_few_have_recorded(&successor, chosen)?,
                 fate => _ = fate?,
             }
         }
@@ -347,9 +348,24 @@ impl Machine {
         Ok(())
     }
 
-    /// Whether the operators give up a successor in their folder, which only a last resort can record.
-    pub(super) fn abandons_a_published_successor(&self) -> bool {
-        (self.plan.published.keys()).any(|it| self.plan.supersedes.contains(it))
+    /// Refuses if most replicas have recorded a `successor` that may have opened out of sight.
+    fn check_few_have_recorded(&self, successor: &Successor, chosen: &Choice) -> Step<()> {
+        let has_it = |id: &ReplicaId| {
+            let fence = (self.rounds.looks.answers.get(id)).and_then(|it| it.fence.as_ref());
+            fence.is_some_and(|it| it.record.iter().any(|(_, own)| own == successor))
+        };
+        let identity = link_of(successor).map(|link| link.signer().fingerprint());
+        let later = identity.filter(|_| chosen.log.quorum.may_elect(has_it));
+        let later = later.map(|it| (it, "most replicas have recorded".into()));
+        Ok(self.check_no_later(later, None)?)
+    }
+
+    /// Whether the operators give up a successor that no keeper signed, which only a last resort can record.
+    pub(super) fn abandons_a_successor(&self) -> bool {
+        let fences = (self.rounds.looks.answers.values()).filter_map(|it| it.fence.as_ref());
+        let recorded = fence::adopted(fences).and_then(link_of);
+        let recorded = recorded.map(|link| link.signer().fingerprint());
+        (self.plan.published.keys().chain(&recorded)).any(|it| self.plan.supersedes.contains(it))
     }
 
     /// Refuses if a named witness knows of a `later` identity, or the folder has one `published`.
