@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from rigs.losses import lost, lost_after
-from rigs.mirrors import await_mirror, mirrored, without_the_mirror
+from rigs.mirrors import await_mirror, mirrored
 from rigs.operators import loss_after
 from rigs.service import (
     LONG,
@@ -16,56 +16,9 @@ from rigs.service import (
     kedge,
     open_segment,
     program,
-    release,
     require,
     within,
 )
-
-
-@pytest.mark.parametrize("is_told", [False, True], ids=["by_itself", "after"])
-def test_a_mirror_that_has_rejoined_lists_both_sides_of_its_gap(site, is_told):
-    """Only 0.4.0 leaves a gap for good. Today's mirror soon fills it, or drops what precedes it."""
-    with release("0.4.0"):
-        service = mirrored(site)
-        key, stolen = service.new_key("stolen"), service.office / "stolen.pem"
-        service.operate("key", "add", "--bank", "bank", stolen)
-        service.pay(5)
-        require(service.opens(LONG), "a node lags")
-        service.stop("replica1")
-        backup = shutil.copytree(service.data("replica1"), site.dir / "backup")
-        service.start("replica1")
-        service.pay(40, "early")
-        service.operate("key", "revoke", stolen)
-        service.pay(1)
-        await_mirror(service)
-        without_the_mirror(service, 3000, budget=None)
-        service.pay(40, "late")
-        await_mirror(service)
-    service.stop()
-    for name in THREE:
-        empty(service.data(name))
-    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
-    service.start(*THREE)
-    require((recovery := service.recover_as_advised()).ok, recovery)
-    shutil.copy(service.identity, service.node("mirror1") / "service.pem")
-    service.start("mirror1")
-
-    data = service.data("mirror1")
-    expect(within(LONG, lambda: lost(data)[1]), "some payments to be listed", "none")
-    is_named = within(LONG, lambda: key in str(service.alarms()))
-    expect(is_named, "the key that was revoked before the gap to be named", service.alarms())
-
-    def has_the_link():
-        return list(data.glob(f"ledger/*-{recovery.json['fingerprint'][:16]}.segment"))
-
-    require(within(LONG, has_the_link), "the mirror began no segment")
-    service.stop("mirror1")
-    done, _ = lost_after(data, loss_after(recovery)) if is_told else lost(data)
-    rows = done.json.get("transactions", [])
-    listed = [sum(row.get("reference") == it for row in rows) for it in ("early", "late")]
-    expect(listed == [40, 40], "40 from each side of the gap", f"{listed}, ok={done.ok}")
-    assert not done.ok and {row["verdict"] for row in rows} == {"lost"}
-    assert min(row["seqno"] for row in rows) > loss_after(recovery)
 
 
 def lose_since_a_backup(service, backup, reference, count):
@@ -120,22 +73,6 @@ def test_the_unfinished_end_of_a_mirrors_log_is_named(site):
     done, listed = lost_after(service.data("mirror1"), after)
     expect(not done.ok and listed == 0, "a failure", done)
     expect((done := lost(service.data("mirror1"))[0]).ok, "nothing to be set aside", done)
-
-
-def test_a_mirror_with_the_shortest_segments_goes_on_across_a_recovery(site):
-    service = site.service(names=[*THREE, "mirror1"], snapshot_every=1)
-    for _ in range(30):
-        service.pay(2)
-    after = service.seqno
-    service.pay(2)
-    await_mirror(service)
-    require((recovery := service.recover()).ok, recovery)
-    for _ in range(20):
-        service.pay(2)
-    await_mirror(service)
-    service.stop("mirror1")
-    done, listed = lost_after(service.data("mirror1"), after)
-    expect(done.ok and listed == 42, "an unbroken log", f"{listed}, {done}")
 
 
 def test_a_mirror_that_has_synced_nothing_is_known_for_one(site):

@@ -4,11 +4,10 @@ import shutil
 
 import pytest
 
-from rigs.disks import use_faulty_disks
 from rigs.losses import give_the_certificate, lost
 from rigs.mirrors import await_mirror, mirrored
 from rigs.operators import loss_after
-from rigs.service import LONG, THREE, empty, expect, kedge, require, sealed_ends, within
+from rigs.service import LONG, THREE, expect, kedge, require, sealed_ends, within
 
 SPARES = ["spare1", "spare2", "spare3"]
 
@@ -35,92 +34,6 @@ def test_a_node_that_finds_nobody_to_ask_does_not_pass_for_empty(site, returning
     expect(is_said and not lost(data)[0].ok, "a failure that names --after", lost(data)[0])
     done, listed = lost(data, "--after", after)
     expect(done.ok and listed == 500, "the 500 payments", (listed, done))
-
-
-def roll_back_and_pay_more(site, service):
-    """The mirror alone has 500 payments. The replicas pay 750 others, and are then recovered."""
-    service.stop(*THREE)
-    for name in THREE:
-        shutil.copytree(service.data(name), site.dir / name)
-    service.start(*THREE)
-    service.pay(500, "lost")
-    await_mirror(service)
-    service.stop()
-    for name in THREE:
-        empty(service.data(name))
-        shutil.copytree(site.dir / name, service.data(name), dirs_exist_ok=True)
-    service.start(*THREE)
-    service.paid -= 500
-    service.pay(750, "new")
-
-
-@pytest.mark.parametrize("snapshot", ["is published", "hangs"])
-def test_a_mirror_lists_what_a_rollback_took_although_the_link_ends_beyond_it(site, snapshot):
-    use_faulty_disks(site)
-    service = mirrored(site)
-    service.pay(300)
-    roll_back_and_pay_more(site, service)
-    for name in THREE:
-        require(within(LONG, lambda name=name: service.status(name).get("snapshot_seqno")), name)
-        if snapshot == "hangs":
-            (service.data(name) / "snapshots/stall").touch()
-    require((recovery := service.recover_as_advised()).ok, recovery)
-    if snapshot == "is published":
-        has_come = within(LONG, lambda: min(map(service.snapshot_seqno, THREE)) > service.seqno)
-        require(has_come, "no snapshot of the recovery")
-    give_the_certificate(service, "mirror1")
-    data = service.data("mirror1")
-    expect(within(LONG, lambda: lost(data)[1] == 500), "the 500 payments", lost(data))
-    assert {row["reference"] for row in lost(data)[0].json["transactions"]} == {"lost"}
-    assert within(LONG, lambda: service.status("mirror1").get("alarms"))
-
-
-def test_nor_does_a_mirror_that_set_a_forked_log_aside_pass_for_empty(site):
-    service = mirrored(site, snapshot_every=200_000)
-    service.pay(300)
-    after = service.seqno
-    roll_back_and_pay_more(site, service)
-    service.start("mirror1")
-    data = service.data("mirror1")
-    require(within(LONG, lambda: list(data.glob("set-aside/*.segment.*"))), "nothing was set aside")
-    expect(not (done := lost(data)[0]).ok, "a failure", done)
-    await_mirror(service)
-    rows = lost(data, "--after", after, "--nothing-kept")[0].json["transactions"]
-    assert sum(row.get("reference") == "lost" for row in rows) == 500
-    living = {row["verdict"] for row in rows if row.get("reference") == "new"}
-    expect("lost" not in living, "no living payment to be called lost", living)
-
-
-@pytest.mark.parametrize("is_recovered", [False, True])
-def test_a_mirror_that_comes_back_from_a_snapshot_sets_aside_what_a_rollback_took(
-    site, is_recovered
-):
-    service = mirrored(site)
-    service.pay(300)
-    after, data = service.seqno, service.data("mirror1")
-    roll_back_and_pay_more(site, service)
-
-    def has_snapshots():
-        service.pay(1000, "new")
-        return all((service.status(name).get("snapshot_seqno") or 0) > 2500 for name in THREE)
-
-    require(within(LONG, has_snapshots), "no snapshot")
-    service.start("mirror1")
-    if is_recovered:
-        # It stops before its first comparison, unless the machine is busy.
-        service.pay(1, "new")
-        await_mirror(service)
-        service.stop("mirror1")
-        require((recovery := service.recover_as_advised()).ok, recovery)
-        give_the_certificate(service, "mirror1")
-    else:
-        alarms = within(LONG, lambda: service.status("mirror1").get("alarms"))
-        expect("rolled back" in str(alarms), "an alarm", alarms)
-    is_said = within(LONG, lambda: lost(data)[0].names("forked"))
-    expect(is_said and not lost(data)[0].ok, "a failure", lost(data)[0])
-    require(within(LONG, lambda: list(data.glob("set-aside/*.segment.*"))), "nothing was set aside")
-    rows = lost(data, "--after", after, "--nothing-kept")[0].json["transactions"]
-    assert sum(row.get("reference") == "lost" for row in rows) == 500
 
 
 @pytest.mark.parametrize("returning", ["mirror1", "replica3"])

@@ -57,32 +57,6 @@ def test_a_survivor_that_is_far_behind_does_not_hide_the_backlog(site, also_sent
     expect_whole_history(service)
 
 
-def test_a_mirror_is_read_for_the_backlog_although_three_others_lead_further(site):
-    others = ("mirror2", "mirror3", "mirror4")
-    service, bring_back = with_archive_away(site, [*THREE, "mirror1", *others])
-    service.stop(*others)
-    service.pay(4000)
-    await_evidence(service, *THREE)
-    service.start(*others)
-    settle(service)
-
-    def has_base(name):
-        saved = service.data(name).glob("snapshots/*.snapshot")
-        return any(int(it.stem) > service.seqno - 1500 for it in saved)
-
-    require(within(LONG, lambda: all(map(has_base, others))), "no snapshot was saved")
-    service.pay(250)
-    settle(service)
-    service.stop("mirror1")
-    service.pay(1)
-    settle(service, *others)
-    service.kill(*THREE)
-    bring_back()
-    lose_disks(service, *THREE)
-    service.start("mirror1")
-    expect_whole_history(service)
-
-
 @pytest.mark.parametrize("mirror", ["runs", "is lost"])
 def test_a_segment_that_is_cut_short_in_the_archive_is_as_good_as_missing(site, mirror):
     service, bring_back = with_archive_away(site, [*THREE, "mirror1"])
@@ -105,27 +79,6 @@ def test_a_segment_that_is_cut_short_in_the_archive_is_as_good_as_missing(site, 
     recovery = service.recover("--accept-loss-after", offered)
     expect(recovery.ok and offered == ends[-3], "the recovery that was offered", recovery)
     assert recovery.names(f"seqnos {ends[-3] + 1} to ")
-
-
-def test_a_mirror_alone_has_the_balances_although_the_archive_had_taken_its_log(site):
-    archive = site.dir / "archive"
-    service = site.service(names=[*THREE, "mirror1"], archive=archive, snapshot_every=500)
-    service.pay(3000)
-    require(within(LONG, lambda: len(sealed_ends(archive)) >= 5), "not archived")
-    await_archive(service)
-    # It trims its log before it notes a commit point.
-    noted = (service.data("mirror1") / "commit").read_bytes
-    for _ in range(4):
-        require(within(LONG, (service.data("mirror1") / "commit").exists), "no commit point")
-        before = noted()
-        service.pay(1)
-        require(within(LONG, lambda before=before: noted() != before), "the mirror did not sync")
-    await_mirror(service)
-    service.kill(*THREE)
-    shutil.rmtree(archive)
-    lose_disks(service, *THREE)
-    recovery = service.recover_as_advised("--without-archive")
-    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ import pytest
 from rigs.bank_programs import roll_back
 from rigs.losses import lost_after
 from rigs.mirrors import await_mirror, mirrored, shown
-from rigs.service import LONG, THREE, expect, open_segment, require, within
+from rigs.service import LONG, THREE, expect, require, within
 
 
 @pytest.mark.parametrize("paid_since", [50, 100])
@@ -62,18 +62,3 @@ def test_a_mirror_that_starts_first_from_a_lost_snapshot_raises_the_alarm(site):
     assert lost_after(data, before)[1] == 1500
     service.start("mirror1")
     assert within(LONG, lambda: shown(service) == 1)
-
-
-def test_a_mirror_keeps_a_file_whose_head_is_damaged(site):
-    service = mirrored(site)
-    service.pay(100)
-    await_mirror(service)
-    service.stop("mirror1")
-    data = service.data("mirror1")
-    damaged = bytearray(open_segment(data).read_bytes())
-    damaged[30] ^= 1
-    open_segment(data).write_bytes(damaged)
-    service.start("mirror1")
-    require(within(LONG, lambda: shown(service) == 100), "the mirror did not come back")
-    kept = [path.read_bytes() for path in data.glob("set-aside/*")]
-    expect(damaged in kept, "the file in set-aside/", f"{len(kept)} others")

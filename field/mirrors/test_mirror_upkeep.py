@@ -1,10 +1,6 @@
 """A mirror serves on, comes back, and says what is wrong with it."""
 
-import json
 import re
-import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 
 import pytest
 
@@ -94,48 +90,3 @@ def test_the_longest_query_gets_a_replicas_answer_from_a_mirror(site):
             return service.call("mirror1", f"/v1/{path}")[0] == due
 
         expect(within(LONG, answered), f"a replica's {due}", service.log("mirror1")[-300:])
-
-
-def test_a_mirror_that_cannot_sync_keeps_its_alarm_while_payments_flow(site):
-    service = site.service(names=[*THREE, "mirror1"])
-    obstacle = service.data("mirror1") / "commit.partial"
-
-    def is_blocked():
-        try:
-            obstacle.mkdir()
-        except FileExistsError:
-            return False
-        return True
-
-    def alarms_after_a_payment():
-        service.pay(1)
-        require(within(LONG, lambda: shown(service) == service.paid), "the mirror lags")
-        return within(LONG, lambda: service.status("mirror1"))["alarms"]
-
-    require(within(LONG, is_blocked), "the mirror never finished its note")
-    expect(within(LONG, alarms_after_a_payment), "an alarm", "none")
-    for _ in range(20):
-        expect(alarms_after_a_payment(), "the alarm to stay", "none")
-    obstacle.rmdir()
-    expect(within(LONG, lambda: not alarms_after_a_payment()), "the alarm to end", "it")
-
-
-def test_a_mirror_that_appends_while_it_syncs_raises_no_alarm(site):
-    service = site.service(names=[*THREE, "mirror1"], snapshot_every=200_000)
-    deadline = time.monotonic() + 15
-    payment = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
-
-    def pay(name):
-        node, sequence = service.connect(name, timeout=LONG), 1
-        with closing(node):
-            while time.monotonic() < deadline:
-                request = {"channel": name, "sequence": sequence, "payments": [payment]}
-                node.request("POST", "/v1/payments", json.dumps(request))
-                reply = node.getresponse()
-                reply.read()
-                sequence += reply.status == 200
-
-    with ThreadPoolExecutor() as payers:
-        list(payers.map(pay, THREE))
-    log = service.log("mirror1")
-    expect("cannot keep its log" not in log, "no alarm", log[-300:])

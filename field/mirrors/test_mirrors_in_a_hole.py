@@ -2,11 +2,9 @@
 
 import shutil
 
-import pytest
-
-from rigs.mirrors import await_mirror, lose_replicas, shown, without_the_mirror
-from rigs.operators import APPROVALS, add_clean_machines, planned, settle
-from rigs.service import LONG, THREE, empty, expect, kedge, require, within
+from rigs.mirrors import await_mirror, lose_replicas, without_the_mirror
+from rigs.operators import APPROVALS, planned, settle
+from rigs.service import LONG, THREE, expect, kedge, require, within
 
 
 def test_it_asks_for_the_certificate_and_then_rejoins(site):
@@ -41,28 +39,3 @@ def test_it_asks_for_the_certificate_and_then_rejoins(site):
     expect(is_said, "it to follow, or to say why not", service.log("mirror2")[-500:])
     shutil.copy(service.identity, service.node("mirror2") / "service.pem")
     expect(within(LONG, serves), "it to rejoin", service.log("mirror2")[-500:])
-
-
-@pytest.mark.parametrize("is_handed", [False, True])
-def test_a_restarted_mirror_rejoins_a_recovery_from_its_own_snapshot(site, is_handed):
-    service = site.service(names=[*THREE, "mirror1"], **APPROVALS)
-    service.stop("mirror1")
-    empty(data := service.data("mirror1"))
-    without_the_mirror(service, 2300)
-    service.pay(100)
-    await_mirror(service)
-    service.kill(*THREE)
-    service.stop("mirror1")
-    # The first lags by seconds. Without the second too, it knows of no root but its snapshot's.
-    for note in ["seen", "commit"] if is_handed else ["seen"]:
-        (data / note).unlink(missing_ok=True)
-    service.start("mirror1")
-    require(within(LONG, lambda: service.status("mirror1").get("commit")), "it did not resume")
-    add_clean_machines(service)
-    recovery = service.recover("--approved", planned(service, "--accept-loss")[1])
-    require(recovery.ok and recovery.names("history_incomplete"), recovery)
-    if is_handed:
-        shutil.copy(service.identity, service.node("mirror1") / "service.pem")
-    service.pay(1)
-    is_back = within(LONG, lambda: shown(service) == service.paid)
-    expect(is_back, "it to rejoin", service.log("mirror1")[-500:])

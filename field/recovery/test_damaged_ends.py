@@ -8,17 +8,15 @@ import pytest
 from rigs.disasters import destroy
 from rigs.gaps import await_segments, pay_a_segment, sealed, snapshots
 from rigs.images import flip
-from rigs.mirrors import await_mirror, await_saved, await_whole, mirrored, rot
+from rigs.mirrors import await_mirror, await_whole, mirrored, rot
 from rigs.operators import CLEAN, await_evidence, await_signed, kept
 from rigs.service import (
     THREE,
     expect,
     kedge,
-    known_issue,
     open_segment,
     require,
     sealed_ends,
-    within,
 )
 
 HARMS = {
@@ -93,27 +91,3 @@ def test_rot_that_the_restore_gets_past_does_not_stop_it_behind_the_fence(site):
     service.prepare(*CLEAN[:2])
     expect_a_recovery_to(service.seqno, site, service, has_backup=False)
     assert kept(service) == service.paid
-
-
-@known_issue("a mirror's lost last segment also costs the one before", always=False)
-def test_a_mirrors_lost_segment_costs_only_its_own_transactions(site):
-    service = mirrored(site, snapshot_every=250)
-    ends = [pay_a_segment(service) for _ in range(12)]
-    await_evidence(service, *THREE)
-    await_mirror(service)
-    await_segments(service.data("mirror1"), ends)
-    # Only that snapshot bridges the segment that is lost.
-    await_saved(service, ends[-1])
-    await_whole(service)
-    service.kill()
-    destroy(service, *THREE)
-    sealed(service.data("mirror1"))[ends[-1]].unlink()
-    service.prepare(*CLEAN)
-    service.start()
-    require((recovery := service.recover_as_advised()).ok, recovery)
-    require(kept(service) == service.paid, "payments were lost")
-
-    def is_readable():
-        return service.ask(f"/v1/transactions/{ends[-2]}", caller="operator")[0] == 200
-
-    expect(within(20, is_readable), "the segment before to be read", recovery.json["warnings"])

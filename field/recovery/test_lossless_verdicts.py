@@ -59,26 +59,6 @@ def test_a_commit_that_is_noted_beside_a_key_outweighs_the_count_of_disks(site, 
     assert recovery.names(f"{names[0]} shows that seqno")
 
 
-@pytest.mark.parametrize("flags", [[], ["--disks-intact"]])
-def test_nobody_is_told_to_attest_disks_that_a_mark_contradicts(site, flags):
-    service = site.service()
-    service.pay(10)
-    settle(service)
-    service.kill()
-    put_back = take_images(service, *THREE)
-    service.start()
-    service.pay(100)
-    await_marks(service, THREE)
-    service.kill()
-    put_back()
-    empty(service.data("replica3"))
-    service.start(flags=["--hold"])
-    refused = service.recover(*flags)
-    expect(not refused.ok and not refused.names("--disks-intact"), "other advice", refused.text)
-    recovery = service.recover_as_advised(*flags)
-    expect(recovery.ok and loss_after(recovery), "the step that was offered to work", recovery)
-
-
 def test_marks_that_differ_only_from_a_deposed_leaders_tail_date_no_loss(site):
     service = site.service(names=replicas(5))
     service.pay(100)

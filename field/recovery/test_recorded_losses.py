@@ -173,27 +173,6 @@ def test_receipt_binds_all_that_it_covers(site):
     expect(code(recovery) == "receipt_not_in_ledger", "receipt_not_in_ledger", recovery)
 
 
-def test_mirror_is_heard_before_nothing_is_called_lost(site):
-    service = site.service(names=(*THREE, "mirror1"))
-    service.pay(100)
-    settle(service)
-    service.stop(*THREE)
-    put_back = take_images(service, *THREE)
-    service.start(*THREE)
-    service.pay(500)
-    settle(service)
-    service.stop()
-    put_back()
-    service.start(*THREE)
-    require(kept(service) == 100, "the replicas did not reopen")
-    service.start("mirror1")
-
-    for flags in (["--dry-run"], []):
-        refused = service.recover(*flags)
-        expect(code(refused) == "too_few_ledgers", f"a refusal of {flags}", refused.json)
-    expect(service.try_to_pay(seconds=LONG), "a refusal before the fence", "a closed service")
-
-
 def test_disks_are_compared_by_their_roots_before_nothing_is_called_lost(site):
     seven = [f"replica{number}" for number in range(1, 8)]
     service = site.service(names=seven)

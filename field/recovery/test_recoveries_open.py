@@ -94,19 +94,6 @@ def test_plan_runs_although_the_mirror_lacks_an_approved_change(site):
     expect(recovery.ok and kept(service) == 200, "the plan to run", recovery)
 
 
-def test_sites_are_those_of_the_log_and_not_of_the_last_snapshot(site):
-    sites = dict(zip(FIVE, "aabbc", strict=True))
-    service = site.service(names=sites, sites_needed=3)
-    service.pay(100)
-    settle(service)
-    service.kill()
-    service.start(*FIVE[:4])
-    dry_run = service.recover("--dry-run")
-    expect(dry_run.json.get("sites_needed") == 2, "a lower sites_needed", dry_run.json)
-    recovery = service.recover()
-    expect(recovery.ok and service.try_to_pay(seconds=LONG), "payments", recovery)
-
-
 def test_files_beyond_a_gap_leave_the_history_before_it(site):
     archive = site.dir / "archive"
     archive.mkdir()

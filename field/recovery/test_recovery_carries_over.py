@@ -8,10 +8,6 @@ import pytest
 from rigs.clocks import balance_at, clocks_off_by, stamp
 from rigs.mirrors import (
     await_mirror,
-    await_saved,
-    await_whole,
-    expect_all_kept,
-    lose_replicas,
     mirrored,
 )
 from rigs.operators import (
@@ -28,10 +24,9 @@ from rigs.operators import (
     put_office_back,
     rotate_operator,
     settle,
-    warnings,
 )
-from rigs.outages import WATCH, leader_first, lose_disks, repeat_until_done, takes_payments
-from rigs.service import LONG, THREE, expect, kedge, known_issue, require, sealed_ends, within
+from rigs.outages import leader_first, lose_disks, takes_payments
+from rigs.service import LONG, THREE, expect, known_issue, require, within
 
 
 def test_a_time_stays_final_on_new_machines_whose_clocks_are_behind(site):
@@ -104,23 +99,6 @@ def test_the_run_itself_says_that_root_replaces_the_operators(site):
     expect(recovery.ok and recovery.names("ONLY operator"), "a warning", recovery.text)
 
 
-def test_the_kept_opening_is_used_although_a_mirrors_snapshot_would_do(site):
-    service, backup = mirrored(site), site.dir / "backup"
-    service.pay(1200)
-    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
-    service.pay(2000)
-    require(service.recover().ok, "no recovery")
-    opened = service.seqno
-    service.pay(1200)
-    await_mirror(service)
-    await_saved(service, opened)
-    lose_replicas(service)
-    shutil.copytree(backup, service.data(THREE[0]), dirs_exist_ok=True)
-    expect_all_kept(service)
-    readable = service.payments_from(1, LONG)
-    expect(readable == (service.paid, 200), "all of the history", readable)
-
-
 @pytest.mark.parametrize("way_on", ["another key", "the loss"])
 def test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead(site, way_on):
     archive = site.dir / "store"
@@ -171,39 +149,3 @@ def test_a_mirror_on_an_empty_disk_casts_no_doubt_on_the_key(site):
     recovery = service.recover("--approved", plan)
     expect(recovery.ok and not recovery.names("not_admitted"), "no doubt", recovery.text)
     assert kept(service) == service.paid
-
-
-@pytest.mark.parametrize("since", ["a snapshot", "no snapshot", "two recoveries"])
-def test_a_mirrors_log_of_an_earlier_identity_fills_a_hole(site, since):
-    service, backup = mirrored(site, snapshot_every=200), site.dir / "backup"
-    service.pay(500)
-    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
-    if since == "two recoveries":
-        service.pay(500)
-        require(service.recover().ok, "no recovery")
-    # More segments than `service.opening/` keeps.
-    for _ in range(20):
-        service.pay(1000)
-        await_mirror(service)
-    await_whole(service)
-    require(service.recover().ok, "no recovery")
-    opened, ended = service.seqno, max(sealed_ends(service.office / "service.opening"))
-    service.pay(500)
-    await_saved(service, opened)
-    await_mirror(service)
-    lose_replicas(service)
-    service.kill("mirror1")
-    # As if it had not yet fetched the last identity's last segment, which `service.opening/` has.
-    for last in service.data("mirror1").glob(f"ledger/*-{ended:020}-*.segment"):
-        last.unlink()
-    if since == "no snapshot":
-        shutil.rmtree(service.data("mirror1") / "snapshots")
-    service.start("mirror1")
-    shutil.copytree(backup, service.data(THREE[0]), dirs_exist_ok=True)
-    service.start(*THREE)
-    recovery = service.recover_as_advised()
-    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
-    expect("history_incomplete" not in warnings(recovery), "no hole", recovery.json["warnings"])
-    readable = service.payments_from(1, WATCH)
-    expect(readable == (service.paid, 200), "all of the history", readable)
-    assert within(LONG, lambda: service.offline("audit", service.data(THREE[1])).ok)

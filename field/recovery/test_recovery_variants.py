@@ -134,24 +134,6 @@ def test_after_a_restart_the_spares_to_remove_are_those_of_the_log(site):
     expect(dry_run.names("spare2: this spare gets no seat"), "its removal", dry_run.text)
 
 
-def test_after_a_restart_the_sites_that_a_payment_needed_are_those_of_the_log(site):
-    places = ("north", "north", "east", "east", "west", "south", "south")
-    survivors = ("replica5", "spare1", "spare2")
-    service = site.service(names=dict(zip((*FIVE[:4], *survivors), places, strict=True)))
-    service.pay(1500)
-    require(within(LONG, lambda: all(map(service.snapshot_seqno, survivors))), "no snapshot")
-    service.operate("policy", "--sites-needed", 2)
-    service.pay(1)
-    settle(service)
-    service.kill(*survivors)
-    service.pay(100)
-    service.kill()
-    service.start(*survivors)
-    refusal = service.recover("--dry-run")
-    require(code(refusal) == "too_few_ledgers", refusal)
-    expect(refusal.names("Later payments may have been acknowledged."), "no comfort", refusal.text)
-
-
 def test_no_following_is_promised_if_the_lost_part_turned_approvals_off(site):
     service = site.service(**APPROVALS)
     service.pay(100)

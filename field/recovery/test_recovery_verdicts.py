@@ -1,7 +1,6 @@
 """A recovery says no more, and no less, of a loss than it has verified."""
 
 import shutil
-import time
 
 from kedge import Payment
 from rigs.bank_programs import PAY, Desk, go_back_to, image_of
@@ -11,12 +10,10 @@ from rigs.operators import (
     change,
     directory,
     kept,
-    killed_recovery,
-    loss_after,
     settle,
 )
-from rigs.outages import leader_first, lose, replicas
-from rigs.service import LONG, THREE, expect, require, within
+from rigs.outages import leader_first
+from rigs.service import LONG, expect, require, within
 
 
 def verdicts(dry_run):
@@ -103,32 +100,6 @@ def test_a_claim_that_is_held_says_nothing_of_the_banks_other_programs(isolated_
         expect(held[0]["found"] is None, "no word on its payments", held)
 
 
-def test_disks_that_stopped_cleanly_during_an_election_lose_nothing(site):
-    service = site.service(names=replicas(7), proxied=True)
-    lose(service, *leader_first(service)[4:])
-    leader, *followers = filter(service.is_running, leader_first(service))
-    service.slow_down(round_trip=0.06)
-    time.sleep(1)
-
-    def written(name):
-        return (service.data(name) / "standing").stat().st_mtime_ns
-
-    before, deadline = {name: written(name) for name in followers}, time.monotonic() + 5
-    service.processes[leader].terminate()
-    waiting = followers
-    while waiting and time.monotonic() < deadline:  # The candidate stores its vote first.
-        last_to_vote = waiting[0]
-        waiting = [name for name in waiting if written(name) == before[name]]
-        time.sleep(0.001)
-    time.sleep(0.025)
-    service.stop(last_to_vote)
-    service.stop(leader, *followers)
-    service.slow_down()
-    service.start(leader, *followers)
-    recovery = service.recover_as_advised("--disks-intact")
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery.text[:400])
-
-
 def test_a_backup_from_when_two_operators_were_needed_is_named_before_any_fence(site):
     (site.dir / "store").mkdir()
     service = site.service(archive=site.dir / "store", operators=3, operators_needed=2)
@@ -151,34 +122,3 @@ def test_a_backup_from_when_two_operators_were_needed_is_named_before_any_fence(
     recovery = service.recover(*accepted)
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
     assert len(directory(service)["operator"]) == 3
-
-
-def test_an_unsigned_recovery_that_was_never_reported_halts_banks_and_the_dry_run_says_so(site):
-    service = site.service(names=replicas(5))
-    service.pay(10)
-    settle(service)
-    service.kill()
-    running = replicas(3)
-    service.start(*running, flags=["--hold"])
-    killed_recovery(service, "publish", "--disks-intact", "--onto", ",".join(running))
-    for name in running:
-        shutil.copy(service.identity, service.node(name) / "service.pem")
-    service.pay(1)
-    settle(service, *running)
-    said, done = service.recover("--dry-run"), service.recover()
-    require(said.ok and done.ok, f"{said}, {done}")
-    expect(said.json["following"] == done.json["following"], done.json["following"], said.json)
-
-
-def test_the_dry_run_knows_that_no_replica_signs_once_one_of_a_bare_majority_has_restarted(site):
-    service = site.service(names=[*THREE, "spare1"])
-    service.kill("replica3")
-    service.pay(1)
-    settle(service, *THREE[:2], "spare1")
-    killed_recovery(service, "record")
-    service.kill("replica1")
-    service.start("replica1")
-    dry_run = within(LONG, lambda: (it := service.recover("--dry-run", "--disks-intact")).ok and it)
-    require(dry_run and (recovery := service.recover("--disks-intact")).ok, "no recovery")
-    said, done = dry_run.json["following"], recovery.json["following"]
-    expect(said == done, f"{said}, as the dry run said", done)

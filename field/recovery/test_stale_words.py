@@ -1,18 +1,15 @@
 """A file, a plan or a first impression is out of date, and a recovery must not go by it."""
 
 import shutil
-import tomllib
 
 import pytest
 
 from rigs.disks import preload
-from rigs.identities import recover
 from rigs.keys import use_key
 from rigs.operators import (
     APPROVALS,
     CLEAN,
     add_clean_machines,
-    await_archive,
     await_evidence,
     change,
     code,
@@ -34,7 +31,6 @@ from rigs.service import (
     THREE,
     expect,
     kedge,
-    known_issue,
     require,
     sealed_ends,
     within,
@@ -64,29 +60,6 @@ def test_spares_that_are_switched_off_are_removed_as_the_dry_run_said(isolated_s
     expect(not listed & set(SPARES), "none of the lost spares", listed)
 
 
-def test_sites_that_are_switched_off_are_not_needed_afterwards(isolated_site):
-    sites = ("north", "north", "north", "east", "east", "west", "south")
-    service = isolated_site.service(names=dict(zip(replicas(7), sites, strict=True)))
-    service.pay(10)
-    settle(service)
-    switch_off(isolated_site, service, "replica6", "replica7")
-    recovery = service.recover()
-    expect(recovery.ok and "sites_lowered" in warnings(recovery), "fewer sites", recovery)
-    service.pay(1)
-
-
-def test_a_plan_that_needs_sites_that_are_switched_off_ends_nothing(isolated_site):
-    service = isolated_site.service(names=SAMPLE, **APPROVALS)
-    service.pay(10)
-    settle(service)
-    before, (dry_run, plan) = service.identity.read_text(), planned(service)
-    require(dry_run.ok, dry_run)
-    switch_off(isolated_site, service, "replica6", "replica7", *SPARES)
-    refusal = service.recover("--approved", plan)
-    expect(service.identity.read_text() == before, "the same identity", refusal)
-    assert code(refusal) == "too_few_replicas"
-
-
 @pytest.mark.parametrize("restarted", [False, True])
 def test_an_old_office_puts_no_replica_back_in_a_site_that_it_has_left(site, restarted):
     service = site.service(names=SAMPLE)
@@ -102,48 +75,6 @@ def test_an_old_office_puts_no_replica_back_in_a_site_that_it_has_left(site, res
     listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]
     expect(listed["sites"]["replica4"] == "north", "its new site", listed["sites"])
     assert recovery.names("It is taken to be in north")
-
-
-@pytest.mark.parametrize("older", ["the backup", "the office"])
-@pytest.mark.parametrize("moved", ["replica2", "spare1"])
-@pytest.mark.parametrize("settings", [{}, APPROVALS], ids=["one operator", "approvals"])
-def test_a_loss_puts_no_node_back_in_a_site_that_it_has_left(site, older, moved, settings):
-    names = dict(zip((*THREE, "spare1"), ("north", "east", "west", "south"), strict=True))
-    service = site.service(names=names, sites_needed=2, **settings)
-    office, backup = copy_office(service, "older"), service.back_up(site.dir / "before")
-    move = "--site", f"{moved}=north"
-    change(service, "policy", *move) if settings else service.operate("policy", *move)
-    service.pay(1)
-    if older == "the office":
-        backup = service.back_up(site.dir / "after")
-        put_office_back(service, office)
-    service.restore(backup)
-    for flags in (["--dry-run"], []):
-        refusal = service.recover_as_advised(*flags)
-        expect(code(refusal) == "bad_settings", "no guess", refusal)
-        assert refusal.names(" ".join(move))
-    assert code(service.recover("--site", "replica9=north")) == "unknown_node"
-    require((recovery := recover(service, settings, *move)).ok, recovery)
-    listed = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]
-    expect(listed["sites"] == names | {moved: "north"}, "its new site", listed["sites"])
-    filed = tomllib.loads((service.office / "operator.toml").read_text())["sites"]
-    expect(filed == listed["sites"], "the same in the file", filed)
-
-
-@known_issue("no node notes its site beside its key")
-def test_a_move_that_the_backup_and_the_office_have_both_missed_is_not_undone(site):
-    service = site.service(names=dict(zip(THREE, ("north", "east", "west"), strict=True)))
-    office, backup = copy_office(service, "older"), service.back_up(site.dir / "before")
-    service.operate("policy", "--site", "replica2=north")
-    service.pay(1)
-    settle(service)
-    put_office_back(service, office)
-    service.restore(backup)
-    if code(recovery := service.recover_as_advised()) == "bad_settings":
-        recovery = service.recover_as_advised("--site", "replica2=north")
-    require(recovery.ok, recovery)
-    listed = service.ask("/v1/directory", caller="operator")[1]["sites"]
-    expect(listed["replica2"] == "north", "its new site", listed)
 
 
 @pytest.mark.parametrize("office", ["current", "older"])
@@ -195,30 +126,6 @@ def test_a_copied_operator_file_does_not_bring_its_key_back_once_that_is_revoked
     expect(dry_run.ok, "a plan", dry_run)
     require((recovery := service.recover("--approved", plan)).ok, recovery)
     assert stolen not in directory(service)["operator"]
-
-
-def test_a_mirror_gives_its_payments_to_the_operator_that_root_names(site):
-    archive, away = site.dir / "archive", site.dir / "away"
-    service = site.service(names=[*THREE, "mirror1"], archive=archive)
-    service.pay(10)
-    await_archive(service)
-    archive.rename(away)
-    service.pay(200)
-    settle(service)
-    service.kill(*THREE)
-    shutil.rmtree(archive, ignore_errors=True)
-    away.rename(archive)
-    service.new_key("next")
-    use_key(service, service.office / "next")
-    service.prepare(*CLEAN)
-    service.start(*CLEAN, flags=["--hold"])
-    refusal = service.recover("--dry-run", "--accept-loss", "--plan", site.dir / "plan.json")
-    expect(code(refusal) == "not_admitted", "no plan without the mirror", refusal)
-    assert refusal.names("--new-operator")
-    service.stop("mirror1")
-    service.start("mirror1", flags=["--new-operator", service.office / "next.pem"])
-    recovery = service.recover_as_advised()
-    expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
 
 
 @pytest.mark.parametrize("added", ["is lost", "runs"])

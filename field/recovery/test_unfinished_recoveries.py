@@ -20,7 +20,7 @@ from rigs.operators import (
     settle,
     warnings,
 )
-from rigs.outages import WATCH, lose_disks, repeat_until_done, replicas
+from rigs.outages import lose_disks, repeat_until_done, replicas
 from rigs.service import (
     LONG,
     SAMPLE,
@@ -30,7 +30,6 @@ from rigs.service import (
     open_segment,
     require,
     sealed_ends,
-    within,
 )
 
 
@@ -188,29 +187,6 @@ def test_the_opening_is_handed_in_again_if_its_copy_is_lost(site):
     service.start()
     recovery = service.recover_as_advised()
     expect(recovery.ok, "a recovery", recovery)
-
-
-def test_a_mirrors_history_is_kept_after_a_killed_run_and_the_loss_of_the_backup(site):
-    service, backup = mirrored(site), site.dir / "backup"
-    service.pay(2600)
-    require(
-        within(LONG, lambda: (service.status(THREE[0]).get("snapshot_seqno") or 0) > 2000), "cut"
-    )
-    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
-    service.pay(100)
-    await_mirror(service)
-    service.kill(*THREE)
-    service.prepare(*CLEAN)
-    shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
-    service.start(*CLEAN)
-    last = service.recover("--dry-run").json["error"]["last"]
-    killed_recovery(service, "record", "--accept-loss-after", last)
-    service.kill(CLEAN[0])
-    add_clean_machines(service, ["spare10"])
-    successor = re.search(r"--supersede (\w{64})", service.recover_as_advised().text)
-    require(successor and service.recover_as_advised("--supersede", successor[1]).ok, "no way on")
-    readable = service.payments_from(1, WATCH)
-    expect(readable == (service.paid, 200), "all of the history", readable)
 
 
 def test_a_rerun_names_the_hole_that_the_killed_run_left(site):

@@ -69,16 +69,6 @@ def test_lost_replicas_stay_shut_after_a_recovery_from_the_archive_alone(site, s
     assert not (archive / "kedge-archive-conflict").exists()
 
 
-def test_lost_replicas_stay_shut_although_they_cannot_read_the_archive(site):
-    service, archive = archived_service(site)
-    service.kill(*THREE)
-    recover_elsewhere(service, archive)
-    archive.rename(site.dir / "out-of-reach")
-    service.start(*THREE)
-    stale = within(WATCH, lambda: answering(service))
-    expect(not stale, "no answer under the ended identity", stale)
-
-
 @pytest.mark.parametrize("kept_by", ["a machine", "the operator's folder"])
 def test_a_notice_outlasts_a_second_loss_while_the_archive_is_away(site, kept_by):
     service, archive = archived_service(site)

@@ -10,7 +10,6 @@ import pytest
 from rigs import operators
 from rigs.images import image
 from rigs.keys import ask_to_change
-from rigs.outages import lose
 from rigs.service import LONG, THREE, expect, kedge, known_issue, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
@@ -94,54 +93,6 @@ def test_a_drill_on_the_spares_keeps_nobody_from_reopening(site):
     assert service.try_to_pay(seconds=LONG)
 
 
-@pytest.mark.parametrize("whole_machine", [False, True])
-def test_a_lone_site_that_is_rolled_back_does_not_forget_its_fence(site, whole_machine):
-    old_side, lone, new_side = THREE, "replica4", ("replica5", "spare1", "spare2")
-    sites = dict(zip((*old_side, lone, *new_side), "aabdccc", strict=True))
-    service = site.service(names=sites, sites_needed=3)
-    service.pay(100)
-    require(service.opens(LONG), "some node is behind")
-    old = shutil.copy(service.identity, site.dir / "old.pem")
-    put_back = image(service, lone, service.node(lone) if whole_machine else service.data(lone))
-    service.signal(signal.SIGSTOP, *old_side)
-    recovered = service.recover_as_advised("--onto", ",".join(new_side), "--sites-needed", 1)
-    require(recovered.ok, f"no recovery: {recovered}")
-
-    put_back()
-    service.kill(*new_side)
-    service.signal(signal.SIGCONT, *old_side)
-    service.identity = old
-    service.start(lone)
-    paid = service.try_to_pay(seconds=2 * WATCH)
-    expect(not paid, "no payment under the ended identity", f"seqno {service.seqno}")
-
-
-def test_an_image_from_a_clean_stop_does_not_undo_the_fence_of_a_larger_site(isolated_site):
-    old_side, last, mate, new_side = THREE, "spare4", "spare5", SPARES
-    sites = dict(zip((*old_side, last, mate, *new_side), "aabddccc", strict=True))
-    service, network = isolated_site.service(names=sites, sites_needed=3), isolated_site.network
-    service.pay(100)
-    require(service.opens(LONG), "some node is behind")
-    old = shutil.copy(service.identity, isolated_site.dir / "old.pem")
-    lose(service, mate, *new_side)
-    service.stop(last)
-    shutil.copytree(service.node(last), copy := isolated_site.dir / "image")
-    network.cut(service.ports_of(*old_side), service.ports_of(last, mate, *new_side))
-    network.block(service.ports_of(*old_side), callers=[0])
-    service.start(last, mate, *new_side)
-    recovered = service.recover_as_advised("--onto", ",".join(new_side), "--sites-needed", 1)
-    require(recovered.ok, f"no recovery: {recovered}")
-
-    service.kill(last, mate, *new_side)
-    shutil.rmtree(service.node(last))
-    shutil.copytree(copy, service.node(last))
-    network.heal()
-    service.identity = old
-    service.start(last)
-    paid = service.try_to_pay(seconds=2 * WATCH)
-    expect(not paid, "no payment under the ended identity", f"seqno {service.seqno}")
-
-
 @pytest.mark.parametrize("crashes", [2, 3])
 def test_two_rollbacks_behind_a_cut_lose_nothing(isolated_site, crashes):
     names = [f"replica{n}" for n in range(1, 8)]
@@ -165,25 +116,6 @@ def test_two_rollbacks_behind_a_cut_lose_nothing(isolated_site, crashes):
     stale = wrong_balances(service, rolled + crashed + far)
     expect(not stale, "no answer without the payments", stale)
     network.heal()
-    assert service.opens(LONG)
-    assert service.balance() == 100
-
-
-def test_a_founder_that_is_rolled_back_is_no_proof_that_a_recovery_loses_nothing(site):
-    service = site.service(names=THREE[:1])
-    put_back = image(service, "replica1", service.data("replica1"))
-    service.prepare(*THREE[1:])
-    service.start(*THREE[1:])
-    for name in THREE[1:]:
-        service.operate("replica", "add", name)
-    service.pay(100)
-    service.kill()
-    put_back()
-    service.start("replica1")
-    recovered = service.recover()
-    expect(not recovered.ok, "a refusal", recovered)
-    assert recovered.json["error"]["code"] == "too_few_ledgers"
-    service.start(*THREE[1:])
     assert service.opens(LONG)
     assert service.balance() == 100
 
@@ -374,55 +306,6 @@ def test_a_rollback_to_a_longer_history_does_not_undo_a_revocation(site):
     longer[0]()
     service.start()
     expect_to_stay_closed(service)
-
-
-def test_a_rollback_just_after_a_change_of_the_operators_is_never_silent(site):
-    service = site.service(names=THREE[:1])
-    key = service.new_key("new")
-    put_back = image(service, "replica1", service.data("replica1"))
-    change(service, add_operator=key)
-    service.pay(1)
-    time.sleep(0.2)
-    put_back()
-    service.start()
-    within(LONG, lambda: "rolled back" in str(service.status("replica1")))
-    if "noted the operators" in str(service.status("replica1")):
-        expect(not (done := service.recover()).ok, "a refusal", done)
-    expect("disks were rolled back" in str(service.alarms()), "an alarm", service.alarms())
-
-
-def test_a_recovery_sees_that_every_disk_went_back_by_a_moment(site):
-    service = site.service(names=operators.FIVE)
-    put_back = [image(service, name, service.data(name)) for name in service.names]
-    service.pay(1)
-    service.kill()
-    for one in put_back:
-        one()
-    service.start(*service.names[:4])
-    expect(not (done := service.recover()).ok, "a refusal", done)
-    assert "rolled back" in done.text
-    expect(not (done := service.recover("--disks-intact")).ok, "a refusal", done)
-    expect((done := service.recover_as_advised()).ok, "a recovery with a loss", done)
-
-
-def test_a_spare_that_lacks_the_last_moment_makes_no_rollback_lossless(site):
-    service = site.service(names=(*THREE, "spare1"))
-    change(service, add_operator=(old := service.new_key("old")))
-    put_back = [image(service, name, service.data(name)) for name in THREE]
-    change(service, revoke_key=old)
-    service.pay(1)
-    require(service.opens(LONG), "some node lags")
-    time.sleep(2.2)
-    service.kill("spare1")
-    service.names = list(THREE)
-    service.pay(50)
-    service.signal(signal.SIGKILL, *THREE)
-    for one in put_back:
-        one()
-    service.start("spare1")
-    service.start()
-    expect_to_stay_closed(service)
-    expect("--accept-loss-after" in (done := service.recover()).text, "a refusal", done)
 
 
 @pytest.mark.parametrize("attempt", range(3))

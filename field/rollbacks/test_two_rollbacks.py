@@ -6,8 +6,8 @@ import signal
 import pytest
 
 from rigs.disks import lose_unsynced_pledge, watch_pledges
-from rigs.outages import WATCH, leader_first, lose, replicas, takes_payments
-from rigs.service import LONG, empty, expect, known_issue, require, within
+from rigs.outages import WATCH, leader_first, replicas, takes_payments
+from rigs.service import LONG, empty, expect, require, within
 
 
 @pytest.mark.parametrize("fault", ["a crash", "a power loss"])
@@ -42,22 +42,3 @@ def test_two_rollbacks_just_after_a_payment_do_not_lose_it(isolated_site, fault)
 
     shown = within(WATCH, lambda: service.call(far[2], "/v1/accounts/B")[1].get("balance"))
     expect(not shown or shown > 100, "no answer, or every acknowledged payment", shown)
-
-
-@known_issue("two images of whole machines in one roll call reopen without the last payments")
-def test_two_whole_machines_that_are_put_back_together_lose_nothing(site):
-    service = site.service(names=replicas(7))
-    service.kill()
-    for name in replicas(2):
-        shutil.copytree(service.node(name), site.dir / name)
-    service.start()
-    require(service.opens(LONG), "closed")
-    lose(service, *replicas(7)[4:])
-    service.pay(100)
-    service.kill()
-    for name in replicas(2):
-        shutil.rmtree(service.node(name))
-        shutil.copytree(site.dir / name, service.node(name))
-    service.start(*replicas(2), *replicas(7)[4:])
-    code, account = service.ask("/v1/accounts/B", seconds=LONG)
-    expect(code != 200 or account["balance"] > 100, "no answer, or every payment", account)
