@@ -196,7 +196,7 @@ def leader_with_an_uncommitted_cut(service):
     for attempt in range(20):
         require(service.opens(LONG), "a replica lags")
         leader = service.leader()
-        others = [name for name in service.names if name != leader]
+        others = [name for name in service.replicas if name != leader]
         service.signal(signal.SIGSTOP, *others)
         request = {"channel": f"lone{attempt}", "sequence": 1, "payments": payments}
         service.call(leader, "/v1/payments", request)
@@ -214,7 +214,7 @@ def test_an_uncommitted_end_that_a_backup_once_held_raises_no_alarm(site):
     require(kedge("backup", "--data", service.data(leader), "--to", backup).ok, "no backup")
     stray = max(backup.glob("ledger/*-open-*"))
     service.kill()
-    service.start(*others)
+    service.start(*others, *service.keepers)
     service.pay(30)
     service.start(leader)
     service.pay(500)

@@ -70,7 +70,7 @@ def test_empty_keepers_and_spares_copy_none_of_the_archived_history(site):
 def test_an_import_keeps_no_key_or_setting_of_the_other_service(site):
     """Their names recur, even in other roles."""
     sites = {"replica1": "north", "replica2": "east", "spare1": "south", "spare2": "west"}
-    old = site.service(names=sites | {"mirror1": None, "mirror2": None}, sites_needed=3)
+    old = site.service(names=sites | {"mirror1": None, "mirror2": None})
     old.operate("key", "add", "--auditor", old.new_key("auditor"))
     old.operate("policy", "--forget-ids-after", 9, "--credit-cap", "USD=5")
     old.pay(10)
@@ -79,18 +79,19 @@ def test_an_import_keeps_no_key_or_setting_of_the_other_service(site):
     old.kill()
     sites = {"replica1": "here", "replica3": "there", "spare1": "here", "mirror1": "here"}
     new = site.machines(site.dir / "new", sites)
-    new.init(banks=["bank"], sites_needed=1, operators=2)
+    new.init(banks=["bank"], operators=2)
     for name in new.names:
         empty(new.data(name))
+    new.start(*new.keepers)
     new.start("replica1", "replica3", flags=["--hold", "--from", backup])
     imported = new.recover("--import", site.dir / "new.toml", "--identity", old.identity)
     assert imported.ok and not imported.json["lost"], imported
 
     now, filed = directory(new), tomllib.loads((new.office / "operator.toml").read_text())
-    for role in "replicas", "spares", "mirrors":
+    for role in "replicas", "spares", "mirrors", "keepers":
         assert now[role] == filed[role]
     assert (len(now["operator"]), len(now["banks"]["bank"]), now["auditors"]) == (2, 1, [])
-    assert (now["sites"], now["sites_needed"], now.get("forget_ids_after")) == (sites, 1, None)
+    assert (now["sites"], now.get("forget_ids_after")) == (sites, None)
     assert [cap["amount"] for cap in now["credit_caps"]] == [5]
     assert apply(new, "--dry-run").json["plan"]["changes"] == []
 
@@ -99,7 +100,7 @@ def test_an_import_forgets_no_more_ids_and_takes_no_forgotten_uuid7_for_new(site
     """Under this clock an hour takes 36 ms."""
     old = site.service(snapshot_every=5, names=["replica1"])
     send(old, forgotten := [uuid7(), "early"])
-    old.stop()
+    old.stop("replica1")
     with clocks_off_by("+0 x100000"):
         old.start()
     old.operate("policy", "--forget-ids-after", 1)
@@ -113,7 +114,9 @@ def test_an_import_forgets_no_more_ids_and_takes_no_forgotten_uuid7_for_new(site
     old.stop()
     new = site.machines(site.dir / "new", ["replica1"])
     new.init(banks=["bank"], snapshot_every=5)
-    empty(new.data("replica1"))
+    for name in new.names:
+        empty(new.data(name))
+    new.start(*new.keepers)
     with clocks_off_by("+10y x100000"):
         new.start(flags=["--hold", "--from", old.data("replica1")])
     imported = new.recover("--import", site.dir / "new.toml", "--identity", old.identity)

@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from rigs.disks import hang_disks, mend_disks, use_faulty_disks
-from rigs.service import LONG, SAMPLE, THREE, expect, kedge, require, sealed_ends, within
+from rigs.service import LONG, THREE, expect, kedge, require, sealed_ends, within
 
 ONE = ["replica1"]
 
@@ -125,16 +125,16 @@ def test_an_old_backups_kept_snapshot_is_joined_to_the_new_identity(site):
     expect(written.ok and verified.ok, "a snapshot that verifies", f"{written}; {verified}")
 
 
-def test_a_bank_is_told_no_margin_that_ignores_the_sites(site):
-    service = site.service(names=SAMPLE)
-    service.kill("spare1", "spare2", "spare3")
+def test_a_bank_is_told_no_margin_that_ignores_the_keepers(site):
+    service = site.service()
+    service.kill("keeper1")
 
     def status(*flags):
         return kedge("status", "--dir", service.office, *flags).json
 
-    require(within(LONG, lambda: status()["failures_survived"] == 1), "another margin")
+    require(within(LONG, lambda: status()["failures_survived"] == 0), "another margin")
     told = [status("--as", "bank")["failures_survived"] for _ in range(3)]
-    expect(set(told) <= {None, 0, 1}, "the operator's margin, or none", told)
+    expect(set(told) <= {None, 0}, "the operator's margin, or none", told)
 
 
 def test_a_spare_fails_the_health_check(site):
@@ -172,7 +172,7 @@ def test_what_a_cut_off_leader_wrote_is_neither_confirmed_nor_mourned(site):
         """On a busy machine it may step down before the request comes, and then takes none."""
         require(service.opens(LONG), "not current")
         leader = service.leader()
-        others = [name for name in service.names if name != leader]
+        others = [name for name in service.replicas if name != leader]
         payments = [{"from": "A", "to": "B", "amount": 1, "currency": "EUR"}] * 250
         request = {"channel": "lone", "sequence": 1, "payments": payments}
         with closing(service.connect(leader, timeout=LONG)) as node:
@@ -191,7 +191,7 @@ def test_what_a_cut_off_leader_wrote_is_neither_confirmed_nor_mourned(site):
     drill = service.offline("rehearse", backup)
     expect(drill.names("were committed"), "word of the uncommitted end", drill.text)
 
-    service.start(*(name for name in service.names if name != leader))
+    service.start(*(name for name in service.replicas if name != leader))
     service.pay(30)
     service.start(leader)
     service.pay(500)

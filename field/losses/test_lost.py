@@ -52,7 +52,7 @@ def test_a_dangling_identity_does_not_hide_the_log_that_served(site):
     service.pay(50)
     require(service.opens(LONG), "a replica lags")
     service.kill()
-    for name in service.names:
+    for name in THREE:
         done, listed = lost_after(service.data(name), after)
         expect(done.ok and listed == 50, "50 payments", f"{listed}, {done}")
 
@@ -129,6 +129,7 @@ def test_a_replica_that_is_handed_the_certificate_learns_of_its_loss_from_a_mirr
     service.pay(40)
     require(within(LONG, lambda: all(map(service.is_current, THREE))), "a replica lags")
     service.kill(*THREE)
+    service.lose_keepers()
     service.start("mirror1")
     spares = site.add_spares(service, ["spare1", "spare2", "spare3"])
     spares.stop("spare1")

@@ -1,7 +1,5 @@
 """`kedge lost --after` lists what a folder holds after that seqno, or fails."""
 
-from contextlib import nullcontext
-
 import pytest
 
 from rigs.losses import lost_after
@@ -39,10 +37,11 @@ def test_sealed_segments_do_not_pass_for_nothing(site, folder):
 
 
 @pytest.mark.parametrize("has_gap", [False, True])
-def test_a_mirror_that_once_began_from_a_snapshot_lists_its_later_payments(site, has_gap):
-    """Only 0.4.0 leaves a gap for good."""
-    with release("0.4.0") if has_gap else nullcontext():
-        service = site.service(names=[*THREE, "mirror1"])
+def test_an_old_mirror_that_once_began_from_a_snapshot_lists_its_later_payments(site, has_gap):
+    """Mirrors once kept ledgers. Only those of 0.4.0 have a gap for good."""
+    with release("0.4.0" if has_gap else "0.5.0"):
+        settings = {} if has_gap else {"without_keepers": True}
+        service = site.service(names=[*THREE, "mirror1"], **settings)
         service.pay(460)
         early = service.seqno
         service.pay(40, "early")

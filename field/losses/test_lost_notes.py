@@ -77,6 +77,7 @@ def test_a_log_between_two_recoveries_from_one_backup_is_listed(site):
 
     def recover_onto(name):
         service.kill()
+        service.lose_keepers()
         service.prepare(name)
         service.names = [name]
         shutil.copytree(backup, service.data(name), dirs_exist_ok=True)

@@ -2,19 +2,15 @@
 
 import shutil
 
-import pytest
-
 from rigs.losses import give_the_certificate, lost
-from rigs.mirrors import await_mirror, mirrored
 from rigs.operators import loss_after
 from rigs.service import LONG, THREE, expect, kedge, require, sealed_ends, within
 
 SPARES = ["spare1", "spare2", "spare3"]
 
 
-@pytest.mark.parametrize("returning", ["mirror1", "replica2"])
-def test_a_node_that_finds_nobody_to_ask_does_not_pass_for_empty(site, returning):
-    service, backup = mirrored(site), site.dir / "backup"
+def test_a_node_that_finds_nobody_to_ask_does_not_pass_for_empty(site):
+    service, backup = site.service(), site.dir / "backup"
     service.pay(300)
     require(service.opens(LONG), "a node lags")
     require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
@@ -22,23 +18,23 @@ def test_a_node_that_finds_nobody_to_ask_does_not_pass_for_empty(site, returning
     service.pay(500)
     require(service.opens(LONG), "a node lags")
     service.kill()
+    service.lose_keepers()
     moved = site.add_spares(service, SPARES)
     moved.stop("spare1")
     shutil.copytree(backup, moved.data("spare1"), dirs_exist_ok=True)
     moved.start("spare1")
     require((recovery := service.recover_as_advised()).ok, recovery)
 
-    give_the_certificate(service, returning)
-    data = service.data(returning)
+    give_the_certificate(service, "replica2")
+    data = service.data("replica2")
     is_said = within(LONG, lambda: lost(data)[0].names("give --after. Keep this disk"))
     expect(is_said and not lost(data)[0].ok, "a failure that names --after", lost(data)[0])
     done, listed = lost(data, "--after", after)
     expect(done.ok and listed == 500, "the 500 payments", (listed, done))
 
 
-@pytest.mark.parametrize("returning", ["mirror1", "replica3"])
-def test_a_log_from_two_abandoned_recoveries_on_is_lost(site, returning):
-    service, backup = mirrored(site), site.dir / "backup"
+def test_a_log_from_two_abandoned_recoveries_on_is_lost(site):
+    service, backup = site.service(), site.dir / "backup"
     service.pay(300)
     require(service.opens(LONG), "a node lags")
     require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
@@ -48,39 +44,34 @@ def test_a_log_from_two_abandoned_recoveries_on_is_lost(site, returning):
         service.pay(100, "abandoned")
         require(service.opens(LONG), "a node lags")
     service.stop()
-    disk = shutil.move(service.data(returning), site.dir / "disk")
-    service.data(returning).mkdir()
-    service.names.remove("mirror1")
+    disk = shutil.move(data := service.data("replica3"), site.dir / "disk")
+    data.mkdir()
     service.restore(backup)
     require((recovery := service.recover_as_advised("--identity", founding)).ok, recovery)
-    service.stop(returning)
-    shutil.rmtree(service.data(returning))
-    shutil.move(disk, service.data(returning))
 
-    give_the_certificate(service, returning)
-    data = service.data(returning)
-    if returning == "mirror1":
-        expect(within(LONG, lambda: lost(data)[1] == 200), "the 200 payments", lost(data)[1:])
-        assert within(LONG, lambda: service.status(returning).get("alarms"))
-    else:
-        # A replica takes the certificate for a stale one, and so never loads that ledger.
-        expect(within(LONG, lambda: not lost(data)[0].ok), "a failure", "exit 0")
-        rows = lost(data, "--after", loss_after(recovery))[0].json["transactions"]
-        assert sum(row.get("reference") == "abandoned" for row in rows) == 200
+    service.stop("replica3")
+    shutil.rmtree(data)
+    shutil.move(disk, data)
+    give_the_certificate(service, "replica3")
+    # It takes the certificate for a stale one, and so never loads that ledger.
+    expect(within(LONG, lambda: not lost(data)[0].ok), "a failure", "exit 0")
+    rows = lost(data, "--after", loss_after(recovery))[0].json["transactions"]
+    assert sum(row.get("reference") == "abandoned" for row in rows) == 200
 
 
-def test_a_mirror_that_only_lagged_has_lost_nothing(site):
-    service = mirrored(site)
+def test_a_spare_that_only_lagged_has_lost_nothing(site):
+    service = site.service(names=[*THREE, "spare1"])
     service.pay(300)
-    await_mirror(service)
-    service.stop("mirror1")
+    require(service.opens(LONG), "a node lags")
+    service.stop("spare1")
     service.pay(2500)
     require((recovery := service.recover()).ok, recovery)
-    give_the_certificate(service, "mirror1")
-    await_mirror(service)
-    data = service.data("mirror1")
+
+    give_the_certificate(service, "spare1")
+    require(service.opens(LONG), "it did not rejoin")
+    data = service.data("spare1")
     expect(within(LONG, lambda: lost(data)[0].ok), "it to compare its log", lost(data)[0])
-    assert lost(data)[1] == 0 and not service.status("mirror1")["alarms"]
+    assert lost(data)[1] == 0 and not service.status("spare1")["alarms"]
 
 
 def leave_out_after_a_rollback(site):
@@ -102,7 +93,7 @@ def leave_out_after_a_rollback(site):
         shutil.rmtree(service.node(name))
         shutil.copytree(image, service.node(name))
 
-    for name in THREE:
+    for name in service.names:
         put_back(name, images / name)
     service.start()
     service.pay(2500)
@@ -121,9 +112,10 @@ def test_a_left_out_replica_lists_all_since_a_rollback_into_the_first_segment(si
 
 def test_a_list_that_an_open_question_cut_short_says_so(site):
     service, data = leave_out_after_a_rollback(site)
-    service.stop("replica1")
-    min(service.data("replica1").glob("ledger/*.segment")).unlink()
-    service.start("replica1")
+    service.stop(*(holders := ("replica1", *service.keepers)))
+    for name in holders:
+        min(service.data(name).glob("ledger/*.segment")).unlink()
+    service.start(*holders)
     require(service.ask("/v1/accounts/B", seconds=LONG)[0] == 200, "it did not open")
     give_the_certificate(service, "replica3")
     require(within(LONG, lambda: lost(data)[1]), "nothing was set aside")

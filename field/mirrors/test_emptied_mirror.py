@@ -3,15 +3,17 @@
 from rigs.losses import give_the_certificate
 from rigs.operators import APPROVALS, add_clean_machines, await_archive, planned
 from rigs.outages import lose_disks
-from rigs.service import KEEPERS, LONG, THREE, empty, expect, require, within
+from rigs.service import KEEPERS, LONG, THREE, empty, expect, release, require, within
 from rigs.unattended import SPARES, pay_as_bank, standing_by
 
 
 def with_every_replica_lost(site):
+    """The keepers are lost too, or they would show the mirror the way."""
     service = site.service(names=[*THREE, "mirror1"], archive=site.dir / "archive", **APPROVALS)
     service.pay(10)
     await_archive(service)
     service.kill(*THREE)
+    service.lose_keepers()
     return service
 
 
@@ -44,13 +46,18 @@ def test_a_mirror_that_was_down_finds_the_new_machines_by_the_certificate(site):
 
 
 def test_an_emptied_mirror_follows_keepers_that_its_certificate_does_not_name(site):
-    service, new = site.service(names=[*THREE, "mirror1"]), ("spare1", "spare2", "spare3")
-    service.prepare(*KEEPERS[:3])
-    service.start(*KEEPERS[:3])
-    service.operate("keeper", "add", *KEEPERS[:3], "--timeout", LONG)
+    with release("0.5.0"):
+        service = site.service(names=[*THREE, "mirror1"], without_keepers=True)
+        service.settings.pop("without_keepers")
+        service.prepare(*KEEPERS[:3])
+        service.start(*KEEPERS[:3])
+        service.operate("keeper", "add", *KEEPERS[:3], "--timeout", LONG)
     service.pay(10)
-    service.kill(*THREE)
-    lose_disks(service, "mirror1")
+    require(service.opens(LONG), "a node lags")
+    service.kill()
+    empty(service.data("mirror1"))
+    service.start("mirror1", *service.keepers)
+    new = ("spare1", "spare2", "spare3")
     service.prepare(*new)
     service.start(*new)
     require((recovery := service.recover("--onto", ",".join(new))).ok, recovery)

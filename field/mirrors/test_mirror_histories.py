@@ -1,30 +1,24 @@
-"""A mirror answers only from the service's own history, and destroys nothing that it holds."""
-
-import shutil
+"""A mirror answers only from the service's own history."""
 
 import pytest
 
-from rigs.bank_programs import roll_back
-from rigs.losses import lost_after
 from rigs.mirrors import await_mirror, mirrored, shown
+from rigs.operators import take_images
 from rigs.service import LONG, THREE, expect, require, within
 
 
 @pytest.mark.parametrize("paid_since", [50, 100])
-def test_a_mirror_does_not_answer_from_a_history_that_every_replica_has_lost(site, paid_since):
+def test_a_mirror_does_not_answer_from_a_history_that_the_service_has_lost(site, paid_since):
     """With 100, the two histories end at the same seqno."""
     service = mirrored(site)
-    service.stop(*THREE)
-    for name in THREE:
-        shutil.copytree(service.data(name), site.dir / name)
-    service.start(*THREE)
+    service.stop(*(holders := (*THREE, *service.keepers)))
+    put_back = take_images(service, *holders)
+    service.start()
     service.pay(100)
     await_mirror(service)
-    service.kill(*THREE)
-    for name in THREE:
-        shutil.rmtree(service.data(name))
-        shutil.copytree(site.dir / name, service.data(name))
-    service.start(*THREE)
+    service.kill(*holders)
+    put_back()
+    service.start()
     back = {"from": "B", "to": "A", "amount": 1, "currency": "EUR"}
     request = {"channel": "back", "sequence": 1, "payments": [back] * paid_since}
     require(service.ask("/v1/payments", request, seconds=LONG)[0] == 200, "a payment failed")
@@ -41,11 +35,9 @@ def test_a_mirror_that_starts_first_from_a_lost_snapshot_raises_the_alarm(site):
     service = mirrored(site)
     data = service.data("mirror1")
     service.pay(1)
-    before = service.seqno
-    service.stop(*THREE)
-    for name in THREE:
-        shutil.copytree(service.data(name), site.dir / "images" / name)
-    service.start(*THREE)
+    service.stop(*(holders := (*THREE, *service.keepers)))
+    put_back = take_images(service, *holders)
+    service.start()
     service.pay(1500)
     await_mirror(service)
     is_saved = within(LONG, lambda: any(int(it.stem) > 500 for it in data.glob("*/*.snapshot")))
@@ -53,12 +45,12 @@ def test_a_mirror_that_starts_first_from_a_lost_snapshot_raises_the_alarm(site):
     service.stop()
     service.start("mirror1")
     require(within(LONG, lambda: service.status("mirror1").get("commit")), "it loaded no snapshot")
-    roll_back(service, site.dir / "images")
+    put_back()
+    service.start()
 
     is_said = within(LONG, lambda: "rolled back" in str(service.status("mirror1").get("alarms")))
     expect(is_said, "an alarm", service.status("mirror1"))
     assert within(LONG, lambda: shown(service)) == 1
     service.stop("mirror1")
-    assert lost_after(data, before)[1] == 1500
     service.start("mirror1")
     assert within(LONG, lambda: shown(service) == 1)

@@ -1,4 +1,4 @@
-"""A mirror serves on, comes back, and says what is wrong with it."""
+"""A mirror serves on, and comes back."""
 
 import re
 

@@ -24,11 +24,13 @@ def alter(service, name):
     require(service.opens(LONG), "it did not rejoin")
 
 
-@pytest.mark.parametrize("keepers", [KEEPERS, ()], ids=["keepers", "no keepers"])
+@pytest.mark.parametrize("keepers", ["run", "are lost"])
 def test_one_altered_head_stops_no_recovery(site, keepers):
-    service = site.service(names=[*THREE, *keepers], snapshot_every=100)
+    service = site.service(names=[*THREE, *KEEPERS], snapshot_every=100)
     alter(service, "replica3")
-    expect((recovery := service.recover()).ok, "a recovery", recovery)
+    if keepers == "are lost":
+        service.lose_keepers()
+    expect((recovery := service.recover_as_advised()).ok, "a recovery", recovery)
     service.pay(1)
     expect(kept(service) == service.paid, f"{service.paid} payments", kept(service))
 

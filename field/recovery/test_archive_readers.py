@@ -19,6 +19,7 @@ def test_a_reader_that_refuses_the_fence_is_replaced(site):
     require(service.opens(), "a node lags")
     service.kill()
     destroy(service, *THREE)
+    service.lose_keepers()
     shutil.rmtree(archive)
     shutil.copytree(site.dir / "old", archive)
     (earlier,) = service.office.glob("service.before-*.pem")

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from rigs.network import private_network
-from rigs.operators import await_archive, code, kept, settle, warnings
+from rigs.operators import await_archive, code, is_lossless, kept, settle, warnings
 from rigs.outages import repeat_until_done
 from rigs.rivals import archived_service
 from rigs.service import THREE, expect, open_segment
@@ -43,11 +43,11 @@ def test_an_overwritten_archive_is_not_taken_for_an_empty_or_a_whole_one(site):
 
 
 @pytest.mark.parametrize("arrives", ["uploaded", "copied in"])
-def test_a_recovery_that_was_practised_on_a_copy_costs_good_disks_nothing(isolated_site, arrives):
+def test_a_recovery_that_was_practised_on_a_copy_costs_the_service_nothing(isolated_site, arrives):
     site = isolated_site
     service = archived_service(site, 1500)
     service.stop()
-    clone = site.machines(shutil.copytree(service.office, site.dir / "clone"), THREE)
+    clone = site.machines(shutil.copytree(service.office, site.dir / "clone"), service.names)
     clone.ports = service.ports
     if arrives == "copied in":
         shutil.copytree(site.dir / "store", site.dir / "real")
@@ -64,6 +64,5 @@ def test_a_recovery_that_was_practised_on_a_copy_costs_good_disks_nothing(isolat
     service.pay(10)
     settle(service)
     recovery = service.recover()
-    expect("quorum" in recovery.json.get("completeness", {}), "nothing lost", recovery)
-    assert "history_diverged" in warnings(recovery)
+    expect(is_lossless(recovery), "nothing lost", recovery)
     assert kept(service) == service.paid

@@ -8,7 +8,7 @@ import pytest
 from rigs.disasters import destroy
 from rigs.gaps import await_segments, pay_a_segment, sealed, snapshots
 from rigs.images import flip
-from rigs.mirrors import await_mirror, await_whole, mirrored, rot
+from rigs.mirrors import await_whole, rot
 from rigs.operators import CLEAN, await_evidence, await_signed, kept
 from rigs.service import (
     THREE,
@@ -51,6 +51,7 @@ def test_a_disks_damaged_open_segment_costs_only_itself(site, harm, has_backup):
     pay_beyond_a_backup(site, service)
     service.kill()
     destroy(service, "replica2", "replica3")
+    service.lose_keepers()
     disk = service.data("replica1")
     HARMS[harm](open_segment(disk))
     service.prepare(*CLEAN[:2])
@@ -58,21 +59,22 @@ def test_a_disks_damaged_open_segment_costs_only_itself(site, harm, has_backup):
 
 
 @pytest.mark.parametrize("harm", [*HARMS, "a gap before it"])
-def test_a_mirrors_sealed_segments_count_without_its_open_one(site, harm):
-    service = mirrored(site, snapshot_every=250)
+def test_the_last_keepers_sealed_segments_count_without_its_open_one(site, harm):
+    service = site.service(snapshot_every=250)
     pay_beyond_a_backup(site, service)
-    await_mirror(service)
-    mirror = service.data("mirror1")
-    await_segments(mirror, ends := sorted(sealed_ends(service.data("replica1"))))
-    await_whole(service)
+    keeper = service.data("keeper1")
+    await_segments(keeper, ends := sorted(sealed_ends(service.data("replica1"))))
+    await_whole(service, "keeper1")
     service.kill()
     destroy(service, *THREE)
+    service.lose_keepers()
     if harm in HARMS:
-        HARMS[harm](open_segment(mirror))
+        HARMS[harm](open_segment(keeper))
     else:
-        sealed(mirror)[ends.pop()].unlink()
-        shutil.rmtree(mirror / "snapshots")
+        sealed(keeper)[ends.pop()].unlink()
+        shutil.rmtree(keeper / "snapshots")
     service.prepare(*CLEAN)
+    service.start("keeper1")
     expect_a_recovery_to(ends[-1], site, service)
 
 
@@ -86,6 +88,7 @@ def test_rot_that_the_restore_gets_past_does_not_stop_it_behind_the_fence(site):
     await_signed(service, "replica1")
     service.kill()
     destroy(service, "replica2", "replica3")
+    service.lose_keepers()
     snapshots(service.data("replica1"))[end].unlink()
     rot(sealed(service.data("replica1"))[end])
     service.prepare(*CLEAN[:2])

@@ -1,4 +1,4 @@
-"""Every machine is put back from an image, and the archive that knows better is damaged."""
+"""The keepers are lost, the replicas put back from images, and the archive is damaged."""
 
 import pytest
 
@@ -7,7 +7,7 @@ from rigs.archives import archived_service, pay_into_archive, runs
 from rigs.disasters import machine_images
 from rigs.gaps import pay_to_an_archived_snapshot, remove_snapshots, sealed
 from rigs.mirrors import rot
-from rigs.operators import kept, loss_after
+from rigs.operators import is_lossless, kept, loss_after
 from rigs.service import THREE, expect
 
 
@@ -23,27 +23,22 @@ def imaged_service(site, snapshot_every=200_000):
 
 
 def expect_a_recorded_loss(service):
+    service.lose_keepers()
     service.start(flags=["--hold"])
-    expect_its_loss(service, service.recover_as_advised())
-
-
-def expect_its_loss(service, recovery):
+    recovery = service.recover_as_advised()
     expect(recovery.ok and loss_after(recovery) is not None, "a recorded loss", recovery.text)
     expect(kept(service) >= 10, "the disks' payments", kept(service))
 
 
-@pytest.mark.parametrize("flags", [[], ["--disks-intact"]], ids=["plain", "attested"])
 @pytest.mark.parametrize("harm", ["rotten", "missing"])
-def test_a_damaged_run_does_not_make_the_archive_agree(site, harm, flags):
-    """A later run is signed, and so contradicts the operator too."""
+def test_a_damaged_run_stops_no_recovery(site, harm):
     service, archive, put_back, _ = imaged_service(site)
     pay_into_archive(service, 250)
     pay_into_archive(service, 50)
     put_back()
     largest = max(runs(archive), key=size)
     rot(largest) if harm == "rotten" else largest.unlink()
-    service.start(flags=["--hold"])
-    expect_its_loss(service, service.recover_as_advised(*flags))
+    expect_a_recorded_loss(service)
 
 
 def block_with(run, seqno):
@@ -54,7 +49,7 @@ def block_with(run, seqno):
 
 
 @pytest.mark.parametrize("harm", ["a transaction", "a term", "an entry is dropped"])
-def test_a_signed_run_that_does_not_follow_on_contradicts_the_operator(site, harm):
+def test_a_signed_run_that_does_not_follow_on_adds_nothing(site, harm):
     """The archive's one run fails just where the disks end, and its checksums are right."""
     service, archive = in_second_segment(site)
     put_back, paid = machine_images(service, *THREE), service.paid
@@ -69,8 +64,9 @@ def test_a_signed_run_that_does_not_follow_on_contradicts_the_operator(site, har
     else:
         block[-1 if harm == "a transaction" else 0] ^= 1
     run.save()
+    service.lose_keepers()
     service.start(flags=["--hold"])
-    recovery = service.recover_as_advised("--disks-intact")
+    recovery = service.recover_as_advised()
     expect(recovery.ok and loss_after(recovery) is not None, "a recorded loss", recovery.text)
     assert kept(service) == paid
 
@@ -110,7 +106,7 @@ def test_damage_in_a_run_costs_only_what_no_other_run_has(site, harm, older_run)
         assert kept(service) == paid
 
 
-def test_runs_of_which_none_can_be_read_do_not_agree(site):
+def test_runs_of_which_none_can_be_read_stop_no_recovery(site):
     service, _, put_back, later_runs = imaged_service(site)
     pay_into_archive(service, 250)
     put_back()
@@ -120,7 +116,7 @@ def test_runs_of_which_none_can_be_read_do_not_agree(site):
 
 
 @pytest.mark.parametrize("left", ["a snapshot", "cut segments"])
-def test_what_is_left_of_later_segments_does_not_agree(site, left):
+def test_what_is_left_of_later_segments_stops_no_recovery(site, left):
     service, archive, put_back, later_runs = imaged_service(site, snapshot_every=250)
     pay_to_an_archived_snapshot(service, archive)
     put_back()
@@ -133,7 +129,7 @@ def test_what_is_left_of_later_segments_does_not_agree(site, left):
     expect_a_recorded_loss(service)
 
 
-def test_damage_within_what_the_disks_hold_is_no_loss(site):
+def test_damage_within_what_the_keepers_hold_is_no_loss(site):
     service, archive = archived_service(site, snapshot_every=200_000)
     pay_into_archive(service, 250)
     pay_into_archive(service, 50)
@@ -141,5 +137,5 @@ def test_damage_within_what_the_disks_hold_is_no_loss(site):
     rot(max(runs(archive), key=size))
     service.start(flags=["--hold"])
     recovery = service.recover()
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    expect(is_lossless(recovery), "no loss", recovery)
     expect(kept(service) == service.paid, "every payment", kept(service))

@@ -16,9 +16,19 @@ def sealed(site, segments):
     return service, service.office / "service.opening"
 
 
+def last_resort(service):
+    """Only that keeps the opening, since a recovery through the keepers leaves it with them."""
+    service.lose_keepers()
+    return service.recover_as_advised()
+
+
+def is_quiet(recovery):
+    return "not_archived" not in warnings(recovery)
+
+
 def test_a_segment_that_no_replica_has_stays_and_a_short_copy_is_said(site):
     service, opening = sealed(site, 8)
-    require((recovery := service.recover()).ok and not warnings(recovery), recovery)
+    require((recovery := last_resort(service)).ok and is_quiet(recovery), recovery)
     held = sealed_ends(opening)
     service.pay(1000)
     settle(service)
@@ -28,7 +38,7 @@ def test_a_segment_that_no_replica_has_stays_and_a_short_copy_is_said(site):
     service.start()
     settle(service)
     rare = sorted(held)[3]
-    require((recovery := service.recover()).ok, recovery)
+    require((recovery := last_resort(service)).ok, recovery)
     everywhere = sealed_ends(opening) | sealed_ends(service.data("replica1"))
     expect(rare in everywhere, "the last copy of a segment to stay", sorted(everywhere))
     is_whole = held <= sealed_ends(opening)
@@ -39,6 +49,7 @@ def test_machines_that_are_still_fetching_do_not_cut_it_short(site):
     service, opening = sealed(site, 60)
     held = sealed_ends(service.data("replica1"))
     service.kill("replica2", "replica3")
+    service.lose_keepers()
     site.add_spares(service, [f"spare{number}" for number in range(1, 5)])
     require((recovery := service.recover_as_advised()).ok, recovery)
     expect(held <= sealed_ends(opening), f"{len(held)} segments", len(sealed_ends(opening)))
@@ -49,7 +60,7 @@ def test_the_segments_of_a_branch_that_is_left_are_set_aside(site):
     backup, first = service.back_up(site.dir / "backup"), site.dir / "first.pem"
     shutil.copy(service.identity, first)
     service.pay(500, "only-here")
-    require((left := service.recover()).ok, left)
+    require((left := last_resort(service)).ok, left)
     service.restore(backup)
     flags = ["--identity", first, "--supersede", left.json["fingerprint"]]
     require((recovery := service.recover_as_advised(*flags)).ok, recovery)
@@ -61,7 +72,7 @@ def with_a_backup_from_before_the_last_recovery(site):
     service, _ = sealed(site, 1)
     backup = service.back_up(site.dir / "backup")
     service.pay(250 * 60)
-    require((recovery := service.recover()).ok and not warnings(recovery), recovery)
+    require((recovery := last_resort(service)).ok and is_quiet(recovery), recovery)
     return service, backup
 
 
@@ -95,7 +106,7 @@ def test_a_drill_takes_the_opening_from_the_office_as_a_recovery_would(site):
     service.pay(1500)
     backup = service.back_up(site.dir / "backup")
     service.pay(100)
-    require((recovery := service.recover()).ok, recovery)
+    require((recovery := last_resort(service)).ok, recovery)
     service.prepare(*CLEAN)
     shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
     service.start(*CLEAN)

@@ -13,9 +13,9 @@ REPLICAS = ("replica1", "replica2", "replica3")
 SPARES = ("spare1", "spare2", "spare3")
 
 
-def spares_miss_the_last_commit(site, *mirrors):
-    """They get the last block while it cannot commit. Then the replicas are lost."""
-    service = site.service(names=(*REPLICAS, *SPARES, *mirrors), **APPROVALS)
+def spares_miss_the_last_commit(site, *keepers_left):
+    """They get the last block while it cannot commit. Then the replicas and keepers are lost."""
+    service = site.service(names=(*REPLICAS, *SPARES), **APPROVALS)
     service.pay(100)
     settle(service)
     rows = [{"from": "A", "to": "B", "amount": 1, "currency": "EUR", "reference": "KEPT"}] * 50
@@ -36,27 +36,28 @@ def spares_miss_the_last_commit(site, *mirrors):
     status, reply = service.ask("/v1/payments", body, seconds=LONG)
     require(status == 200, "the payments failed")
     service.seqno = reply["results"][-1]["seqno"]
-    settle(service, *REPLICAS, *mirrors)
+    settle(service, *REPLICAS, *keepers_left)
     service.kill(*REPLICAS)
+    service.lose_keepers(but=keepers_left)
     service.start(*SPARES)
     return service
 
 
 @pytest.mark.parametrize("dies_after", [None, "fence"])
-def test_plan_runs_although_the_mirror_that_dated_its_loss_has_gone(site, dies_after):
-    service = spares_miss_the_last_commit(site, "mirror1")
+def test_plan_runs_although_the_keeper_that_dated_its_loss_has_gone(site, dies_after):
+    service = spares_miss_the_last_commit(site, "keeper1")
     dry_run, plan = planned(service, "--accept-loss")
     require(dry_run.ok, dry_run)
     if dies_after:
         killed_recovery(service, dies_after, "--approved", plan)
-    service.kill("mirror1")
+    service.kill("keeper1")
     recovery = service.recover("--approved", plan)
-    expect(recovery.ok or needs_mirror(dry_run), "the plan to run", recovery)
+    expect(recovery.ok or needs_keeper(dry_run), "the plan to run", recovery)
     expect(not recovery.ok or kept(service) == 150, "every payment", recovery)
 
 
-def needs_mirror(dry_run):
-    """An election may have replaced the spares' block, so that only the mirror has it."""
+def needs_keeper(dry_run):
+    """An election may have replaced the spares' block, so that only the keeper has it."""
     return any(search["merged"] for search in dry_run.json["searches"])
 
 
@@ -93,4 +94,4 @@ def test_replica_that_joined_since_the_backup_is_seated(site):
     settle(service)
     service.restore(backup)
     recovery = service.recover_as_advised()
-    expect(seats(recovery) == set(service.names), service.names, recovery)
+    expect(seats(recovery) == set(service.replicas), service.replicas, recovery)

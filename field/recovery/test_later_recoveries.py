@@ -8,9 +8,9 @@ from rigs.operators import (
     CLEAN,
     change,
     code,
+    is_lossless,
     kept,
     killed_recovery,
-    loss_after,
     planned,
     settle,
     warnings,
@@ -29,6 +29,7 @@ def backed_up(site, **settings):
 
 def onto_clean_machines(site, service):
     service.kill()
+    service.lose_keepers()
     service.prepare(*CLEAN)
     shutil.copytree(site.dir / "backup", service.data(CLEAN[0]), dirs_exist_ok=True)
     service.start(*CLEAN)
@@ -57,13 +58,14 @@ def test_loss_of_an_identity_that_has_served_is_only_a_warning(site):
     onto_clean_machines(site, service)
     last = service.recover("--dry-run").json["error"]["last"]
     killed_recovery(service, "publish", "--accept-loss-after", last)
-    for name in CLEAN:
+    service.needs_last_resort = False
+    for name in (*CLEAN, *service.keepers):
         shutil.copy(service.identity, service.node(name) / "service.pem")
     service.pay(500)
     settle(service, *CLEAN)
     recovery = service.recover()
     require(recovery.ok and kept(service) == service.paid, recovery)
-    expect(loss_after(recovery) is None, "a lossless report", recovery.json)
+    expect(is_lossless(recovery), "a lossless report", recovery.json)
     expect("loss_accepted" in warnings(recovery), "word of the earlier loss", recovery.json)
 
 
@@ -72,6 +74,7 @@ def test_new_plan_after_a_killed_run_says_truly_whether_banks_follow(site):
     service.pay(100)
     settle(service)
     service.kill(*(name for name in SAMPLE if SAMPLE[name] in ("north", "east")))
+    service.lose_keepers()
     killed_recovery(service, "publish", "--approved", planned(service, "--accept-loss")[1])
     service.kill("replica6", "replica7")
     dry_run, plan = planned(service, "--accept-loss")
@@ -87,7 +90,8 @@ def test_opening_with_a_large_segment_is_handed_in(site):
     for _ in range(9):
         require(service.try_to_pay(8000, os.urandom(500).hex(), LONG), "a payment failed")
     settle(service)
-    require(service.recover().ok, "no recovery")
+    service.lose_keepers()
+    require(service.recover_as_advised().ok, "no recovery")
     onto_clean_machines(site, service)
     recovery = service.recover_as_advised()
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)

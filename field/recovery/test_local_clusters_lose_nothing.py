@@ -6,10 +6,10 @@ import shutil
 import pytest
 
 from rigs.desk import ONE
-from rigs.service import LONG, THREE, empty, expect, kedge, require, within
+from rigs.service import KEEPERS, LONG, THREE, empty, expect, kedge, require, within
 
 
-@pytest.mark.parametrize("role", ["spare", "mirror"])
+@pytest.mark.parametrize("role", ["spare", "keeper"])
 def test_a_stopped_node_supplies_what_the_backup_lacks(site, role):
     folder, backup = site.dir / "cluster", site.dir / "backup"
 
@@ -26,7 +26,7 @@ def test_a_stopped_node_supplies_what_the_backup_lacks(site, role):
         require(within(LONG, is_held), f"{holder} lags")
 
     site.callback(kedge, "cluster", "down", "--dir", folder)
-    run("cluster", "up", "--replicas", 3, f"--{role}s", 1, "--banks", 1)
+    run("cluster", "up", "--replicas", 3, "--spares", 1, "--keepers", 5, "--banks", 1)
     terms = ["--bank", "bank01", "--currency", "EUR", "--credit-limit", 9, "--timeout", LONG]
     run("open-accounts", *terms, "A", "B")
     pay("before the backup", "replica1")
@@ -35,13 +35,13 @@ def test_a_stopped_node_supplies_what_the_backup_lacks(site, role):
     for number in range(3):
         pay(f"after the backup {number}", f"{role}1")
     run("cluster", "down")
-    for name in THREE:
+    for name in {*THREE, "spare1", *KEEPERS} - {f"{role}1"}:
         empty(folder / "nodes" / name / "data")
     shutil.copytree(backup, folder / "nodes/replica1/data", dirs_exist_ok=True)
 
-    refusal = kedge("cluster", "recover", "--dir", folder)
+    refusal = kedge("cluster", "recover", "--without-keepers", "--dir", folder)
     require(offer := re.search(r"--accept-loss-after (\d+)", refusal.text), refusal)
-    run("cluster", "recover", "--accept-loss-after", offer[1])
+    run("cluster", "recover", "--without-keepers", "--accept-loss-after", offer[1])
     kept = run("balance", "B", "--timeout", LONG)["balance"]
     expect(kept == 4, "all 4 payments", kept)
 
@@ -49,7 +49,7 @@ def test_a_stopped_node_supplies_what_the_backup_lacks(site, role):
 def test_a_dry_run_of_a_stopped_cluster_hears_its_keepers_and_leaves_them_stopped(site):
     folder = site.dir / "cluster"
     site.callback(kedge, "cluster", "down", "--dir", folder)
-    for words in (["up", "--replicas", 3, "--keepers", 3, "--banks", 1], ["down"]):
+    for words in (["up", "--replicas", 3, "--banks", 1], ["down"]):
         require((done := kedge("cluster", *words, "--dir", folder)).ok, done)
 
     dry_run = kedge("cluster", "recover", "--dry-run", "--dir", folder)

@@ -3,17 +3,16 @@
 import pytest
 
 from rigs.archives import archived_service
-from rigs.service import KEEPERS, LONG, THREE, expect, require, sealed_ends, within
+from rigs.service import LONG, expect, require, sealed_ends, within
 
 
-@pytest.mark.parametrize("keepers", [(), KEEPERS[:3]], ids=["alone", "with keepers"])
 @pytest.mark.parametrize("flag", ["--snapshot", "--full-replay"])
-def test_a_way_to_the_state_that_the_replicas_lack_closes_nothing(site, flag, keepers):
+def test_a_way_to_the_state_that_the_replicas_lack_closes_nothing(site, flag):
     def has_dropped(name):
         return min(sealed_ends(service.data(name)), default=0) > 500
 
     settings = {"snapshot_every": 250, "disk_budget": "1kB"}
-    service, archive = archived_service(site, names=THREE + keepers, **settings)
+    service, archive = archived_service(site, **settings)
     service.pay(3000)
     require(within(LONG, lambda: all(map(has_dropped, service.names))), "no segment was dropped")
     archive.rename(site.dir / "unmounted")

@@ -1,9 +1,10 @@
-"""A recovery that has enough disks still says "nothing is lost" only if no witness knows better."""
+"""However many disks a recovery has, it heeds each witness that knows better."""
 
 import shutil
 
 import pytest
 
+from rigs.disasters import expect_nothing_lost
 from rigs.operators import (
     CLEAN,
     add_clean_machines,
@@ -11,12 +12,12 @@ from rigs.operators import (
     await_signed,
     code,
     copy_office,
+    is_lossless,
     kept,
     loss_after,
     put_office_back,
     settle,
     take_images,
-    warnings,
 )
 from rigs.outages import leader_first, lose_disks, replicas, takes_payments
 from rigs.service import LONG, THREE, empty, expect, require, within
@@ -35,7 +36,7 @@ def await_marks(service, names):
 
 
 @pytest.mark.parametrize("witness", ["rolled back", "emptied"])
-def test_a_commit_that_is_noted_beside_a_key_outweighs_the_count_of_disks(site, witness):
+def test_a_commit_that_is_noted_beside_a_key_shows_a_loss(site, witness):
     names = replicas(5)
     service = site.service(names=names)
     service.pay(10)
@@ -48,6 +49,7 @@ def test_a_commit_that_is_noted_beside_a_key_outweighs_the_count_of_disks(site, 
     service.pay(100)
     await_marks(service, names)
     service.kill()
+    service.lose_keepers()
     put_back()
     if witness == "emptied":
         empty(service.data(names[0]))
@@ -63,7 +65,7 @@ def test_marks_that_differ_only_from_a_deposed_leaders_tail_date_no_loss(site):
     service = site.service(names=replicas(5))
     service.pay(100)
     shared = service.seqno
-    await_marks(service, service.names)
+    await_marks(service, service.replicas)
     leader, *others = leader_first(service)
     service.kill(*others)
     require(not takes_payments(service, leader, 500), "it committed alone")
@@ -71,6 +73,7 @@ def test_marks_that_differ_only_from_a_deposed_leaders_tail_date_no_loss(site):
     service.start(*others)
     service.pay(50)
     await_marks(service, others)
+    service.lose_keepers()
     lose_disks(service, *others)
     service.start(leader)
     after = loss_after(service.recover_as_advised())
@@ -90,11 +93,13 @@ def test_a_successor_that_only_the_archive_knows_makes_an_old_office_stale(site)
     service = archived(site)
     office = copy_office(service, "last-month")
     service.kill()
+    service.lose_keepers()
     add_clean_machines(service)
     require(service.recover_as_advised("--onto", ",".join(CLEAN)).ok, "no recovery")
     service.pay(50)
     require(within(LONG, lambda: service.status(CLEAN[0]).get("opening_archived")), "no opening")
     service.kill(*CLEAN)
+    service.lose_keepers()
 
     put_office_back(service, office)
     service.start(*THREE, flags=["--hold"])
@@ -109,6 +114,7 @@ def test_a_line_that_was_abandoned_does_not_make_the_disks_stale_before_any_paym
     service = archived(site)
     office = copy_office(service, "before")
     service.kill()
+    service.lose_keepers()
     add_clean_machines(service)
     abandoned = service.recover_as_advised("--onto", ",".join(CLEAN)).json["fingerprint"]
     service.pay(5)
@@ -118,16 +124,17 @@ def test_a_line_that_was_abandoned_does_not_make_the_disks_stale_before_any_paym
     ledger = site.dir / "store/ledger"
     require(within(LONG, lambda: len(list(ledger.glob("*.segment"))) == 2), "no second segment")
     service.kill(*CLEAN)
+    service.lose_keepers()
     if not is_sealed:  # As if they had died before this upload.
         max(ledger.glob("*.segment")).unlink()
     put_office_back(service, office)
     lose_disks(service, *THREE)
     require(service.recover_as_advised("--supersede", abandoned).ok, "no way back")
     recovery = service.recover()
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    expect(is_lossless(recovery), "no loss", recovery)
 
 
-def test_payments_that_only_the_archive_holds_are_kept_although_every_disk_counts(site):
+def test_payments_that_only_the_archive_holds_are_kept_although_every_disk_is_there(site):
     service = archived(site)
     service.kill()
     put_back = take_images(service, *THREE)
@@ -136,6 +143,7 @@ def test_payments_that_only_the_archive_holds_are_kept_although_every_disk_count
     settle(service)
     await_archive(service)
     service.kill()
+    service.lose_keepers()
     put_back()
     for name in THREE:
         (service.node(name) / "marks").unlink(missing_ok=True)
@@ -144,13 +152,12 @@ def test_payments_that_only_the_archive_holds_are_kept_although_every_disk_count
     expect(recovery.ok and kept(service) == service.paid, f"{service.paid} payments", recovery)
 
 
-def test_an_archive_that_is_gone_costs_a_recovery_with_attested_disks_only_a_warning(site):
+def test_an_archive_that_is_gone_stops_only_the_last_resort(site):
     service = archived(site)
     service.kill()
+    service.lose_keepers()
     shutil.rmtree(site.dir / "store")
     service.start()
     expect(code(refused := service.recover()) == "archive_unread", "archive_unread", refused)
-    recovery = service.recover("--disks-intact")
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
-    expect("archive_unread" in warnings(recovery), "a warning", warnings(recovery))
-    service.pay(1)
+    service.take_keepers_back()
+    expect_nothing_lost(service, service.recover())

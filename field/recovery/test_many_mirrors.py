@@ -2,8 +2,8 @@
 
 import resource
 
-from rigs.operators import loss_after
-from rigs.service import LONG, THREE, expect, free_port, kedge, require
+from rigs.operators import is_lossless
+from rigs.service import KEEPERS, LONG, THREE, expect, free_port, kedge, require, table
 
 
 def processor_seconds():
@@ -12,11 +12,10 @@ def processor_seconds():
 
 def test_thousands_of_dead_mirrors_do_not_hold_a_recovery_up(site):
     """It is judged by the command's own processor time, so a busy machine does not matter."""
-    service, described = site.machines(site.dir / "office", THREE), site.dir / "cluster.toml"
+    service = site.machines(site.dir / "office", THREE + KEEPERS[:3])
+    described = site.dir / "cluster.toml"
     lines, closed = ['banks = ["bank"]'], free_port()
-    for name, port in service.ports.items():
-        lines += ["[[replicas]]", f'name = "{name}"', f'url = "https://127.0.0.1:{port}"']
-        lines += [f'listen = "127.0.0.1:{port}"']
+    lines += [table(service.role(name), name, port) for name, port in service.ports.items()]
     for n in range(2000):
         lines += ["[[mirrors]]", f'name = "lost{n}"']
         lines += [f'url = "https://127.1.{n // 250}.{n % 250 + 1}:{closed}"']
@@ -27,5 +26,5 @@ def test_thousands_of_dead_mirrors_do_not_hold_a_recovery_up(site):
     before = processor_seconds()
     recovery = service.recover()
     spent = processor_seconds() - before
-    expect(recovery.ok and loss_after(recovery) is None, "a recovery without loss", recovery)
+    expect(is_lossless(recovery), "a recovery without loss", recovery)
     expect(spent < 5, "under 5 s on the processor", f"{spent:.1f} s")

@@ -55,7 +55,7 @@ def test_restore_drill_beside_production(site):
     settings.write_text(settings.read_text().partition("[[replicas]]")[0] + "replicas = []\n")
     drill.init("--add")
     drill.restore(backup)
-    recovery = drill.recover_as_advised("--onto", ",".join(drill.names))
+    recovery = drill.recover_as_advised("--onto", ",".join(drill.replicas))
     expect(
         production.try_to_pay(seconds=5),
         "production to keep taking payments, as the drill's settings held none of its addresses",

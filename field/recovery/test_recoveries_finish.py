@@ -17,7 +17,7 @@ from rigs.outages import (
     expect_payments,
     replicas,
 )
-from rigs.service import LONG, require, within
+from rigs.service import LONG, THREE, require, within
 
 
 def hand_out_the_certificate_during_a_rerun(site, service, delay):
@@ -42,8 +42,8 @@ def test_a_rerun_does_not_close_its_own_successor(site):
     for milliseconds in (100, 200, 0, 150):  # The successor must open just then.
         service = site.service(f"office{milliseconds}", names=replicas(7), **APPROVALS)
         hand_out_the_certificate_during_a_rerun(site, service, milliseconds / 1000)
-        expect_payments(service, *service.names)
-        service.kill(*replicas(7))
+        expect_payments(service, *service.replicas)
+        service.kill(*replicas(7), *service.keepers)
 
 
 def test_a_name_that_the_ledger_gives_to_another_machine_closes_nothing(site):
@@ -60,4 +60,4 @@ def test_a_name_that_the_ledger_gives_to_another_machine_closes_nothing(site):
 
     add_clean_machines(service)
     service.recover("--onto", ",".join(CLEAN))
-    expect_payments(service, *service.names)
+    expect_payments(service, *THREE, *CLEAN)

@@ -20,7 +20,7 @@ from rigs.operators import (
     rotate_operator,
     seats,
     settle,
-    warnings,
+    use_a_listed_key,
 )
 from rigs.service import LONG, SAMPLE, THREE, empty, expect, kedge, require, sealed_ends, within
 
@@ -34,13 +34,14 @@ def back_up(site, service):
 
 def onto_clean_machines(service, backup):
     service.kill(*THREE)
+    service.lose_keepers()
     service.prepare(*CLEAN)
     shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
     service.start(*CLEAN)
 
 
 @pytest.mark.parametrize("down", [("west",), ("west", "south")])
-def test_approved_plan_opens_or_refuses_first_with_a_site_down(site, down):
+def test_approved_plan_opens_with_a_site_down(site, down):
     service = site.service(names=SAMPLE, **APPROVALS)
     service.pay(100)
     settle(service)
@@ -48,12 +49,7 @@ def test_approved_plan_opens_or_refuses_first_with_a_site_down(site, down):
     dark = [name for name in SAMPLE if SAMPLE[name] in down]
     service.kill(*dark)
     recovery = service.recover("--approved", plan)
-    if "south" in down:
-        expect(code(recovery) == "too_few_replicas", "a refusal", recovery)
-        expect(not list(service.office.glob("service.before-*")), "no new identity", recovery)
-        service.start(*dark)
-    else:
-        expect(recovery.ok and "sites_lowered" not in warnings(recovery), "an opening", recovery)
+    expect(recovery.ok, "an opening", recovery)
     expect(service.try_to_pay(seconds=LONG), "payments", "none")
 
 
@@ -68,8 +64,8 @@ def test_plan_runs_although_the_backup_lacks_an_approved_change(site, witness):
     settle(service)
     service.stop("mirror1")
     onto_clean_machines(service, backup)
-    shutil.rmtree(service.data(witness) / ("ledger" if witness == "mirror1" else "."))
-    service.data(witness).mkdir(exist_ok=True)
+    if witness == "replica1":
+        empty(service.data(witness))
     service.start(witness)
     dry_run, plan = planned(service, "--accept-loss")
     require(dry_run.ok, dry_run)
@@ -101,6 +97,7 @@ def test_files_beyond_a_gap_leave_the_history_before_it(site):
     service.pay(4500)
     await_archive(service)
     service.kill()
+    service.lose_keepers()
     ends = sorted(sealed_ends(archive))
     for segment in archive.glob("ledger/*.segment"):
         if int(segment.name.split("-")[1]) in ends[1:]:
@@ -136,9 +133,7 @@ def test_copied_operator_file_replaces_no_operators(site, is_refreshed):
     dry_run, _ = planned(service, "--accept-loss")
     expect(code(dry_run) == "not_admitted", "not_admitted", dry_run)
 
-    for kind in ("pem", "key"):
-        listed = service.office / "operators" / f"operator2.{kind}"
-        shutil.copy(listed, service.office / f"operator.{kind}")
+    use_a_listed_key(service)
     recovery = service.recover("--approved", planned(service, "--accept-loss")[1])
     expect(recovery.ok, "a listed operator's recovery", recovery)
     expect(directory(service)["operators_needed"] == 2, "approvals still on", directory(service))
@@ -149,6 +144,7 @@ def test_root_replaces_the_operators_on_clean_machines_and_the_dry_run_says_so(s
     service.pay(100)
     backup = back_up(site, service)
     service.kill()
+    service.lose_keepers()
     key = service.new_key("operator-new")
     for kind in ("pem", "key"):
         shutil.copy(service.office / f"operator-new.{kind}", service.office / f"operator.{kind}")
@@ -213,8 +209,10 @@ def test_newest_certificate_recovers_although_the_archive_missed_its_opening(sit
     service.pay(2500)
     await_archive(service)
     archive.rename(away)
-    require(service.recover().ok, "no recovery")
+    service.lose_keepers()
+    require((first := service.recover_as_advised("--without-archive")).ok, first)
     service.kill()
+    service.lose_keepers()
     shutil.rmtree(archive, ignore_errors=True)
     away.rename(archive)
     for name in THREE:
@@ -227,16 +225,16 @@ def test_newest_certificate_recovers_although_the_archive_missed_its_opening(sit
 
 
 def with_old_segments(site):
-    """A stopped service, and each replica's copy of its first segment."""
+    """A stopped service, and each node's copy of its first segment."""
     service = site.service()
     service.pay(3500)
 
     def has_snapshot(name):
         return (service.status(name).get("snapshot_seqno") or 0) > 3000
 
-    require(within(LONG, lambda: all(map(has_snapshot, THREE))), "no snapshot")
+    require(within(LONG, lambda: all(map(has_snapshot, service.names))), "no snapshot")
     service.stop()
-    return service, [min(service.data(name).glob("ledger/*.segment")) for name in THREE]
+    return service, [min(service.data(name).glob("ledger/*.segment")) for name in service.names]
 
 
 def test_a_full_replay_that_lacks_a_segment_is_refused_before_the_fence(site):

@@ -3,11 +3,8 @@
 import shutil
 import time
 
-import pytest
-
 from rigs.clocks import balance_at, clocks_off_by, stamp
 from rigs.mirrors import (
-    await_mirror,
     mirrored,
 )
 from rigs.operators import (
@@ -24,6 +21,7 @@ from rigs.operators import (
     put_office_back,
     rotate_operator,
     settle,
+    use_a_listed_key,
 )
 from rigs.outages import leader_first, lose_disks, takes_payments
 from rigs.service import LONG, THREE, expect, known_issue, require, within
@@ -55,6 +53,7 @@ def test_a_time_stays_final_if_only_the_archive_is_left_and_the_clocks_are_behin
     require(balance_at(service, THREE[0], closed) == 3, "the balance is wrong")
     require(within(LONG, service.is_archived), "nothing is archived")
     service.kill()
+    service.lose_keepers()
     service.prepare(*CLEAN)
     with clocks_off_by("-10m"):
         service.start(*CLEAN)
@@ -76,6 +75,7 @@ def test_a_time_stays_final_although_a_deposed_leaders_tail_is_kept(isolated_sit
     closed = stamp()
     require(balance_at(service, others[0], closed) == 3, "the balance is wrong")
     service.kill()
+    service.lose_keepers()
     isolated_site.network.heal()
     lose_disks(service, *others)
     service.start(leader)
@@ -89,49 +89,39 @@ def test_the_run_itself_says_that_root_replaces_the_operators(site):
     service.pay(3)
     settle(service)
     service.kill()
+    service.lose_keepers()
     service.new_key("next")
     for kind in ("pem", "key"):
         shutil.copy(service.office / f"next.{kind}", service.office / f"operator.{kind}")
     for name in THREE:
         shutil.copy(service.office / "next.pem", service.node(name) / "operator.pem")
     service.start(flags=["--hold"])
-    recovery = service.recover()
+    recovery = service.recover_as_advised()
     expect(recovery.ok and recovery.names("ONLY operator"), "a warning", recovery.text)
 
 
-@pytest.mark.parametrize("way_on", ["another key", "the loss"])
-def test_a_mirror_that_turns_a_revoked_key_away_is_not_taken_for_dead(site, way_on):
+def test_a_keeper_that_turns_a_revoked_key_away_is_not_taken_for_dead(site):
     archive = site.dir / "store"
     archive.mkdir()
-    service = mirrored(site, archive=archive, **APPROVALS)
+    service = site.service(archive=archive, **APPROVALS)
     service.pay(100)
     await_archive(service)
-    # It stays empty, and so knows nothing against the key. That says nothing for it.
-    service.prepare(*CLEAN, "mirror2")
+    service.prepare(*CLEAN)
     older, before = copy_office(service, "older"), copy_live_archive(archive, site.dir / "before")
     revoked = rotate_operator(service)
     service.pay(300)
-    await_mirror(service)
+    settle(service, "keeper1")
     service.kill(*THREE)
+    service.lose_keepers(but=["keeper1"])
     shutil.rmtree(archive)
     before.rename(archive)
     put_office_back(service, older)
-    assert "mirror2" in (service.office / "operator.toml").read_text()
-    service.start(*CLEAN, "mirror2")
+    service.start(*CLEAN)
 
-    def is_refused():
-        dry_run = service.recover("--dry-run", "--plan", site.dir / "plan.json", "--accept-loss")
-        return code(dry_run) == "not_admitted" and dry_run.names("mirror1: ") and dry_run
-
-    refused = within(LONG, is_refused)
-    expect(refused, "a refusal that names the mirror", "a plan")
-    if way_on == "the loss":
-        dry_run, plan = planned(service, "--accept-loss-after", refused.json["error"]["last"])
-        assert dry_run.ok and service.recover("--approved", plan).ok
-        return
-    for kind in ("pem", "key"):
-        listed = service.office / f"operators/operator2.{kind}"
-        shutil.copy(listed, service.office / f"operator.{kind}")
+    refused = planned(service, "--accept-loss")[0]
+    is_named = code(refused) == "not_admitted" and refused.names("keeper1")
+    expect(is_named, "a refusal that names the keeper", refused)
+    use_a_listed_key(service)
     recovery = service.recover("--approved", planned(service, "--accept-loss")[1])
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
     assert revoked not in directory(service)["operator"]
@@ -143,6 +133,7 @@ def test_a_mirror_on_an_empty_disk_casts_no_doubt_on_the_key(site):
     service = mirrored(site, archive=archive, **APPROVALS)
     service.pay(100)
     await_archive(service)
+    service.lose_keepers()
     lose_disks(service, *service.names)
     dry_run, plan = planned(service, "--accept-loss")
     expect(dry_run.ok and not dry_run.json["silent_mirrors"], "a plan", dry_run)

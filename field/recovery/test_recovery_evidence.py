@@ -5,7 +5,7 @@ from pathlib import Path
 
 from rigs.bank_programs import image_of
 from rigs.operators import await_archive, kept, settle
-from rigs.service import THREE, expect, kedge
+from rigs.service import THREE, expect, kedge, table
 
 
 def test_spares_from_a_file_of_their_own_recover_what_the_archive_holds(site):
@@ -17,11 +17,11 @@ def test_spares_from_a_file_of_their_own_recover_what_the_archive_holds(site):
     settle(service)
     await_archive(service)
     service.kill()
+    service.lose_keepers()
 
     spares = site.machines(service.office, [name.replace("replica", "spare") for name in THREE])
-    table = '[[spares]]\nname = "{0}"\nurl = "https://127.0.0.1:{1}"\nlisten = "127.0.0.1:{1}"\n'
     described = site.dir / "spares.toml"
-    described.write_text("".join(table.format(*spare) for spare in spares.ports.items()))
+    described.write_text("".join(table("spare", *spare) for spare in spares.ports.items()))
     outcome = kedge("init", "--config", described, "--dir", service.office, "--add")
     if outcome.ok:
         for part in filter(Path.exists, [backup / "ledger", backup / "snapshots"]):

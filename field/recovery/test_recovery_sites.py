@@ -1,4 +1,4 @@
-"""A recovery of a working service leaves it working, in as many sites."""
+"""A recovery of a working service leaves it working."""
 
 from rigs.service import THREE, expect
 

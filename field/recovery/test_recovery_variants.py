@@ -21,7 +21,7 @@ from rigs.operators import (
     settle,
 )
 from rigs.outages import leader_first, lose_disks, pay_while_pausing
-from rigs.service import LONG, SAMPLE, THREE, expect, kedge, open_segment, require, within
+from rigs.service import LONG, SAMPLE, empty, expect, kedge, open_segment, require, within
 
 TWO_OPERATORS = {"operators": 3, "operators_needed": 2}
 
@@ -39,6 +39,7 @@ def test_a_deposed_leaders_tail_on_another_node_dates_no_plan_or_page_too_late(s
     log = open_segment(service.data(follower))
     require(within(LONG, lambda: log.read_bytes().count(b"tail") >= 300), "it took no tail")
     service.kill()
+    service.lose_keepers()
     service.start(follower)
     add_clean_machines(service)
     dry_run, plan = planned(service, "--accept-loss")
@@ -67,7 +68,7 @@ def test_a_receipt_from_before_an_accepted_loss_does_not_pass_once_the_ledger_is
 @pytest.mark.parametrize("fails", ["after the approvals", "behind the fence"])
 def test_a_recovery_opens_although_a_site_fails(site, fails):
     is_approved = fails == "after the approvals"
-    service = site.service(names=SAMPLE, sites_needed=3, **(TWO_OPERATORS if is_approved else {}))
+    service = site.service(names=SAMPLE, **(TWO_OPERATORS if is_approved else {}))
     service.pay(100)
     settle(service)
     flags = ["--approved", planned(service)[1]] if is_approved else []
@@ -97,6 +98,7 @@ def test_a_plan_runs_although_the_archive_is_behind_a_machines_note(site, lacks)
     service.pay(1)
     settle(service)
     service.stop()
+    service.lose_keepers()
     shutil.rmtree(archive, ignore_errors=True)
     earlier.rename(archive)
     lose_disks(service, "replica1")
@@ -106,21 +108,25 @@ def test_a_plan_runs_although_the_archive_is_behind_a_machines_note(site, lacks)
     expect(recovery.ok and kept(service) == 1500, "the plan to run", recovery)
 
 
-def test_after_a_restart_the_approvers_are_those_of_the_log(site):
+@pytest.mark.parametrize("keepers", ["run", "are lost"])
+def test_after_a_restart_the_approvers_are_those_of_the_log(site, keepers):
     service = site.service(**TWO_OPERATORS)
     service.pay(1500)
     rotate_operator(service)
     settle(service)
     service.kill()
-    lose_disks(service, "replica3")
-    service.start(*THREE[:2])
+    if keepers == "are lost":
+        service.lose_keepers()
+    empty(service.data("replica3"))
+    service.start()
     plan, key = site.dir / "plan.json", service.office / "next"
-    require((dry_run := service.recover("--dry-run", "--disks-intact", "--plan", plan)).ok, dry_run)
+    require((dry_run := service.recover("--dry-run", "--accept-loss", "--plan", plan)).ok, dry_run)
     signed = kedge("approve", plan, "--cert", f"{key}.pem", "--key", f"{key}.key")
     expect(signed.ok, "the new key's approval", signed)
 
 
-def test_after_a_restart_the_spares_to_remove_are_those_of_the_log(site):
+@pytest.mark.parametrize("keepers", ["run", "are lost"])
+def test_after_a_restart_the_spares_to_remove_are_those_of_the_log(site, keepers):
     service = site.service(names=[*FIVE, "spare1"])
     service.prepare("spare2")
     service.start("spare2")
@@ -128,8 +134,10 @@ def test_after_a_restart_the_spares_to_remove_are_those_of_the_log(site):
     service.pay(100)
     settle(service)
     service.kill()
-    service.start(*FIVE[:3], "spare1")
-    dry_run = service.recover("--dry-run", "--disks-intact")
+    if keepers == "are lost":
+        service.lose_keepers()
+    service.start(*FIVE[:3], "spare1", *service.keepers)
+    dry_run = service.recover_as_advised("--dry-run")
     require(dry_run.ok, dry_run)
     expect(dry_run.names("spare2: this spare gets no seat"), "its removal", dry_run.text)
 

@@ -39,6 +39,7 @@ def test_a_reconciled_loss_is_not_reported_again(site):
     settle(service)
 
     service.kill(*leader_first(service)[1:])
+    service.lose_keepers()
     dry_run = service.recover("--dry-run")
     expect(False not in verdicts(dry_run), "no payment to be missed", verdicts(dry_run))
 
@@ -52,6 +53,7 @@ def test_an_idle_banks_lost_payments_are_not_called_found(isolated_site):
     with Desk(service, isolated_site.dir / "gateway", lost).client() as gateway:
         gateway.channel("gateway").pay([Payment("A", "B", 1, "EUR")] * 100)
     service.kill(*lost)
+    service.lose_keepers()
     dry_run = service.recover("--dry-run")
     expect(True not in verdicts(dry_run), "no word that its payments are found", verdicts(dry_run))
 
@@ -70,9 +72,10 @@ def test_a_bank_that_called_a_cut_off_node_and_paid_on_is_not_called_found(isola
     for _ in range(3):
         desk.run("accounts", timeout=1)
     # Not through a client, which may also call the survivor, and so tell it of these payments.
-    service.names = lost
+    service.names.remove(survivor)
     service.pay(100)
     service.kill(*lost)
+    service.lose_keepers()
     for _ in range(2):
         said = within(LONG, lambda: verdicts(service.recover("--dry-run")))
         expect(said == [None], "no word on its payments", said)
@@ -86,9 +89,10 @@ def test_a_claim_that_is_held_says_nothing_of_the_banks_other_programs(isolated_
     service.pay(1)
     settle(service)
     isolated_site.network.cut(service.ports_of(survivor), service.ports_of(*lost))
-    service.names = lost
+    service.names.remove(survivor)
     service.pay(100)
     service.kill(*lost)
+    service.lose_keepers()
 
     def banks():
         desk.run("accounts", timeout=1)
@@ -109,6 +113,7 @@ def test_a_backup_from_when_two_operators_were_needed_is_named_before_any_fence(
     service.pay(10)
     await_archive(service)
     service.kill()
+    service.lose_keepers()
     service.prepare(*CLEAN)
     shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
     service.start(*CLEAN)

@@ -26,7 +26,7 @@ def test_a_clones_payment_does_not_become_real(isolated_site):
     copy = shutil.copytree(service.office, isolated_site.dir / "clone")
     service.start()
     settle(service)
-    clone = isolated_site.machines(copy, THREE)
+    clone = isolated_site.machines(copy, service.names)
     clone.ports, clone.requests = service.ports, 100
     with private_network():
         clone.start()
@@ -35,6 +35,7 @@ def test_a_clones_payment_does_not_become_real(isolated_site):
         clone.kill()
     expect(noticed, "a note of the conflict", "none")
 
+    service.lose_keepers()
     lose_disks(service, *THREE[1:])
     recovery = service.recover_as_advised()
     is_told = re.search("history_diverged|another history|conflict", recovery.text)
@@ -46,7 +47,7 @@ def test_a_shorter_rival_in_the_archive_dates_the_loss(site, requests):
     service = archived_service(site, 100)
     shared = service.seqno
     service.kill()
-    put_back = take_images(service, *THREE)
+    put_back = take_images(service, *service.names)
     service.start()
     service.pay(300, "first")
     first = service.seqno
@@ -61,6 +62,7 @@ def test_a_shorter_rival_in_the_archive_dates_the_loss(site, requests):
     await_archive(service)
 
     service.kill(*THREE[1:])
+    service.lose_keepers()
     add_clean_machines(service)
     recovery = service.recover_as_advised()
     after = loss_after(recovery)
@@ -78,7 +80,8 @@ def test_a_planted_successor_is_ignored(site, made_by, paid_since):
     repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
     stranger = site.machines(site.dir / "stranger", THREE[:1])
     stranger.init(banks=["bank"])
-    empty(stranger.data(THREE[0]))
+    for name in stranger.names:
+        empty(stranger.data(name))
     public = ("--identity", shutil.copy(service.identity, site.dir / "public.pem"))
     if made_by == "import":
         stranger.start(flags=["--hold", "--from", backup])
@@ -86,6 +89,7 @@ def test_a_planted_successor_is_ignored(site, made_by, paid_since):
     else:
         service.kill()
         shutil.copytree(backup, stranger.data(THREE[0]), dirs_exist_ok=True)
+        stranger.lose_keepers()
         stranger.start(flags=["--hold"])
         repeat_until_done(stranger.recover_as_advised, "--onto", THREE[0], *public)
         service.start()
@@ -95,6 +99,7 @@ def test_a_planted_successor_is_ignored(site, made_by, paid_since):
     service.pay(paid_since)
     settle(service)
 
+    service.lose_keepers()
     lose_disks(service, *THREE[1:])
     recovery = service.recover_as_advised()
     expect(recovery.ok, "a recovery", recovery)
@@ -111,7 +116,8 @@ def test_an_import_that_has_paid_is_not_taken_for_a_plant(site):
     service.kill()
     heir = site.machines(site.dir / "heir", THREE[:1])
     heir.init(banks=["bank"], archive=site.dir / "store")
-    empty(heir.data(THREE[0]))
+    for name in heir.names:
+        empty(heir.data(name))
     heir.start(flags=["--hold", "--from", backup])
     public = shutil.copy(service.identity, site.dir / "public.pem")
     repeat_until_done(heir.recover, "--import", site.dir / "heir.toml", "--identity", public)
@@ -119,6 +125,7 @@ def test_an_import_that_has_paid_is_not_taken_for_a_plant(site):
     heir.pay(50)
     await_archive(heir)
     heir.kill()
+    service.lose_keepers()
     lose_disks(service, *THREE)
     recovery = service.recover_as_advised()
     expect(code(recovery) == "stale_identity", "stale_identity", recovery)

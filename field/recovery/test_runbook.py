@@ -19,6 +19,7 @@ from rigs.operators import (
     code,
     copy_office,
     directory,
+    is_lossless,
     killed_recovery,
     loss_after,
     planned,
@@ -26,6 +27,7 @@ from rigs.operators import (
     rotate_operator,
     seats,
     settle,
+    use_a_listed_key,
 )
 from rigs.service import LONG, SAMPLE, expect, require, within
 
@@ -74,18 +76,12 @@ def commit_of(service, name):
     return commit
 
 
-def use_a_listed_key(service):
-    for kind in ("pem", "key"):
-        shutil.copy(
-            service.office / f"{LISTED_OPERATOR}.{kind}", service.office / f"operator.{kind}"
-        )
-
-
 def plan_as_advised(service):
-    refusal = planned(service, "--accept-loss")[0]
+    flags = ["--accept-loss"] * service.needs_last_resort
+    refusal = planned(service, *flags)[0]
     expect(code(refusal) == "not_admitted", "a refusal of the revoked key", refusal)
     use_a_listed_key(service)
-    dry_run, plan = planned(service, "--accept-loss")
+    dry_run, plan = planned(service, *flags)
     expect(dry_run.ok, "a plan", dry_run)
     return dry_run, plan
 
@@ -110,14 +106,17 @@ def every_bank_pays_and_has_lost_nothing(service, banks, held):
 
 def recover(service, banks, held, killed_after=None):
     survivors = list(filter(service.is_running, service.names))
-    if survivors == MIRRORS:
+    if not set(survivors) & set(SAMPLE):
         add_clean_machines(service)
     dry_run, plan = plan_as_advised(service)
     if killed_after:
         killed_recovery(service, killed_after, "--approved", plan)
     recovery = service.recover("--approved", plan)
     expect(recovery.ok, "a recovery", recovery)
-    said, done = ((loss_after(it), seats(it), it.json["following"]) for it in (dry_run, recovery))
+    said, done = (
+        (is_lossless(it) or loss_after(it), seats(it), it.json["following"])
+        for it in (dry_run, recovery)
+    )
     expect(said == done, said, done)
     expect(seats(recovery) <= {*survivors, *CLEAN}, "no seat for a lost machine", seats(recovery))
     every_bank_pays_and_has_lost_nothing(service, banks, held)
@@ -146,19 +145,27 @@ def test_a_lost_site_is_replaced_with_spares(sample):
 def test_a_recovery_ends_with_every_bank_paying(sample, sites, killed_after):
     service, banks = sample
     service.kill(*in_sites(*sites))
-    survivors = filter(service.is_running, service.names)
-    # Three sites had each payment.
-    held = float("inf") if len(sites) == 2 else max(commit_of(service, name) for name in survivors)
+    recover(service, banks, float("inf"), killed_after)
+
+
+@pytest.mark.parametrize("killed_after", STEPS)
+def test_so_does_the_last_resort(sample, killed_after):
+    service, banks = sample
+    service.kill(*in_sites("north", "east"))
+    service.lose_keepers()
+    held = max(commit_of(service, name) for name in in_sites("west", "south"))
     recover(service, banks, held, killed_after)
 
 
-def test_banks_whose_last_payments_no_mirror_had_halt_and_then_pay(sample):
+def test_banks_whose_last_payments_no_survivor_had_halt_and_then_pay(site, sample):
     service, banks = sample
-    held = max(commit_of(service, name) for name in MIRRORS)
-    service.stop(*MIRRORS)
+    held = max(commit_of(service, name) for name in in_sites("south"))
+    service.stop(*in_sites("south"))
+    away = (site.dir / "store").rename(site.dir / "away")
     require(all(bank.pays_or_halts() for bank in banks), "a bank does not pay")
-    service.kill(*SAMPLE)
-    service.start(*MIRRORS)
-    heard = within(LONG, lambda: all(status(service, name).get("role") for name in MIRRORS))
-    require(heard, "a mirror does not answer")
+    service.kill(*in_sites("north", "east", "west"))
+    service.lose_keepers()
+    shutil.rmtree(site.dir / "store", ignore_errors=True)
+    away.rename(site.dir / "store")
+    service.start(*in_sites("south"))
     recover(service, banks, held)

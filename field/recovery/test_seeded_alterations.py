@@ -12,9 +12,8 @@ from contextlib import nullcontext
 import pytest
 
 from rigs.archives import archived_service, pay_into_archive, runs
-from rigs.disasters import destroy
 from rigs.frames import alter_a_field, pick, shift_an_entry
-from rigs.mirrors import await_mirror, await_whole, lose_replicas
+from rigs.mirrors import await_whole, lose_replicas
 from rigs.operators import await_evidence, kept, seats, warnings
 from rigs.service import (
     KEEPERS,
@@ -28,13 +27,13 @@ from rigs.service import (
 )
 
 RELEASES = ["0.1.0", "0.3.0", "0.4.0"]
-SOURCES = ["archive", "mirror", "backup", "keeper", *RELEASES]
+SOURCES = ["archive", "the last keeper", "backup", "keeper", *RELEASES]
 SEEDS = range(*map(int, os.environ.get("KEDGE_ALTERATIONS", "0:14").split(":")))
 
 
 def write_a_ledger(site, source):
     """Gives a service that has lost its replicas, the source's folder, and a true backup."""
-    others = {"mirror": ["mirror1"], "keeper": KEEPERS}.get(source, [])
+    others = {"the last keeper": KEEPERS[:3], "keeper": KEEPERS}.get(source, [])
     with release(source) if source in RELEASES else nullcontext():
         if source == "archive":
             service, folder = archived_service(site, snapshot_every=250)
@@ -47,12 +46,13 @@ def write_a_ledger(site, source):
         if source not in RELEASES:
             await_evidence(service, *THREE)
         pay_into_archive(service, 1) if source == "archive" else service.pay(1)
-        if source == "mirror":
-            await_mirror(service)
-            await_whole(service)
+        if others:
+            await_whole(service, others[0])
         backup = service.back_up(site.dir / "backup")
         service.stop(*others[:1]) if others else None
         lose_replicas(service)
+    if source != "keeper":
+        service.lose_keepers()
     if source == "backup" or source in RELEASES:
         shutil.copytree(backup, folder, dirs_exist_ok=True)
     return service, folder, backup
@@ -78,7 +78,9 @@ def test_an_alteration_changes_nothing_or_is_named(site, seed):
     print(f"seed {seed}: {change} in {file}; a true copy: {has_true_copy}")
     if has_true_copy and source != "keeper":
         shutil.copytree(backup, service.data("replica2"), dirs_exist_ok=True)
-    service.start(*(name for name in service.names if not service.is_running(name)))
+    service.start()
+    if source == "the last keeper":
+        service.start("keeper1")
 
     recovery = service.recover_as_advised()
     if not (recovery.ok and kept(service) == service.paid):
@@ -91,8 +93,8 @@ def test_an_alteration_changes_nothing_or_is_named(site, seed):
     expect(seats(recovery) == listed == set(THREE), "the same seats", recovery)
     verdict = "keepers" if source == "keeper" else "loss_accepted"
     expect(verdict in recovery.json["completeness"], "the same verdict", recovery)
-    if source == "mirror":
-        destroy(service, "mirror1")
+    if source == "the last keeper":
+        service.kill("keeper1")
 
     service.paid = kept(service)
     service.pay(600, "later")
@@ -106,6 +108,8 @@ def test_an_alteration_changes_nothing_or_is_named(site, seed):
         service.start("replica3")
     later = service.back_up(site.dir / "later")
     lose_replicas(service)
+    if source != "keeper":
+        service.lose_keepers()
     shutil.copytree(later, service.data("replica3"), dirs_exist_ok=True)
     service.start(*THREE)
     recovery = service.recover_as_advised()

@@ -53,7 +53,7 @@ def test_spares_that_are_switched_off_are_removed_as_the_dry_run_said(isolated_s
     switch_off(site, service, "replica4", "replica5", *SPARES)
     service.sites |= dict.fromkeys(CLEAN, "clean")
     add_clean_machines(service)
-    dry_run, plan = planned(service, "--accept-loss")
+    dry_run, plan = planned(service)
     require(dry_run.ok and dry_run.names("taken for lost and removed"), dry_run.text)
     require((recovery := service.recover("--approved", plan)).ok, recovery)
     listed = {spare["name"] for spare in directory(service).get("spares", [])}
@@ -104,25 +104,31 @@ def test_a_copied_operator_file_does_not_bring_its_key_back_once_that_is_revoked
     rotate_operator(service)
     for kind in ("pem", "key"):
         shutil.move(service.office / f"next.{kind}", site.dir / f"stolen.{kind}")
-    for name in service.names:
+    for name in THREE:
         shutil.copy(site.dir / "stolen.pem", service.node(name) / "operator.pem")
     stolen = rotate_operator(service)
     service.pay(10)
     settle(service)
     version = directory(service)["version"]
     service.kill()
+    reopens = back == 3 and not flags
+    if reopens:
+        service.start(*service.keepers)
+    else:
+        service.lose_keepers()
+        service.add_empty_keepers()
     service.start(*THREE[:back], flags=flags)
-    attested = ("--disks-intact", "--onto", ",".join(THREE[:2])) if back == 2 else ()
+    onto = ("--onto", ",".join(THREE[:2])) if back == 2 else ()
     use_key(service, site.dir / "stolen")
-    refusal = service.recover_as_advised(*attested)
+    refusal = service.recover_as_advised(*onto)
     expect(code(refusal) == "not_admitted", "a refusal", refusal)
     use_key(service, service.office / "next")
-    if back == 3 and not flags:
+    if reopens:
         # They reopen by themselves, which outdates any plan from before.
         require(within(LONG, lambda: directory(service)["version"] > version), "no reopening")
         service.pay(1)
         settle(service)
-    dry_run, plan = planned(service, *attested)
+    dry_run, plan = planned(service, "--accept-loss", *onto)
     expect(dry_run.ok, "a plan", dry_run)
     require((recovery := service.recover("--approved", plan)).ok, recovery)
     assert stolen not in directory(service)["operator"]
@@ -198,6 +204,7 @@ def test_a_rerun_names_the_hole_that_the_loss_of_the_backups_machine_has_left(si
     await_evidence(service, "replica1")
     backup = service.back_up(site.dir / "backup")
     service.kill()
+    service.lose_keepers()
     holder, *seated = ("spare6", *CLEAN)
     service.prepare(holder, *seated)
     shutil.copytree(backup, service.data(holder), dirs_exist_ok=True)

@@ -38,6 +38,7 @@ def test_a_recovery_does_not_wait_for_an_archive_that_hangs(isolated_site):
     service.pay(2500)
     settle(service)
     await_archive(service)
+    service.lose_keepers()
     lose_disks(service, *THREE[1:])
     hang_folder(isolated_site, archive)
     recovery = service.recover_as_advised("--without-archive")

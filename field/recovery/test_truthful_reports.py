@@ -6,7 +6,7 @@ from signal import SIGCONT, SIGSTOP
 from subprocess import TimeoutExpired
 
 from rigs.desk import ONE, Desk
-from rigs.operators import add_clean_machines, loss_after, settle
+from rigs.operators import add_clean_machines, is_lossless, settle
 from rigs.outages import begin_recovery, leader_first, lose_disks
 from rigs.service import HUNG, LONG, expect, require, within
 
@@ -30,6 +30,7 @@ def test_a_dry_run_does_not_call_a_lost_payment_found(isolated_site):
         service.signal(SIGCONT, *lost)
         require((paid := desk.pay(*ONE, "--reference", "lost")).ok, paid)
         service.kill(*lost)
+    service.lose_keepers()
     add_clean_machines(service)
     dry_run = service.recover("--dry-run").json
     banks = dry_run.get("error", dry_run).get("banks", [])
@@ -39,6 +40,7 @@ def test_a_dry_run_does_not_call_a_lost_payment_found(isolated_site):
 def test_a_lossless_recovery_does_not_say_that_banks_will_not_follow(site, service):
     service.pay(100)
     settle(service)
+    service.lose_keepers()
     lose_disks(service, "replica2", "replica3")
     last = within(LONG, lambda: service.recover("--dry-run").json.get("error", {}).get("last"))
     run, notes = begin_recovery(site, service, "--accept-loss-after", str(last)), {}
@@ -53,6 +55,7 @@ def test_a_lossless_recovery_does_not_say_that_banks_will_not_follow(site, servi
             return True
 
     require(any(has_ended() for _ in range(HUNG * 500)), "the first recovery hangs")
+    service.needs_last_resort = False
     for note, text in notes.items():  # As the run leaves them, if it dies just before it reports.
         note.write_text(text)
     desk = Desk(site, service)
@@ -72,7 +75,7 @@ def test_a_dry_run_offers_no_loss_for_machines_that_answer_a_second_late(site):
     service = site.service(proxied=True)
     service.pay(10)
     settle(service)
-    for name in leader_first(service)[1:]:
+    for name in (*leader_first(service)[1:], *service.keepers[1:]):
         service.links[name].delay = 0.25
     dry_run = service.recover("--dry-run")
-    expect(dry_run.ok and loss_after(dry_run) is None, "no loss", dry_run)
+    expect(is_lossless(dry_run), "no loss", dry_run)

@@ -7,14 +7,15 @@ import pytest
 
 from rigs.archives import archived_service, pay_into_archive, runs
 from rigs.bucket_gateways import no_fault, two_gateways
-from rigs.operators import code, kept, loss_after, warnings
+from rigs.disasters import expect_nothing_lost
+from rigs.operators import code, kept, loss_after
 from rigs.service import THREE, empty, expect, kedge
 
 LARGE = {"snapshot_every": 200_000}
 
 
 def roll_back_whole_machines(site, service):
-    """Only the archive then has the last 300 payments."""
+    """The keepers are lost, and only the archive has the last 300 payments."""
     pay_into_archive(service, 10)
     service.kill()
     images = shutil.copytree(service.office / "nodes", site.dir / "images")
@@ -23,20 +24,21 @@ def roll_back_whole_machines(site, service):
     service.kill()
     shutil.rmtree(service.office / "nodes")
     images.rename(service.office / "nodes")
+    service.lose_keepers()
 
 
-def test_a_slow_archive_is_heard_out_although_every_disk_counts(site):
+def test_a_slow_archive_is_heard_out_although_every_disk_is_there(site):
     gateways = two_gateways(site)
     service = site.service(archive="s3://b/p", **LARGE)
     roll_back_whole_machines(site, service)
     service.start(flags=["--hold"])
     for gateway in gateways:
         gateway.fault = lambda path: time.sleep(3 * ("prefix=p/unsealed" in path))
-    offer = service.recover("--dry-run")
-    expect(offer.names("The archive contradicts the disks"), "the archive's payments", offer)
+    offer = service.recover_as_advised("--dry-run")
+    expect(offer.json.get("seqno") == service.seqno, "the archive's payments", offer)
 
 
-def test_restarted_machines_lose_nothing_only_if_the_archive_says_so(site):
+def test_no_loss_is_offered_while_the_archive_is_unread(site):
     service, archive = archived_service(site, **LARGE)
     roll_back_whole_machines(site, service)
     empty(archive)
@@ -48,13 +50,11 @@ def test_restarted_machines_lose_nothing_only_if_the_archive_says_so(site):
     assert kept(service) == 10
 
 
-def test_replicas_that_kept_running_need_no_archive(site):
+def test_a_recovery_through_the_keepers_needs_no_archive(site):
     service, archive = archived_service(site, **LARGE)
     pay_into_archive(service, 10)
     archive.rename(site.dir / "away")
-    recovery = service.recover()
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
-    assert "archive_unread" in warnings(recovery)
+    expect_nothing_lost(service, service.recover())
 
 
 def lose_all_while_one_lags(site, lagging):
@@ -64,6 +64,7 @@ def lose_all_while_one_lags(site, lagging):
     earlier = dict(lagging.objects)
     pay_into_archive(service, 400)
     service.kill()
+    service.lose_keepers()
     newest, lagging.objects = set(lagging.objects) - set(earlier), earlier
     for name in THREE:
         empty(service.data(name))

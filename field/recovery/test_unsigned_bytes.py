@@ -16,8 +16,6 @@ from rigs.alterations import (
     pay_to_a_known_tree,
 )
 from rigs.archives import pay_into_archive
-from rigs.disasters import destroy
-from rigs.mirrors import await_mirror
 from rigs.operators import (
     APPROVALS,
     FIVE,
@@ -32,25 +30,22 @@ from rigs.service import LONG, THREE, expect, open_segment, require, within
 OUTSIDER = hashlib.sha256(b"an outsider's key").digest()
 
 
-@pytest.mark.parametrize("source", ["archive", "mirror"])
+@pytest.mark.parametrize("source", ["archive", "the last keeper"])
 @pytest.mark.parametrize("forgery", ["an outsider", "one replica"])
 def test_seats_are_those_of_the_directory(site, source, forgery):
-    mirrors = ["mirror1"] * (source == "mirror")
-    service, archive = in_second_segment(site, names=[*FIVE, *mirrors], **APPROVALS)
+    left = ["keeper1"] * (source != "archive")
+    service, archive = in_second_segment(site, names=FIVE, **APPROVALS)
     before = directory(service)["replicas"]
-    if mirrors:
-        await_mirror(service)
-        service.stop(*mirrors)
     lose_disks(service)
     log = newest_run(archive)
-    if mirrors:
+    if left:
         log.file.unlink()
-        log = Log(open_segment(service.data("mirror1")))
+        log = Log(open_segment(service.data("keeper1")))
     *others, (name, url, _) = sorted(log.members.values())
     log.name_replicas([*others, (name, url, OUTSIDER)] if forgery == "an outsider" else others[:1])
     log.save()
 
-    service.start(*FIVE[:4], *mirrors)
+    service.start(*FIVE[:4], *left)
     dry_run, plan = planned(service, "--accept-loss")
     require(dry_run.ok, dry_run)
     recovery = service.recover("--approved", plan)
@@ -76,6 +71,7 @@ def test_a_false_end_of_a_segment_costs_no_payment(site, left):
 
     require(within(LONG, is_archived), "not archived")
     service.kill(*lost)
+    service.lose_keepers()
     log = newest_run(archive)
     log.close_at(service.seqno, tree)
     log.save()
@@ -108,34 +104,31 @@ def test_an_altered_head_spoils_nothing(site, source, field):
 
 
 def test_a_copy_with_a_false_term_gives_way_to_a_true_one(site):
-    service, archive = in_second_segment(site, names=[*THREE, "mirror1"])
-    await_mirror(service)
-    lose_disks(service)
+    service, archive = in_second_segment(site)
+    lose_disks(service, keepers_left=["keeper1"])
     log = newest_run(archive)
     log.end_at(service.seqno)[7] += 1
     log.save()
     service.start(*THREE)
     expect_all_kept(service, service.recover_as_advised())
-    destroy(service, "mirror1")
+    service.kill("keeper1")
     log.file.unlink(missing_ok=True)
     expect_unspoilt(service)
 
 
-@pytest.mark.parametrize("mirrors", [[], ["mirror1"]], ids=["alone", "beside a true copy"])
-def test_two_segments_that_pass_for_one_cost_no_payment(site, mirrors):
+@pytest.mark.parametrize("keepers_left", [[], ["keeper1"]], ids=["alone", "beside a true copy"])
+def test_two_segments_that_pass_for_one_cost_no_payment(site, keepers_left):
     """Beside a true copy, the head is altered too, so that the recorded evidence refutes it."""
-    service, archive = in_second_segment(site, names=[*THREE, *mirrors])
+    service, archive = in_second_segment(site)
     service.pay(1100)
     await_evidence(service, *THREE)
     pay_into_archive(service, 1)
-    if mirrors:
-        await_mirror(service)
-    lose_disks(service)
+    lose_disks(service, keepers_left)
     log, sealed = newest_run(archive), max(archive.glob("ledger/*.segment"))
     joined, first = Log(sealed), int(sealed.name.split("-")[0])
     joined.set_closes(b"")
     joined.entries += log.entries
-    if mirrors:
+    if keepers_left:
         let_a_stranger_vote(joined)
     fields = log.file.name.split("-")
     fields[2], fields[4] = f"{2**64 - 1 - first:016x}", f"{joined.previous[1] + 1:016x}.entries"
@@ -146,4 +139,6 @@ def test_two_segments_that_pass_for_one_cost_no_payment(site, mirrors):
     service.start(*THREE)
     recovery = service.recover_as_advised()
     expect_all_kept(service, recovery)
-    expect(not mirrors or recovery.names(joined.file.name), "the file to be named", recovery.text)
+    expect(
+        not keepers_left or recovery.names(joined.file.name), "the file to be named", recovery.text
+    )

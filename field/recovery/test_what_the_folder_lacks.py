@@ -12,12 +12,25 @@ from rigs.operators import (
     code,
     copy_live_archive,
     copy_office,
+    is_lossless,
     kept,
     put_office_back,
     set_archive,
     settle,
 )
-from rigs.service import KEEPERS, LONG, THREE, empty, expect, kedge, known_issue, require, within
+from rigs.service import (
+    KEEPERS,
+    LONG,
+    THREE,
+    empty,
+    expect,
+    kedge,
+    known_issue,
+    release,
+    require,
+    table,
+    within,
+)
 
 
 def backed_up(site, *others, **settings):
@@ -37,15 +50,13 @@ def pay_and_lose_all(service):
     service.pay(10)
     await_archive(service)
     service.kill()
+    service.lose_keepers()
 
 
 def new_machine(site, service, name):
     """Prepared from a file of its own, and given the backup."""
     new, described = site.machines(service.office, [name]), site.dir / "new.toml"
-    address = f"127.0.0.1:{new.ports[name]}"
-    described.write_text(
-        f'[[{new.role(name)}s]]\nname = "{name}"\nurl = "https://{address}"\nlisten = "{address}"'
-    )
+    described.write_text(table(new.role(name), name, new.ports[name]))
     made = kedge("init", "--config", described, "--dir", service.office, "--add")
     require(made.ok, made)
     shutil.copytree(site.dir / "backup", new.data(name), dirs_exist_ok=True)
@@ -211,7 +222,7 @@ def test_an_archive_that_was_first_set_without_the_operators_files_is_not_missed
     new.start()
     if survivor:
         service.start(survivor)
-    words = "recover", "--config", service.office / "operator.toml", "--onto", "spare1"
+    words = service.recovery_words("--onto", "spare1")
     for flags in [], ["--dry-run", "--accept-loss", "--plan", site.dir / "plan.json"]:
         refusal = kedge(*words, *flags)
         expect(code(refusal) == "archive_unread", "a refusal", refusal)
@@ -237,11 +248,15 @@ def test_an_archive_that_moved_from_a_place_out_of_reach_is_missed(site):
 
 
 def test_a_mirror_shows_the_keepers_that_the_backup_and_the_folder_lack(site):
-    service, keepers = backed_up(site, "mirror1"), KEEPERS[:3]
-    before = copy_office(service, "before")
-    service.prepare(*keepers)
-    service.start(*keepers)
-    service.operate("keeper", "add", *keepers, "--timeout", LONG)
+    with release("0.5.0"):
+        service, keepers = backed_up(site, "mirror1", without_keepers=True), KEEPERS[:3]
+        before = copy_office(service, "before")
+        service.settings.pop("without_keepers")
+        service.prepare(*keepers)
+        service.start(*keepers)
+        service.operate("keeper", "add", *keepers, "--timeout", LONG)
+    service.stop()
+    service.start()
     service.pay(10)
     await_mirror(service)
     require(within(LONG, lambda: all(counts(service, name) for name in keepers)), "no keepers")
@@ -251,7 +266,7 @@ def test_a_mirror_shows_the_keepers_that_the_backup_and_the_folder_lack(site):
     new = new_machine(site, service, "spare1")
     new.start()
     recovery = service.recover("--onto", "spare1")
-    expect(recovery.json.get("completeness") == "keepers", "the keepers' word", recovery)
+    expect(is_lossless(recovery), "the keepers' word", recovery)
     assert kept(new) == service.paid
 
 

@@ -12,13 +12,14 @@ import pytest
 from rigs.archives import archived_service, pay_into_archive
 from rigs.disasters import destroy
 from rigs.images import flip
-from rigs.mirrors import await_mirror, lose_replicas
+from rigs.mirrors import lose_replicas
 from rigs.operators import (
     CLEAN,
     await_evidence,
     await_signed,
     code,
     copy_office,
+    is_lossless,
     kept,
     killed_recovery,
     loss_after,
@@ -45,8 +46,7 @@ def segments_with(folder, seqno):
 
 def one_copy_beside_a_clones_archive(site, harm, copy, flags=("--hold",)):
     """Any `harm` hits the segment where they part. Gives the service and the last shared seqno."""
-    mirrors = ["mirror1"] * (copy == "mirror")
-    service, archive = archived_service(site, names=[*THREE, *mirrors], snapshot_every=200)
+    service, archive = archived_service(site, snapshot_every=200)
     pay_into_archive(service, 10)
     service.kill()
     nodes, shared = service.office / "nodes", service.seqno
@@ -55,12 +55,9 @@ def one_copy_beside_a_clones_archive(site, harm, copy, flags=("--hold",)):
     service.start()
     service.pay(50)
     await_signed(service, "replica1")
-    if mirrors:
-        await_mirror(service)
     service.kill()
     backup = site.dir / "backup"
     require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
-    service.names = list(THREE)
 
     real = nodes.rename(site.dir / "real")
     clone.rename(nodes)
@@ -88,6 +85,7 @@ def one_copy_beside_a_clones_archive(site, harm, copy, flags=("--hold",)):
         flip(segment, segment.read_bytes().index(b"clone"))
     shutil.rmtree(nodes)
     real.rename(nodes)
+    service.lose_keepers()
     for name in THREE[copy == "disk" :]:
         empty(service.data(name))
     if copy.startswith("backup"):
@@ -101,8 +99,8 @@ def one_copy_beside_a_clones_archive(site, harm, copy, flags=("--hold",)):
         log = open_segment(site.dir / "clones-backup")
         shutil.copy(log, service.data("replica1") / "ledger")
     service.start(flags=flags)
-    if mirrors:
-        service.start(*mirrors)
+    if copy == "keeper":
+        service.start("keeper1")
     return service, shared
 
 
@@ -116,7 +114,7 @@ def one_copy_beside_a_clones_archive(site, harm, copy, flags=("--hold",)):
         ("backup", "rotten", "the longer history"),
         ("backup with the clone's segments", "missing", "replica1's"),
         ("backup with the clone's segments and its log", "missing", "replica1's"),
-        ("mirror", "missing", "mirror1's"),
+        ("keeper", "missing", "keeper1's"),
     ],
 )
 def test_a_lost_segment_does_not_let_a_clone_beat_a_real_copy(site, copy, harm, choice):
@@ -169,6 +167,7 @@ def test_the_advice_for_a_copy_with_an_old_open_segment_and_rot_loses_nothing(si
         shutil.copytree(backup, copy, dirs_exist_ok=True)
         nights.append(service.seqno)
     segments_with(copy, nights[0])[0].unlink()
+    service.lose_keepers()
     if machine in CLEAN:
         destroy(service, *THREE)
         service.prepare(*CLEAN)
@@ -193,14 +192,16 @@ def test_a_floor_that_cannot_be_compared_is_not_taken_as_held(site):
     service = site.service(snapshot_every=100)
     for _ in range(3):
         service.pay(120)
-    has_gone_on = within(LONG, lambda: all(service.snapshot_seqno(it) > 300 for it in THREE))
+    has_gone_on = within(
+        LONG, lambda: all(service.snapshot_seqno(it) > 300 for it in service.names)
+    )
     require(has_gone_on, "no snapshot")
     service.kill()
-    for name in THREE:
+    for name in service.names:
         segments_with(service.data(name), 51)[0].unlink()
     service.start(flags=["--hold"])
     dry_run = service.recover("--dry-run", "--floor", "51:" + "ab" * 32)
-    expect(code(dry_run) == "too_few_ledgers", "too_few_ledgers", dry_run)
+    expect(not dry_run.ok and dry_run.names("floor"), "a refusal that names the floor", dry_run)
 
 
 def test_superseding_a_successor_that_nothing_shows_records_a_loss(site):
@@ -211,12 +212,14 @@ def test_superseding_a_successor_that_nothing_shows_records_a_loss(site):
     service.pay(50)
     settle(service)
     service.kill()
+    service.lose_keepers()
     service.prepare(*CLEAN)
     shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
     service.start(*CLEAN)
     require((unseen := service.recover_as_advised("--onto", ",".join(CLEAN))).ok, unseen)
     service.pay(1)
     service.kill(*CLEAN)
+    service.lose_keepers()
 
     put_office_back(service, office)
     service.start(*THREE, flags=["--hold"])
@@ -233,6 +236,7 @@ def test_superseding_a_plan_that_ran_from_another_folder_records_a_loss(site):
     service.pay(50)
     settle(service)
     service.kill()
+    service.lose_keepers()
     service.prepare(*CLEAN)
     shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
     service.start(*CLEAN)
@@ -242,6 +246,7 @@ def test_superseding_a_plan_that_ran_from_another_folder_records_a_loss(site):
     require((unseen := service.recover("--approved", plan)).ok, unseen)
     service.pay(1)
     service.kill(*CLEAN)
+    service.lose_keepers()
 
     put_office_back(service, office)
     service.start(*THREE, flags=["--hold"])
@@ -256,7 +261,7 @@ def test_superseding_a_plan_that_never_ran_loses_nothing(site):
     service, plan = site.service(), site.dir / "plan.json"
     require(service.recover("--dry-run", "--plan", plan).ok, "no plan")
     recovery = service.recover("--supersede", kedge("approve", plan, "--show").json["hash"])
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    expect(is_lossless(recovery), "no loss", recovery)
 
 
 def list_silent_mirrors(site, service, count):
@@ -272,11 +277,13 @@ def list_silent_mirrors(site, service, count):
 
 
 @pytest.mark.parametrize("may_raise_it", [True, False])
-def test_a_command_that_is_short_of_descriptors_takes_no_mirror_for_silent(site, may_raise_it):
+def test_a_command_that_is_short_of_descriptors_takes_no_keeper_for_silent(site, may_raise_it):
     service = site.service(names=[*THREE, "mirror1"])
     service.pay(100)
     settle(service)
     service.kill(*THREE)
+    service.lose_keepers(but=["keeper1"])
+    service.add_empty_keepers()
     for name in THREE:
         empty(service.data(name))
     service.start(*THREE)
@@ -286,16 +293,16 @@ def test_a_command_that_is_short_of_descriptors_takes_no_mirror_for_silent(site,
         resource.setrlimit(resource.RLIMIT_NOFILE, (64, 1024 if may_raise_it else 64))
 
     words = program(), "--json", "recover", "--config", settings, "--dry-run", "--accept-loss"
-    words += "--plan", site.dir / "plan.json"
+    words += "--without-keepers", "--plan", site.dir / "plan.json"
 
     def dry_run():
         return json.loads(
             subprocess.run(words, capture_output=True, preexec_fn=limit, check=False).stdout
         )
 
-    if may_raise_it:  # On a busy machine, the mirror can be slow enough to be reported as silent.
+    if may_raise_it:  # On a busy machine, the keeper can be slow enough to be reported as silent.
         is_found = within(LONG, lambda: dry_run().get("seqno", 0) >= service.seqno)
-        expect(is_found, "the mirror's payments", dry_run())
+        expect(is_found, "the keeper's payments", dry_run())
     else:
         expect("ulimit" in str(said := dry_run()), "a refusal that names the limit", said)
 
@@ -305,13 +312,15 @@ def test_a_segment_that_another_machine_has_is_not_called_missing(site):
     service = site.service(names=[*THREE, "spare1"], snapshot_every=250)
     service.pay(600)
     await_signed(service, "spare1")
-    service.kill(service.names.pop())
+    service.kill("spare1")
+    service.names.remove("spare1")
     service.pay(2000)
     await_evidence(service, *THREE)
     await_signed(service, "replica1")
     backup = site.dir / "backup"
     require(kedge("backup", "--data", service.data("replica1"), "--to", backup).ok, "no backup")
     destroy(service, *THREE)
+    service.lose_keepers()
     service.names.append("spare1")
     service.prepare(*CLEAN[:2])
     shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)
@@ -330,6 +339,7 @@ def test_a_lost_archive_does_not_hide_the_way_back(site):
     backup = service.back_up(site.dir / "backup")
     require((recovery := service.recover()).ok, recovery)
     destroy(service, *THREE)
+    service.lose_keepers()
     empty(archive)
     service.prepare(*CLEAN)
     shutil.copytree(backup, service.data(CLEAN[0]), dirs_exist_ok=True)

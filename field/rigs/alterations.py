@@ -144,21 +144,19 @@ def pay_to_a_known_tree(service):
             return varint(0) + varint(size) + listed(hashes[:1:-1] + hashes[:2])
 
 
-def replicas_of(service):
-    return [name for name in service.names if service.role(name) == "replica"]
-
-
 def in_second_segment(site, **settings):
     service, archive = archived_service(site, **settings)
     service.pay(1100)
-    await_evidence(service, *replicas_of(service))
+    await_evidence(service, *service.replicas)
     pay_into_archive(service, 1)
     return service, archive
 
 
-def lose_disks(service):
-    service.kill(*replicas_of(service))
-    for name in replicas_of(service):
+def lose_disks(service, keepers_left=()):
+    """Those of the replicas, and the keepers."""
+    service.lose_keepers(but=keepers_left)
+    service.kill(*service.replicas)
+    for name in service.replicas:
         empty(service.data(name))
 
 
@@ -203,6 +201,7 @@ def expect_unspoilt(service):
     service.stop()
     audit = service.offline("audit", service.data("replica2"))
     expect(audit.ok, "a clean audit", audit)
+    service.lose_keepers()
     for name in service.names:
         empty(service.data(name))
     service.start()

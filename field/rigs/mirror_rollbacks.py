@@ -1,10 +1,9 @@
 """A mirror that holds payments which the replicas have lost."""
 
-import os
 import shutil
 
 from rigs.mirrors import await_mirror
-from rigs.service import LONG, empty, require, within
+from rigs.service import LONG, empty, require
 
 ONE = "replica1"
 
@@ -37,11 +36,3 @@ def pay_what_is_rolled_back(site, service, archive, count):
         service.paid -= count
 
     return roll_back
-
-
-def pay_beyond(service, seqno, holds=lambda: True):
-    def is_beyond():
-        service.pay(1000, os.urandom(100).hex())
-        return (service.status(ONE).get("snapshot_seqno") or 0) > seqno and holds()
-
-    require(within(LONG, is_beyond), "the replica did not get so far")

@@ -64,6 +64,15 @@ def rotate_operator(service):
     return revoked
 
 
+def use_a_listed_key(service):
+    """Runs the commands as the second operator. Empty keepers obey the one who prepared them."""
+    for kind in ("pem", "key"):
+        listed = service.office / f"operators/operator2.{kind}"
+        shutil.copy(listed, service.office / f"operator.{kind}")
+    if service.needs_last_resort:
+        service.lose_keepers()
+
+
 def directory(service):
     return service.ask("/v1/directory", caller="operators/operator2", seconds=LONG)[1]
 
@@ -161,6 +170,10 @@ def code(outcome):
 
 def warnings(outcome):
     return {warning["code"] for warning in outcome.json.get("warnings", [])}
+
+
+def is_lossless(outcome):
+    return outcome.json.get("completeness") == "keepers"
 
 
 def loss_after(outcome):

@@ -18,6 +18,7 @@ from rigs.operators import (
     change,
     code,
     copy_office,
+    is_lossless,
     kept,
     killed_recovery,
     loss_after,
@@ -47,6 +48,7 @@ def test_the_way_back_ends_each_identity_that_it_leaves(site, settings, recoveri
         settle(service)
     left = shutil.copy(service.identity, site.dir / "left.pem")
     service.kill()
+    service.lose_keepers()
     shutil.rmtree(archive, ignore_errors=True)
     away.rename(archive)
     service.prepare(*NEW)
@@ -73,6 +75,7 @@ def test_an_older_office_ends_a_successor_that_it_knows_nothing_of(site):
     settle(service)
     left = shutil.copy(service.identity, site.dir / "left.pem")
     service.kill()
+    service.lose_keepers()
     shutil.rmtree(archive, ignore_errors=True)
     away.rename(archive)
     put_office_back(service, older)
@@ -99,6 +102,7 @@ def behind_two_recoveries(site):
         settle(service)
     await_archive(service)
     last = copy_office(service, "earlier")
+    service.lose_keepers()
     lose_disks(service, *THREE)
     shutil.copytree(archive, site.dir / "earlier archive")
     way_back = service.recover_as_advised("--identity", first, "--supersede", left[0])
@@ -114,6 +118,7 @@ def test_an_outgrown_branch_of_two_identities_does_not_make_the_newest_stale(sit
     service, _, _ = behind_two_recoveries(site)
     drill = kedge("rehearse", "--archive", site.dir / "archive", "--identity", service.identity)
     expect(drill.ok, "a drill", drill)
+    service.lose_keepers()
     lose_disks(service, *THREE)
     recovery = service.recover_as_advised()
     expect(recovery.ok and kept(service) == service.paid, "every payment", recovery)
@@ -128,6 +133,7 @@ def test_a_return_to_an_abandoned_branch_dates_its_loss_where_the_two_part(site,
         service.kill()
         shutil.rmtree(site.dir / "archive")
         shutil.copytree(site.dir / "earlier archive", site.dir / "archive")
+    service.lose_keepers()
     lose_disks(service, *THREE)
     recovery = service.recover_as_advised("--identity", earlier / "service.pem")
     require(recovery.ok, recovery)
@@ -146,6 +152,7 @@ def way_back_killed_at_publishing(site, runs=1, onto=NEW, **settings):
     settle(service)
     live = shutil.copy(service.identity, site.dir / "live.pem")
     service.kill()
+    service.lose_keepers()
     service.prepare(*onto)
     shutil.copytree(backup, service.data(onto[0]), dirs_exist_ok=True)
     service.start(*onto)
@@ -155,6 +162,8 @@ def way_back_killed_at_publishing(site, runs=1, onto=NEW, **settings):
         loss = "--approved", planned(service, *flags, *loss)[1]
     killed_recovery(service, "publish", *flags, *loss)
     for _ in range(runs - 1):
+        service.kill(*onto)
+        service.start(*onto, flags=["--hold"])
         killed_recovery(service, "publish", *flags[2:])
     return service, live
 
@@ -162,6 +171,7 @@ def way_back_killed_at_publishing(site, runs=1, onto=NEW, **settings):
 def pay_under(service, certificate):
     service.start(*THREE)
     service.names, newest, service.identity = list(THREE), service.identity, certificate
+    service.take_keepers_back()
     service.pay(5)
     service.identity = newest
 
@@ -184,7 +194,7 @@ def test_a_way_back_that_never_opened_does_not_make_the_live_identity_stale(
         expect(dry_run.ok, "a plan", dry_run)
         flags += "--approved", plan
     recovery = service.recover(*flags)
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    expect(is_lossless(recovery), "no loss", recovery)
     assert kept(service) == service.paid
 
 
@@ -199,7 +209,7 @@ def test_a_way_back_whose_replicas_are_silent_is_not_advised_in_place_of_the_liv
     assert not refusal.names("newest certificate")
     service.start(*NEW)
     recovery = service.recover(*flags)
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    expect(is_lossless(recovery), "no loss", recovery)
     assert kept(service) == service.paid
 
 
@@ -223,10 +233,10 @@ def test_a_machine_of_the_way_back_that_hangs_after_the_look_is_not_waited_out(s
 
 def test_a_way_back_that_opened_unseen_by_its_command_still_counts(site):
     service, live = way_back_killed_at_publishing(site)
-    for name in NEW:
+    for name in (way_back := (*NEW, *service.keepers)):
         shutil.copy(service.identity, service.node(name) / "service.pem")
-    service.kill(*NEW)
-    service.start(*NEW)
+    service.kill(*way_back)
+    service.start(*way_back)
     service.pay(1)
     pay_under(service, live)
     refusal = service.recover("--identity", live, "--onto", ",".join(THREE))
@@ -240,19 +250,20 @@ def test_a_way_back_that_was_passed_over_does_not_open_afterwards(site, settings
     onto = ("replica4", "replica5", "replica6")
     service, live = way_back_killed_at_publishing(site, onto=onto, **settings)
     unopened = shutil.copy(service.identity, site.dir / "unopened.pem")
-    service.kill(*onto)
-    for name in onto:
+    service.kill(*(way_back := (*onto, *service.keepers)))
+    for name in way_back:
         shutil.copy(unopened, service.node(name) / "service.pem")
     service.start(*onto, flags=["--hold"])
     pay_under(service, live)
     if disks == "too few":
+        service.lose_keepers()
         lose_disks(service, *THREE[1:])
     recovery = recover(service, settings, "--identity", live, "--onto", ",".join(THREE))
     require(recovery.ok, recovery)
     service.kill(*onto)
     for name in onto:
         shutil.copy(unopened, service.node(name) / "service.pem")
-    service.start(*onto)
+    service.start(*way_back)
     service.identity = unopened
     stale = within(WATCH, lambda: answering(service, onto))
     expect(not stale, "no answer under the identity that was passed over", stale)
@@ -267,6 +278,7 @@ def test_a_way_back_whose_machines_would_refuse_their_fences_stops_no_payments(s
     settle(service)
     live = shutil.copy(service.identity, site.dir / "live.pem")
     service.kill()
+    service.lose_keepers()
     for name in NEW:
         empty(service.data(name))
         # With the live certificate they would rejoin, and hear of the new key.
@@ -295,4 +307,4 @@ def test_a_way_back_whose_machines_would_refuse_their_fences_stops_no_payments(s
     service.pay(1)
     approve(service, plan, ["../operator"])
     recovery = service.recover("--approved", plan, *flags)
-    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery)
+    expect(is_lossless(recovery), "no loss", recovery)

@@ -3,7 +3,7 @@
 import shutil
 from collections import Counter
 
-from rigs.service import empty, expect, kedge, require, within
+from rigs.service import THREE, empty, expect, kedge, require, within
 
 
 def references(service):
@@ -13,10 +13,10 @@ def references(service):
 
 
 def test_cloned_replicas_on_the_same_archive(site):
-    """Images of the replicas run for a test, cut off from production but not from its archive.
+    """Images of every node run for a test, cut off from production but not from its archive.
 
-    Production is stopped meanwhile, which stands in for the separate network. Later it loses two
-    disks. The third still has every real payment.
+    Production is stopped meanwhile, which stands in for the separate network. Later it loses the
+    keepers and two disks. The third still has every real payment.
     """
     archive = site.dir / "store"
     archive.mkdir()
@@ -42,7 +42,8 @@ def test_cloned_replicas_on_the_same_archive(site):
     if within(20, service.alarms):
         return
     service.stop()
-    for name in service.names[1:]:
+    service.lose_keepers()
+    for name in THREE[1:]:
         empty(service.data(name))
     service.start()
     recovery = service.recover_as_advised()
@@ -68,7 +69,7 @@ def test_deployment_puts_the_first_certificate_back(site):
     (gateway / "service.pem").write_text(first)
 
     def pay(folder):
-        urls = ",".join(f"https://127.0.0.1:{port}" for port in service.ports.values())
+        urls = ",".join(f"https://127.0.0.1:{port}" for port in service.ports_of(*THREE))
         keys = service.office / "banks"
         return kedge(
             *("pay", "--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR"),

@@ -1,4 +1,4 @@
-"""The service is recovered onto machines that the old replicas never knew, and those run again."""
+"""The last resort opens on machines that the old replicas and keepers never knew. Those return."""
 
 import shutil
 import signal
@@ -12,16 +12,18 @@ import pytest
 from rigs.bank_programs import APPROVALS, recover_approved
 from rigs.disks import slow_notices
 from rigs.frames import header
-from rigs.identities import NEW, TWO_OPERATORS, WATCH, answering, expect_shut
+from rigs.identities import NEW, TWO_OPERATORS, WATCH, answering, bring_back, expect_shut
 from rigs.mirrors import await_mirror
 from rigs.operators import (
     CLEAN,
     add_clean_machines,
     change,
     copy_live_archive,
+    copy_office,
     directory,
     killed_recovery,
     planned,
+    put_office_back,
 )
 from rigs.outages import lose_disks, repeat_until_done, takes_payments
 from rigs.service import LONG, THREE, expect, kedge, known_issue, require, within
@@ -42,14 +44,15 @@ def notices(archive):
     return list(archive.glob("kedge-archive-ended-*"))
 
 
-def recover_elsewhere(service, archive, is_approved=False):
-    """Leaves the rig with the old certificate."""
+def recover_elsewhere(service, archive, is_approved=False, frozen=()):
+    """By the last resort. Leaves the rig with the old certificate."""
     old = shutil.copy(service.identity, archive.parent / "old.pem")
+    service.lose_keepers(but=frozen)
     onto = ("--onto", ",".join(NEW))
     if is_approved:
         recover_approved(service, "--accept-loss", *onto)
     else:
-        require(service.recover_as_advised(*onto).ok, "no recovery")
+        require((done := service.recover_as_advised(*onto)).ok, done)
     require(within(LONG, lambda: service.status("spare1").get("opening_archived")), "no opening")
     within(LONG, lambda: notices(archive))
     service.identity = old
@@ -62,10 +65,7 @@ def test_lost_replicas_stay_shut_after_a_recovery_from_the_archive_alone(site, s
     recover_elsewhere(service, archive, is_approved=bool(settings))
     service.kill(*NEW)
 
-    service.start(*THREE)
-    stale = within(WATCH, lambda: answering(service))
-    expect(not stale, "no answer under the ended identity", stale)
-    assert within(LONG, lambda: all(service.status(n).get("state") == "recovering" for n in THREE))
+    expect_shut(service, *THREE)
     assert not (archive / "kedge-archive-conflict").exists()
 
 
@@ -75,6 +75,7 @@ def test_a_notice_outlasts_a_second_loss_while_the_archive_is_away(site, kept_by
     old = shutil.copy(service.identity, site.dir / "old.pem")
     first = service.status("replica1")["fingerprint"]
     service.kill()
+    service.lose_keepers()
     archive.rename(site.dir / "away")
     shutil.copytree(site.dir / "away", service.data("spare1"), dirs_exist_ok=True)
     service.start(*NEW)
@@ -82,6 +83,7 @@ def test_a_notice_outlasts_a_second_loss_while_the_archive_is_away(site, kept_by
     require(service.recover_as_advised(*flags).ok, "no recovery")
     service.pay(1)
     require(within(LONG, lambda: service.is_current("spare1")), "spare1 lags")
+    service.lose_keepers()
     if kept_by == "a machine":
         lose_disks(service, *NEW[1:])
         for note in service.office.glob("service.recovery-*.json"):
@@ -108,9 +110,10 @@ def test_a_new_plan_gives_notice_of_what_the_killed_one_ended(site):
     old = shutil.copy(service.identity, site.dir / "old.pem")
     first = service.status("replica1")["fingerprint"]
     service.kill(*THREE)
+    service.lose_keepers()
     onto = ("--onto", ",".join(NEW))
     killed_recovery(service, "publish", "--approved", planned(service, "--accept-loss", *onto)[1])
-    recover_approved(service, *onto)
+    recover_approved(service, "--accept-loss", *onto)
     is_posted = within(LONG, (archive / f"kedge-archive-ended-{first}").exists)
     expect(is_posted, "the first identity's notice", notices(archive))
     service.kill(*NEW)
@@ -134,6 +137,7 @@ def test_a_successor_that_two_operators_have_abandoned_stays_shut(site, recoveri
         abandoned.append(service.status("spare1")["fingerprint"])
     service.identity = shutil.copy(service.identity, site.dir / "last.pem")
     service.kill(*NEW)
+    keepers = service.lose_keepers()
     add_clean_machines(service)
     flags = ["--identity", first, "--onto", ",".join(CLEAN)]
     flags += [f"--supersede={identity}" for identity in abandoned]
@@ -144,7 +148,7 @@ def test_a_successor_that_two_operators_have_abandoned_stays_shut(site, recoveri
     require(recovery.ok, recovery)
     require(within(LONG, (archive / f"kedge-archive-ended-{abandoned[-1]}").exists), "no notice")
     service.kill(*CLEAN)
-    expect_shut(service, *NEW)
+    expect_shut(service, *NEW, keepers=keepers)
 
 
 @known_issue("a notice ends nothing if the lost part revoked its signer, or made its plan lapse")
@@ -153,6 +157,7 @@ def test_lost_replicas_stay_shut_although_the_lost_part_changed_the_directory(si
     is_approved = changed == "the version"
     service, archive = archived_service(site, **(TWO_OPERATORS if is_approved else {}))
     before = copy_live_archive(archive, site.dir / "before")
+    office = copy_office(service, "older")
     # Running, they would hear of the revocation, and refuse the old key's recovery.
     service.kill(*NEW)
     service.new_key("next")
@@ -169,9 +174,11 @@ def test_lost_replicas_stay_shut_although_the_lost_part_changed_the_directory(si
     service.kill(*THREE)
     shutil.rmtree(archive)
     before.rename(archive)
+    put_office_back(service, office)
     service.start(*NEW)
     recover_elsewhere(service, archive, is_approved)
-    service.kill(*NEW)
+    service.kill(*NEW, *service.keepers)
+    service.take_keepers_back()
     service.start(*THREE)
     stale = within(LONG, lambda: answering(service))
     expect(not stale, "no answer under the ended identity", stale)
@@ -182,6 +189,7 @@ def test_lost_replicas_stay_shut_although_root_replaced_the_operators(site):
     service, archive = archived_service(site)
     first = shutil.copy(service.identity, site.dir / "first.pem")
     service.kill(*THREE)
+    service.lose_keepers()
     service.new_key("next")
     for kind in ("pem", "key"):
         shutil.copy(service.office / f"next.{kind}", service.office / f"operator.{kind}")
@@ -191,7 +199,8 @@ def test_lost_replicas_stay_shut_although_root_replaced_the_operators(site):
     service.start(*NEW, flags=["--hold"])
     require((recovery := service.recover_as_advised()).ok, recovery)
     require(within(LONG, lambda: notices(archive)), "no notice")
-    service.kill(*NEW)
+    service.kill(*NEW, *service.keepers)
+    service.take_keepers_back()
     service.start(*THREE)
     service.identity = first
     stale = within(LONG, lambda: answering(service))
@@ -205,10 +214,10 @@ def test_lost_replicas_that_reopened_before_the_notice_came_stop_once_it_has(sit
     within(LONG, lambda: all(path.exists() for path in noted))
     service.kill(*THREE)
     recover_elsewhere(service, archive, is_approved=True)
-    service.kill(*NEW)
+    service.kill(*NEW, *service.keepers)
     (notice,) = notices(archive)
     late = notice.rename(site.dir / "late")
-    service.start(*THREE)
+    bring_back(service, *THREE)
     require(
         within(LONG, lambda: directory(service).get("version", 0) > version), "they did not reopen"
     )
@@ -223,9 +232,9 @@ def test_lost_replicas_that_reopened_before_the_notice_came_stop_once_it_has(sit
 
 def test_replicas_that_were_only_out_of_reach_stop_by_themselves(site):
     service, archive = archived_service(site)
-    service.signal(signal.SIGSTOP, *THREE)
-    recover_elsewhere(service, archive)
-    service.signal(signal.SIGCONT, *THREE)
+    service.signal(signal.SIGSTOP, *(frozen := (*THREE, *service.keepers)))
+    recover_elsewhere(service, archive, frozen=frozen)
+    service.signal(signal.SIGCONT, *frozen)
 
     def is_fenced(name):
         return service.status(name).get("state") == "recovering"
@@ -267,11 +276,11 @@ def test_a_replica_that_was_frozen_as_it_read_the_archive_acknowledges_nothing(s
 
 def expect_no_answer_after_a_freeze(service, archive, names=THREE, seconds=3):
     """A replica thinks nothing of a sleep of under three seconds."""
-    service.signal(signal.SIGSTOP, *names)
-    frozen = time.monotonic()
-    recover_elsewhere(service, archive)
-    require(within(LONG, lambda: time.monotonic() - frozen > seconds), "time stands still")
-    service.signal(signal.SIGCONT, *names)
+    service.signal(signal.SIGSTOP, *(frozen := (*names, *service.keepers)))
+    since = time.monotonic()
+    recover_elsewhere(service, archive, frozen=frozen)
+    require(within(LONG, lambda: time.monotonic() - since > seconds), "time stands still")
+    service.signal(signal.SIGCONT, *frozen)
 
     def has_ended():
         served = [it for it in names if takes_payments(service, it)] + answering(service, names)
@@ -290,14 +299,15 @@ def test_a_mirror_that_wakes_with_its_replicas_gives_no_old_balance(site):
     with closing(service.connect("mirror1")) as bank:
         bank.request("GET", "/v1/accounts/B")
         bank.getresponse().read()
-        service.signal(signal.SIGSTOP, *THREE, "mirror1")
-        frozen, service.names = time.monotonic(), list(NEW)
+        service.signal(signal.SIGSTOP, *(frozen := (*THREE, "mirror1", *service.keepers)))
+        service.lose_keepers(but=frozen)
+        since, service.names = time.monotonic(), list(NEW)
         require((done := service.recover_as_advised("--onto", ",".join(NEW))).ok, done)
         service.pay(7)
         require(within(LONG, lambda: notices(archive)), "no notice")
-        require(within(LONG, lambda: time.monotonic() - frozen > 4), "time stands still")
+        require(within(LONG, lambda: time.monotonic() - since > 4), "time stands still")
         bank.request("GET", "/v1/accounts/B")
-        service.signal(signal.SIGCONT, *THREE, "mirror1")
+        service.signal(signal.SIGCONT, *frozen)
         status, body = 0, b""
         with suppress(OSError, HTTPException):
             reply = bank.getresponse()
@@ -347,6 +357,7 @@ def test_neither_a_drill_nor_another_services_notice_keeps_replicas_from_reopeni
     elsewhere.mkdir()
     other = site.service("other", archive=elsewhere)
     require(within(LONG, other.is_archived), "nothing is archived")
+    other.lose_keepers()
     lose_disks(other, *THREE)
     require(other.recover_as_advised().ok and within(LONG, lambda: notices(elsewhere)), "no notice")
     assert not notices(archive)

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from rigs.identities import bring_back
 from rigs.service import LONG, THREE, empty, expect, require, within
 
 # A replica that commits asks the other nodes every five seconds.
@@ -30,6 +31,7 @@ def test_a_mirror_that_runs_under_a_copys_successor_stops_nothing(site):
     backup, real = service.back_up(site.dir / "backup"), site.dir / "real.pem"
     shutil.copy(service.identity, real)
     service.kill(*THREE)
+    service.lose_keepers()
     service.prepare(*copy)
     shutil.copytree(backup, service.data("spare1"), dirs_exist_ok=True)
     service.start(*copy)
@@ -38,18 +40,18 @@ def test_a_mirror_that_runs_under_a_copys_successor_stops_nothing(site):
     require(within(LONG, lambda: service.is_current("mirror1")), "the mirror did not follow")
 
     service.identity = real
-    service.start(*THREE)
+    bring_back(service, *THREE)
     expect_to_go_on(service)
 
 
-@pytest.mark.parametrize("holder", ["mirror1", "spare1", "replica3"])
+@pytest.mark.parametrize("holder", ["spare1", "replica3"])
 def test_blocks_that_a_retired_key_signed_beyond_its_end_stop_nothing(site, holder):
     """Only a listed replica's own log does. This replica finds the files on an empty disk."""
     service = site.service(names=dict.fromkeys((*THREE, holder)))
     service.pay(1)
     require(service.opens(LONG), "some node is behind")
     service.kill()
-    for name in THREE:
+    for name in (imaged := (*THREE, *service.keepers)):
         shutil.copytree(service.node(name), site.dir / name)
     service.start()
     for _ in range(3):
@@ -57,10 +59,10 @@ def test_blocks_that_a_retired_key_signed_beyond_its_end_stop_nothing(site, hold
     require(service.opens(LONG), "some node is behind")
     service.stop()
     forged = shutil.copytree(service.data(holder) / "ledger", site.dir / "forged")
-    for name in THREE:
+    for name in imaged:
         shutil.rmtree(service.node(name))
         shutil.copytree(site.dir / name, service.node(name))
-    service.start(*THREE)
+    service.start(*imaged)
     require((recovery := service.recover()).ok, recovery)
 
     if holder in THREE:

@@ -1,12 +1,13 @@
-"""Machines are put back from images and recovered. Then the one that has what they lost returns."""
+"""Replicas and keepers are put back from images, and recovered. Then one with more returns."""
 
 import re
 import shutil
 
 import pytest
 
+from rigs.operators import is_lossless
 from rigs.outages import replicas
-from rigs.service import LONG, empty, expect, kedge, require, sealed_ends, within
+from rigs.service import LONG, empty, expect, kedge, known_issue, require, sealed_ends, within
 
 ROLLED, GOOD = replicas(4), "replica5"
 
@@ -14,7 +15,7 @@ ROLLED, GOOD = replicas(4), "replica5"
 def lose_payments_unsaid(site, paid_since, spares=(), **settings):
     """Gives the service, and the last seqno before the payments that are lost."""
     service = site.service(names=[*replicas(5), *spares], **settings)
-    rolled = [*ROLLED, *spares]
+    rolled = [*ROLLED, *spares, *service.keepers]
     service.pay(1)
     require(service.opens(LONG), "some replica is behind")
     service.kill()
@@ -51,9 +52,9 @@ def test_a_good_disk_that_returns_after_a_recovery_stops_the_service(
 
     def has_stopped(name):
         status = service.status(name)
-        said = f"from seqno {fork} "
+        said = f"what follows seqno {fork}."
         return status.get("state") == "recovering" and any(
-            alarm.startswith(f"committed transactions are lost: {GOOD}") and said in alarm
+            alarm.startswith(f"disks were rolled back: {GOOD}") and said in alarm
             for alarm in status["alarms"]
         )
 
@@ -63,8 +64,9 @@ def test_a_good_disk_that_returns_after_a_recovery_stops_the_service(
     service.start(*ROLLED)
     assert within(LONG, lambda: all(map(has_stopped, ROLLED)))
 
+    service.lose_keepers()
     refused = service.recover()
-    assert not refused.ok and refused.names(f"--accept-loss-after {fork}")
+    assert not refused.ok and refused.names(f"--accept-loss-after {fork}"), refused.text
     accepted = service.recover("--accept-loss-after", fork)
     assert accepted.ok, accepted
     service.kill(GOOD)
@@ -72,6 +74,17 @@ def test_a_good_disk_that_returns_after_a_recovery_stops_the_service(
     service.pay(1)
     assert not within(6, lambda: any(map(has_stopped, ROLLED)))
     service.pay(1)
+
+
+@known_issue("a recovery through keepers that were all put back passes over a loss that is known")
+def test_a_loss_that_has_stopped_the_service_is_recorded_although_the_keepers_agree(site):
+    service, fork = lose_payments_unsaid(site, 0)
+    service.start(GOOD)
+    has_stopped = within(LONG, lambda: "were rolled back" in str(service.status(ROLLED[0])))
+    require(has_stopped, "the service did not stop")
+
+    recovery = service.recover()
+    expect(not is_lossless(recovery), f"no word that nothing is lost after {fork}", recovery)
 
 
 @pytest.mark.parametrize("has_new_certificate", [False, True])
@@ -85,10 +98,11 @@ def test_the_recovery_that_accepts_the_loss_ends_every_alarm_that_calls_for_it(
 
     def alarmed():
         statuses = {name: service.status(name) for name in service.names}
-        return {name for name, status in statuses.items() if "are lost" in str(status)}
+        return {name for name, status in statuses.items() if "were rolled back" in str(status)}
 
     require(within(LONG, lambda: alarmed() >= set(ROLLED)), "the service did not stop")
-    accepted = service.recover("--accept-loss-after", fork, "--onto", ",".join(service.names))
+    service.lose_keepers()
+    accepted = service.recover("--accept-loss-after", fork, "--onto", ",".join(replicas(5)))
     require(accepted.ok, accepted)
     shutil.copy(service.identity, service.node(GOOD) / "service.pem")
     service.pay(1)
@@ -124,7 +138,9 @@ def test_a_good_disk_that_lacks_the_segment_where_they_part_dates_the_loss_early
     stopped = within(LONG, lambda: service.status(ROLLED[0]).get("state") == "recovering")
     expect(stopped, "the service to stop", service.status(ROLLED[0]))
     said = service.status(ROLLED[0])["message"]
-    expect(int(re.search(r"from seqno (\d+) ", said)[1]) <= fork, f"a loss from {fork}", said)
+    expect(
+        int(re.search(r"what follows seqno (\d+)\.", said)[1]) <= fork, f"a loss from {fork}", said
+    )
 
 
 def test_rot_on_a_disk_that_returns_after_an_accepted_loss_stops_nothing(site):
@@ -142,6 +158,7 @@ def test_rot_on_a_disk_that_returns_after_an_accepted_loss_stops_nothing(site):
 
     require(service.opens(LONG) and within(LONG, holding_the_last_kept), "it is not sealed")
     service.kill()
+    service.lose_keepers()
     for name in ROLLED:
         empty(service.data(name))
     shutil.copytree(backup, service.data(ROLLED[0]), dirs_exist_ok=True)

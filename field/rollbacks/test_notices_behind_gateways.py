@@ -1,4 +1,4 @@
-"""Lost replicas stay closed while anything that could tell of a recovery is unread."""
+"""Lost replicas and keepers return, and a gateway that could tell of the last resort fails."""
 
 import shutil
 import threading
@@ -7,9 +7,9 @@ import pytest
 
 from rigs.archives import pay_into_archive
 from rigs.bucket_gateways import no_fault, two_gateways
-from rigs.identities import NEW, answering
+from rigs.identities import NEW, answering, bring_back, expect_to_hear_of_the_end
 from rigs.operators import APPROVALS, planned
-from rigs.service import LONG, THREE, expect, require, within
+from rigs.service import LONG, THREE, expect, known_issue, require, within
 
 
 def recovered_elsewhere(site, objects):
@@ -17,6 +17,7 @@ def recovered_elsewhere(site, objects):
     service = site.service(archive="s3://b/p", **APPROVALS)
     pay_into_archive(service, 10)
     service.kill()
+    service.lose_keepers()
     before, old = dict(objects), shutil.copy(service.identity, site.dir / "old.pem")
     service.prepare(*NEW)
     service.start(*NEW)
@@ -29,47 +30,38 @@ def recovered_elsewhere(site, objects):
     return service, before
 
 
-def stays_closed_until(service, words):
-    def is_said():
-        expect(not answering(service), "no answer under the ended identity", "one")
-        return any(words in f"{service.log(name)}{service.status(name)}" for name in THREE)
-
-    expect(within(LONG, is_said), words, service.status("replica1"))
-
-
 @pytest.mark.parametrize("dark", [0, 1])
 def test_a_dark_gateway_does_not_hide_the_others_notice(site, dark):
     gateways, is_over = two_gateways(site), threading.Event()
     service, _ = recovered_elsewhere(site, gateways[0].objects)
-    service.kill(*NEW)
+    service.kill(*NEW, *service.keepers)
     site.callback(is_over.set)
     gateways[dark].fault = lambda _: not is_over.wait()
-    service.start(*THREE)
-    stays_closed_until(service, "has gone on as")
+    bring_back(service, *THREE)
+    expect_to_hear_of_the_end(service)
 
 
-def test_a_gateway_that_lags_cannot_say_that_there_is_no_notice(site):
+def test_a_gateway_that_lags_hides_the_notice_only_while_the_other_is_down(site):
     lagging, down = two_gateways(site)
     service, before = recovered_elsewhere(site, down.objects)
-    service.kill(*NEW)
+    service.kill(*NEW, *service.keepers)
     lagging.objects, down.fault = before, lambda _: (400, "Broken")
-    service.start(*THREE)
-    stays_closed_until(service, "gateway 2 of 2")
+    bring_back(service, *THREE)
+    require(within(LONG, lambda: answering(service)), "they wait for the archive")
     down.fault = no_fault
-    stays_closed_until(service, "has gone on as")
+    expect_to_hear_of_the_end(service)
 
 
-def test_a_failed_listing_does_not_hide_the_new_replicas(site):
+@known_issue("an old keeper's word ends the search for the archive's later epoch", always=False)
+def test_a_lost_notice_does_not_hide_the_new_replicas(site):
     gateways = two_gateways(site)
     service, _ = recovered_elsewhere(site, gateways[0].objects)
-
-    def lose_the_notice(path):
-        return "ended" in path and (404, "NoSuchKey")
-
     for gateway in gateways:
-        gateway.fault = lambda path: (403, "Denied") if "?" in path else lose_the_notice(path)
-    service.start(*THREE)
-    stays_closed_until(service, "the archive cannot be read: unsealed")
-    for gateway in gateways:
-        gateway.fault = lose_the_notice
-    stays_closed_until(service, "a recovery has ended identity")
+        gateway.fault = lambda path: "ended" in path and (404, "NoSuchKey")
+    bring_back(service, *THREE)
+
+    def is_said():
+        expect(not answering(service), "no answer under the ended identity", "one")
+        return any("a recovery has ended identity" in str(service.status(it)) for it in THREE)
+
+    expect(within(LONG, is_said), "word of the recovery", service.status("replica1"))

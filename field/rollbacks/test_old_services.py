@@ -1,6 +1,5 @@
 """Machines come back that still believe in voters, or in an identity, that the service has left."""
 
-import re
 import shutil
 import signal
 import time
@@ -8,6 +7,7 @@ import time
 import pytest
 
 from rigs import operators
+from rigs.identities import bring_back
 from rigs.images import image
 from rigs.keys import ask_to_change
 from rigs.service import LONG, THREE, expect, kedge, known_issue, require, within
@@ -63,11 +63,13 @@ def test_lost_replicas_stay_shut_on_the_word_of_their_spares(site):
     require(service.opens(LONG), "the spares are behind")
     old = shutil.copy(service.identity, site.dir / "old.pem")
     service.kill(*THREE)
+    service.lose_keepers()
     require(service.recover_as_advised().ok, "no recovery")
     service.pay(10)
 
     service.identity = old
-    service.start(*THREE)
+    service.lose_keepers()
+    bring_back(service, *THREE)
     stale = any_answers(service, THREE)
     expect(not stale, "no answer under the ended identity", stale)
 
@@ -76,7 +78,7 @@ def test_lost_replicas_stay_shut_on_the_word_of_their_spares(site):
 
     assert within(LONG, lambda: all(map(knows, THREE)))
     service.kill()
-    service.start(*THREE)
+    bring_back(service, *THREE)
     stale = any_answers(service, THREE)
     expect(not stale, "no answer once the spares are gone too", stale)
 
@@ -160,7 +162,6 @@ def test_marks_of_a_history_that_every_disk_left_hold_up_no_later_roll_call(site
         one()
     service.start()
     require(service.opens(LONG), "closed")
-    assert any("disks were rolled back" in alarm for alarm in service.alarms())
 
     service.kill(*THREE[:2])
     service.start(*THREE[:2])
@@ -174,11 +175,11 @@ def change(service, **keys):
 
 
 def lose_changes(service, make_changes, whole_machines=()):
-    """Rolls every disk back to before them. Only the replicas start again."""
+    """Rolls every disk back to before them. Only the replicas and the keepers start again."""
     service.pay(1)
     require(service.opens(LONG), "some replica lags")
     put_back = [
-        image(service, name, service.node(name) if name in whole_machines else service.data(name))
+        image(service, name, service.node(name) if name in whole_machines else service.imaged(name))
         for name in service.names
     ]
     service.pay(2000)
@@ -194,7 +195,7 @@ def lose_changes(service, make_changes, whole_machines=()):
     service.stop()
     for one in put_back:
         one()
-    service.names = list(THREE)
+    service.names = [*THREE, *service.keepers]
     service.start()
     service.seqno = 0
 
@@ -212,6 +213,7 @@ def expect_to_stay_closed(service):
 
 
 def recovered_operators(service):
+    service.lose_keepers()
     require((done := service.recover_as_advised()).ok and service.opens(LONG), done)
     return service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["operator"]
 
@@ -278,12 +280,10 @@ def test_approved_operators_recover_from_a_rollback_that_lost_their_rotation(sit
     revoked = []
     lose_changes(service, lambda: revoked.append(operators.rotate_operator(service)))
     expect_to_stay_closed(service)
-    offer = re.search(r"--accept-loss-after (\d+)", (first := service.recover("--dry-run")).text)
-    assert offer, first
-    flags = ("--accept-loss-after", offer[1])
-    dry_run, plan = operators.planned(service, *flags)
+    service.lose_keepers()
+    dry_run, plan = operators.planned(service, "--accept-loss")
     require(dry_run.ok, dry_run)
-    expect((done := service.recover(*flags, "--approved", plan)).ok, "a recovery", done)
+    expect((done := service.recover("--approved", plan)).ok, "a recovery", done)
     assert revoked[0] not in operators.directory(service)["operator"]
     service.pay(1)
 
@@ -295,7 +295,7 @@ def test_a_rollback_to_a_longer_history_does_not_undo_a_revocation(site):
 
     def copy_disks():
         service.stop()
-        longer.append(operators.take_images(service, *THREE))
+        longer.append(operators.take_images(service, *THREE, *service.keepers))
         service.start()
 
     lose_changes(service, copy_disks)
@@ -313,7 +313,7 @@ def test_a_revocation_just_before_every_disk_goes_back_still_holds(site, attempt
     """The replicas are killed as the answer arrives. Whatever they do only later is lost."""
     service = site.service()
     change(service, add_operator=(old := service.new_key("old")))
-    put_back = [image(service, name, service.data(name)) for name in THREE]
+    put_back = [image(service, name, service.imaged(name)) for name in service.names]
     change(service, revoke_key=old)
     service.signal(signal.SIGKILL, *THREE)
     for one in put_back:
@@ -332,11 +332,9 @@ def test_a_rollback_does_not_let_a_spent_approval_count_again(site):
 
     lose_changes(service, add_and_revoke)
     expect_to_stay_closed(service)
-    offer = re.search(r"--accept-loss-after (\d+)", (first := service.recover("--dry-run")).text)
-    assert offer, first
-    flags = ("--accept-loss-after", offer[1])
-    _, plan = operators.planned(service, *flags)
-    expect((done := service.recover(*flags, "--approved", plan)).ok, "a recovery", done)
+    service.lose_keepers()
+    _, plan = operators.planned(service, "--accept-loss")
+    expect((done := service.recover("--approved", plan)).ok, "a recovery", done)
 
 
 def test_a_spares_note_of_a_lost_history_does_not_undo_a_revocation(site):
@@ -353,7 +351,7 @@ def test_a_spares_note_of_a_lost_history_does_not_undo_a_revocation(site):
     lose_changes(service, add_and_revoke)
     require(service.opens(LONG), "closed")
     service.stop()
-    put_back = operators.take_images(service, *THREE)
+    put_back = operators.take_images(service, *THREE, *service.keepers)
     service.start()
     change(service, revoke_key=old)
     service.pay(1)

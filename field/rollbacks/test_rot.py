@@ -3,7 +3,6 @@
 import pytest
 
 from rigs.frames import last_long_frame
-from rigs.mirrors import await_mirror, mirrored
 from rigs.service import LONG, expect, open_segment, require, within
 
 NUL = "\0"
@@ -40,16 +39,15 @@ def test_no_reference_makes_rot_pass_for_an_unfinished_write(site, references):
     expect(not service.is_current("replica1"), "it to stay shut", service.status("replica1"))
 
 
-def test_nor_does_one_in_a_mirrors_log(site):
-    service = mirrored(site)
+def test_nor_does_one_in_a_keepers_log(site):
+    service = site.service()
     service.pay(200, NUL * 1024)
-    await_mirror(service)
+    require(service.opens(LONG), "a node lags")
     service.stop()
-    segment = open_segment(service.data("mirror1"))
+    segment = open_segment(service.data("keeper1"))
     log = bytearray(segment.read_bytes())
     log[last_long_frame(log).start + 5000] ^= 1
     segment.write_bytes(log)
 
-    drill = service.offline("rehearse", service.data("mirror1"))
-    assert drill.names("log_torn") or drill.names("ledger_damaged")
+    drill = service.offline("rehearse", service.data("keeper1"))
     expect(drill.names("ledger_damaged"), "ledger_damaged", drill)

@@ -42,3 +42,6 @@ def test_two_rollbacks_just_after_a_payment_do_not_lose_it(isolated_site, fault)
 
     shown = within(WATCH, lambda: service.call(far[2], "/v1/accounts/B")[1].get("balance"))
     expect(not shown or shown > 100, "no answer, or every acknowledged payment", shown)
+    # The keepers hide a leader that lacks the payments. But the service would stay closed.
+    network.heal()
+    expect((service.balance() or 0) > 100, "every payment", service.alarms())

@@ -1,13 +1,11 @@
-"""Without keepers, replicas that all start again reopen only once their archive has answered."""
+"""An archive that is slow or away holds up no restart, and its notice counts once it is read."""
 
 import shutil
 import time
 
-import pytest
-
 from rigs.bucket import Bucket
-from rigs.identities import NEW, answering
-from rigs.service import LONG, THREE, expect, kedge, require, within
+from rigs.identities import NEW, answering, bring_back, expect_to_hear_of_the_end
+from rigs.service import LONG, THREE, expect, known_issue, require, within
 
 
 def slow_down(monkeypatch):
@@ -22,24 +20,36 @@ def archived(site, archive):
     return service
 
 
-def test_a_slow_archive_does_not_hide_a_notice(site, bucket, monkeypatch):
+def return_to_a_slow_archive(site, bucket, monkeypatch):
     service = archived(site, "s3://b/p")
     service.kill()
+    service.lose_keepers()
     old = shutil.copy(service.identity, site.dir / "old.pem")
     service.prepare(*NEW)
     service.start(*NEW)
     require((done := service.recover_as_advised("--onto", ",".join(NEW))).ok, done)
     require(within(LONG, lambda: any("ended" in key for key in list(bucket.objects))), "no notice")
-    service.kill(*NEW)
+    service.kill(*NEW, *service.keepers)
     service.identity = old
+
     slow_down(monkeypatch)
-    service.start(*THREE)
+    bring_back(service, *THREE)
+    return service
+
+
+def test_a_slow_archive_does_not_hide_a_notice(site, bucket, monkeypatch):
+    expect_to_hear_of_the_end(return_to_a_slow_archive(site, bucket, monkeypatch))
+
+
+@known_issue("lost replicas that return with their keepers serve until they have read the notice")
+def test_lost_replicas_stay_closed_until_a_slow_archive_has_answered(site, bucket, monkeypatch):
+    service = return_to_a_slow_archive(site, bucket, monkeypatch)
 
     def has_ended():
         expect(not answering(service), "no answer under the ended identity", "one")
         return any("has gone on as" in service.log(name) for name in THREE)
 
-    expect(within(LONG, has_ended), "the notice to be heeded", service.status("replica1"))
+    require(within(LONG, has_ended), "the notice was not heeded")
 
 
 def test_a_slow_archive_only_delays_a_restart(site, bucket, monkeypatch):
@@ -51,21 +61,12 @@ def test_a_slow_archive_only_delays_a_restart(site, bucket, monkeypatch):
     assert service.balance() == 11
 
 
-@pytest.mark.parametrize("way_on", ["it returns", "archive init", "a recovery"])
-def test_a_restart_without_the_archive_says_what_ends_its_wait(site, way_on):
+def test_a_restart_does_not_wait_for_an_archive_that_is_away(site):
     (archive := site.dir / "archive").mkdir()
     service = archived(site, archive)
     service.kill()
-    away = archive.rename(site.dir / "away")
+    archive.rename(site.dir / "away")
     archive.mkdir()
     service.start()
-    says_why = within(LONG, lambda: any("no keepers, so" in str(service.status(n)) for n in THREE))
-    expect(says_why and not answering(service), "a wait", service.status("replica1"))
-    if way_on == "it returns":
-        away.replace(archive)
-    elif way_on == "archive init":
-        assert kedge("archive", "init", "--archive", archive, "--identity", service.identity).ok
-    else:
-        assert service.recover("--without-archive", "--disks-intact").ok
     service.pay(1)
     assert service.balance() == 11

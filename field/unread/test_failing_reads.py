@@ -2,15 +2,16 @@
 
 import shutil
 import subprocess
+from signal import SIGCONT, SIGSTOP
 
 import pytest
 
 from rigs.archives import pay_into_archive
 from rigs.failing_reads import LATE, STALE, BucketReads, DiskReads
-from rigs.identities import NEW, answering
+from rigs.identities import NEW, bring_back
 from rigs.ids import fill, places, request, until_tidy
 from rigs.images import files, flip, go_back, take_images
-from rigs.operators import await_evidence, await_signed, code
+from rigs.operators import await_evidence, await_signed, code, loss_after
 from rigs.service import LONG, THREE, empty, expect, kedge, program, require, sealed_ends, within
 
 TRIALS = 8
@@ -39,8 +40,8 @@ def is_harmless(fault):
 
 
 def offer(outcome):
-    """The seqno from which a refused recovery could go on."""
-    return outcome.json.get("error", {}).get("last")
+    """The seqno from which the recovery would go on, or could if it is refused."""
+    return loss_after(outcome) or outcome.json.get("error", {}).get("last")
 
 
 def restorer(folder, image):
@@ -66,6 +67,7 @@ def test_a_recovery_of_machines_that_only_the_archive_shows_to_be_rolled_back(si
     pay_into_archive(service, 450)
     service.kill()
     roll_back()
+    service.lose_keepers()
     service.start(flags=["--hold"])
 
     sound, outcomes = reads.sweep(lambda: service.recover("--dry-run"), TRIALS)
@@ -89,6 +91,9 @@ def test_a_recovery_from_the_only_disk_that_has_the_last_payments(site):
     empty(service.data("replica2"))
     empty(service.data("replica3"))
     shutil.copytree(images / "replica2", service.data("replica2"), dirs_exist_ok=True)
+    service.lose_keepers()
+    service.add_empty_keepers()
+    service.kill(*service.keepers)
     put_back = restorer(service.office / "nodes", site.dir / "nodes")
     reads = DiskReads(site, service.data("replica1"))
 
@@ -120,26 +125,26 @@ def test_a_start_of_lost_replicas_whose_end_only_the_archive_shows(site, kind):
     pay_into_archive(service, 10)
     service.kill()
     reads.remember()
+    service.lose_keepers()
     ended = shutil.copy(service.identity, site.dir / "ended.pem")
     service.prepare(*NEW)
     service.start(*NEW)
     require((done := service.recover_as_advised("--onto", ",".join(NEW))).ok, done)
     require(within(LONG, lambda: any("-ended-" in name for name in reads.names())), "no notice")
     service.kill(*NEW)
+    service.lose_keepers()
     service.identity = ended
     put_back = restorer(service.office / "nodes", site.dir / "nodes")
 
     def has_stopped():
-        """Whether they have heard of the end, or say that they wait for the archive."""
-        has_heard = any("has gone on as" in service.log(name) for name in THREE)
-        waits = any("no keepers, so" in str(service.status(name)) for name in THREE)
-        return has_heard or (waits and reads.keeps_failing())
+        """Whether they have heard of the end, or never can."""
+        return any("has gone on as" in service.log(it) for it in THREE) or reads.keeps_failing()
 
     def start():
         put_back()
-        service.start(*THREE)
-        ending = within(LONG, lambda: answering(service) or has_stopped())
-        service.kill(*THREE)
+        bring_back(service, *THREE)
+        ending = within(LONG, has_stopped)
+        service.kill(*THREE, *service.keepers)
         return ending
 
     sound, outcomes = reads.sweep(start, TRIALS)
@@ -234,10 +239,12 @@ def test_a_removal_of_the_only_replica_that_has_a_segment(site):
     pay_into_archive(service, 1000)
     segment = sorted(service.data("replica1").glob("ledger/*.segment"))[1]
     # A folder in its place keeps the archive and the newcomer from storing it.
-    (archive / "ledger" / segment.name).unlink()
     service.prepare("replica2")
+    service.signal(SIGSTOP, "replica1")
+    (archive / "ledger" / segment.name).unlink()
     for folder in archive, service.data("replica2"):
         (folder / "ledger" / segment.name).mkdir(parents=True)
+    service.signal(SIGCONT, "replica1")
     service.start("replica2")
     words = ("replica", "replace", "replica1", "replica2", "--dir", service.office)
     replacing = subprocess.Popen([program(), *words, "--timeout", "600"], stdout=subprocess.DEVNULL)
@@ -266,7 +273,7 @@ def test_a_look_up_of_ids(site):
     sent = fill(service, 10, 40)
     until_tidy(service, runs=3)
     service.stop()
-    put_back = restorer(service.node("replica1"), site.dir / "copy")
+    put_back = restorer(service.office / "nodes", site.dir / "copy")
     sealed = sealed_ends(service.data("replica1"))
     reads = DiskReads(site, service.node("replica1"))
 
