@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from rigs.service import expect, require, sealed_ends, within
 
 
@@ -44,7 +46,8 @@ def test_archive_ahead_of_the_backup(site):
     )
 
 
-def test_restore_drill_beside_production(site):
+@pytest.mark.parametrize("is_last_resort", [False, True], ids=["plain", "the last resort"])
+def test_restore_drill_beside_production(site, is_last_resort):
     """Practising a restore on spare machines must not end the service that the backup is from."""
     production = site.service()
     production.pay(1500)
@@ -55,6 +58,7 @@ def test_restore_drill_beside_production(site):
     settings.write_text(settings.read_text().partition("[[replicas]]")[0] + "replicas = []\n")
     drill.init("--add")
     drill.restore(backup)
+    drill.needs_last_resort = is_last_resort
     recovery = drill.recover_as_advised("--onto", ",".join(drill.replicas))
     expect(
         production.try_to_pay(seconds=5),
