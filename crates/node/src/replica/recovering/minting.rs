@@ -399,7 +399,11 @@ fn last_steps(
         .skip(skipped)
         .chain(&opening.head.link);
     let mut lineage = records.lineage(successor, &Vec::from_iter(links.cloned()));
-    if (records.unopened_plan()).is_some_and(|last| Some(&last.approval.statement) != approval) {
+    // Seats that follow a killed run's successor by themselves never say that its plan opened. After two
+    // such runs, every later identity would be judged by the seats of the first one's plan.
+    while (lineage.plans.last()).is_some_and(|last| {
+        lineage.opened_under(last).is_none() && Some(&last.approval.statement) != approval
+    }) {
         lineage.plans.pop();
     }
     lineage
