@@ -315,7 +315,10 @@ impl Machine {
             .iter()
             .rev()
             .filter(is_ready)
-            .max_by_key(seats)
+            .max_by_key(|one| {
+                let choice = &concluding.fenced.choice;
+                (self.could_release(choice, one, true), seats(one))
+            })
             .map(id_of);
         let notices = plan.notices.clone();
         for id in ids {

@@ -1,4 +1,4 @@
-//! Whether the new replicas can reach what they need: each other, the log, and enough sites.
+//! Whether the new replicas can reach what they need: each other, the log, and enough keepers.
 //!
 //! The operator reaches every machine, and one of three is cut off from the other two. The run
 //! fences a service that was paying. That replica never gets the key, so nothing opens.
@@ -20,9 +20,10 @@ impl Machine {
     /// waits for no more links than that one needs.
     pub(super) fn find_hub(&mut self, choice: &Choice, members: &[Member]) -> Step<bool> {
         let (present, spares, holders) = self.to_be_linked(choice, members);
+        let keepers = self.keepers_to_reach(choice);
         for from in present.iter().map(id_of) {
             let holders = holders.iter().filter(|_| !choice.holders.contains(&from));
-            for to in present.iter().chain(&spares).chain(holders) {
+            for to in present.iter().chain(&spares).chain(holders).chain(&keepers) {
                 self.probe(from, to);
             }
         }
@@ -64,8 +65,28 @@ impl Machine {
             let fed = spares.iter().filter(|spare| reaches(hub, spare));
             are_enough(members, |id| joined.iter().any(|one| id_of(one) == *id))
                 && self.count_sites(joined.into_iter().chain(fed)) >= needed
+                && self.could_release(choice, hub, hopes)
         };
         present.iter().filter(is_hub).map(id_of).collect()
+    }
+
+    /// Whether `node` reaches a majority of the keepers, as a leader must.
+    ///
+    /// Three keepers' firewalls do not let the new machines in. Those get the log from the other two,
+    /// and take over from a healthy service. They never acknowledge a payment.
+    pub(super) fn could_release(&self, choice: &Choice, node: &Member, hopes: bool) -> bool {
+        let mut reached = self.keepers_to_reach(choice);
+        reached.retain(|keeper| self.reaches(node, keeper).unwrap_or(hopes));
+        let is_reached = |id: &ReplicaId| reached.iter().any(|one| id_of(one) == *id);
+        (choice.kept.iter()).all(|kept| kept.choice.keepers.may_commit(is_reached))
+    }
+
+    /// One that has refused its look would hold no payment, whoever reached it.
+    fn keepers_to_reach(&self, choice: &Choice) -> Vec<Member> {
+        let listed = (choice.kept.iter()).flat_map(|kept| kept.choice.keepers.voters());
+        let refusals = &self.rounds.keeper_looks.refusals;
+        let willing = listed.filter(|id| !refusals.contains_key(id));
+        (willing.filter_map(|id| self.plan.keeper(&id).cloned())).collect()
     }
 
     /// The `members` that have reported, the spares whose sites they may need, and the log's holders.

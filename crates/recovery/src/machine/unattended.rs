@@ -94,10 +94,16 @@ impl Machine {
             })
         };
         let mut ready = Vec::from_iter(self.seating.ready.iter().filter_map(candidate));
+        let mut prefer = |is_fit: &dyn Fn(&Candidate) -> bool| {
+            if ready.iter().filter(|it| is_fit(it)).count() >= FEWEST_SEATS {
+                ready.retain(is_fit);
+            }
+        };
+        // Such a seat could win an election, and release nothing.
+        let could_release = |node| self.could_release(choice, node, true);
+        prefer(&|it| self.plan.machine(&it.id).is_some_and(could_release));
         // The opening would wait for one that has yet to load the state.
-        if ready.iter().filter(|it| it.is_warm).count() >= FEWEST_SEATS {
-            ready.retain(|it| it.is_warm);
-        }
+        prefer(&|it| it.is_warm);
         let wanted = choice.kept.as_ref().map_or(0, |it| it.holder().strength);
         let seats = unattended::seats(&ready, wanted as usize).ok_or_else(|| {
             let is_unready = |node: &&Member| ready.iter().all(|it| it.id != id_of(node));
@@ -125,9 +131,10 @@ impl Machine {
                 .iter()
                 .filter(|it| fails(node, *it) || fails(*it, node));
             let cut = cut.count();
-            (holders.all(|holder| fails(node, holder)), cut)
+            let lacks_log = holders.all(|holder| fails(node, holder));
+            (lacks_log, !self.could_release(choice, node, true), cut)
         };
-        let faulty = seats.iter().filter(|node| faults(*node) != (false, 0));
+        let faulty = (seats.iter()).filter(|node| faults(*node) != (false, false, 0));
         faulty.max_by_key(|node| faults(*node)).map(id_of)
     }
 
