@@ -405,16 +405,17 @@ impl Machine {
                 .outlasts_a_rollback(|id| choice.witnesses.contains(id) || is_slow(id))
     }
 
-    /// Has the next attempt do without the `holders` of a log that the other keepers could not get, if
-    /// those have a margin by themselves. That is as if the holders were down, so it drops nothing
-    /// that was released.
-    fn pass_over_keepers(&mut self, holders: &Ids) {
-        let mut others = self.keepers_words(true);
+    /// Has the next attempt do without the `holders` of a log that others could not get, if the other
+    /// keepers are enough by themselves, and says whether they are. That is as if the holders were down,
+    /// so it drops nothing that was released.
+    pub(super) fn pass_over_keepers(&mut self, holders: &Ids, is_fenced: bool) -> bool {
+        let (plan, mut others) = (&self.plan, self.keepers_words(is_fenced));
         others.retain(|id, _| !holders.contains(id));
-        let chosen = keepers::choose(self.plan.anchor.fingerprint(), &others, false);
-        if chosen.is_ok_and(|it| it.grounds == keepers::Grounds::Margin) {
-            self.passed_over.extend(holders);
-        }
+        let is_attested = plan.attestation.disks_intact;
+        let are_enough = keepers::choose(plan.anchor.fingerprint(), &others, is_attested).is_ok();
+        self.passed_over
+            .extend(holders.iter().filter(|_| are_enough));
+        are_enough
     }
 
     /// Before the fence the logs may be growing, so each keeper's first end stands.

@@ -43,10 +43,24 @@ impl Machine {
         );
         let why = Refusal::new(Code::TooFewReplicas, message);
         // A node may have died since the look, and then loses its seat in a new attempt.
-        Err(match self.setbacks {
-            0 => Stop::Again(why),
-            _ => why.into(),
-        })
+        Err(
+            match self.pass_over_unreached(choice, members) || self.setbacks == 0 {
+                true => Stop::Again(why),
+                false => why.into(),
+            },
+        )
+    }
+
+    /// Has the next attempt do without the keepers that hold `choice`, if too few of `members` reach any
+    /// of them and the others are enough. Says whether it has.
+    pub(super) fn pass_over_unreached(&mut self, choice: &Choice, members: &[Member]) -> bool {
+        let (present, _, holders) = self.to_be_linked(choice, members);
+        let may_get_log =
+            |one: &&Member| (holders.iter()).any(|holder| self.reaches(one, holder) != Some(false));
+        let supplied = Ids::from_iter(present.iter().filter(may_get_log).map(id_of));
+        choice.kept.is_some()
+            && !are_enough(members, |id| supplied.contains(id))
+            && self.pass_over_keepers(&choice.holders, false)
     }
 
     /// The new replicas around which the identity could open. With `hopes`, a link that is still being

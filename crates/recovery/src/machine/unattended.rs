@@ -73,6 +73,9 @@ impl Machine {
             self.seating.planned = members?;
             let found = self.find_hub(&choice, &self.seating.planned.clone());
             let has_none = !matches!(found, Ok(true));
+            if has_none && self.pass_over_unreached(&choice, &self.seating.planned.clone()) {
+                return Ok(Phase::Look);
+            }
             match self.worst_linked(&choice).filter(|_| has_none) {
                 Some(id) => _ = self.passed_over.insert(id),
                 None => break found.map(drop)?,

@@ -4,8 +4,11 @@
 //! Otherwise the record outlives the log's only copy, and no later run can finish it or pass it over.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
 use kedge_books::Member;
 use kedge_local::{Goal, Loaded};
 use kedge_protocol::Refusal;
@@ -14,10 +17,13 @@ use kedge_restore::{Finished, FirstSegment, Options};
 use kedge_rules::keepers::{Choice, End};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Chain, Code, Fingerprint, Lineage, Pins, Route};
+use tokio::time::sleep;
 
 use super::judging::{self, Chosen};
 use super::{Runner, refusal_of};
 use crate::keeper::{Held, Keeper};
+
+const HEAD_START: Duration = Duration::from_millis(200);
 
 /// The state at a recovery's chosen end.
 pub struct EndedEpoch {
@@ -216,9 +222,7 @@ impl Keeper {
         *slot = None;
         self.end_rest().await?;
         let held = self.until_held(&choice.identity).await?;
-        for source in self.others_among(&grounds.sources) {
-            self.fetch_if(&held, source, choice.end, || true).await;
-        }
+        self.fetch_from_any(&held, choice.end, grounds).await;
         let executed = held.log.settle().await.executed;
         if executed >= Some(choice.end) && held.holds(choice.end.checkpoint()).await == Some(true) {
             return Ok(held);
@@ -228,6 +232,19 @@ impl Keeper {
             choice.end.seqno
         );
         Err(Refusal::new(Code::LogUnavailable, message))
+    }
+
+    /// Syncs the log up to `end`. Each source has a head start on the next, so a silent one costs only that.
+    async fn fetch_from_any(&self, held: &Held, end: End, grounds: &KeeperGrounds) {
+        let fetch = async |(place, source): (u32, &Member)| {
+            if place > 0 {
+                sleep(HEAD_START * place).await;
+            }
+            self.fetch_if(held, source, end, || true).await;
+        };
+        let sources = (0..).zip(self.others_among(&grounds.sources));
+        let mut fetches = FuturesUnordered::from_iter(sources.map(fetch));
+        while fetches.next().await.is_some() && held.log.end().seqno < end.seqno {}
     }
 
     async fn end_epoch(

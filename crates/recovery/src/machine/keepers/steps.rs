@@ -131,15 +131,21 @@ impl Machine {
         {
             return Err(Refusal::superseded().into());
         }
-        require(!round.pending.iter().any(|id| self.is_live(id)))?;
         let message = format!(
             "too few keepers have recorded the new identity. Nothing is lost.\n{}\nRun the same \
              command again",
             self.reasons_of(round, kept.reports.keys())
         );
-        if round.refused(Obstacle::NoTrueLog).is_some() {
-            self.pass_over_keepers(&concluding.fenced.choice.holders);
-        }
+        let is_coming = round.pending.iter().any(|id| self.is_live(id));
+        // One that could not get the log to prepare itself would take as long to fail again.
+        let refusals = (round.refusals.iter()).chain(&self.rounds.keeper_restores.refusals);
+        let lacking = refusals.filter(|(_, why)| Obstacle::NoTrueLog.is(why));
+        let lacking = &Ids::from_iter(lacking.map(|(id, _)| *id)) - &round.answered();
+        let may_record = |id: &_| kept.reports.contains_key(id) && !lacking.contains(id);
+        let is_in_vain = !is_coming || !kept.choice.keepers.may_elect(may_record);
+        let holders = &concluding.fenced.choice.holders;
+        let has_way_on = is_in_vain && !lacking.is_empty() && self.pass_over_keepers(holders, true);
+        require(has_way_on || !is_coming)?;
         // The others may be enough for a new attempt, which finds whatever this one has recorded.
         Err(Stop::Again(Refusal::new(Code::TooFewKeepers, message)))
     }
