@@ -7,9 +7,9 @@ import pytest
 
 from rigs.disasters import approval_of
 from rigs.disks import mend_disks, slow_disks, use_faulty_disks
-from rigs.operators import APPROVALS, CLEAN
+from rigs.operators import APPROVALS, CLEAN, FIVE, add_clean_machines, seats, warnings
 from rigs.service import KEEPERS, LONG, THREE, expect, require, within
-from rigs.unattended import pay_as_bank, roles, standing_by
+from rigs.unattended import SPARES, pay_as_bank, roles, standing_by
 
 
 @pytest.mark.parametrize(("onto", "approvals"), [(CLEAN, APPROVALS), ((), {})], ids=["new", "same"])
@@ -27,6 +27,18 @@ def test_a_recovery_by_hand_removes_the_replicas_that_were_lost_before(site, ont
     listed = set.union(*roles(service))
     expect(listed.isdisjoint(THREE), "none of the lost replicas", listed)
     assert set(THREE) <= set(recovery.json["lost"]) and service.balance() == service.paid
+
+
+@pytest.mark.parametrize("count", [5, 4])
+def test_a_recovery_by_hand_fills_the_seats_that_the_spares_left_vacant(site, count):
+    service, clean = standing_by(site, (*FIVE, *SPARES)), [f"spare{11 + it}" for it in range(count)]
+    service.kill(*FIVE)
+    pay_as_bank(service)
+    service.kill(*SPARES)
+    add_clean_machines(service, clean)
+    require((recovery := service.recover()).ok, recovery)
+    expect(seats(recovery) == set(clean), f"{count} seats", recovery)
+    assert ("too_few_replicas" in warnings(recovery)) == (count < len(FIVE)), recovery
 
 
 def test_a_machine_may_take_up_the_ended_identity_in_the_middle_of_its_recovery(site):

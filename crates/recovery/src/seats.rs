@@ -22,6 +22,8 @@ pub struct Seating {
     /// Those that could take a seat, each with whether it has the state loaded.
     pub ready: Vec<(Member, bool)>,
     pub dead: Ids,
+    /// How many replicas the operators last chose to have. An unattended recovery may have seated fewer.
+    pub strength: usize,
     /// The dead are not expected to return with their data.
     pub are_gone: bool,
     /// Those whose disks hold the chosen history, if no other source does.
@@ -37,7 +39,7 @@ pub struct Seating {
 impl Seating {
     /// The new identity's replicas, if the directory lists `recovered`.
     ///
-    /// Live replicas stay, and spares take the seats of dead ones. A dead one keeps its seat only if
+    /// Live replicas stay, and spares take the seats of dead ones, and any that are vacant. A dead one keeps its seat only if
     /// the others are enough without it; and with a loss, only if no other machine is there at all.
     pub fn seat(&self, plan: &Plan, recovered: &[Member]) -> Vec<Member> {
         if plan.unattended.is_some() {
@@ -59,15 +61,17 @@ impl Seating {
         };
         let kept = listed.iter().filter(is_kept).cloned();
         let (dead, mut seated): (Vec<_>, Vec<_>) = kept.partition(is_dead);
-        self.fill(plan, &mut seated, listed.len(), |id| plan.is_spare(id));
-        let waited_for = dead.iter().take(listed.len() - seated.len());
+        let size = listed.len().max(self.strength);
+        self.fill(plan, &mut seated, size, |id| plan.is_spare(id));
+        let waited_for = dead.iter().take(size - seated.len());
         let whole = Vec::from_iter(seated.iter().chain(waited_for).cloned());
         let is_standing_by = |(one, _): &(Member, bool)| listed.iter().all(|it| it.key != one.key);
-        let may_wait = !self.are_gone || !self.ready.iter().any(is_standing_by);
+        let has_vacancy = self.are_gone || (size > listed.len() && whole.len() < size);
+        let may_wait = !has_vacancy || !self.ready.iter().any(is_standing_by);
         if may_wait && are_enough(&whole, |id| dead.iter().all(|one| id_of(one) != *id)) {
             return whole;
         }
-        self.fill(plan, &mut seated, listed.len(), |_| true);
+        self.fill(plan, &mut seated, size, |_| true);
         if !seated
             .iter()
             .any(|one| self.sole_holders.contains(&id_of(one)))

@@ -268,6 +268,13 @@ impl Machine {
         })
     }
 
+    /// The service's full strength, by the keeper with `choice`, or else by the furthest that is left.
+    pub(super) fn strength(&self, choice: &Choice) -> usize {
+        let left = self.rounds.keeper_looks.answers.values();
+        let report = (choice.kept.as_deref().map(Kept::holder)).or(left.max_by_key(|it| it.end()));
+        report.map_or(0, |it| it.strength as usize)
+    }
+
     /// What those of the new replicas `onto` that have no log could restore before the approval.
     pub(super) fn to_stage(&self, choice: &Choice, onto: &[Member]) -> Option<Stage> {
         let (kept, choices) = (choice.kept.as_ref()?, &self.plan.choices);

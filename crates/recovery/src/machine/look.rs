@@ -300,6 +300,7 @@ impl Machine {
             ready: ready.collect(),
             dead: self.everyone().into_iter().filter(is_dead).collect(),
             are_gone: self.are_replicas_gone(choice),
+            strength: self.strength(choice),
             sole_holders: choice.sole_holders.clone(),
             ..Seating::default()
         }

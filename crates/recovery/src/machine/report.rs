@@ -315,11 +315,12 @@ impl Machine {
                  nothing",
             );
         }
-        if plan.replicas.is_none() && members.len() < choice.replicas.len() {
+        let strength = choice.replicas.len().max(self.seating.strength);
+        if plan.replicas.is_none() && members.len() < strength {
             let message = format!(
-                "there are machines for only {} of the {} replicas; add more once the service is open",
-                members.len(),
-                choice.replicas.len()
+                "there are machines for only {} of the {strength} replicas; add more once the service \
+                 is open",
+                members.len()
             );
             all.push(Warning::new(Code::TooFewReplicas, message));
         }

@@ -107,8 +107,7 @@ impl Machine {
         prefer(&|it| self.plan.machine(&it.id).is_some_and(could_release));
         // The opening would wait for one that has yet to load the state.
         prefer(&|it| it.is_warm);
-        let wanted = choice.kept.as_ref().map_or(0, |it| it.holder().strength);
-        let seats = unattended::seats(&ready, wanted as usize).ok_or_else(|| {
+        let seats = unattended::seats(&ready, self.seating.strength).ok_or_else(|| {
             let is_unready = |node: &&Member| ready.iter().all(|it| it.id != id_of(node));
             let message = format!(
                 "it needs three listed replicas or spares that can write, and reach each other and \
