@@ -71,6 +71,7 @@ requests! {
         Enlist(Enlist) -> Enlisted,
         AskLacking(AskLacking) -> Lacking,
         PrepareBridge(PrepareBridge) -> Prepared,
+        ListArchive(ListArchive) -> Vec<String>,
     }
 }
 
@@ -249,6 +250,17 @@ pub struct TryChoices {
     pub found: Option<Checkpoint>,
     /// The machines that could supply files. The first holds the log.
     pub sources: Vec<Member>,
+}
+
+/// Asks a machine for the next names of segments in its archive. Changes nothing. A node of 0.5.0 hangs up.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListArchive {
+    pub after: String,
+}
+
+impl ListArchive {
+    /// A reply with fewer is the last.
+    pub const PAGE: usize = 2000;
 }
 
 /// Transactions that no source has, and without which a history cannot be restored.
@@ -720,6 +732,7 @@ impl RecoveryStep {
             | Self::KeeperWithdraw(_)
             | Self::Rehearse(_)
             | Self::TryChoices(_)
+            | Self::ListArchive(_)
             | Self::Watch(_)
             | Self::Deliver(_)
             | Self::Open(_)

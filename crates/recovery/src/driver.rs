@@ -201,6 +201,8 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
                 if let Ending::Opened(outcome) = &mut ending {
                     outcome.steps = steps;
                 }
+                attempt.work.clear();
+                add_survey(&mut ending, &attempt.connections).await;
                 return ending;
             }
             Some(Action::Begin { setbacks }) => {
@@ -232,6 +234,23 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
             return Ending::Refused(Refusal::new(Code::IoError, message).into());
         }
         machine.handle(event);
+    }
+}
+
+async fn add_survey(ending: &mut Ending, connections: &Connections) {
+    let (survey, grounds, warnings) = match ending {
+        Ending::Previewed(it) => (it.to_survey.take(), &mut it.grounds, &mut it.warnings),
+        Ending::Opened(it) => (
+            it.to_survey.take(),
+            &mut it.grounds,
+            &mut it.report.warnings,
+        ),
+        Ending::Refused(_) => return,
+    };
+    if let Some(survey) = survey {
+        let (history, warning) = survey.run(connections).await;
+        grounds.history = history;
+        warnings.extend(warning);
     }
 }
 

@@ -11,6 +11,18 @@ pub struct Grounds {
     /// As a link records it, which does not say whose disks it counts.
     pub completeness: Completeness,
     counts_keepers: bool,
+    /// What the [survey](crate::survey) has found, since keepers vouch only for the ledger's end.
+    pub(crate) history: History,
+}
+
+/// Whether the sources have every sealed segment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum History {
+    Whole,
+    Incomplete,
+    /// Those that could be read do not, or nobody has asked.
+    Unchecked,
 }
 
 impl Grounds {
@@ -20,6 +32,7 @@ impl Grounds {
         Self {
             completeness,
             counts_keepers: is_kept && !is_loss,
+            history: History::Unchecked,
         }
     }
 }
@@ -30,6 +43,7 @@ impl Serialize for Grounds {
         if self.counts_keepers {
             fields.serialize_entry("completeness", "keepers")?;
             fields.serialize_entry("keepers", &self.completeness)?;
+            fields.serialize_entry("history", &self.history)?;
         } else {
             fields.serialize_entry("completeness", &self.completeness)?;
         }
@@ -46,15 +60,20 @@ impl fmt::Display for Grounds {
             "disks"
         };
         let count = format!("{disks} of {of} {what} count");
+        let (kept, but) = match self.history {
+            _ if !self.counts_keepers => ("nothing is lost", ""),
+            History::Whole => ("nothing is lost", ""),
+            History::Incomplete => ("every balance is whole", ", but OLD HISTORY IS MISSING"),
+            History::Unchecked => ("every balance is whole", ", but OLD HISTORY MAY BE MISSING"),
+        };
         match self.completeness {
-            Completeness::Quorum { .. } => write!(f, "{count}: nothing is lost"),
+            Completeness::Quorum { .. } => write!(f, "{count}: {kept}{but}"),
             Completeness::MajorityRunning { .. } => {
-                write!(f, "{count}, and all kept running: nothing is lost")
+                write!(f, "{count}, and all kept running: {kept}{but}")
             }
-            Completeness::MajorityAttested { .. } => write!(
-                f,
-                "{count}: nothing is lost if they are intact, as attested"
-            ),
+            Completeness::MajorityAttested { .. } => {
+                write!(f, "{count}: {kept} if they are intact, as attested{but}")
+            }
             Completeness::LossAccepted { after, .. } => {
                 write!(f, "{count}: LOSS ACCEPTED after seqno {after}")
             }

@@ -15,6 +15,7 @@ mod round;
 mod seats;
 mod staging;
 mod succession;
+mod survey;
 mod timers;
 mod withdrawal;
 

@@ -10,6 +10,7 @@ use kedge_restore::{Path, Report, Warning};
 use kedge_trust::{Checkpoint, Fingerprint, Seqno};
 use serde::Serialize;
 
+use crate::survey::Survey;
 use crate::{Grounds, Staged};
 
 /// A recovery that has opened.
@@ -39,6 +40,10 @@ pub struct Outcome {
     pub sites: BTreeMap<String, String>,
     /// The parent's replicas that did not answer and are not among those, and the spares that go too.
     pub lost: Vec<String>,
+    /// Every node that the new identity lists no more, whether or not it answered.
+    pub removed: Vec<String>,
+    #[serde(skip)]
+    pub(crate) to_survey: Option<Survey>,
     /// Those of `onto` that the ledger did not list before.
     #[serde(skip)]
     pub joined: Vec<String>,
@@ -77,6 +82,10 @@ pub struct Preview {
     /// The keepers that the last resort would bring in.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub new_keepers: Vec<Member>,
+    /// Every node that the new identity would list no more.
+    pub removed: Vec<String>,
+    #[serde(skip)]
+    pub(crate) to_survey: Option<Survey>,
     /// The spares that stay listed.
     #[serde(skip)]
     pub kept_spares: Vec<Member>,
@@ -280,9 +289,9 @@ impl fmt::Display for Outcome {
         if !self.grounds.completeness.is_drill() {
             writeln!(f, "{}", self.findings)?;
         }
-        if !self.lost.is_empty() {
-            let (onto, lost) = (names(&self.onto), self.lost.join(", "));
-            writeln!(f, "It runs on {onto}, without {lost}.")?;
+        if !self.removed.is_empty() {
+            let (onto, removed) = (names(&self.onto), self.removed.join(", "));
+            writeln!(f, "It runs on {onto}, without {removed}.")?;
         }
         if !self.new_keepers.is_empty() {
             writeln!(f, "Its keepers are {}.", names(&self.new_keepers))?;
@@ -290,6 +299,20 @@ impl fmt::Display for Outcome {
         let time = |step: &StepTime| format!("{} {:.2}", step.name, step.seconds);
         let steps = Vec::from_iter(self.steps.iter().map(time));
         write!(f, "Seconds in each step: {}.", steps.join(", "))
+    }
+}
+
+impl Preview {
+    /// What an approver must know, and cannot tell from the plan itself.
+    pub fn for_approvers(&self) -> Vec<String> {
+        let end = format!("the ledger reaches seqno {}", self.seqno);
+        let removed = Some(self.removed.join(", ")).filter(|names| !names.is_empty());
+        let warnings = (self.warnings.iter()).map(|it| format!("{}: {}", it.code, it.message));
+        [self.grounds.to_string(), end]
+            .into_iter()
+            .chain(removed.map(|names| format!("it removes {names}")))
+            .chain(warnings)
+            .collect()
     }
 }
 
@@ -315,6 +338,9 @@ impl fmt::Display for Preview {
                 f,
                 "It would abandon identity {identity}, and all that it did."
             )?;
+        }
+        if !self.removed.is_empty() {
+            writeln!(f, "It would remove {}.", self.removed.join(", "))?;
         }
         if let Some(needed) = self.sites_needed {
             writeln!(f, "It would set sites_needed to {needed}.")?;

@@ -64,7 +64,7 @@ pub use history::holds;
 pub use identities::{Identity, identities};
 pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Usability, inspect};
 pub use loss::Loss;
-pub use missing::{last_gap, last_gap_after, missing_history};
+pub use missing::{gaps_among, in_words, last_gap, last_gap_after, missing_history};
 #[cfg(feature = "faults")]
 pub use offered::LISTS_IN_PLACE;
 pub use opening::{EpochPlan, FirstSegment};

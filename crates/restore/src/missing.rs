@@ -55,6 +55,14 @@ pub(crate) fn unlinked_history(sources: &Sources, tail: &Tail) -> Option<Warning
     warning(sources, tail.head(), &gaps, unread)
 }
 
+/// The first few of these stretches of seqnos, for a warning.
+pub fn in_words(stretches: &[(Seqno, Seqno)]) -> String {
+    let named = stretches.iter().take(GAPS_NAMED);
+    let each = named.map(|(first, last)| format!("{first} to {last}"));
+    let more = (stretches.len() > GAPS_NAMED).then(|| "…".to_owned());
+    Vec::from_iter(each.chain(more)).join(", ")
+}
+
 fn warning(
     sources: &Sources,
     head: &Head,
@@ -64,15 +72,10 @@ fn warning(
     if gaps.is_empty() {
         return None;
     }
-    let (named, others) = gaps.split_at(gaps.len().min(GAPS_NAMED));
-    let listed = |stretches: &[(Seqno, Seqno)]| {
-        let each = (stretches.iter()).map(|(first, last)| format!("{first} to {last}"));
-        Vec::from_iter(each).join(", ") + if others.is_empty() { "" } else { ", …" }
-    };
     if let Some(unread) = unread {
         let message = format!(
             "{unread}, so it is not known whether seqnos {} are in any segment",
-            listed(named)
+            in_words(gaps)
         );
         return Some(Warning::new(Code::SourceUnread, message));
     }
@@ -80,14 +83,14 @@ fn warning(
     let mut message = format!(
         "seqnos {} are in no segment in {}, so they could not be read after a recovery; put \
          their segments back from another replica, a backup or the archive",
-        listed(named),
+        in_words(gaps),
         places.join(" or ")
     );
-    if let hidden @ [_, ..] = &hidden_by(named, sources, head)[..] {
+    if let hidden @ [_, ..] = &hidden_by(&gaps[..gaps.len().min(GAPS_NAMED)], sources, head)[..] {
         message += &format!(
             ". Until then some or all of seqnos {} could not be read either, since their segments \
              are proved through those",
-            listed(hidden)
+            in_words(hidden) + if gaps.len() > GAPS_NAMED { ", …" } else { "" }
         );
     }
     Some(Warning::new(Code::HistoryIncomplete, message))
@@ -139,7 +142,7 @@ fn gaps_on(
             }
             _ => true,
         });
-        (gaps(names, head), unlisted)
+        (gaps_among(&names, head.start.seqno()), unlisted)
     };
     match &sources.sources[..] {
         all @ [own, _, ..] if !own.is_archive() && among(&all[..1]).0.is_empty() => {
@@ -149,9 +152,10 @@ fn gaps_on(
     }
 }
 
-fn gaps(names: Vec<SegmentName>, head: &Head) -> Vec<(Seqno, Seqno)> {
+/// The first and last seqno of each stretch up to `end` that is in none of these segments, oldest first.
+pub fn gaps_among(names: &[SegmentName], end: Seqno) -> Vec<(Seqno, Seqno)> {
     let mut firsts = BTreeMap::new();
-    for name in names {
+    for &name in names {
         if let SegmentName::Sealed { first, last, .. } = name
             && (Seqno(1)..=last).contains(&first)
         {
@@ -159,7 +163,7 @@ fn gaps(names: Vec<SegmentName>, head: &Head) -> Vec<(Seqno, Seqno)> {
         }
     }
     // Branches may end a segment at one seqno, so every way back is followed.
-    let (mut ends, mut gaps) = (BTreeSet::from([head.start.seqno()]), Vec::new());
+    let (mut ends, mut gaps) = (BTreeSet::from([end]), Vec::new());
     while let Some(end) = ends.pop_last().filter(|end| *end > Seqno(0)) {
         match firsts.get(&end) {
             Some(firsts) => ends.extend(firsts.iter().map(|first| Seqno(first.0 - 1))),

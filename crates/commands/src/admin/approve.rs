@@ -19,7 +19,8 @@ use serde_json::{Map, Value, from_value, json};
 use super::folder;
 use crate::output::{Output, Refusal};
 
-/// What each change of a plan replaces, by its place. Notes are not signed.
+/// What each change of a plan replaces, by its place, or what a recovery's dry run found. Notes are not
+/// signed.
 pub type Notes = BTreeMap<usize, String>;
 
 #[derive(Clone, Serialize)]

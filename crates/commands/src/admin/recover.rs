@@ -343,9 +343,8 @@ impl Recovery {
         if let Some(path) = &flags.plan {
             let proposal = self.plan.proposal(&preview);
             self.published.note_plan(&proposal.plan)?;
-            preview
-                .warnings
-                .extend(approve::save(path, proposal.into())?);
+            let notes = preview.for_approvers().into_iter().enumerate().collect();
+            (preview.warnings).extend(approve::save(path, approve::PlanFile { proposal, notes })?);
             if preview.to_stage.is_some() {
                 let path = path.display();
                 tracing::info!("{path} can be approved now, while the empty machines restore");

@@ -18,12 +18,13 @@ use kedge_rules::disks::LogSummary;
 use kedge_rules::keepers::{self, PossibleLoss, Reports};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Checkpoint, Code, Lineage, Pins, Route};
+use kedge_trust::{Checkpoint, Code, Fingerprint, Lineage, Pins, Route};
 
 use super::choose::Choice;
 use super::mirrors::Tip;
 use super::{Machine, Step, Stop, Topic, require};
 use crate::round::{Obstacle, Round};
+use crate::survey::Survey;
 use crate::{Health, Ids, Timer, id_of};
 
 /// The keepers' reports, and what was chosen from them.
@@ -275,6 +276,35 @@ impl Machine {
         report.map_or(0, |it| it.strength as usize)
     }
 
+    /// Who may have the sealed history of `choice`, if it is the keepers' and somebody will read of it.
+    pub(super) fn to_survey(
+        &self,
+        choice: &Choice,
+        successor: Option<Fingerprint>,
+    ) -> Option<Survey> {
+        let kept = choice.kept.as_ref().filter(|_| !self.is_unattended())?;
+        let (plan, looks) = (&self.plan, &self.rounds.looks.answers);
+        let machines = plan.machines().filter_map(|machine| {
+            let archive = looks.get(&id_of(machine))?.archive.clone();
+            Some((machine.clone(), archive))
+        });
+        let machines = Vec::from_iter(machines);
+        let has_no_reader = machines.iter().all(|(_, archive)| archive.is_none());
+        let archive = (plan.archive.iter().filter(|_| has_no_reader))
+            .map(|place| format!("the archive {place} (no machine that answers is set to use it)"));
+        let absent = kept.choice.keepers.voters().into_iter();
+        let absent = absent.filter(|id| !kept.reports.contains_key(id));
+        Some(Survey {
+            identities: [plan.anchor.fingerprint()]
+                .into_iter()
+                .chain(successor)
+                .collect(),
+            keepers: self.keeper_sources(kept),
+            unread: (absent.map(|id| plan.name(&id).to_owned()).chain(archive)).collect(),
+            machines,
+        })
+    }
+
     /// What those of the new replicas `onto` that have no log could restore before the approval.
     pub(super) fn to_stage(&self, choice: &Choice, onto: &[Member]) -> Option<Stage> {
         let (kept, choices) = (choice.kept.as_ref()?, &self.plan.choices);
@@ -492,7 +522,7 @@ impl Machine {
 }
 
 /// Everyone on the last two lists of `identity`, which are all that can be in force.
-pub(super) fn listed_in(lineage: &Lineage, identity: kedge_trust::Fingerprint) -> Vec<Member> {
+pub(super) fn listed_in(lineage: &Lineage, identity: Fingerprint) -> Vec<Member> {
     let lists = lineage.keeper_lists.iter().rev().map(|it| &it.statement);
     let lists = lists.filter(|list| list.identity == identity).take(2);
     lists

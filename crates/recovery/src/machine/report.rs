@@ -442,6 +442,8 @@ impl Machine {
             sites: self.sites_of(&onto),
             new_keepers: self.new_keepers.clone(),
             kept_spares: self.seating.kept_spares.clone(),
+            removed: self.removed(choice, &onto),
+            to_survey: self.to_survey(choice, None),
             sites_needed: self.sites_needed(&onto),
             operators_needed: if self.plan.drill { 1 } else { threshold.needed },
             version,
@@ -678,9 +680,27 @@ impl Machine {
                 .filter(|(name, site)| name != site)
                 .collect(),
             lost: (self.unreported.iter().flat_map(|it| it.lost.clone())).collect(),
+            removed: self.removed(choice, members),
+            to_survey: self.to_survey(choice, Some(concluding.anchor.fingerprint())),
             joined: (self.unreported.iter().flat_map(|it| it.joined.clone())).collect(),
             steps: Vec::new(),
         }
+    }
+
+    /// The nodes that an identity on `members` lists no more, with those that a killed run has dropped.
+    fn removed(&self, choice: &Choice, members: &[Member]) -> Vec<String> {
+        if self.plan.drill || self.plan.import.is_some() || self.is_unattended() {
+            return Vec::new();
+        }
+        let (spares, lost) = (self.listed_spares(), &self.seating.lost_spares[..]);
+        let old = (&choice.replicas[..], &spares[..]);
+        let dismissed = dismissed_spares(old, members, (choice.completeness, lost));
+        let dropped = (choice.replicas.iter().chain(dismissed)).map(|one| one.name.clone());
+        let earlier = self.unreported.iter().flat_map(|it| it.lost.clone());
+        let mut names = BTreeSet::from_iter(dropped.chain(earlier));
+        let staying = members.iter().chain(&self.seating.kept_spares);
+        staying.for_each(|one| _ = names.remove(&one.name));
+        names.into_iter().collect()
     }
 
     fn names_of(&self, ids: &Ids) -> Vec<String> {

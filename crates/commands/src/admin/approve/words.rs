@@ -45,6 +45,10 @@ impl PlanFile {
                 lines.extend(recovery(plan));
             }
         }
+        if proposal.plan.changes().is_none() && !self.notes.is_empty() {
+            lines.push("The file notes what its dry run found, which nobody signs:".into());
+            lines.extend(self.notes.values().map(|note| format!("  {note:?}")));
+        }
         lines.join("\n  ")
     }
 }

@@ -12,8 +12,8 @@ use kedge_history::Coverage;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{
     AskLacking, AwaitArchive, AwaitLineage, AwaitOpen, CompareRoots, Deliver, EndDrill, Lacking,
-    Look, Open, Prefetch, Reach, Record, Rehearse, Search, SignatureOrDoubt, Stage, TryChoices,
-    Vitals, Watch, WatchStaging,
+    ListArchive, Look, Open, Prefetch, Reach, Record, Rehearse, Search, SignatureOrDoubt, Stage,
+    TryChoices, Vitals, Watch, WatchStaging,
 };
 use kedge_protocol::{RecoveryStep, Reply, Request, Successor};
 use kedge_rules::clearance::Clearance;
@@ -108,6 +108,9 @@ impl Replica {
             }),
             RecoveryStep::TryChoices(step) => {
                 replica.try_choices(step).map(TryChoices::reply).boxed()
+            }
+            RecoveryStep::ListArchive(step) => {
+                offload(move || ListArchive::reply(replica.list_archive(&step))).boxed()
             }
             RecoveryStep::KeepFile(file) => replica.keep_file(identity, file),
             RecoveryStep::Reach(Reach(other)) => Box::pin(async move {
