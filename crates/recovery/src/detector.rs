@@ -7,7 +7,7 @@ use kedge_protocol::Start;
 use kedge_store::ReplicaId;
 
 use crate::Ids;
-use crate::timers::{DARK_FACTOR, GONE_AFTER};
+use crate::timers::{DARK_FACTOR, GONE_AFTER, QUIET_BESIDE_A_RESTORE};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub enum Health {
@@ -41,6 +41,7 @@ struct Signs {
     has_failed: bool,
     start: Option<Start>,
     has_restarted: bool,
+    is_restoring: bool,
     reported: Health,
 }
 
@@ -91,6 +92,11 @@ impl Detector {
         signs.start = start.or(signs.start);
     }
 
+    /// A restore fills the links of its machine and of its sources, where signs of life then queue.
+    pub fn note_restore(&mut self, id: ReplicaId, is_restoring: bool) {
+        (self.machines.entry(id)).and_modify(|signs| signs.is_restoring = is_restoring);
+    }
+
     pub fn failed(&mut self, id: ReplicaId) {
         self.machines
             .entry(id)
@@ -115,7 +121,8 @@ impl Detector {
 
     /// When silence alone will next change a machine's health.
     pub fn deadline(&self, now: Duration) -> Option<Duration> {
-        let deadline = |signs: &Signs| signs.health(self.limits(), now).1;
+        let limits = self.limits();
+        let deadline = |signs: &Signs| signs.health(limits, now).1;
         self.machines.values().filter_map(deadline).min()
     }
 
@@ -125,7 +132,10 @@ impl Detector {
         let dark_after = (self.slowest).map_or(GONE_AFTER, |slowest| {
             self.dark_after.max(slowest * DARK_FACTOR).min(GONE_AFTER)
         });
-        (dark_after, self.quiet_after)
+        match self.machines.values().any(|signs| signs.is_restoring) {
+            true => (dark_after, self.quiet_after.max(QUIET_BESIDE_A_RESTORE)),
+            false => (dark_after, self.quiet_after),
+        }
     }
 }
 
@@ -191,6 +201,17 @@ mod tests {
             assert_eq!(detector.changes(ms(call)), [(FAR, Health::Live)]);
             assert_eq!(detector.changes(ms(call + 800)), [(FAR, Health::Quiet)]);
         }
+    }
+
+    #[test]
+    fn a_late_sign_of_life_is_no_silence_while_any_machine_restores() {
+        let mut detector = after_one_answer(10);
+        detector.heard(FAR, ms(10), None);
+        detector.note_restore(FAR, true);
+        assert_eq!(detector.changes(ms(4_000)), [(FAR, Health::Live)]);
+        detector.heard(FAR, ms(4_000), None);
+        detector.note_restore(FAR, false);
+        assert_eq!(detector.changes(ms(4_000)), [(NEAR, Health::Quiet)]);
     }
 
     #[test]

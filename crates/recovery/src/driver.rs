@@ -412,7 +412,9 @@ impl Attempt {
                     Err(why) if Obstacle::Silent.is(why) => self.detector.failed(id),
                     _ => (self.detector).heard(id, now, vitals.as_ref().ok().map(|it| it.start)),
                 }
-                self.tell(&name, &vitals.ok()?.progress?);
+                let progress = vitals.ok().and_then(|it| it.progress);
+                self.detector.note_restore(id, progress.is_some());
+                self.tell(&name, &progress?);
                 Some(Event::Restoring(id))
             }
         }

@@ -72,7 +72,7 @@ const SECOND_LOOKS: u32 = 2;
 pub enum Event {
     Reply(Ticket, Reply),
     Health(ReplicaId, Health),
-    /// The machine has the chosen log, and is restoring it.
+    /// The machine is restoring a state: the chosen log's, if it has been asked for that.
     Restoring(ReplicaId),
     Elapsed(Timer),
     /// The answer to [`Action::CheckCertificate`] or [`Action::Publish`].
@@ -269,6 +269,8 @@ pub struct Machine {
     compared_points: BTreeMap<(ReplicaId, bool), BTreeSet<Checkpoint>>,
     /// Whether machines that the others cannot reach are taken for dark at once.
     heeds_hearsay: bool,
+    /// Whether the new replicas have taken the operator's way to the state, in this attempt or an earlier one.
+    has_tried_choices: bool,
     has_countersigned: bool,
     has_announced: bool,
     phase: Phase,
@@ -324,7 +326,9 @@ impl Machine {
                     self.give_up_on(id);
                 }
             }
-            Event::Restoring(id) => _ = self.restoring.insert(id),
+            Event::Restoring(id) => {
+                (self.restoring).extend(self.rounds.restores.was_asked(&id).then_some(id));
+            }
             Event::Elapsed(timer) => _ = self.timers.insert(timer, true),
             Event::Saved(result) => self.saved = Some(result),
         }
@@ -358,6 +362,7 @@ impl Machine {
             keeper_addresses: BTreeMap::new(),
             compared_points: BTreeMap::new(),
             heeds_hearsay: true,
+            has_tried_choices: false,
             has_countersigned: false,
             has_announced: false,
             phase: Phase::Look,
@@ -433,6 +438,7 @@ impl Machine {
             misplaced: std::mem::take(&mut self.misplaced),
             unreported: self.unreported.take(),
             distrusts_logs: self.distrusts_logs,
+            has_tried_choices: self.has_tried_choices,
             outbox: std::mem::take(&mut self.outbox),
             ..Self::at_rest(self.plan.clone(), self.is_dry_run)
         };

@@ -19,6 +19,8 @@ pub const DARK_FACTOR: u32 = 3;
 /// A machine that has been silent for this long is done without, if it can be. Each setback doubles
 /// it, so that a slow network cannot keep the command from ending.
 pub const QUIET_AFTER: Duration = millis(800);
+/// The least of that while any machine says that it restores.
+pub const QUIET_BESIDE_A_RESTORE: Duration = millis(5_000);
 /// A machine that has been silent for this long is given up on.
 pub const GONE_AFTER: Duration = millis(15_000);
 /// Ends the wait for a live machine whose disk hangs, in a step that handles a few segments at most.

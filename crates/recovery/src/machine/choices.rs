@@ -9,7 +9,7 @@ use kedge_protocol::steps::TryChoices;
 use kedge_store::ReplicaId;
 
 use super::choose::Choice;
-use super::{Machine, Step, Topic, require};
+use super::{Machine, SECOND_LOOKS, Step, Stop, Topic, require};
 use crate::round::Obstacle;
 use crate::seats::are_enough;
 use crate::{Ids, id_of};
@@ -23,7 +23,8 @@ impl Machine {
             false => plan.choices.snapshot.is_some(),
         };
         // An import closes no service, and an earlier attempt's successor has another ledger.
-        if !is_chosen || plan.import.is_some() || choice.adopts.is_some() {
+        if !is_chosen || self.has_tried_choices || plan.import.is_some() || choice.adopts.is_some()
+        {
             return Ok(());
         }
         let step = TryChoices {
@@ -37,10 +38,15 @@ impl Machine {
         self.ask(Topic::TryChoices, due, step);
         let trials = &self.rounds.trials;
         if are_enough(members, |id| trials.answers.contains_key(id)) {
+            // Another attempt may seat other machines, unless the operator has named them.
+            self.has_tried_choices = plan.replicas.is_some();
             return Ok(());
         }
-        self.look_again_if_quiet(trials, "try the restore")?;
+        // A trial fills its machine's link, so one that is only quiet is waited for.
         require(trials.pending.is_empty())?;
+        if self.setbacks < SECOND_LOOKS && trials.refused(Obstacle::Silent).is_some() {
+            return Err(Stop::Again(trials.shortfall("try the restore")));
+        }
         let lacks_files = |why: &&Refusal| {
             matches!(
                 Obstacle::of(why),

@@ -1,4 +1,7 @@
 //! Tries, before the fence, the way to the state that the operator has chosen. It writes nothing.
+//!
+//! The trial of a snapshot is the [early restore](super::prefetch), which the recovery then takes. A
+//! second one would fill the links and the memory again, while the service waits.
 
 use std::fmt::Display;
 use std::path::Path;
@@ -6,10 +9,10 @@ use std::sync::Arc;
 
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::TryChoices;
-use kedge_restore::{Candidate, Options, check_unbroken, restore};
+use kedge_restore::{Candidate, check_unbroken};
 use kedge_store::Tail;
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Code};
+use kedge_trust::{Anchor, Code, Fingerprint};
 
 use super::staging::verified_log;
 use crate::replica::{Replica, serving::files};
@@ -17,47 +20,74 @@ use crate::replica::{Replica, serving::files};
 impl Replica {
     pub(crate) async fn try_choices(self: Arc<Self>, step: TryChoices) -> Result<(), Refusal> {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
-        let found = match step.found.zip(step.sources.first()) {
-            Some((end, holder)) => self.fetch_found(&anchor, holder, end, |_| ()).await.ok(),
-            None => None,
+        if let Some(named) = (step.choices.snapshot.as_ref()).filter(|_| !step.choices.full_replay)
+        {
+            let tried = self.try_snapshot(&anchor, named, &step).await;
+            return tried.map_err(|why| match why.code {
+                Code::Interrupted => why,
+                _ => unusable_snapshot(named, why),
+            });
+        }
+        let Ok((_, log)) = self.clone().holders_log(&anchor, &step).await else {
+            return Ok(());
         };
         offload(move || {
-            let log = found.or_else(|| self.holders_log(&anchor, &step));
-            self.try_on(&anchor, log, step)
+            Ok(check_unbroken(
+                &self.near_and(&step.sources),
+                &anchor,
+                &log,
+            )?)
         })
         .await
     }
 
-    fn holders_log(&self, anchor: &Anchor, step: &TryChoices) -> Option<Tail> {
-        match step.sources.first().filter(|_| step.found.is_none())? {
-            holder if holder.key == self.host.setup.key => self.read_log(anchor).ok(),
-            holder => verified_log(&*files::of_peer(&self.host, holder, &self.stopping), anchor),
+    async fn try_snapshot(
+        self: Arc<Self>,
+        anchor: &Anchor,
+        named: &Path,
+        step: &TryChoices,
+    ) -> Result<(), Refusal> {
+        let candidate = Candidate::at(named);
+        let read = offload(move || candidate.read().map(drop).map_err(|why| why.to_string())).await;
+        let begun = self.early_restore_for(anchor, &step.choices);
+        if let Some(early) = begun.filter(|_| read.is_ok()) {
+            return early.until_ready().await;
+        }
+        let reading = self.clone().holders_log(anchor, step);
+        let sources = (&step.sources[..], &step.sources[..]);
+        match self
+            .stage_log(anchor, reading, &step.choices, sources)
+            .await
+        {
+            Ok(early) => {
+                tokio::spawn(self.drop_once_outrun(early.clone()));
+                early.until_ready().await
+            }
+            // A machine that the ledger does not list may get no log before the fence. Nothing then shows
+            // that it could replay the ledger in place of a snapshot that it lacks.
+            Err(_) => read.map_err(|why| Refusal::new(Code::SnapshotDamaged, why)),
         }
     }
 
-    /// A machine that the ledger does not list may get no `log` before the fence. Nothing then shows that
-    /// it could replay the ledger in place of a snapshot that it lacks.
-    fn try_on(&self, anchor: &Anchor, log: Option<Tail>, step: TryChoices) -> Result<(), Refusal> {
-        let sources = self.near_and(&step.sources);
-        match (
-            step.choices.snapshot.filter(|_| !step.choices.full_replay),
-            log,
-        ) {
-            (Some(named), Some(log)) => {
-                let options = Options {
-                    snapshot: Some(named.clone()),
-                    ..Options::default()
-                };
-                let restored = restore(&sources, anchor, &log, &options);
-                (restored.map(drop)).map_err(|why| unusable_snapshot(&named, why))
+    /// The chosen log, and whose it is.
+    async fn holders_log(
+        self: Arc<Self>,
+        anchor: &Anchor,
+        step: &TryChoices,
+    ) -> Result<(Fingerprint, Tail), Refusal> {
+        let unread = || Refusal::new(Code::LogUnavailable, "it cannot read the chosen log");
+        let (holder, anchor) = (step.sources.first().ok_or_else(unread)?, anchor.clone());
+        let log = match step.found {
+            Some(end) => self.fetch_found(&anchor, holder, end, |_| ()).await.ok(),
+            None if holder.key == self.host.setup.key => {
+                offload(move || self.read_log(&anchor).ok()).await
             }
-            (Some(named), None) => {
-                let read = Candidate::at(&named).read();
-                read.map(drop).map_err(|why| unusable_snapshot(&named, why))
+            None => {
+                let files = files::of_peer(&self.host, holder, &self.stopping);
+                offload(move || verified_log(&*files, &anchor)).await
             }
-            (None, Some(log)) => Ok(check_unbroken(&sources, anchor, &log)?),
-            (None, None) => Ok(()),
-        }
+        };
+        Ok((holder.key, log.ok_or_else(unread)?))
     }
 }
 

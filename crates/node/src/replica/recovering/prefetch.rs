@@ -18,13 +18,14 @@ use kedge_tasks::offload;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Code, Fingerprint, Seqno};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::replica::Replica;
 
 /// A state takes gigabytes, and a dry run may be all that happens.
 const KEPT_FOR: Duration = Duration::from_secs(3600);
+const OUTRUN_INTERVAL: Duration = Duration::from_secs(1);
 /// With no snapshot, a longer ledger is left to the recovery, whose replicas divide its replay.
 const LONGEST_REPLAY: Seqno = Seqno(250_000);
 
@@ -115,28 +116,30 @@ impl Replica {
 
     fn restore_found(&self, anchor: &Anchor, log: &Tail, restorers: &[Member]) {
         let is_named = restorers.iter().any(|one| one.key == self.host.setup.key);
-        if is_named && self.host.archive_source().is_some() {
+        if is_named && self.host.archive_source().is_some() && self.running().is_none() {
             let archive = |cancelled: &_| Vec::from_iter(self.shared_archive(restorers, cancelled));
             self.restore_early((anchor, log), &Choices::default(), archive);
         }
     }
 
     /// Begins to restore the state at the start of `log` from the disk and `others`, unless that has
-    /// been begun. `None` if the replica is at work.
+    /// been begun. Any other early restore is called off. `None` during a step of a recovery.
     pub(super) fn restore_early(
         &self,
         (anchor, log): (&Anchor, &Tail),
         choices: &Choices,
         others: impl FnOnce(&CancellationToken) -> Vec<Arc<dyn FileSource>>,
     ) -> Option<Arc<EarlyRestore>> {
-        if self.job.lock().is_step || self.running().is_some() {
+        if self.job.lock().is_step {
             return None;
         }
+        // A named snapshot that fails gives way to a full replay, which must be tried before the fence too.
+        let is_long = log.head().first() > LONGEST_REPLAY;
         let early = Arc::new(EarlyRestore {
             anchor: anchor.clone(),
             head: log.head().clone(),
             choices: choices.clone(),
-            progress: Arc::new(match log.head().first() > LONGEST_REPLAY {
+            progress: Arc::new(match is_long && choices.snapshot.is_none() {
                 true => Progress::short_of_a_full_replay(),
                 false => Progress::default(),
             }),
@@ -173,6 +176,37 @@ impl Replica {
         tokio::spawn(restoring);
         tokio::spawn(early.clone().expire());
         Some(early)
+    }
+
+    /// The early restore for these `choices`, if it is under way or its state is still at hand.
+    pub(super) fn early_restore_for(
+        &self,
+        anchor: &Anchor,
+        choices: &Choices,
+    ) -> Option<Arc<EarlyRestore>> {
+        let early = self.early_restore.lock().clone();
+        let early = early.filter(|early| early.is_for(anchor, choices) && !early.is_spent())?;
+        *early.last_asked.lock() = Instant::now();
+        Some(early)
+    }
+
+    /// Drops the state of `early` once this node's own log has moved on, as that of a healthy service does.
+    pub(super) async fn drop_once_outrun(self: Arc<Self>, early: Arc<EarlyRestore>) {
+        let is_outrun = || {
+            let own = self.ledger.loaded(&early.anchor.fingerprint());
+            own.is_some_and(|own| {
+                own.seal_progress.borrow().open.head().first() > early.head.first()
+            })
+        };
+        let watching = async {
+            early.ended.cancelled().await;
+            sleep(OUTRUN_INTERVAL).await;
+            while !is_outrun() {
+                sleep(OUTRUN_INTERVAL).await;
+            }
+        };
+        early.cancelled.run_until_cancelled(watching).await;
+        early.cancel();
     }
 
     pub(crate) fn is_staged(&self) -> bool {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures::future::join;
 use kedge_books::Member;
-use kedge_protocol::Refusal;
 use kedge_protocol::steps::Stage;
+use kedge_protocol::{Choices, Refusal};
 use kedge_restore::verify_blocks;
 use kedge_store::{FileSource, LEDGER, Tail};
 use kedge_tasks::offload;
@@ -17,6 +17,7 @@ use kedge_trust::{Anchor, Code, Fingerprint};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use super::prefetch::EarlyRestore;
 use crate::replica::{Replica, serving::files};
 
 /// An archive that takes longer to answer is read only where the keepers fail.
@@ -26,34 +27,50 @@ impl Replica {
     /// Returns once the state at the start of the keepers' log is in memory.
     pub(crate) async fn stage(self: Arc<Self>, step: Stage) -> Result<(), Refusal> {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
+        if self.running().is_some() {
+            return Err(busy());
+        }
+        let reading = self.keepers_log(&anchor, &step.keepers);
+        let sources = (&step.keepers[..], &step.restorers[..]);
+        let early = (self.stage_log(&anchor, reading, &step.choices, sources)).await?;
+        early.until_ready().await
+    }
+
+    /// Begins the early restore for the log that is `reading`, with the key of its holder, or joins the
+    /// one that is under way. It reads the files of `peers`, and shares the archive's with `relays`.
+    pub(super) async fn stage_log(
+        &self,
+        anchor: &Anchor,
+        reading: impl Future<Output = Result<(Fingerprint, Tail), Refusal>>,
+        choices: &Choices,
+        (peers, relays): (&[Member], &[Member]),
+    ) -> Result<Arc<EarlyRestore>, Refusal> {
         let ballot = || {
             let fences = &self.host.durable_state.get().fences;
             fences.get(&anchor.fingerprint()).map(|fence| fence.ballot)
         };
         let before = ballot();
-        let reading = self.keepers_log(&anchor, &step.keepers);
         let (read, has_archive) = join(reading, self.archive_answers()).await;
-        let (keeper, log) = read?;
+        let (holder, log) = read?;
         // What comes from the archive need not be copied to this disk before the service opens, and
         // costs the keepers of a running service nothing.
         let sources = |cancelled: &CancellationToken| {
-            let open = |keeper| files::of_peer(&self.host, keeper, cancelled);
-            let keepers = step.keepers.iter().map(open);
-            let archive = self.shared_archive(&step.restorers, cancelled);
+            let peers = peers.iter().filter(|it| it.key != self.host.setup.key);
+            let peers = peers.map(|peer| files::of_peer(&self.host, peer, cancelled));
+            let peers = self.searches.snapshot().into_iter().chain(peers);
+            let archive = self.shared_archive(relays, cancelled);
             match has_archive {
-                true => archive.into_iter().chain(keepers).collect(),
-                false => keepers.chain(archive).collect(),
+                true => archive.into_iter().chain(peers).collect(),
+                false => peers.chain(archive).collect(),
             }
         };
-        let busy = || Refusal::new(Code::Interrupted, "it has begun to recover or to serve");
         if ballot() != before {
             return Err(busy());
         }
         self.early_restore.lock().take_if(|early| early.is_spent());
-        let early = self.restore_early((&anchor, &log), &step.choices, sources);
-        let early = early.ok_or_else(busy)?;
-        *early.kept_log.lock() = Some((keeper, log));
-        early.until_ready().await
+        let early = (self.restore_early((anchor, &log), choices, sources)).ok_or_else(busy)?;
+        *early.kept_log.lock() = Some((holder, log));
+        Ok(early)
     }
 
     /// The first of their logs that verifies, and whose it is.
@@ -80,6 +97,10 @@ impl Replica {
         let listing = offload(move || archive.list_after(LEDGER, "", 1));
         matches!(timeout(ARCHIVE_TIMEOUT, listing).await, Ok(Ok(_)))
     }
+}
+
+fn busy() -> Refusal {
+    Refusal::new(Code::Interrupted, "it has begun to recover or to serve")
 }
 
 /// Blocks.

@@ -33,6 +33,8 @@ use crate::replica::serving::calls::done;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(60);
 /// No call waits longer for its connection.
 const REACH_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while a restore may be filling this machine's link.
+const FULL_LINK_TIMEOUT: Duration = Duration::from_secs(12);
 
 pub fn interrupted(host: &Host) -> Refusal {
     let message = format!(
@@ -114,13 +116,14 @@ impl Replica {
             }
             RecoveryStep::KeepFile(file) => replica.keep_file(identity, file),
             RecoveryStep::Reach(Reach(other)) => Box::pin(async move {
-                let connecting = timeout(REACH_TIMEOUT, replica.host.setup.network.connect(&other));
+                let limit = (replica.early_progress()).map_or(REACH_TIMEOUT, |_| FULL_LINK_TIMEOUT);
+                let connecting = timeout(limit, replica.host.setup.network.connect(&other));
                 let reached = connecting.await.unwrap_or_else(|late| Err(late.into()));
                 Reach::reply(Ok(reached.map(drop).map_err(|why| why.to_string())))
             }),
             RecoveryStep::Watch(_) => done(Watch::reply(Ok(Vitals {
                 start: self.host.start,
-                progress: self.restore_progress(),
+                progress: self.restore_progress().or_else(|| self.early_progress()),
             }))),
             RecoveryStep::AwaitOpen(_) => {
                 async move { AwaitOpen::reply(replica.until_open(identity).await) }.boxed()
