@@ -69,7 +69,8 @@ struct Files {
     /// Over the disk, then any archive, then the peers.
     reader: RwLock<Reader>,
     impatient_archive: Option<Arc<dyn FileSource>>,
-    /// The same as `reader`, with that in the archive's place.
+    hasty_archive: Option<Arc<dyn FileSource>>,
+    /// The same as `reader`, with the impatient archive in the archive's place.
     impatient_reader: RwLock<Reader>,
     chain: Chain,
     vetted: Vetted,
@@ -105,6 +106,7 @@ impl History {
             impatient_archive: archive
                 .clone()
                 .map(|it| Impatient::over(it, impatient::PATIENCE)),
+            hasty_archive: archive.clone().map(|it| Impatient::hasty(it)),
             impatient_reader: RwLock::new(reader.clone()),
             reader: RwLock::new(reader),
             disk,
@@ -267,9 +269,16 @@ impl History {
         }
     }
 
-    /// The archive and the peers, best first.
+    /// The archive and the peers, best first, for a reader whom payments wait for.
     pub fn other_sources(&self) -> Vec<Arc<dyn FileSource>> {
-        self.reader().sources().skip(1).cloned().collect()
+        let in_haste = |source: &Arc<dyn FileSource>| {
+            let archive = self.files.hasty_archive.as_ref();
+            (archive
+                .filter(|it| it.label() == source.label())
+                .unwrap_or(source))
+            .clone()
+        };
+        self.reader().sources().skip(1).map(in_haste).collect()
     }
 
     pub fn disk(&self) -> &Arc<dyn Disk> {

@@ -129,6 +129,6 @@ impl View {
 fn files_of(history: &History) -> Files {
     Files {
         disk: history.disk().clone(),
-        others: history.impatient().other_sources(),
+        others: history.other_sources(),
     }
 }

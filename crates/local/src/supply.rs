@@ -1,7 +1,6 @@
 //! Restoring a log from wherever its files are: the disk, other replicas and the archive.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kedge_history::Impatient;
 use kedge_protocol::Refusal;
@@ -14,10 +13,6 @@ use kedge_trust::Anchor;
 use parking_lot::Mutex;
 
 use crate::{Goal, Owner};
-
-/// The service is closed while the archive is asked whether it has a file. Without an answer by then,
-/// the file is copied.
-const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Where a restore may read.
 #[derive(Clone)]
@@ -96,7 +91,8 @@ impl Supply {
         tail: &Tail,
     ) -> Result<Restored, Refusal> {
         let restored = self.read(owner, &goal.anchor, tail, &goal.options)?;
-        let archive = (self.archive.clone()).map(|it| Impatient::over(it, ARCHIVE_PATIENCE));
+        // The service is closed while the archive is asked whether it has a file. With no answer, it is copied.
+        let archive = self.archive.clone().map(Impatient::hasty);
         restored.keep_segments(&*self.keep_on, archive.as_slice())?;
         // An imported folder is no place for it. New keepers need a snapshot before the service can
         // open, and would otherwise replay and keep all of the history.

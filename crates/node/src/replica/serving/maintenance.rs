@@ -186,6 +186,10 @@ impl MaintenanceTask {
                 );
             }
             let mut heard = holders.update(self.engine.membership(), &sources);
+            // A machine that lost its seat is often switched off, and each would cost a reader seconds.
+            let directory = core.directory.load_full();
+            let is_keeper = |id| directory.keepers().any(|it| ReplicaId::of(&it.key) == id);
+            heard.sort_by_key(|peer| !peer.is_member && !is_keeper(peer.id));
             heard.extend(holders.imported().filter(|_| !is_complete));
             let leader = self.engine.leader().map(|it| ReplicaId::of(&it.key));
             upkeep.hear(heard, leader, (setup.clock)()).await;
