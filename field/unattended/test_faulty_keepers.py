@@ -5,7 +5,7 @@ import pytest
 from rigs.disks import hang_disks, slow_disks, use_faulty_disks, use_freezing_disks
 from rigs.keepers import counts
 from rigs.outages import WATCH, leader_first
-from rigs.service import KEEPERS, LONG, THREE, expect, kedge, known_issue, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require, within
 from rigs.unattended import RECOVER_AFTER, SPARES
 
 
@@ -33,7 +33,6 @@ def pay_and_wait_for(service, *names):
     within(WATCH, lambda: all(map(service.is_current, names)))
 
 
-@known_issue("a hung keeper that has reported the silence is awaited for 15 s", always=False)
 def test_two_keepers_whose_disks_hang_hold_up_no_recovery(isolated_site):
     use_freezing_disks(isolated_site)
     service, _ = recovering_after(isolated_site, RECOVER_AFTER)

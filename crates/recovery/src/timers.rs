@@ -53,6 +53,8 @@ pub enum Timer {
     SlowComparisons(bool),
     /// With a bare majority of the keepers, for one more that lives: before the fence, or behind it.
     Margin(bool),
+    /// Behind the fence, for such a keeper to show that its disk does not hang.
+    HungKeepers,
     /// Before an unattended run gives a seat to another node: for its fence, or once it has restored.
     SlowSeats(bool),
     /// With the record final, for the signatures that banks need.
@@ -95,7 +97,9 @@ impl Timer {
             Self::SlowLooks | Self::SlowFences | Self::SlowKeepers(_) | Self::Aftermath => {
                 millis(250)
             }
-            Self::Signatures | Self::SlowReplicas | Self::Latecomers => millis(2_000),
+            Self::Signatures | Self::HungKeepers | Self::SlowReplicas | Self::Latecomers => {
+                millis(2_000)
+            }
             Self::Lineage | Self::Margin(_) => GONE_AFTER,
             Self::Archive | Self::SlowSeats(_) => millis(5_000),
             Self::Opening | Self::Growth | Self::Survivors => millis(1_000),

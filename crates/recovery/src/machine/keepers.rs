@@ -411,7 +411,8 @@ impl Machine {
         };
         if let Ok(choice) = &chosen {
             let is_coming = round.pending.iter().any(is_coming);
-            let may_gain = self.may_gain_a_margin(choice, &comparing, is_fenced);
+            let slow = self.slow_witnesses(choice, &comparing, is_fenced);
+            let may_gain = self.may_yet_answer(choice, slow, is_fenced);
             let lingered = self.linger(Timer::SlowKeepers(is_fenced), is_coming);
             self.linger(Timer::Margin(is_fenced), may_gain)
                 .and(lingered)?;
@@ -421,25 +422,40 @@ impl Machine {
         Ok(chosen.map(|choice| Kept { choice, reports }))
     }
 
-    /// Whether keepers that are only slow would give `choice` the margin that it lacks. The link records
-    /// its grounds for ever, so they must not depend on who answered first.
-    fn may_gain_a_margin(
-        &self,
-        choice: &keepers::Choice,
-        comparing: &Ids,
-        is_fenced: bool,
-    ) -> bool {
+    /// The keepers that live and have yet to answer, if `choice` lacks a margin. The link records its
+    /// grounds for ever, so they must not depend on who answered first.
+    fn slow_witnesses(&self, choice: &keepers::Choice, comparing: &Ids, is_fenced: bool) -> Ids {
         let (round, looks) = (self.keeper_reports(is_fenced), &self.rounds.keeper_looks);
+        let is_due =
+            (is_fenced || !self.is_unattended()) && choice.grounds != keepers::Grounds::Margin;
         // A keeper whose disk hangs says so by refusing its look.
         let is_slow = |id: &ReplicaId| {
-            (round.pending.contains(id) || comparing.contains(id))
-                && !looks.refusals.contains_key(id)
+            !looks.refusals.contains_key(id)
                 && !matches!(self.health_of(id), Health::Dark | Health::Gone)
         };
-        (is_fenced || !self.is_unattended())
-            && choice.grounds != keepers::Grounds::Margin
-            && (choice.keepers)
-                .outlasts_a_rollback(|id| choice.witnesses.contains(id) || is_slow(id))
+        let awaited = (&round.pending | comparing).into_iter();
+        awaited.filter(|id| is_due && is_slow(id)).collect()
+    }
+
+    /// Whether the `slow` keepers would give `choice` a margin, leaving out those whose disks hang.
+    ///
+    /// Two keepers report a silence, and their disks then freeze. They still answer every call for a sign
+    /// of life. A look needs a write and no sync, so one that is merely slow answers it in time.
+    fn may_yet_answer(&mut self, choice: &keepers::Choice, mut slow: Ids, is_fenced: bool) -> bool {
+        let has_margin = |slow: &Ids| {
+            let is_in = |id: &_| choice.witnesses.contains(id) || slow.contains(id);
+            !slow.is_empty() && choice.keepers.outlasts_a_rollback(is_in)
+        };
+        if is_fenced && has_margin(&slow) {
+            let probes = &self.rounds.keeper_probes;
+            let fresh = slow.iter().copied().filter(|id| !probes.was_asked(id));
+            let (fresh, look) = (fresh.collect(), self.keeper_look(BTreeSet::new()));
+            self.ask_keepers(Topic::KeeperProbe, fresh, look);
+            if self.has_elapsed(Timer::HungKeepers) {
+                slow.retain(|id| self.rounds.keeper_probes.answers.contains_key(id));
+            }
+        }
+        has_margin(&slow)
     }
 
     /// Has the next attempt do without the `holders` of a log that others could not get, if the other
