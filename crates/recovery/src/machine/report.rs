@@ -695,7 +695,9 @@ impl Machine {
         let (spares, lost) = (self.listed_spares(), &self.seating.lost_spares[..]);
         let old = (&choice.replicas[..], &spares[..]);
         let dismissed = dismissed_spares(old, members, (choice.completeness, lost));
-        let dropped = (choice.replicas.iter().chain(dismissed)).map(|one| one.name.clone());
+        let keepers = self.keepers_left_behind();
+        let dropped = choice.replicas.iter().chain(dismissed).chain(&keepers);
+        let dropped = dropped.map(|one| one.name.clone());
         let earlier = self.unreported.iter().flat_map(|it| it.lost.clone());
         let mut names = BTreeSet::from_iter(dropped.chain(earlier));
         let staying = members.iter().chain(&self.seating.kept_spares);
