@@ -1,14 +1,15 @@
-"""Keepers that all restart while two hold a dead branch count again, or say why they cannot."""
+"""Two keepers hold a dead branch. All count again after a restart, and a recovery goes through them."""
 
+import re
 from signal import SIGCONT, SIGSTOP
 
 import pytest
 
 from rigs.disasters import lose_everything
 from rigs.keepers import clone_of, counts, holders, payment
-from rigs.operators import code, kept, settle
+from rigs.operators import APPROVALS, code, kept, killed_recovery, loss_after, planned, settle
 from rigs.outages import WATCH
-from rigs.service import KEEPERS, LONG, expect, known_issue, require, within
+from rigs.service import KEEPERS, LONG, UNLIKELY_ANSWER, expect, known_issue, require, within
 
 
 def pay_twice(_, clone):
@@ -40,7 +41,21 @@ def pay_as_two_keepers_fail(service, clone):
     require(within(LONG, lambda: KEEPERS[4] in holders(service, "acknowledged")), "not on three")
 
 
-def branch_on_two_keepers(site):
+def pay_unreleased(service, clone):
+    """The last keeper gets a payment. For all that it will know, two others got it too."""
+
+    def is_taken():
+        service.signal(SIGCONT, *KEEPERS[2:4])
+        require(clone.balance() == 0, "the clone does not answer")
+        service.signal(SIGSTOP, *KEEPERS[2:4])
+        status, _ = clone.call("replica1", "/v1/payments", payment("clone"), timeout=UNLIKELY_ANSWER)
+        return status != 503
+
+    require(within(LONG, is_taken), "the clone takes no payment")
+    require(within(LONG, lambda: KEEPERS[4] in holders(service, "clone")), "not on the last keeper")
+
+
+def branch_on_two_keepers(site, **settings):
     """Gives a service whose last payment reached only two keepers, and a clone from before that."""
 
     def reach_two_keepers():
@@ -50,7 +65,7 @@ def branch_on_two_keepers(site):
         require(service.call("replica1", "/v1/payments", payment("branch"))[0] != 200, "paid")
         return holders(service, "branch")
 
-    service = site.service(names=("replica1", *KEEPERS))
+    service = site.service(names=("replica1", *KEEPERS), **settings)
     require(within(LONG, lambda: all(counts(service, it) for it in KEEPERS)), "one does not count")
     service.stop("replica1")
     clone = clone_of(site, service, "replica1")
@@ -104,18 +119,81 @@ def test_a_recovery_names_the_rival_histories_that_only_an_attestation_tells_apa
     assert kept(service) == 1
 
 
-@known_issue("a keeper on a dead branch is no witness, though a release is signed", always=False)
-def test_three_keepers_that_kept_running_suffice_although_two_hold_a_dead_branch(isolated_site):
-    service, clone = branch_on_two_keepers(isolated_site)
+def lose_two_of_the_majority(site, pay, **settings):
+    """Two keepers with the dead branch are left, and one with what a clone paid. None has restarted."""
+    service, clone = branch_on_two_keepers(site, **settings)
     service.kill("replica1")
     service.signal(SIGSTOP, *KEEPERS[:2])
     clone.start()
-    pay_twice(service, clone)
+    pay(service, clone)
     clone.kill()
     service.kill(*KEEPERS[2:4])
     service.signal(SIGCONT, *KEEPERS[:2])
     lose_everything(service)
+    return service
+
+
+def expect_no_last_resort(service):
+    refusal = service.recover("--without-keepers", "--dry-run")
+    expect(refusal.names("Leave out --without-keepers"), "no last resort", refusal)
+
+
+def expect_all_to_follow(service, paid):
+    """With the two that were down, and with nothing but the two that held the other branch."""
+    assert kept(service) == paid
+    service.start(*KEEPERS[2:4])
+    require(within(LONG, lambda: all(counts(service, it) for it in KEEPERS)), "one does not count")
+    service.kill(*KEEPERS[3:])
+    assert service.ask("/v1/payments", payment("later"))[0] == 200
+    assert kept(service) == paid + 1
+
+
+def test_three_keepers_that_kept_running_suffice_although_two_hold_a_dead_branch(isolated_site):
+    service = lose_two_of_the_majority(isolated_site, pay_twice)
+    expect_no_last_resort(service)
     recovery = service.recover()
-    expect(code(recovery) != "too_few_keepers", "a recovery", recovery)
-    assert recovery.json.get("completeness") == "keepers", recovery
-    assert kept(service) == 2
+    expect(recovery.json.get("completeness") == "keepers", "the keepers' word", recovery)
+    expect_all_to_follow(service, 2)
+
+
+def has_paid(service, name):
+    return service.ask(f"/v1/payments/{name}")[0] == 200
+
+
+def offered_loss(service):
+    """The seqno after which the branches part, and the end of the one that the clone paid."""
+    refusal = service.recover("--dry-run")
+    expect(code(refusal) == "too_few_keepers" and refusal.names("rival"), "a refusal", refusal)
+    assert not refusal.names("--without-keepers")
+    (after,) = re.findall(r"--accept-loss-after (\d+)", refusal.text)[:1]
+    return int(after), re.search(rf"{KEEPERS[4]}: ends at (\w+:\w+)", refusal.text)[1]
+
+
+@pytest.mark.parametrize("killed_after", [None, "mint", "record"])
+def test_operators_accept_a_loss_from_where_the_branches_part(isolated_site, killed_after):
+    service = lose_two_of_the_majority(isolated_site, pay_unreleased)
+    expect_no_last_resort(service)
+    after, end = offered_loss(service)
+    assert after == int(end.split(":")[0]) - 1
+    flags = "--accept-loss-after", after, "--floor", end
+    if killed_after:
+        killed_recovery(service, killed_after, *flags)
+    if killed_after == "mint":
+        assert offered_loss(service) == (after, end)
+    recovery = service.recover(*flags)
+    expect(loss_after(recovery) == after, f"a loss after seqno {after}", recovery)
+    assert has_paid(service, "clone") and not has_paid(service, "branch")
+    expect_all_to_follow(service, 1)
+
+
+def test_banks_follow_an_approved_choice_of_the_branch_that_most_keepers_hold(isolated_site):
+    # Without `recover_after`, each restart would release a transaction of its own.
+    settings = APPROVALS | {"recover_after": "10m"}
+    service = lose_two_of_the_majority(isolated_site, pay_unreleased, **settings)
+    after, _ = offered_loss(service)
+    dry_run, plan = planned(service, "--accept-loss-after", after)
+    require(dry_run.ok, dry_run)
+    recovery = service.recover("--approved", plan)
+    expect(loss_after(recovery) == after and recovery.json["followed"], "a loss", recovery)
+    assert has_paid(service, "branch") and not has_paid(service, "clone")
+    expect_all_to_follow(service, 1)

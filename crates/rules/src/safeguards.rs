@@ -68,6 +68,10 @@ pub enum Safeguard {
     OnlyAMajorityDisplacesABranch,
     /// A keeper on another branch does not vouch for the log that a recovery takes.
     BranchesAreNoWitnesses,
+    /// Unless its log parts from one that is released beyond that point.
+    DeadBranchesPartFromARelease,
+    /// A recovery that takes one of the keepers' rival branches records a loss from where they part.
+    LossBeginsWhereBranchesPart,
     /// A bare majority of keepers is enough for a recovery only if it counts, or is attested.
     BareMajoritiesHaveKeptRunning,
     /// A change of keepers needs the old majority too, until it is released.

@@ -232,17 +232,17 @@ impl World {
             };
             let (signed, unsigned): (Vec<_>, Vec<_>) = lineage.links.iter().partition(is_signed);
             let is_lossless = |link: &&&Link| link.claims().may_be_followed();
-            // Keepers sign an attested succession too, for each other.
-            let is_attested = |link: &Link| {
+            // Keepers sign an attested succession too, or a choice among their branches, for each other.
+            let is_for_keepers = |link: &Link| {
                 matches!(
                     link.claims().completeness,
-                    Completeness::MajorityAttested { .. }
+                    Completeness::MajorityAttested { .. } | Completeness::LossAccepted { .. }
                 ) && (lineage.keeper_successions.iter()).any(|one| one.statement.link == *link)
             };
             assert!(
                 signed
                     .iter()
-                    .all(|link| is_lossless(&link) || is_attested(link)),
+                    .all(|link| is_lossless(&link) || is_for_keepers(link)),
                 "r{place}"
             );
             let is_due = |link: &&&Link| {
@@ -252,9 +252,12 @@ impl World {
             let missing = Vec::from_iter(unsigned.iter().filter(is_due).map(|one| one.claims()));
             assert!(missing.is_empty(), "r{place}: nobody signed {missing:?}");
             match lineage.follow(&held, None) {
-                Ok(followed) => assert_eq!(*followed.anchor(), self.anchor()),
+                Ok(followed) => {
+                    assert!(!lineage.links.iter().any(is_for_keepers), "r{place}");
+                    assert_eq!(*followed.anchor(), self.anchor());
+                }
                 Err(halt) => assert!(
-                    !unsigned.is_empty() || lineage.links.iter().any(is_attested),
+                    !unsigned.is_empty() || lineage.links.iter().any(is_for_keepers),
                     "r{place}: {halt}"
                 ),
             }

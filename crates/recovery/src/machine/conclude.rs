@@ -445,7 +445,9 @@ impl Machine {
             let installed = &self.rounds.installs.answered() | &opened;
             self.ask_under(identity, Topic::Archived, installed, AwaitArchive);
         }
-        if concluding.signed.is_none() || self.origin() != self.plan.anchor.fingerprint() {
+        // Banks follow a loss by its plan, whoever has signed for it.
+        let needs_plan = concluding.signed.is_none() || concluding.fenced.choice.is_lossy();
+        if needs_plan || self.origin() != self.plan.anchor.fingerprint() {
             let step = AwaitLineage(self.origin());
             self.ask_under(identity, Topic::Lineage, opened, step);
         }

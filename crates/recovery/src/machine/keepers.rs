@@ -5,6 +5,7 @@
 //!
 //! The decisions are those of [`kedge_rules::keepers`]. No mirror is asked, and no archive searched.
 
+mod branches;
 mod refusals;
 mod steps;
 
@@ -224,11 +225,13 @@ impl Machine {
     /// The log that holds all that was released, or why the keepers cannot show one.
     pub(super) fn choose_among_keepers(&mut self, is_fenced: bool) -> Step<Choice> {
         self.check_keepers_are_current(is_fenced)?;
-        let kept = match self.judge_keepers(is_fenced, self.plan.attestation.disks_intact)? {
+        let is_attested = self.plan.attestation.disks_intact;
+        let kept = match self.judge_keepers(is_fenced, is_attested)? {
             Ok(kept) => kept,
             Err(why) => {
                 self.await_all_keepers(is_fenced)?;
-                return Err(self.too_few_keepers(why, is_fenced).into());
+                let branch = self.choose_branch(is_fenced, is_attested);
+                branch.ok_or_else(|| self.too_few_keepers(why, is_fenced))?
             }
         };
         self.check_not_outrun(&kept, is_fenced)?;
@@ -237,7 +240,8 @@ impl Machine {
         let (end, replicas) = (kept.choice.end, kept.holder().replicas.clone());
         let has_it = |(_, report): &(_, &KeeperReport)| report.end() == Some(end);
         let adopts = kept.adopted().and_then(|it| it.record.as_ref());
-        Ok(Choice {
+        let absent = self.absent_keepers(&kept, is_fenced).into_iter();
+        let choice = Choice {
             holder: kept.choice.holder,
             holders: kept
                 .reports
@@ -264,9 +268,11 @@ impl Machine {
             completeness: kept.choice.completeness(),
             adopts: adopts.map(Successor::from),
             abandons: BTreeSet::new(),
-            warnings: self.absent_keepers(&kept, is_fenced),
+            warnings: absent.chain(self.warning_of_branches(&kept)).collect(),
             kept: Some(kept.into()),
-        })
+        };
+        self.check_loss_is_accepted(&choice, is_fenced)?;
+        Ok(choice)
     }
 
     /// The service's full strength, by the keeper with `choice`, or else by the furthest that is left.
@@ -336,6 +342,7 @@ impl Machine {
             }
             _ => {
                 self.await_all_keepers(false)?;
+                self.rivals_need_no_last_resort().map_or(Ok(()), Err)?;
                 Ok(self.check_no_keeper_withholds()?)
             }
         }
@@ -501,6 +508,7 @@ impl Machine {
             .chain(self.shown_by_machines(false))
             .chain(self.shown_by_machines(true))
             .chain(self.plan.floor)
+            .chain(self.points_of_branches())
             .filter(|point| point.seqno.0 > 0)
             .collect()
     }

@@ -94,7 +94,7 @@ impl Machine {
             )?));
         }
         self.ask_mirrors();
-        if fenced.choice.is_lossy() && !self.plan.drill {
+        if fenced.choice.is_lossy() && fenced.choice.kept.is_none() && !self.plan.drill {
             self.search_archives_again();
         }
         self.prepare(&fenced, &fenced.members);

@@ -409,6 +409,8 @@ impl Machine {
                 },
                 None => floor,
             };
+        let branch = (choice.kept.as_ref().filter(|_| choice.is_lossy()))
+            .map(|kept| kept.choice.end.checkpoint());
         let identity = self.plan.anchor.fingerprint();
         let (subject, version) = self
             .unfinished_subject()
@@ -432,7 +434,7 @@ impl Machine {
                 .min(),
             // Where histories conflict, only its end is sure to tell this one from the others.
             floor: match choice.forks.is_empty() {
-                true => floor.max(self.plan.floor),
+                true => floor.max(self.plan.floor).max(branch),
                 false => choice.signed.map(|signed| signed.end),
             }
             .map(within_adopted),

@@ -150,6 +150,15 @@ impl Tally {
         })
     }
 
+    pub(super) fn is_about(&self, answer: &Answer) -> bool {
+        answer.identity == self.identity
+    }
+
+    /// The keeper's answer, unless it knows that it may have held more.
+    pub(super) fn whole(&self, keeper: &ReplicaId) -> Option<&Answer> {
+        self.current(keeper).filter(|answer| answer.is_whole())
+    }
+
     /// The keeper's answer, if it counts.
     ///
     /// Three keepers hold a payment. One is restored from an image, which it cannot tell from a

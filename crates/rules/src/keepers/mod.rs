@@ -13,6 +13,7 @@
 //! named as replicas are, by [`ReplicaId::of`](kedge_store::ReplicaId::of) their keys.
 
 mod answer;
+mod branches;
 mod ending;
 mod founding;
 mod lists;
@@ -25,6 +26,7 @@ pub mod unattended;
 mod waking;
 
 pub use answer::{Answer, End, Lead, Start, Starts, Tally};
+pub use branches::choose_by_hand;
 pub use ending::{Authority, Ending, Fenced, LONGEST_JUMP, NotFenced};
 pub use founding::{may_enlist, once_enlisted};
 pub use lists::{List, ListRefusal, in_force, may_change, next_list};

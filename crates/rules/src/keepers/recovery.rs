@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_store::ReplicaId;
-use kedge_trust::{Checkpoint, Completeness, Fingerprint};
+use kedge_trust::{Checkpoint, Completeness, Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
 use super::answer::{Answer, End, Tally};
@@ -26,7 +26,7 @@ pub struct Report {
     pub answer: Answer,
     /// The lists [in force](super::in_force) at its end.
     pub keepers: Quorum,
-    /// Those of the other keepers' ends that its log holds.
+    /// Those of the other keepers' ends that its log holds, and what tells [branches](super::branches) apart.
     pub holds: BTreeSet<Checkpoint>,
 }
 
@@ -52,13 +52,13 @@ impl Grounds {
 
     /// Three keepers hold a payment. One is rolled back, and a recovery hears it and the other two.
     /// They are a majority, and none has the payment. A fourth would have it.
-    fn of(
+    pub(super) fn of(
         tally: &Tally,
         keepers: &Quorum,
         among: impl Fn(&ReplicaId) -> bool,
         is_attested: bool,
     ) -> Option<Self> {
-        let is_whole = |id: &_| among(id) && tally.current(id).is_some_and(Answer::is_whole);
+        let is_whole = |id: &_| among(id) && tally.whole(id).is_some();
         if keepers.outlasts_a_rollback(is_whole) {
             Some(Self::Margin)
         } else if keepers.may_elect(|id| is_whole(id) && tally.counting(id).is_some()) {
@@ -70,7 +70,7 @@ impl Grounds {
     }
 }
 
-/// A log that holds everything that was released.
+/// A log that holds everything that was released, at least up to any `loss_after`.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Choice {
     pub identity: Fingerprint,
@@ -80,6 +80,10 @@ pub struct Choice {
     pub keepers: Quorum,
     pub witnesses: BTreeSet<ReplicaId>,
     pub grounds: Grounds,
+    /// Whether it counts keepers that are on other branches. Those must record the successor too.
+    pub has_rivals: bool,
+    /// Where a branch that may have been released parts from it.
+    pub loss_after: Option<Seqno>,
 }
 
 /// Why the reports do not prove any log to be whole.
@@ -102,18 +106,7 @@ pub fn choose(
     is_attested: bool,
 ) -> Result<Choice, PossibleLoss> {
     let tally = Tally::of(identity, reports.values().map(|it| it.answer.clone()));
-    let usable = |id: &ReplicaId| tally.current(id).filter(|answer| answer.is_whole());
-    let logs = reports.values().filter(|it| it.answer.identity == identity);
-    let mut logs = Vec::from_iter(logs.filter_map(|report| Some((report.answer.end?, report))));
-    // Of equal logs, one that knows a removal to be released goes first. Such keepers no longer heed
-    // the one that left, and must come to the same choice without its report.
-    logs.sort_by_key(|(end, report)| {
-        (
-            Reverse(*end),
-            usable(&report.answer.keeper).is_none(),
-            report.keepers.voters().len(),
-        )
-    });
+    let (logs, usable) = (furthest_first(&tally, reports), |id: &_| tally.whole(id));
 
     let prove = |&(end, report): &(End, &Report)| {
         let holds = |other: &End| {
@@ -131,6 +124,8 @@ pub fn choose(
             end,
             keepers: report.keepers.clone(),
             witnesses,
+            has_rivals: false,
+            loss_after: None,
         })
     };
     logs.iter().find_map(prove).ok_or_else(|| {
@@ -145,6 +140,22 @@ pub fn choose(
             of: listed.len(),
         }
     })
+}
+
+/// The logs of the identity that `tally` is about.
+pub(super) fn furthest_first<'a>(tally: &Tally, reports: &'a Reports) -> Vec<(End, &'a Report)> {
+    let logs = reports.values().filter(|it| tally.is_about(&it.answer));
+    let mut logs = Vec::from_iter(logs.filter_map(|report| Some((report.answer.end?, report))));
+    // Of equal logs, one that knows a removal to be released goes first. Such keepers no longer heed
+    // the one that left, and must come to the same choice without its report.
+    logs.sort_by_key(|(end, report)| {
+        (
+            Reverse(*end),
+            tally.whole(&report.answer.keeper).is_none(),
+            report.keepers.voters().len(),
+        )
+    });
+    logs
 }
 
 impl Choice {
@@ -162,6 +173,9 @@ impl Choice {
             self.witnesses.len() as u32,
             self.keepers.voters().len() as u32,
         );
+        if let Some(after) = self.loss_after {
+            return Completeness::LossAccepted { disks, of, after };
+        }
         match self.grounds {
             Grounds::Margin => Completeness::Quorum { disks, of },
             Grounds::Running => Completeness::MajorityRunning { disks, of },

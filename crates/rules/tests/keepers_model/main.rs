@@ -22,7 +22,7 @@ use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 use crate::log::{BRANCH, CHANGE, PAYMENT};
 use crate::scenario::Run::{First, Successor};
 use crate::scenario::*;
-use crate::world::World;
+use crate::world::{Attempt, World};
 
 fn checker(scenario: &Scenario, until: HasDiscoveries) -> CheckerBuilder<Scenario> {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
@@ -333,6 +333,51 @@ fn a_recovery_takes_no_branch_however_long() {
         },
         &[],
     );
+}
+
+fn chosen_branches(keepers: usize) -> Scenario {
+    Scenario {
+        writes: [&[PAYMENT, PAYMENT], &[PAYMENT, BRANCH], &[]],
+        chooses_branches: true,
+        attests: false,
+        rollbacks: 0,
+        goal: |world| world.published().count() > 0 && world.losses[0].is_some(),
+        ..recovery(keepers)
+    }
+}
+
+#[test]
+fn operators_take_a_branch_that_is_known_to_be_released_or_else_admit_a_loss() {
+    let needed = [
+        (DeadBranchesPartFromARelease, NOTHING_LOST),
+        (LossBeginsWhereBranchesPart, NOTHING_LOST),
+    ];
+    check(&chosen_branches(3), &needed);
+    let beside_a_dead_branch = Scenario {
+        writes: [&[PAYMENT], &[BRANCH, BRANCH], &[]],
+        goal: |world| {
+            let is_proven = |run: &Attempt| matches!(run, Attempt::Recording(it, _) if it.has_rivals && it.loss_after.is_none());
+            world.runs.iter().any(is_proven)
+        },
+        ..chosen_branches(5)
+    };
+    check(&beside_a_dead_branch, &[]);
+}
+
+#[test]
+fn a_choice_among_branches_outlasts_a_rollback_and_a_second_run() {
+    let scenario = Scenario {
+        writes: [&[PAYMENT], &[BRANCH], &[]],
+        ..chosen_branches(3)
+    };
+    let rolled_back = Scenario {
+        rollbacks: 1,
+        attests: true,
+        ..scenario.clone()
+    };
+    check(&rolled_back, &[]);
+    let runs = &[First, First];
+    check(&Scenario { runs, ..scenario }, &[]);
 }
 
 #[test]

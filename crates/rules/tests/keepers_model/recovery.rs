@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kedge_rules::fence::{Ballot, adopted};
-use kedge_rules::keepers::{Grounds, Report, Reports, Starts, choose};
+use kedge_rules::keepers::{Grounds, Report, Reports, Starts, choose, choose_by_hand};
 
 use crate::log::{Block, Log};
-use crate::scenario::{Mistake, Run, Scenario, Step};
-use crate::world::{Attempt, By, LEADERS, Word, Words, World};
+use crate::scenario::{Mistake, Run, Scenario, Step, Telling};
+use crate::world::{Attempt, By, LEADERS, Word, Words, World, id};
 
 pub fn ballot(run: usize) -> Ballot {
     Ballot {
@@ -21,21 +21,36 @@ fn mint(run: usize, log: Log) -> Log {
     log.then(run as Block + 1)
 }
 
+/// Each keeper is asked about every end and every release that any has shown.
 fn reports(words: &Words) -> Reports {
+    let log_of = |word: &Word| (word.answer.end).map_or(Log::EMPTY, |end| Log::with_root(end.root));
+    let released = |word: &Word| word.report.as_ref().map_or(Log::EMPTY, |it| it.2);
     let report = |word: &Word| {
-        let log = word
-            .answer
-            .end
-            .map_or(Log::EMPTY, |end| Log::with_root(end.root));
-        let ends = words.iter().filter_map(|other| other.answer.end);
-        Report {
+        let mut report = Report {
             answer: word.answer.clone(),
-            keepers: word.report.clone().unwrap_or_default().1,
-            holds: ends
-                .filter(|end| log.has_root(end.root))
-                .map(|end| end.checkpoint())
-                .collect(),
+            keepers: word
+                .report
+                .as_ref()
+                .map(|it| it.1.clone())
+                .unwrap_or_default(),
+            holds: Default::default(),
+        };
+        let (log, asked) = (
+            log_of(word),
+            words.iter().flat_map(|it| [log_of(it), released(it)]),
+        );
+        for point in asked.filter(|it| *it != Log::EMPTY) {
+            if log.holds(point) {
+                report.holds.insert(point.checkpoint());
+            } else if point.checkpoint().seqno <= log.checkpoint().seqno {
+                report.note_lack(point.checkpoint());
+                report.holds.extend(log.prefixes().map(Log::checkpoint));
+            }
         }
+        if released(word) != Log::EMPTY {
+            report.note_release(released(word).checkpoint());
+        }
+        report
     };
     words
         .iter()
@@ -69,18 +84,27 @@ impl Scenario {
                 steps.extend(up.map(|keeper| Step::Withdraw { run, keeper }))
             }
             Attempt::Fencing if self.parent(world, run).is_some() => {
-                let fence = |understates| {
+                let fence = |telling| {
                     move |keeper| Step::Fence {
                         run,
                         keeper,
-                        understates,
+                        telling,
                     }
                 };
-                steps.extend(up.map(fence(false)));
-                steps.extend(words.iter().nth(1).map(|_| Step::Choose { run }));
+                let choose = |preferred| Step::Choose { run, preferred };
+                steps.extend(up.clone().map(fence(Telling::End)));
+                steps.extend(words.iter().nth(1).map(|_| choose(None)));
+                if self.chooses_branches {
+                    steps.extend(up.clone().map(fence(Telling::Release)));
+                    steps.extend(
+                        up.filter(|it| words.of(*it).is_some())
+                            .map(Some)
+                            .map(choose),
+                    );
+                }
                 match self.mistake {
                     Some(Mistake::Understating) => {
-                        steps.extend(self.victims.iter().copied().map(fence(true)))
+                        steps.extend(self.victims.iter().copied().map(fence(Telling::TooLittle)))
                     }
                     Some(Mistake::LosslessWithoutKeepers) if run == 0 => {
                         steps.push(Step::GoWithoutKeepers { run })
@@ -103,7 +127,7 @@ impl Scenario {
         }
     }
 
-    pub fn fence(&self, world: &mut World, run: usize, at: usize, understates: bool) -> Option<()> {
+    pub fn fence(&self, world: &mut World, run: usize, at: usize, telling: Telling) -> Option<()> {
         let parent = self.parent(world, run)?;
         (world.keepers[at].standing.identity == parent.identity()).then_some(())?;
         let keepers = self.in_force(world, world.keepers[at].log);
@@ -114,35 +138,39 @@ impl Scenario {
         if self.follows_reports && world.was_fenced_rightly.is_none() {
             world.was_fenced_rightly = Some(by == By::Operators || world.is_silent());
         }
+        let is_released = |part: &Log| world.released().any(|it| it.holds(*part));
+        let released = world.keepers[at].log.prefixes().find(is_released);
+        let released = (released.filter(|_| telling == Telling::Release)).unwrap_or(Log::EMPTY);
         let keeper = world.keeper(at);
         // A refusal may change the standing too.
         if keeper.standing.fence(ballot(run), by).is_err() {
             return Some(());
         }
         let mut word = keeper.word();
-        word.report = Some((keeper.standing.ending.clone()?.fence, keepers));
-        if understates {
+        word.report = Some((keeper.standing.ending.clone()?.fence, keepers, released));
+        if telling == Telling::TooLittle {
             word.answer.end = parent.end();
         }
         world.words[LEADERS + run].note(word);
         Some(())
     }
 
-    pub fn choose(&self, world: &mut World, run: usize) -> Option<()> {
+    pub fn choose(&self, world: &mut World, run: usize, preferred: Option<usize>) -> Option<()> {
         let words = world.words[LEADERS + run].clone();
         let may_lie = self.runs[run] == Run::Automatic;
         let is_attested = self.attests && (may_lie || !words.iter().any(|word| word.is_restored));
-        let choice = choose(
-            self.parent(world, run)?.identity(),
-            &reports(&words),
-            is_attested,
-        )
-        .ok()?;
+        let (parent, reports) = (self.parent(world, run)?.identity(), reports(&words));
+        let choice = match self.chooses_branches && !may_lie {
+            true => choose_by_hand(parent, &reports, is_attested, preferred.map(id)),
+            false => choose(parent, &reports, is_attested),
+        };
+        let choice = choice.ok()?;
+        world.losses[run] = choice.loss_after;
         (choice.grounds == Grounds::Margin || !self.needs_margin).then_some(())?;
         let fences = words
             .iter()
             .flat_map(|word| &word.report)
-            .map(|(fence, _)| fence);
+            .map(|(fence, ..)| fence);
         let own = mint(run, Log::with_root(choice.end.root));
         world.runs[run] = Attempt::Recording(Arc::new(choice), *adopted(fences).unwrap_or(&own));
 
@@ -174,7 +202,9 @@ impl Scenario {
             .standing
             .record(ballot(run), successor, &reports)
             .ok()?;
-        if self.mistake != Some(Mistake::RecordingWithoutTheLog) {
+        // A branch, or what lies beyond the chosen end, stays until the keeper follows the successor.
+        let stays = self.chooses_branches && !successor.holds(keeper.log);
+        if self.mistake != Some(Mistake::RecordingWithoutTheLog) && !stays {
             keeper.log = successor.before_last();
         }
         let mut word = keeper.word();

@@ -11,7 +11,8 @@ use crate::keeper::{Image, awake, founder};
 use crate::log::{Block, Log};
 use crate::world::{Attempt, LEADERS, Leader, World, id};
 
-pub const NOTHING_LOST: &str = "a successor holds all that its parent released";
+pub const NOTHING_LOST: &str =
+    "a successor holds all that its parent released, up to any loss that it admits";
 pub const STILL_KEPT: &str = "no majority counts without all that was released";
 pub const ONE_HISTORY: &str = "no rival entries are released";
 pub const FRESH_READS: &str = "a read shows all that was released before it arrived";
@@ -62,6 +63,8 @@ pub struct Scenario {
     pub must_finish: bool,
     /// Whether operators attest disks, which they do only truly, and nodes claim that they have.
     pub attests: bool,
+    /// Whether operators choose among rival branches, and accept any loss that this takes.
+    pub chooses_branches: bool,
     /// Whether a run waits for more than a bare majority.
     pub needs_margin: bool,
     /// The keepers that faults may strike. The others are like one of these.
@@ -103,6 +106,7 @@ impl Scenario {
             follows_reports: false,
             must_finish: false,
             attests: false,
+            chooses_branches: false,
             needs_margin: false,
             victims: &[0],
             restarts: 0,
@@ -130,6 +134,15 @@ impl Scenario {
     }
 }
 
+/// What a keeper tells a recovery of its log.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Telling {
+    /// Only its end, since it has heard of no release.
+    End,
+    Release,
+    TooLittle,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Step {
     Commit {
@@ -145,10 +158,11 @@ pub enum Step {
     Fence {
         run: usize,
         keeper: usize,
-        understates: bool,
+        telling: Telling,
     },
     Choose {
         run: usize,
+        preferred: Option<usize>,
     },
     GoWithoutKeepers {
         run: usize,
@@ -217,6 +231,7 @@ impl Model for Scenario {
             damages_left: self.damaged.len() as u8,
             set_asides_left: self.set_asides,
             has_read_stale: false,
+            losses: Default::default(),
             was_fenced_rightly: None,
         }]
     }
@@ -255,9 +270,9 @@ impl Model for Scenario {
             Step::Fence {
                 run,
                 keeper,
-                understates,
-            } => self.fence(world, run, keeper, understates)?,
-            Step::Choose { run } => self.choose(world, run)?,
+                telling,
+            } => self.fence(world, run, keeper, telling)?,
+            Step::Choose { run, preferred } => self.choose(world, run, preferred)?,
             Step::GoWithoutKeepers { run } => world.go_without_keepers(run)?,
             Step::Record { run, keeper } => self.record(world, run, keeper)?,
             Step::Withdraw { run, keeper } => world.withdraw(run, keeper)?,
@@ -282,7 +297,7 @@ impl Model for Scenario {
         vec![
             Property::always(NOTHING_LOST, |_, world: &World| {
                 all_pairs(world.published(), world.released(), |successor, log| {
-                    successor.holds(log) || log.holds(successor)
+                    successor.holds(world.promised(successor, log)) || log.holds(successor)
                 })
             }),
             Property::always(STILL_KEPT, |scenario: &Self, world: &World| {
@@ -296,7 +311,14 @@ impl Model for Scenario {
                 })
             }),
             Property::always(ONE_HISTORY, |_, world: &World| {
-                all_pairs(world.released(), world.released(), Log::agrees_with)
+                // A successor's leader begins with all that its link has taken.
+                let beside = |log: Log, other: Log| match other.epoch() > log.epoch() {
+                    true => world.promised(other.opening(), log),
+                    false => log,
+                };
+                all_pairs(world.released(), world.released(), |one, other| {
+                    beside(one, other).agrees_with(beside(other, one))
+                })
             }),
             Property::always(FRESH_READS, |_, world: &World| !world.has_read_stale),
             Property::always(ONE_SUCCESSOR, |_, world: &World| {
@@ -305,7 +327,9 @@ impl Model for Scenario {
             Property::always(RECORDS_HAVE_LOGS, |_, world: &World| {
                 world.keepers.iter().all(|keeper| {
                     let mut records = keeper.standing.ending.iter().flat_map(|it| it.fence.record);
-                    records.all(|(_, successor)| keeper.log.holds(successor.before_last()))
+                    // One on another branch has stored it beside its own.
+                    let has = |log| keeper.log.holds(log) || !keeper.log.agrees_with(log);
+                    records.all(|(_, successor)| has(successor.before_last()))
                 })
             }),
             Property::always(ONLY_AFTER_SILENCE, |_, world: &World| {

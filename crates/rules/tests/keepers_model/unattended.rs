@@ -9,7 +9,7 @@ use kedge_rules::keepers::Fenced;
 use kedge_rules::keepers::unattended::{Reported, Vigil, authorise};
 
 use crate::recovery::ballot;
-use crate::scenario::{Run, Scenario, Step};
+use crate::scenario::{Run, Scenario, Step, Telling};
 use crate::world::{Attempt, MOST_RUNS, World, id};
 
 /// A keeper's last report.
@@ -145,8 +145,8 @@ impl Scenario {
         world.let_reports_lapse();
         all.clone().for_each(|at| _ = world.report(at, is_closed));
         all.clone()
-            .for_each(|at| _ = scenario.fence(&mut world, last, at, false));
-        scenario.choose(&mut world, last);
+            .for_each(|at| _ = scenario.fence(&mut world, last, at, Telling::End));
+        scenario.choose(&mut world, last, None);
         all.for_each(|at| _ = scenario.record(&mut world, last, at));
         world.published().next().is_some()
     }

@@ -11,6 +11,7 @@ use kedge_rules::fence::Fence;
 use kedge_rules::keepers::{Answer, Authority, Choice, Standing, Waking};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
+use kedge_trust::Seqno;
 
 use crate::log::Log;
 use crate::unattended::Silence;
@@ -64,8 +65,8 @@ impl Keeper {
 #[derive(Debug, Clone, PartialEq)]
 pub struct Word {
     pub answer: Answer,
-    /// Its fence and its lists, until the run has chosen.
-    pub report: Option<(Fence<Log>, Quorum)>,
+    /// Its fence, its lists and what it knows to be released, until the run has chosen.
+    pub report: Option<(Fence<Log>, Quorum, Log)>,
     pub has_recorded: bool,
     pub is_restored: bool,
 }
@@ -123,6 +124,8 @@ pub struct World {
     pub damages_left: u8,
     pub set_asides_left: u8,
     pub has_read_stale: bool,
+    /// The loss that the link of each run's own successor admits.
+    pub losses: [Option<Seqno>; MOST_RUNS],
     /// Whether the very first fence was the operators', or followed a majority's silence.
     pub was_fenced_rightly: Option<bool>,
 }
@@ -141,6 +144,13 @@ impl World {
             Attempt::Published(successor) => Some(*successor),
             _ => None,
         })
+    }
+
+    /// As much of `log` as `successor` claims to hold.
+    pub fn promised(&self, successor: Log, log: Log) -> Log {
+        let after = self.losses[successor.last() as usize - 1];
+        let is_promised = |it: &Log| after.is_none_or(|after| it.checkpoint().seqno <= after);
+        log.prefixes().find(is_promised).unwrap_or(Log::EMPTY)
     }
 
     pub fn released(&self) -> impl Iterator<Item = Log> + Clone {
@@ -199,7 +209,14 @@ impl Hash for World {
             match run {
                 Attempt::Fencing => 0.hash(hasher),
                 Attempt::Recording(choice, successor) => {
-                    (1, choice.grounds, &choice.keepers, successor).hash(hasher);
+                    (
+                        1,
+                        choice.grounds,
+                        &choice.keepers,
+                        choice.has_rivals,
+                        successor,
+                    )
+                        .hash(hasher);
                 }
                 Attempt::Published(successor) => (2, successor).hash(hasher),
             }
@@ -214,6 +231,7 @@ impl Hash for World {
             self.leaders,
             left,
             self.has_read_stale,
+            self.losses,
             self.was_fenced_rightly,
         )
             .hash(hasher);

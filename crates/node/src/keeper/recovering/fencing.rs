@@ -105,8 +105,9 @@ impl Keeper {
         approval: Option<&Proposal>,
     ) -> Result<(), Refusal> {
         let end = held.executed_end().await;
-        check_operator(held, end, operator)?;
-        self.approved_plan(held, (end, false), approval).map(drop)
+        let directory = held.log.reach.borrow().directory_at(end.seqno).clone();
+        check_operator(&directory, operator)?;
+        (self.approved_plan((held, &directory), (end, false), approval)).map(drop)
     }
 
     /// Those of `reports` that keepers of this identity have signed, if they allow a fence.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_books::Proposal;
+use kedge_books::{Directory, Proposal};
 use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::statements::certificate_hash;
@@ -31,15 +31,14 @@ pub struct Chosen {
 }
 
 impl Keeper {
-    /// Refuses unless the directory at `end` allows a recovery with that `approval`. Gives the plan, if
+    /// Refuses unless the `directory` at `end` allows a recovery with that `approval`. Gives the plan, if
     /// one is needed. Until the end `is_chosen`, the plan may be for a version that this keeper lacks.
     pub(super) fn approved_plan<'a>(
         &self,
-        held: &Held,
+        (held, directory): (&Held, &Directory),
         (end, is_chosen): (End, bool),
         approval: Option<&'a Proposal>,
     ) -> Result<Option<&'a RecoveryPlan>, Refusal> {
-        let directory = held.log.reach.borrow().directory_at(end.seqno).clone();
         let (operators, threshold) = (directory.operators(), directory.threshold());
         if threshold.needed == 1 {
             return Ok(None);
@@ -77,17 +76,21 @@ impl Keeper {
     }
 }
 
-/// Refuses unless the directory at `end` lists `key` as an operator's.
-pub fn check_operator(held: &Held, end: End, key: Fingerprint) -> Result<(), Refusal> {
-    let operators = held.log.reach.borrow().directory_at(end.seqno).operators();
-    operators.contains(&key).then_some(()).ok_or_else(|| {
-        let message = format!("its ledger does not list key {key} as an operator's");
-        Refusal::new(Code::NotAdmitted, message)
-    })
+/// Refuses unless `directory` lists `key` as an operator's.
+pub fn check_operator(directory: &Directory, key: Fingerprint) -> Result<(), Refusal> {
+    directory
+        .operators()
+        .contains(&key)
+        .then_some(())
+        .ok_or_else(|| {
+            let message = format!("its ledger does not list key {key} as an operator's");
+            Refusal::new(Code::NotAdmitted, message)
+        })
 }
 
-/// Chooses from the reports that listed keepers signed behind this attempt's fence.
-pub fn choose(held: &Held, grounds: &KeeperGrounds, is_attested: bool) -> Result<Chosen, Refusal> {
+/// Chooses from the reports that listed keepers signed behind this attempt's fence. Only people can
+/// attest that no disk was restored, or choose among branches: that of the first source.
+pub fn choose(held: &Held, grounds: &KeeperGrounds, is_automatic: bool) -> Result<Chosen, Refusal> {
     let identity = held.log.ledger.identity;
     let signed = grounds.words.iter().take(MOST_WORDS).filter_map(|word| {
         let (said, answer) = (&word.statement, &word.statement.report.answer);
@@ -105,7 +108,11 @@ pub fn choose(held: &Held, grounds: &KeeperGrounds, is_attested: bool) -> Result
     listed.extend(known.iter().flat_map(|word| word.report.keepers.voters()));
     words.retain(|id, _| listed.contains(id));
     let reports = Reports::from_iter(words.iter().map(|(id, word)| (*id, word.report.clone())));
-    let choice = keepers::choose(identity, &reports, is_attested);
+    let holder = grounds.sources.first().map(|it| ReplicaId::of(&it.key));
+    let choice = match is_automatic {
+        true => keepers::choose(identity, &reports, false),
+        false => keepers::choose_by_hand(identity, &reports, grounds.is_attested, holder),
+    };
     Ok(Chosen {
         choice: choice
             .map_err(|_| invalid("the keepers' reports do not prove any log to be whole"))?,
@@ -122,22 +129,22 @@ pub fn choice_behind(held: &Held, successor: &KeptSuccessor) -> Result<Choice, R
     if (grounds.words.iter()).any(|it| it.statement.runner.is_some() != is_automatic) {
         return Err(invalid("it is untrue about who asked for it"));
     }
-    let chosen = choose(held, grounds, grounds.is_attested && !is_automatic)?;
+    let chosen = choose(held, grounds, is_automatic)?;
     match chosen.adopted {
         Some(_) => Err(invalid("another successor may be final")),
         None => Ok(chosen.choice),
     }
 }
 
-/// Refuses `successor` unless it is what the `plan` and the `choice` allow. That it follows from the
-/// chosen log is checked as it is stored.
+/// Refuses `successor` unless it is what the `plan`, the `choice` and the `directory` at its end allow.
+/// That it follows from the chosen log is checked as it is stored.
 pub fn check_successor(
-    held: &Held,
+    directory: &Directory,
     choice: &Choice,
     plan: Option<&RecoveryPlan>,
     successor: &KeptSuccessor,
 ) -> Result<(), Refusal> {
-    let (end, grounds) = (choice.end.seqno, choice.grounds);
+    let grounds = choice.grounds;
     let KeptSuccessor {
         opening,
         lineage,
@@ -145,7 +152,6 @@ pub fn check_successor(
         is_automatic,
         ..
     } = successor;
-    let directory = held.log.reach.borrow().directory_at(end).clone();
     let (certificate, voters) = (
         Anchor::from_pem(lineage.certificate.as_bytes())?,
         successor.replicas(),
@@ -201,8 +207,8 @@ pub fn check_successor(
         lineage,
     };
     match is_automatic {
-        true => opening.check_automatic(&held.log.ledger.identity, &directory, grounds),
-        false => opening.check(&held.log.ledger.identity, &directory, plan),
+        true => opening.check_automatic(&choice.identity, directory, grounds),
+        false => opening.check(&choice.identity, directory, plan),
     }
     .map_err(invalid)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
-use kedge_books::Member;
+use kedge_books::{Directory, Member};
 use kedge_local::{Goal, Loaded};
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{KeeperGrounds, KeeperRecord, KeeperRecorded};
@@ -29,6 +29,8 @@ const HEAD_START: Duration = Duration::from_millis(200);
 pub struct EndedEpoch {
     end: End,
     finished: Finished,
+    /// As it is at that end.
+    directory: Arc<Directory>,
     /// The opening that was last stored after it, and its identity's chain.
     stored: Option<(FirstSegment, Chain)>,
 }
@@ -42,9 +44,8 @@ impl Keeper {
     ) -> Result<(), Refusal> {
         let mut slot = self.recovering.ended.lock().await;
         let chosen = self.admit(runner, identity, grounds).await?;
-        self.reach(&mut slot, &chosen.choice, grounds).await?;
-        *slot = Some(self.end_epoch(slot.take(), &chosen.choice, grounds).await?);
-        Ok(())
+        let (choice, has_rivals) = (&chosen.choice, chosen.choice.has_rivals);
+        (self.reach(&mut slot, (choice, has_rivals), grounds).await).map(drop)
     }
 
     /// An earlier attempt's successor may be final, and goes first. It is judged like a new one, by the
@@ -81,19 +82,22 @@ impl Keeper {
             _ => {}
         }
         let first = judging::choice_behind(&*self.held(&identity)?, &successor)?;
-        let held = self.reach(&mut slot, &first, &grounds).await?;
+        let has_rivals = first.has_rivals || choice.has_rivals;
+        let directory = self
+            .reach(&mut slot, (&first, has_rivals), &grounds)
+            .await?;
         if let Runner::Operator(key) = runner
             && is_of_this_attempt
         {
-            judging::check_operator(&held, first.end, key)?;
+            judging::check_operator(&directory, key)?;
         }
-        let approval = successor.grounds.approval.as_ref();
+        let (held, approval) = (self.held(&identity)?, successor.grounds.approval.as_ref());
         let plan = match successor.is_automatic {
             true => None,
-            false => self.approved_plan(&held, (first.end, true), approval)?,
+            false => self.approved_plan((&held, &directory), (first.end, true), approval)?,
         };
-        judging::check_successor(&held, &first, plan, &successor)?;
-        let mut ended = self.end_epoch(slot.take(), &first, &grounds).await?;
+        judging::check_successor(&directory, &first, plan, &successor)?;
+        let mut ended = slot.take().expect("the chosen log was reached");
         let (disk, opening) = (self.host.setup.disk.clone(), successor.opening.clone());
         let storing = offload(move || {
             let chain = ended.finished.store(&*disk, &anchor, &opening);
@@ -200,38 +204,40 @@ impl Keeper {
         if runner.is_automatic() && self.runner().map(Runner::Node) != Some(runner) {
             return Err(Refusal::superseded());
         }
-        // Only people can attest that no disk was restored.
-        judging::choose(
-            &held,
-            grounds,
-            grounds.is_attested && !runner.is_automatic(),
-        )
+        judging::choose(&held, grounds, runner.is_automatic())
     }
 
-    /// Syncs and executes the chosen log as this keeper's own. One on another branch cannot, and is
-    /// not needed: it is no witness.
+    /// Ends the epoch with the chosen log, into `slot`, and gives the directory there.
+    ///
+    /// It syncs and executes that log as its own. One on another branch cannot, and is not needed unless the
+    /// choice `has_rivals`. It then restores the log beside its own, which stays until the successor is final.
+    /// If it gave that up, and the run were killed, the next would find no rival and say that nothing is lost.
     async fn reach(
         &self,
         slot: &mut Option<EndedEpoch>,
-        choice: &Choice,
+        (choice, has_rivals): (&Choice, bool),
         grounds: &KeeperGrounds,
-    ) -> Result<Arc<Held>, Refusal> {
-        if slot.as_ref().is_some_and(|ended| ended.end == choice.end) {
-            return self.held(&choice.identity);
+    ) -> Result<Arc<Directory>, Refusal> {
+        if let Some(ended) = slot.as_ref().filter(|ended| ended.end == choice.end) {
+            let directory = ended.directory.clone();
+            return self.begin_rest(choice.identity).await.map(|()| directory);
         }
         *slot = None;
         self.end_rest().await?;
         let held = self.until_held(&choice.identity).await?;
         self.fetch_from_any(&held, choice.end, grounds).await;
         let executed = held.log.settle().await.executed;
-        if executed >= Some(choice.end) && held.holds(choice.end.checkpoint()).await == Some(true) {
-            return Ok(held);
+        let is_own =
+            executed >= Some(choice.end) && held.holds(choice.end.checkpoint()).await == Some(true);
+        if !is_own && !has_rivals {
+            let message = format!(
+                "no other keeper gives it the log up to seqno {}",
+                choice.end.seqno
+            );
+            return Err(Refusal::new(Code::LogUnavailable, message));
         }
-        let message = format!(
-            "no other keeper gives it the log up to seqno {}",
-            choice.end.seqno
-        );
-        Err(Refusal::new(Code::LogUnavailable, message))
+        let ended = self.end_epoch((choice, is_own), grounds).await?;
+        Ok(slot.insert(ended).directory.clone())
     }
 
     /// Syncs the log up to `end`. Each source has a head start on the next, so a silent one costs only that.
@@ -249,14 +255,10 @@ impl Keeper {
 
     async fn end_epoch(
         &self,
-        earlier: Option<EndedEpoch>,
-        choice: &Choice,
+        (choice, is_own): (&Choice, bool),
         grounds: &KeeperGrounds,
     ) -> Result<EndedEpoch, Refusal> {
         self.begin_rest(choice.identity).await?;
-        if let Some(earlier) = earlier.filter(|it| it.end == choice.end) {
-            return Ok(earlier);
-        }
         let goal = Goal {
             anchor: Anchor::clone(&self.anchor.load()),
             end: choice.end.into(),
@@ -269,6 +271,7 @@ impl Keeper {
             options: Options::default(),
         };
         let own = self.held(&choice.identity)?.log.ledger.tail();
+        let own = own.filter(|_| is_own);
         let drafting = own
             .as_ref()
             .and_then(|own| self.ledger.begin_draft(own, goal.end));
@@ -283,6 +286,7 @@ impl Keeper {
             .flatten();
         Ok(EndedEpoch {
             end: choice.end,
+            directory: finished.executor.committed().directory(),
             finished,
             stored: None,
         })

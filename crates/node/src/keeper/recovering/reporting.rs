@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_local::end_of;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{KeeperLook, KeeperReport, KeepersWord, Outlook, Settings};
 use kedge_rules::fence::Fence;
-use kedge_rules::keepers::Report;
+use kedge_rules::keepers::{End, Report};
 use kedge_rules::strength::full_strength;
-use kedge_store::ReplicaId;
+use kedge_store::{Index, ReplicaId};
 use kedge_tasks::offload;
 use kedge_trust::{Checkpoint, Code, Fingerprint, Signed};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -26,6 +27,33 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(100);
 const SUPPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// An old point may lie in an archive that hangs.
 const COMPARE_TIMEOUT: Duration = Duration::from_secs(5);
+/// So many blocks before a rival's end are named, of which the rival then says which it holds.
+const BLOCKS_NAMED: usize = 256;
+
+impl Held {
+    /// Adds what shows whether the log up to `end` was released, and where it parts from those that it `lacks`.
+    fn tell_branches_apart(&self, report: &mut Report, end: End, lacks: &BTreeSet<Checkpoint>) {
+        let released = self.log.released_end().map(|it| it.checkpoint());
+        if let Some(point) = (released.max(self.released_before)).filter(|it| it.seqno <= end.seqno)
+        {
+            report.note_release(point);
+        }
+        lacks.iter().for_each(|point| report.note_lack(*point));
+        let Some(rival) = lacks.first() else { return };
+        let (ledger, window) = (&self.log.ledger, self.log.ledger.window.read());
+        let ends = window
+            .range(Index::after(window.base()).0..u64::MAX)
+            .filter_map(end_of);
+        let ends = Vec::from_iter(ends.take_while(|it| it.seqno < rival.seqno));
+        let latest = ends.iter().rev().take(BLOCKS_NAMED).map(End::checkpoint);
+        let inherited = ledger.chain.links().last().map(|link| Checkpoint {
+            seqno: link.claims().last,
+            root: link.claims().root,
+        });
+        let first = ends.first().map(End::checkpoint);
+        report.holds.extend(latest.chain(first).chain(inherited));
+    }
+}
 
 impl Keeper {
     pub(super) async fn be_looked_at(
@@ -126,6 +154,12 @@ impl Keeper {
             }
         }
         let (directory, keepers) = (reach.directory_at(end.seqno), held.lists_at(end.seqno));
+        let mut report = Report {
+            answer,
+            keepers: keepers.clone(),
+            holds,
+        };
+        held.tell_branches_apart(&mut report, end, &lacks);
         let lists = directory.lineage().keeper_lists_of(&ledger.identity);
         let listed = lists.iter().rev().flat_map(|list| &list.keepers);
         let listed = listed.filter(|one| keepers.contains(&ReplicaId::of(&one.key)));
@@ -143,11 +177,7 @@ impl Keeper {
             outlook: Outlook::of(directory, ledger.chain.links().last()),
             lineage: stance.note.lineage.clone(),
             word: Signed::new(KeepersWord {
-                report: Report {
-                    answer,
-                    keepers,
-                    holds,
-                },
+                report,
                 runner: (stance.note.standing.ending.as_ref()).and_then(|it| it.authority.runner()),
                 fence: fence.map(|fence| Fence {
                     ballot: fence.ballot,

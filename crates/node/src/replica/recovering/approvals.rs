@@ -14,8 +14,8 @@ use kedge_rules::admission::OperatorsView;
 use kedge_rules::approvals::{self, Subject};
 use kedge_tasks::gather;
 use kedge_trust::{
-    Anchor, ApprovedPlan, BanksFollow, Code, Completeness, Fingerprint, Format, Lineage, Link,
-    RecoveryPlan, Statement, Term,
+    Anchor, ApprovedPlan, BanksFollow, Code, Fingerprint, Format, Lineage, Link, RecoveryPlan,
+    Statement, Term,
 };
 use tokio::time::timeout;
 
@@ -240,14 +240,7 @@ impl Replica {
         let adds_nothing = (step.changes.is_empty() || step.changes.iter().cloned().eq(keepers))
             && !step.replace_keys
             && (&step.sites, step.sites_needed) == (&plan.placements(), plan.sites_needed);
-        let has_keepers = finished
-            .executor
-            .committed()
-            .directory()
-            .keeper_list(&identity)
-            .is_some();
-        let is_loss = matches!(step.completeness, Completeness::LossAccepted { .. });
-        let leaves_keepers = has_keepers && is_loss || !step.changes.is_empty();
+        let leaves_keepers = !step.changes.is_empty();
         if !adds_nothing
             || (leaves_keepers && !plan.is_without_keepers())
             || !approvals::is_as_planned(plan, &step.replicas, step.completeness)

@@ -80,10 +80,8 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
     let dismissed = mirrors.map(|mirror| Change::RemoveMirror {
         name: mirror.name.clone(),
     });
-    // A drill or an import must not feed the real service's keepers. And keepers follow no loss, so a
-    // successor that listed them could never acknowledge a payment.
-    let is_loss = matches!(step.completeness, Completeness::LossAccepted { .. });
-    let leaves_keepers = is_loss || is_copy || brings_keepers(step);
+    // A drill or an import must not feed the real service's keepers.
+    let leaves_keepers = is_copy || brings_keepers(step);
     let dismissed = dismissed.chain(old.keepers().filter(|_| leaves_keepers).map(|keeper| {
         Change::RemoveKeeper {
             name: keeper.name.clone(),

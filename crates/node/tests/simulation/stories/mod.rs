@@ -20,6 +20,7 @@ mod pauses;
 mod planned_stops;
 mod power;
 mod replacements;
+mod rival_branches;
 mod rivals;
 mod rotation;
 mod sites;

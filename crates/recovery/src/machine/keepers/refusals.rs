@@ -16,7 +16,7 @@ use crate::round::{Obstacle, Round};
 
 const LAST_RESORT: &str = "take the last resort: start three keepers or more on empty disks, and add \
                            --without-keepers, which records a possible loss";
-const ATTEST: &str = "their administrators, and if none of those disks was restored or damaged, \
+pub(super) const ATTEST: &str = "their administrators, and if none of those disks was restored or damaged, \
                       attest to that with --disks-intact";
 
 impl Machine {
@@ -69,7 +69,7 @@ impl Machine {
         ]
         .join("\n");
         let reasons = reasons.trim_matches('\n');
-        let attested = keepers::choose(anchor.fingerprint(), &words, true);
+        let attested = keepers::choose_by_hand(anchor.fingerprint(), &words, true, None);
         if let Some(refusal) = round.refused(Obstacle::TurnedAway) {
             let message = format!("too few keepers accept this recovery.\n{reasons}");
             return Refusal::new(refusal.code, message);
@@ -85,9 +85,13 @@ impl Machine {
                  got it. So the keepers vouch for no payment. Bring the replicas back, or \
                  {LAST_RESORT}"
             ),
-            PossibleLoss::Conflict if attested.is_ok() => format!(
-                "the keepers hold rival histories. A majority holds one of them, but has restarted \
-                 since, and cannot prove that it never held the other.\n{reasons}\nAsk {ATTEST}"
+            PossibleLoss::Conflict if self.is_unattended() => format!(
+                "the keepers hold rival histories, among which only operators may choose.\n{reasons}\n\
+                 Bring the other keepers back, or run a recovery by hand"
+            ),
+            PossibleLoss::Conflict => format!(
+                "the keepers hold rival histories with different lists of keepers.\n{reasons}\nBring \
+                 the other keepers back"
             ),
             _ if attested.is_ok() => format!(
                 "a bare majority of the keepers answers with whole ledgers, and not all of those have \
@@ -97,10 +101,6 @@ impl Machine {
                 "every keeper answers, and too few of them vouch for any one history.\n{reasons}\nIf \
                  they have only just started, run this again. Otherwise put back their latest disks, \
                  or {LAST_RESORT}"
-            ),
-            PossibleLoss::Conflict => format!(
-                "the keepers hold rival histories, either of which may have been acknowledged.\n\
-                 {reasons}\nBring the other keepers back. If they are gone for good, {LAST_RESORT}"
             ),
             PossibleLoss::TooFew { heard, of } => format!(
                 "only {heard} of the {} keepers answer with their ledgers.\n{reasons}\nBring more of \
@@ -144,6 +144,10 @@ impl Machine {
     /// Most keepers are restored from one night's images, and agree with each other. A replica has the
     /// service's signature on later payments. The link would say that nothing is lost.
     pub(super) fn check_not_outrun(&self, kept: &Kept, is_fenced: bool) -> Result<(), Refusal> {
+        // The loss that is accepted covers all that follows the parting.
+        if kept.choice.loss_after.is_some() {
+            return Ok(());
+        }
         let is_serving =
             |it: &DiskReport| it.fence.is_none() && it.log_summary.iter().any(|log| log.cleared);
         let is_growing = !is_fenced && self.rounds.looks.answers.values().any(is_serving);

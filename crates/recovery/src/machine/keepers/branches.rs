@@ -1,0 +1,133 @@
+//! What an operator's recovery does when the keepers hold rival branches. It goes through them, with a
+//! loss that he accepts if no release tells the branches apart.
+
+use kedge_protocol::Refusal;
+use kedge_restore::Warning;
+use kedge_rules::keepers::{self, PossibleLoss, Report};
+use kedge_trust::{Checkpoint, Code};
+
+use super::Kept;
+use super::refusals::ATTEST;
+use crate::machine::Machine;
+use crate::machine::choose::Choice;
+use crate::machine::refusals::grouped;
+use crate::outcome::{LossToAccept, Refused};
+
+impl Machine {
+    fn is_conflict(&self, is_fenced: bool) -> bool {
+        let (plan, words) = (&self.plan, self.keepers_words(is_fenced));
+        let chosen = keepers::choose(
+            plan.anchor.fingerprint(),
+            &words,
+            plan.attestation.disks_intact,
+        );
+        chosen == Err(PossibleLoss::Conflict)
+    }
+
+    /// All that the keepers have shown of their logs, if those may be rivals. Each says which it holds.
+    pub(super) fn points_of_branches(&self) -> Vec<Checkpoint> {
+        let are_rivals = |is_fenced: &bool| !self.is_unattended() && self.is_conflict(*is_fenced);
+        let words = [false, true].into_iter().filter(are_rivals);
+        let words = words.flat_map(|is_fenced| self.keepers_words(is_fenced).into_values());
+        words
+            .flat_map(|word| Vec::from_iter(word.points()))
+            .collect()
+    }
+
+    /// The branch to take, if it is rival branches that keep the reports from proving a log whole. With a
+    /// loss, that is the one with the operator's floor, or else with the last release that a machine shows.
+    pub(super) fn choose_branch(&self, is_fenced: bool, is_attested: bool) -> Option<Kept> {
+        let words = self.keepers_words(is_fenced);
+        let furthest_with = |point: Checkpoint| {
+            let holders = words.values().filter(|word| word.has(&point));
+            (holders.max_by_key(|word| word.answer.end)).map(|word: &Report| word.answer.keeper)
+        };
+        let shown = self.shown_by_machines(is_fenced).max();
+        let is_on_all = |point: &Checkpoint| words.values().all(|word| word.has(point));
+        let wanted = self.plan.floor.or(shown).filter(|it| !is_on_all(it));
+        let (identity, preferred) = (
+            self.plan.anchor.fingerprint(),
+            wanted.and_then(furthest_with),
+        );
+        let choice = keepers::choose_by_hand(identity, &words, is_attested, preferred).ok()?;
+        let mut reports = self.keeper_reports(is_fenced).answers.clone();
+        reports.retain(|id, _| words.contains_key(id));
+        (!self.is_unattended()).then_some(Kept { choice, reports })
+    }
+
+    /// Refuses a branch whose loss the operator has not accepted. An earlier attempt's record settles that.
+    pub(super) fn check_loss_is_accepted(
+        &self,
+        choice: &Choice,
+        is_fenced: bool,
+    ) -> Result<(), Refused> {
+        let kept = choice.kept.as_ref().filter(|_| choice.adopts.is_none());
+        let Some((kept, last)) = kept.and_then(|kept| Some((kept, kept.choice.loss_after?))) else {
+            return Ok(());
+        };
+        if (self.plan.attestation.accept_loss_after).is_some_and(|accepted| accepted <= last) {
+            return Ok(());
+        }
+        let mut lines = vec![
+            format!(
+                "the keepers hold rival histories, which part after seqno {last}, and nothing shows \
+                 which was acknowledged."
+            ),
+            self.branches_in_words(kept),
+            self.reasons_of(self.keeper_reports(is_fenced), &self.all_keepers()),
+        ];
+        if kept.reports.len() < kept.choice.keepers.voters().len() {
+            lines.push("Bring the other keepers back, since they may show it.".into());
+        }
+        if (self.choose_branch(is_fenced, true)).is_some_and(|it| it.choice.loss_after.is_none()) {
+            lines.push(format!(
+                "A majority holds one of them, but has restarted since, and cannot prove that it never \
+                 held the other. Ask {ATTEST}."
+            ));
+        }
+        lines.push(format!(
+            "Or take the history of {} with --accept-loss-after {last}. To take another, name its end \
+             with --floor too",
+            self.plan.name(&choice.holder)
+        ));
+        lines.retain(|line| !line.is_empty());
+        let findings = self.findings(choice, choice.completeness, is_fenced);
+        Err(Refused {
+            refusal: Refusal::new(Code::TooFewKeepers, lines.join("\n")),
+            loss: Some(LossToAccept { last, findings }.into()),
+        })
+    }
+
+    pub(super) fn warning_of_branches(&self, kept: &Kept) -> Option<Warning> {
+        let fate = match kept.choice.loss_after {
+            Some(_) => "The others may have been acknowledged",
+            None => "The others were never acknowledged",
+        };
+        let message = format!(
+            "the keepers hold rival histories, so replicas were cloned or rolled back. That of {} is \
+             taken. {fate}.\n{}",
+            self.plan.name(&kept.choice.holder),
+            self.branches_in_words(kept)
+        );
+        (kept.choice.has_rivals).then(|| Warning::new(Code::HistoryDiverged, message))
+    }
+
+    fn branches_in_words(&self, kept: &Kept) -> String {
+        grouped(kept.reports.iter().filter_map(|(id, report)| {
+            let end = report.end()?;
+            Some((
+                self.plan.name(id),
+                format!("ends at {}:{}", end.seqno, end.root),
+            ))
+        }))
+    }
+
+    /// The last resort would take the longest branch, which may be the dead one.
+    pub(super) fn rivals_need_no_last_resort(&self) -> Option<Refusal> {
+        let kept = self.choose_branch(false, self.plan.attestation.disks_intact)?;
+        let is_enough = kept.choice.has_rivals && self.check_not_outrun(&kept, false).is_ok();
+        let message = "enough keepers answer. They hold rival histories, of which the last resort might \
+                       keep one that was never acknowledged. Leave out --without-keepers";
+        is_enough.then(|| Refusal::new(Code::BadSettings, message))
+    }
+}
