@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use kedge_books::Principal;
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::Warning;
+use kedge_rules::discard::Loss;
 use kedge_rules::keepers::{self, PossibleLoss};
 use kedge_store::ReplicaId;
 use kedge_trust::{Checkpoint, Code};
@@ -164,6 +165,7 @@ impl Machine {
             Ordering::Equal => *point != own,
             Ordering::Less => holder.iter().flatten().any(|it| it.lacks.contains(point)),
         };
+        self.check_no_loss_is_known(kept, is_fenced)?;
         let Some(shown) = self.shown_by_machines(is_fenced).filter(is_lacking).max() else {
             return Ok(());
         };
@@ -175,6 +177,26 @@ impl Machine {
             shown.seqno
         );
         Err(Refusal::new(Code::TooFewKeepers, message))
+    }
+
+    /// The keepers and most replicas are put back from images, and recovered. A good disk returns under the
+    /// old identity, and stops the service. The next recovery would reopen it, and never record that loss.
+    ///
+    /// Rolled-back replicas stop too, while the keepers have everything. So it must be certain that they do not.
+    fn check_no_loss_is_known(&self, kept: &Kept, is_fenced: bool) -> Result<(), Refusal> {
+        let (end, inherited) = (kept.choice.end.seqno, kept.holder().outlook.inherited);
+        let is_certain =
+            |loss: &&Loss| loss.through > end || (loss.is_exact && loss.after <= inherited);
+        let logs = (self.reports(is_fenced).answers.values()).flat_map(|it| &it.log_summary);
+        let known = logs.flat_map(|log| &log.loss).find(is_certain);
+        known.map_or(Ok(()), |Loss { after, through, witness, .. }| {
+            let message = format!(
+                "{witness} has shown acknowledged transactions after seqno {after}, up to {through}, \
+                 which the keepers' ledger does not hold. So several keepers were rolled back: bring \
+                 back their later disks, or {LAST_RESORT}"
+            );
+            Err(Refusal::new(Code::TooFewKeepers, message))
+        })
     }
 
     /// The keepers would refuse such an opening, but only behind the fence.
