@@ -177,10 +177,11 @@ impl Replica {
     }
 
     /// The operators of the identity that `caller` opens on `finished`, by its ledger, by the `views`
-    /// of nodes that it lists, and by the policy in a `mirrored` lineage.
+    /// of nodes that it lists, and by the policy in a `mirrored` lineage. If the recovery `is_kept`, the
+    /// ledger alone decides.
     pub(super) fn operators_after(
         &self,
-        caller: Fingerprint,
+        (caller, is_kept): (Fingerprint, bool),
         (finished, anchor): (&Finished, &Anchor),
         (views, mirrored): (Vec<OperatorsView>, Option<&Lineage>),
     ) -> Result<NewOperators, Refusal> {
@@ -210,6 +211,8 @@ impl Replica {
         let witnesses = (peers.iter().map(|it| (&it.committed, &it.revoked)))
             .chain(own.iter().map(|(_, note)| (note, &revoked)));
         let newest = admission::without_revoked(newest, &recovered, witnesses);
+        // The keepers would refuse an opening with any other operators, behind the fence.
+        let newest = if is_kept { recovered.clone() } else { newest };
         let logged = peers.iter().cloned().chain(self.known_operators());
         let witnessed = (logged.map(|view| view.threshold.version))
             .max()

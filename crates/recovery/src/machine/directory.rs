@@ -305,7 +305,10 @@ impl Machine {
             threshold: settings.threshold,
         };
         let details = Vec::from_iter(reports().filter_map(DiskReport::details));
-        let newest = newest_operators(&listed, &details, signed.as_ref());
+        let newest = match self.goes_through_keepers() {
+            true => listed,
+            false => newest_operators(&listed, &details, signed.as_ref()),
+        };
         if let Some(later) = signed.filter(|it| it.version > settings.threshold.version) {
             settings.follows_approved &= later.banks_follow == BanksFollow::Approved;
         }
@@ -343,7 +346,7 @@ impl Machine {
     fn check_notes_are_believed(&self, members: &[Member]) -> Result<(), Refusal> {
         let Some(Recovered {
             end, settings: own, ..
-        }) = &self.recovered
+        }) = (self.recovered.as_ref()).filter(|_| !self.goes_through_keepers())
         else {
             return Ok(());
         };

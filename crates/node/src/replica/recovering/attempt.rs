@@ -256,8 +256,14 @@ impl Attempt {
     ) -> Result<Minted, Refusal> {
         let (this, (views, version)) = (replica.clone(), self.later_views(replica, &step).await);
         let minting = self.with_restored(&replica.host, step.ballot, move |restored| {
+            let directory = restored.finished.executor.committed().directory();
+            let is_kept = directory
+                .keeper_list(&restored.log.0.fingerprint())
+                .is_some()
+                && step.changes.is_empty()
+                && !step.completeness.is_drill();
             let mut operators = this.operators_after(
-                operator,
+                (operator, is_kept),
                 (&restored.finished, &restored.log.0),
                 (
                     views,
