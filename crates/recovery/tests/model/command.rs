@@ -13,6 +13,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::Code;
 
 use crate::Safeguard;
+use crate::keepers::KEEPER;
 use crate::nodes::Nodes;
 use crate::world::*;
 
@@ -56,12 +57,13 @@ fn is_open(call: &Call) -> bool {
     matches!(step_of(call), Some(RecoveryStep::Open(_)))
 }
 
-fn is_ordered(call: &Call) -> bool {
-    use RecoveryStep::{Fence, Open, Record, Watch};
-    matches!(
-        step_of(call),
-        Some(Fence(_) | Watch(_) | Record(_) | Open(_))
-    )
+/// With keepers, nothing rests on the other nodes' fences.
+fn is_ordered(call: &Call, world: &World) -> bool {
+    use RecoveryStep::{Fence, KeeperFence, KeeperRecord, Open, Record, Watch};
+    match step_of(call) {
+        Some(Fence(_) | Watch(_) | Record(_)) => world.keepers.is_empty(),
+        step => matches!(step, Some(Open(_) | KeeperFence(_) | KeeperRecord(_))),
+    }
 }
 
 impl Command {
@@ -153,7 +155,7 @@ impl Command {
         let mut timers = Vec::new();
         loop {
             let is_prompt = |(_, (at, call)): &(&Ticket, &(usize, Arc<Call>))| {
-                !is_ordered(call) || self.dark.contains(at)
+                !is_ordered(call, world) || self.dark.contains(at)
             };
             let prompt = self
                 .calls
@@ -179,7 +181,7 @@ impl Command {
                 self.trace.1 = digest((self.trace.1, setbacks));
                 self.calls.0.clear();
                 timers.clear();
-                for at in 0..world.nodes.len() {
+                for at in (0..world.nodes.len()).chain(KEEPER..KEEPER + world.keepers.len()) {
                     let health = if self.dark.contains(&at) {
                         Health::Dark
                     } else {
@@ -198,6 +200,7 @@ impl Command {
             }
             // These two wait for live replicas, which always answer here.
             Action::Start(Timer::Signatures | Timer::HandOver) | Action::Passed(_) => {}
+            Action::Start(Timer::SlowKeepers(_)) if world.has_prompt_keepers => {}
             Action::Start(timer) => timers.push(timer),
             Action::CheckCertificate => self.handle(Event::Saved(Ok(())), ()),
             Action::Publish { successor, .. } => {

@@ -4,11 +4,13 @@
 //! It then leaves safeguards out one at a time, and must find a promise broken in the same search.
 
 mod command;
+mod keepers;
 mod leftovers;
 mod nodes;
 mod scenario;
 mod slow_searches;
 mod spreading;
+mod through_keepers;
 mod world;
 
 use stateright::{Checker, HasDiscoveries, Model};
@@ -38,6 +40,8 @@ pub enum Safeguard {
     InstallingClears,
     /// Or since it reported to the attempt whose record is adopted.
     UnrestartedDisksCount,
+    /// A keeper on another branch gives that up only once it follows the successor.
+    BranchesStayUntilTheEnd,
     /// One that is left out of the product's own rules.
     Rule(kedge_rules::safeguards::Safeguard),
 }

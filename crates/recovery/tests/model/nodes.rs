@@ -22,6 +22,7 @@ use kedge_trust::{
 };
 
 use crate::Safeguard::{self, *};
+use crate::keepers::KEEPER;
 use crate::world::*;
 
 /// One command's view of the nodes.
@@ -51,7 +52,7 @@ static SIGNATURES: LazyLock<Vec<Signature>> = LazyLock::new(|| {
     (0..MIRROR as u8).map(sign).collect()
 });
 
-fn id(at: usize) -> ReplicaId {
+pub fn id(at: usize) -> ReplicaId {
     ReplicaId::of(&member(at).key)
 }
 
@@ -72,12 +73,12 @@ fn last_id(log: &Log) -> Option<EntryId> {
     })
 }
 
-fn refusal(code: Code) -> Refusal {
+pub fn refusal(code: Code) -> Refusal {
     Refusal::new(code, code.name())
 }
 
 impl Nodes<'_> {
-    fn keeps(&self, safeguard: Safeguard) -> bool {
+    pub fn keeps(&self, safeguard: Safeguard) -> bool {
         self.without != Some(safeguard)
     }
 
@@ -85,6 +86,9 @@ impl Nodes<'_> {
         let Call::Recovery(identity, step) = call else {
             return AskSource::reply(Ok(self.tip()));
         };
+        if let Some(keeper) = at.checked_sub(KEEPER) {
+            return self.answer_as_keeper(keeper, identity_of(*identity), (**step).clone());
+        }
         if self.world.nodes[at].turns_key_away {
             return Err(refusal(Code::NotAdmitted));
         }
@@ -124,7 +128,13 @@ impl Nodes<'_> {
                 }),
                 progress: None,
             })),
-            RecoveryStep::Mint(step) => Mint::reply(Ok(self.mint(at, identity, &step))),
+            RecoveryStep::Mint(step) => {
+                let mut minted = self.mint(at, identity, &step);
+                if !self.world.keepers.is_empty() {
+                    self.world.name_keepers(identity, &mut minted);
+                }
+                Mint::reply(Ok(minted))
+            }
             RecoveryStep::Install(step) => {
                 let successor = identity_in(&step.minted.certificate);
                 let text = format!("{}|", self.world.successor(successor).endorsed);
@@ -364,11 +374,11 @@ impl Nodes<'_> {
     }
 
     fn prepare(&mut self, identity: usize, step: &Prepare) -> Result<Prepared, Refusal> {
-        let own = self
-            .world
-            .disk(place_of(&step.holder.key), identity)
-            .log
-            .clone();
+        let holder = place_of(&step.holder.key);
+        let own = match holder.checked_sub(KEEPER) {
+            Some(keeper) => Some(self.world.keepers[keeper].log.clone()),
+            None => self.world.disk(holder, identity).log.clone(),
+        };
         let log = match step.found {
             Some(end) => self.history(identity, end),
             None => own.filter(|log| last_id(log) == step.log.last()),
@@ -427,6 +437,7 @@ impl Nodes<'_> {
             is_signed: false,
             has_opened: false,
             recorded: Unhashed(None),
+            kept: Unhashed(None),
         });
         let claims = Endorsement {
             ledger: LEDGER,

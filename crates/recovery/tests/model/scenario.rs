@@ -3,8 +3,8 @@
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use kedge_recovery::{Ending, Plan};
-use kedge_trust::Completeness;
+use kedge_recovery::{Attestation, Ending, Plan};
+use kedge_trust::{Completeness, Seqno};
 use stateright::{Model, Property};
 
 use crate::Safeguard;
@@ -28,6 +28,8 @@ pub struct Scenario {
     /// The operator makes a plan by two dry runs, accepts the loss that the first names, and gives
     /// every run that plan. Otherwise each run is the plain command.
     pub is_planned: bool,
+    /// What the plain command is given with `--accept-loss-after`.
+    pub accepts_loss_after: Option<u64>,
     pub budget: Budget,
     /// What no link may lack, although it accepts a loss.
     pub must_keep: &'static str,
@@ -64,6 +66,8 @@ pub enum Action {
     Pay {
         without: usize,
     },
+    /// A leader has a payment acknowledged by three of five keepers, from this one on.
+    PayThrough(usize),
     Empty(usize),
     Rejoin(usize),
     MirrorCatchesUp,
@@ -83,6 +87,11 @@ impl Scenario {
             spares: spares.map(member).collect(),
             mirrors: world.mirror.iter().map(|_| member(MIRROR)).collect(),
             without_archive: world.archive.is_none(),
+            keepers: world.keeper_members(),
+            attestation: Attestation {
+                disks_intact: false,
+                accept_loss_after: self.accepts_loss_after.map(Seqno),
+            },
             ..Plan::new(
                 KEYS[world.newest].1.clone(),
                 (0..world.replicas)
@@ -154,6 +163,9 @@ impl Model for Scenario {
                 && runs_left > 0;
             actions.extend(may_die.then_some(Action::Kill(number)));
         }
+        if budget.payments > 0 && !is_idle {
+            actions.extend((0..world.keepers.len()).map(Action::PayThrough));
+        }
         let serving = world.serving();
         let commits = |count: usize| serving.contains(&0) && count > world.replicas / 2;
         for at in 1..world.replicas {
@@ -201,6 +213,10 @@ impl Model for Scenario {
                 for at in world.serving().into_iter().filter(|at| *at != without) {
                     world.disk(at, 0).log = Some(log.clone());
                 }
+            }
+            Action::PayThrough(first) => {
+                budget.payments -= 1;
+                world.pay_through(&[0, 1, 2].map(|next| (first + next) % world.keepers.len()))?;
             }
             Action::Empty(at) => {
                 let left = if budget.emptyings > 0 {

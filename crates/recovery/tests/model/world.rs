@@ -6,14 +6,17 @@ use std::sync::{Arc, LazyLock};
 
 use kedge_books::Member;
 use kedge_protocol::Successor;
+use kedge_protocol::steps::KeptSuccessor;
 use kedge_rules::fence::{Ballot, Fence};
 use kedge_rules::histories::SignedEnd;
 use kedge_trust::{
     Anchor, Checkpoint, Completeness, Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, Term,
 };
 
+use crate::keepers::{KEEPER, KEEPER_KEYS, Keeper};
+
 pub const LEDGER: LedgerId = LedgerId([7; 16]);
-/// The place of the one mirror, after every node's.
+/// The place of the one mirror, after every replica's and spare's.
 pub const MIRROR: usize = 9;
 
 /// A history: a letter for each transaction, the term of its last, and how many are signed as
@@ -69,6 +72,7 @@ pub struct Identity {
     pub is_signed: bool,
     pub has_opened: bool,
     pub recorded: Unhashed<Option<Arc<Successor>>>,
+    pub kept: Unhashed<Option<Arc<KeptSuccessor>>>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -76,6 +80,9 @@ pub struct World {
     /// The replicas, and then the spares.
     pub nodes: Vec<Node>,
     pub replicas: usize,
+    pub keepers: Vec<Keeper>,
+    /// Otherwise any may be too slow for each of a run's attempts.
+    pub has_prompt_keepers: bool,
     /// A node among the spares' places that was a replica, and is still in the operator's file.
     pub removed: Option<usize>,
     pub mirror: Option<Log>,
@@ -214,6 +221,9 @@ pub fn identity_in(certificate: &str) -> usize {
 }
 
 pub fn member(at: usize) -> Member {
+    if let Some(keeper) = at.checked_sub(KEEPER) {
+        return KEEPER_KEYS[keeper].1.clone();
+    }
     Member {
         name: format!("n{at}"),
         url: format!("https://n{at}"),
@@ -222,5 +232,6 @@ pub fn member(at: usize) -> Member {
 }
 
 pub fn place_of(key: &Fingerprint) -> usize {
-    usize::from(key.0[0] - 1)
+    let keeper = KEEPER_KEYS.iter().position(|(_, it)| it.key == *key);
+    keeper.map_or_else(|| usize::from(key.0[0] - 1), |at| KEEPER + at)
 }
