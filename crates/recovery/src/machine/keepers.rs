@@ -268,7 +268,9 @@ impl Machine {
             completeness: kept.choice.completeness(),
             adopts: adopts.map(Successor::from),
             abandons: BTreeSet::new(),
-            warnings: absent.chain(self.warning_of_branches(&kept)).collect(),
+            warnings: (absent.chain(self.moved_keepers(&kept)))
+                .chain(self.warning_of_branches(&kept))
+                .collect(),
             kept: Some(kept.into()),
         };
         self.check_loss_is_accepted(&choice, is_fenced)?;

@@ -204,6 +204,8 @@ impl Keeper {
         if runner.is_automatic() && self.runner().map(Runner::Node) != Some(runner) {
             return Err(Refusal::superseded());
         }
+        // The others may have moved, and it cannot wake without them.
+        (grounds.sources.iter()).for_each(|keeper| self.host.addresses.learn(keeper));
         judging::choose(&held, grounds, runner.is_automatic())
     }
 

@@ -154,6 +154,8 @@ impl Attempt {
         // The key's handover, the roll call and the first leader's messages then need no handshakes.
         let others = (step.sources.iter()).filter(|source| source.key != replica.host.setup.key);
         for other in others {
+            // Keepers may have moved, and no change of the directory commits until they are found.
+            replica.host.addresses.learn(other);
             replica.host.connection(other).warm();
             replica.host.ahead.dial(other, CONNECTIONS_AHEAD);
         }

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use kedge_books::Principal;
+use kedge_books::{Member, Principal};
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::Warning;
 use kedge_rules::discard::Loss;
@@ -11,8 +11,10 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Checkpoint, Code};
 
 use super::Kept;
+use crate::id_of;
 use crate::machine::Machine;
 use crate::machine::refusals::grouped;
+use crate::outcome::names;
 use crate::round::{Obstacle, Round};
 
 const LAST_RESORT: &str = "take the last resort: start three keepers or more on empty disks, and add \
@@ -238,6 +240,22 @@ impl Machine {
                 format!("{why}. No recovery goes on without a keeper that runs and turns it away");
             Err(Refusal::new(why.code, message))
         })
+    }
+
+    /// The nodes learn such a keeper's address from the recovery, and forget it when they restart.
+    pub(super) fn moved_keepers(&self, kept: &Kept) -> Option<Warning> {
+        let has_moved = |listed: &&Member| {
+            let id = id_of(listed);
+            kept.reports.contains_key(&id)
+                && (self.plan.keeper(&id)).is_some_and(|reached| reached.url != listed.url)
+        };
+        let listed = &kept.holder().keepers;
+        let moved = names(listed.iter().filter(has_moved));
+        let message = format!(
+            "{moved}: the ledger has another URL than operator.toml. Once the service is open, and \
+             before any node restarts, correct that with `kedge apply`"
+        );
+        (!moved.is_empty()).then(|| Warning::new(Code::BadSettings, message))
     }
 
     pub(super) fn absent_keepers(&self, kept: &Kept, is_fenced: bool) -> Vec<Warning> {
