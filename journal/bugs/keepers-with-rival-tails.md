@@ -26,10 +26,10 @@ an image of a keeper's machine, and a further restart of that keeper.
 
 ## A recovery beside a dead branch
 
-**Open. Found by** a model, testing keepers. Two keepers held a dead branch, and two of the other three were down. None had restarted, yet the recovery refused. With `--without-keepers` it kept the dead branch, which was the longer.
+**Found by** a model, testing keepers. Two keepers held a dead branch, and two of the other three were down. None had restarted, yet the recovery refused. With `--without-keepers` it kept the dead branch, which was the longer.
 
 **Cause.** Only a keeper whose end lies in the chosen log is a witness. A report does not say how far its log is signed as released, although waking goes by that.
 
-**Fix.** None has been tried. A report could carry that point, and a keeper that parts before it could count as a witness.
+**Fix.** [A report says how far its log is released](../decisions/rival-branches.md), and the last resort is refused there.
 
-**Test.** `test_three_keepers_that_kept_running_suffice_although_two_hold_a_dead_branch`, marked as a known issue.
+**Test.** `test_three_keepers_that_kept_running_suffice_although_two_hold_a_dead_branch`, and those after it.
