@@ -211,11 +211,12 @@ impl Machine {
         }
     }
 
-    /// A real run refuses only once every call to a dark keeper has failed.
+    /// Waits until every call to a dark keeper has failed. One that is only far away would otherwise be
+    /// called gone, and the last resort advised.
     fn await_all_keepers(&mut self, is_fenced: bool) -> Step<()> {
         let round = self.keeper_reports(is_fenced);
         self.hear_out(round)?;
-        require(self.is_dry_run || round.pending.is_empty())?;
+        require(round.pending.is_empty())?;
         match is_fenced || self.is_unattended() {
             true => Ok(()),
             false => self.try_other_addresses(),
