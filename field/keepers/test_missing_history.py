@@ -14,7 +14,7 @@ def on_a_budget(site, **settings):
     """A service whose first segments are in the archive alone. Its replicas are then lost."""
 
     def has_dropped_the_start(name):
-        return not min(os.listdir(service.data(name) / "ledger")).startswith(f"{1:020}-")
+        return not any(service.data(name).glob(f"ledger/{1:020}-*"))
 
     def pay_until_all_have():
         service.pay(100, reference="x" * 100)
@@ -46,7 +46,9 @@ def test_the_dry_run_and_the_report_name_what_no_source_has(site, harm, history,
     service, archive = on_a_budget(site)
     harm(archive)
     said = printed(*service.recovery_words("--dry-run"))
-    expect(("nothing is lost" in said) == (history == "whole"), f"a history that is {history}", said)
+    expect(
+        ("nothing is lost" in said) == (history == "whole"), f"a history that is {history}", said
+    )
     assert ("seqnos 1 to " in said) == (history != "whole"), said
 
     require((recovery := service.recover()).ok, recovery)

@@ -1,4 +1,4 @@
-"""Two keepers hold a dead branch. All count again after a restart, and a recovery goes through them."""
+"""Beside a dead branch on two keepers, all count again, and a recovery goes through them."""
 
 import re
 from signal import SIGCONT, SIGSTOP
@@ -48,7 +48,9 @@ def pay_unreleased(service, clone):
         service.signal(SIGCONT, *KEEPERS[2:4])
         require(clone.balance() == 0, "the clone does not answer")
         service.signal(SIGSTOP, *KEEPERS[2:4])
-        status, _ = clone.call("replica1", "/v1/payments", payment("clone"), timeout=UNLIKELY_ANSWER)
+        status, _ = clone.call(
+            "replica1", "/v1/payments", payment("clone"), timeout=UNLIKELY_ANSWER
+        )
         return status != 503
 
     require(within(LONG, is_taken), "the clone takes no payment")
@@ -120,7 +122,7 @@ def test_a_recovery_names_the_rival_histories_that_only_an_attestation_tells_apa
 
 
 def lose_two_of_the_majority(site, pay, **settings):
-    """Two keepers with the dead branch are left, and one with what a clone paid. None has restarted."""
+    """Leaves running two keepers with the dead branch, and one with what a clone paid."""
     service, clone = branch_on_two_keepers(site, **settings)
     service.kill("replica1")
     service.signal(SIGSTOP, *KEEPERS[:2])
