@@ -41,8 +41,8 @@ def test_statements_pages_and_feeds_of_the_last_release_add_up(site):
     url = f"https://127.0.0.1:{service.ports['replica1']}"
     for bank, sign in ("bank", -1), ("other", 1):
         key, moved = service.office / CALLERS[bank], [sign * it for it in (10, 2, 3, -4)]
-        flags = "--dir", service.office, "--cert", f"{key}.pem", "--key", f"{key}.key"
-        flags += "--timeout", LONG
+        flags = "--url", url, "--identity", service.identity, "--timeout", LONG
+        flags += "--cert", f"{key}.pem", "--key", f"{key}.key"
         with release("0.4.0"):
             statement = kedge("statement", bank, *flags)
             assert [it["amount"] for it in statement.json["movements"]] == moved, statement

@@ -96,7 +96,7 @@ def test_receipts_outlast_a_loss(site):
     service = site.service()
     service.pay(1)
     kept, backup = service.seqno, image_of(service, site.dir / "backup")
-    service.pay(10)
+    service.pay(50)
     lost, desk = service.seqno, Desk(service, site.dir / "desk")
 
     def save(seqno, name, *flags):
@@ -106,7 +106,7 @@ def test_receipts_outlast_a_loss(site):
     receipt, evidence = save(kept, "kept"), save(lost, "lost")
     go_back_to(service, backup)
     desk.accept(service)
-    service.pay(20)
+    service.pay(50)
 
     assert save(lost, "lost") != evidence
     assert evidence in [path.read_bytes() for path in desk.dir.iterdir()]

@@ -3,7 +3,7 @@
 import shutil
 
 from rigs.operators import change
-from rigs.service import KEEPERS, LONG, kedge, release, require, within
+from rigs.service import KEEPERS, LONG, release, require, within
 
 
 def service_without_keepers(site, **settings):
@@ -24,12 +24,7 @@ def add_first_keepers(service, names=KEEPERS[:3]):
         words = "keeper", "add", *names, "--timeout", LONG
         if service.settings.get("operators_needed", 1) > 1:
             return change(service, *words)
-        added = kedge(*words, "--dir", service.office)
-        if added.names("a certificate from release 0.1.0"):
-            require((recovery := service.recover()).ok, recovery)
-            service.operate("follow", "--once", "--accept", recovery.json["fingerprint"])
-            added = kedge(*words, "--dir", service.office)
-        return require(added.ok, added)
+        return service.operate(*words)
 
 
 def restart_in_this_release(service):
@@ -55,6 +50,10 @@ def upgrade(service, untouched=()):
     with release("0.5.0"):
         service.start()
     require(within(LONG, lambda: all(map(has_format_4, service.replicas))), "no format 4")
+    # A certificate from 0.1.0 names nobody who could sign a list of keepers.
+    if not service.ask("/v1/succession", caller="operator")[1].get("rosters"):
+        with release("0.5.0"):
+            require((recovery := service.recover()).ok, recovery)
     add_first_keepers(service)
     service.stop()
     for folder, copy in copies.items():

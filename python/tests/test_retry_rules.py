@@ -211,6 +211,7 @@ def test_the_answer_to_another_request_is_never_taken_for_this_ones(connect):
 
 
 def test_a_web_server_at_a_nodes_address_halts_nobody(node, cluster, tmp_path):
+    cluster.do("down")  # Or the keepers that its certificate names would show the way.
     keys = {"certificate": cluster.home / "operator.pem", "key": cluster.home / "operator.key"}
     urls, held = (
         [f"https://127.0.0.1:{node.server_port}"],
