@@ -119,7 +119,7 @@ def test_a_wrong_token_key_or_pin_signs_nothing(plan):
     for refused, why in [
         (by_token(plan, "mine"), "--token must name"),
         (by_token(plan, "mine", "--token", "empty"), "no signing key"),
-        (by_token(plan, "mine", *ops), "--key-label must name"),
+        (by_token(plan, "mine", *ops, "--key-label", "none"), "--key-label must name"),
         (by_token(plan, "mine", *ops, "--key-label", "other"), "is not the key of"),
         (by_token(plan, "mine", *ops, pin="wrong"), "PIN is wrong"),
         (kedge("approve", plan, "--cert", "mine.pem", "--pkcs11", "./pin"), "library"),

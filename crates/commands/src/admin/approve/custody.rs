@@ -37,7 +37,7 @@ pub struct Custody {
     /// The token's label or serial number, if there are several
     #[arg(long, value_name = "LABEL", conflicts_with = "key")]
     token: Option<String>,
-    /// The key's label, if the token has several of its type
+    /// The key's label, so that no other key of its type is tried
     #[arg(long, value_name = "LABEL", conflicts_with = "key")]
     key_label: Option<String>,
     /// Read the token's PIN from this file's first line [default: ask at the terminal]
@@ -58,8 +58,13 @@ impl Custody {
             }
             (None, Some(library)) => {
                 let token = Token::find(library, self.token.as_deref())?;
-                let pin = secret(&format!("PIN of {token}"), "--pin-file", &self.pin_file)?;
-                let signature = token.sign(&pin, self.key_label.as_deref(), spki, approval);
+                let ask = || secret(&format!("PIN of {token}"), "--pin-file", &self.pin_file);
+                let pin = (!token.has_pin_pad).then(ask).transpose()?;
+                if pin.is_none() {
+                    eprintln!("Enter the PIN of {token} on its reader.");
+                }
+                let pin = pin.as_ref().map(|it| &it[..]);
+                let signature = token.sign(pin, self.key_label.as_deref(), spki, approval);
                 let signature = signature.with_context(|| format!("cannot sign with {token}"))?;
                 (format!("the key in {token}"), signature)
             }

@@ -1,12 +1,12 @@
 //! Signs with a key that never leaves its PKCS #11 token.
 //!
-//! Invariant: a PIN is tried once, on one token, since a few wrong ones lock it.
+//! Invariant: a wrong PIN is tried once, on one token, since a few wrong ones lock it.
 
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
-use cryptoki::error::{Error, RvError};
+use cryptoki::context::{CInitializeArgs, CInitializeFlags, Function, Pkcs11};
+use cryptoki::error::{Error, Rv, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
@@ -21,10 +21,15 @@ use sha2::{Digest, Sha256, Sha384, Sha512};
 use super::custody::unusable;
 use crate::output::Refusal;
 
+/// In bytes: that of an RSA key of 16,384 bits.
+const LONGEST_SIGNATURE: usize = 2048;
+
 pub struct Token {
+    path: PathBuf,
     library: Pkcs11,
     slot: Slot,
     label: String,
+    pub has_pin_pad: bool,
 }
 
 impl Token {
@@ -41,12 +46,16 @@ impl Token {
         let locking = CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK);
         library.initialize(locking).map_err(broken)?;
         let (mut all, mut named) = (Vec::new(), Vec::new());
-        for slot in library.get_slots_with_initialized_token().map_err(broken)? {
-            let info = library.get_token_info(slot).map_err(broken)?;
+        for slot in library.get_slots_with_token().map_err(broken)? {
+            // Another reader may hold a card that this library does not know, such as a door's.
+            let info = library.get_token_info(slot).ok();
+            let Some(info) = info.filter(|it| it.token_initialized()) else {
+                continue;
+            };
             let (label, serial) = (info.label(), info.serial_number());
             all.push(format!("{label:?} (serial number {serial})"));
             if name.is_none_or(|name| name == label || name == serial) {
-                named.push((slot, label.to_owned()));
+                named.push((slot, label.to_owned(), info.protected_authentication_path()));
             }
         }
         if all.is_empty() {
@@ -55,24 +64,26 @@ impl Token {
                 path.display()
             )));
         }
-        let [(slot, label)] = named.try_into().map_err(|_| {
+        let [(slot, label, has_pin_pad)] = named.try_into().map_err(|_| {
             unusable(format!(
                 "--token must name one of these tokens: {}",
                 all.join(", ")
             ))
         })?;
         Ok(Self {
+            path: path.into(),
             library,
             slot,
             label,
+            has_pin_pad,
         })
     }
 
-    /// Signs with the key that has that label, or else the only one of the type of `spki`. The
-    /// caller checks that it is the key of `spki`.
+    /// Signs with the key of `spki`, among those with that label if one is given. If there is none
+    /// such, the signature is another key's, so the caller checks it.
     pub fn sign(
         &self,
-        pin: &[u8],
+        pin: Option<&[u8]>,
         label: Option<&str>,
         spki: &[u8],
         statement: &impl Statement,
@@ -92,30 +103,72 @@ impl Token {
                 (KeyType::EC_EDWARDS, Mechanism::Eddsa(pure), message)
             }
         };
-        let session = self.log_in(pin)?;
-        let key = find_key(&session, key_type, kind, label)?;
-        let mut signature = session.sign(&mechanism, key, &input).map_err(failed)?;
-        if key_type == KeyType::EC {
-            signature = ecdsa_in_der(&signature)
-                .map_err(|error| unusable(format!("its signature is malformed: {error}")))?;
+        let session = self.library.open_ro_session(self.slot).map_err(failed)?;
+        log_in(&session, UserType::User, pin)?;
+        let mut last = None;
+        // A token need not hold a key's public half, so only a signature shows which key is which.
+        for (key, asks_each_time) in find_keys(&session, key_type, kind, label)? {
+            let signed = match asks_each_time {
+                false => session.sign(&mechanism, key, &input).map_err(failed),
+                true => match session.sign_init(&mechanism, key) {
+                    Ok(()) => {
+                        log_in(&session, UserType::ContextSpecific, pin)?;
+                        self.finish_signing(&session, &input)
+                    }
+                    Err(error) => Err(failed(error)),
+                },
+            };
+            let signed = signed.and_then(|signature| match key_type {
+                KeyType::EC => ecdsa_in_der(&signature)
+                    .map_err(|error| unusable(format!("its signature is malformed: {error}"))),
+                _ => Ok(signature),
+            });
+            let signed = last.insert(signed.map(|signature| Signature {
+                key: spki.to_vec().into(),
+                signature: signature.into(),
+            }));
+            if (signed.as_ref()).is_ok_and(|it| it.signer(statement).is_some()) {
+                break;
+            }
         }
-        Ok(Signature {
-            key: spki.to_vec().into(),
-            signature: signature.into(),
-        })
+        last.expect("there is a key")
     }
 
-    fn log_in(&self, pin: &[u8]) -> Result<Session, Refusal> {
-        if pin.is_empty() {
-            return Err(unusable("the PIN is empty, so it was not tried"));
-        }
-        let session = self.library.open_ro_session(self.slot).map_err(failed)?;
-        let pin = RawAuthPin::new(Box::new(pin.to_vec()));
-        session
-            .login_with_raw(UserType::User, &pin)
-            .map_err(failed)?;
-        Ok(session)
+    /// `C_Sign` alone. cryptoki calls it only straight after `C_SignInit`, with no room for a login
+    /// between them, and tokens need not sign a bare hash in parts.
+    #[allow(unsafe_code)]
+    fn finish_signing(&self, session: &Session, input: &[u8]) -> Result<Vec<u8>, Refusal> {
+        let (mut input, mut signature) = (input.to_vec(), vec![0; LONGEST_SIGNATURE]);
+        let (mut functions, mut length) = (std::ptr::null_mut(), LONGEST_SIGNATURE as _);
+        let lacking = || unusable("its library has no C_Sign");
+        // SAFETY: `self.library` keeps this very library loaded and initialized, and so its list of
+        // functions valid. Each buffer is as long as is said, and outlives the call.
+        let code = unsafe {
+            let library = cryptoki_sys::Pkcs11::new(&self.path).map_err(|_| lacking())?;
+            library.C_GetFunctionList(&raw mut functions);
+            let sign = functions.as_ref().and_then(|it| it.C_Sign);
+            sign.ok_or_else(lacking)?(
+                session.handle(),
+                input.as_mut_ptr(),
+                input.len() as _,
+                signature.as_mut_ptr(),
+                &raw mut length,
+            )
+        };
+        (Rv::from(code).into_result(Function::Sign)).map_err(failed)?;
+        signature.truncate(length as usize);
+        Ok(signature)
     }
+}
+
+/// With no `pin`, the reader asks for it.
+fn log_in(session: &Session, user: UserType, pin: Option<&[u8]>) -> Result<(), Refusal> {
+    let done = match pin {
+        None => session.login(user, None),
+        Some([]) => return Err(unusable("the PIN is empty, so it was not tried")),
+        Some(pin) => session.login_with_raw(user, &RawAuthPin::new(Box::new(pin.to_vec()))),
+    };
+    done.map_err(failed)
 }
 
 impl fmt::Display for Token {
@@ -124,12 +177,13 @@ impl fmt::Display for Token {
     }
 }
 
-fn find_key(
+/// At least one, each with whether it wants the PIN for every signature.
+fn find_keys(
     session: &Session,
     key_type: KeyType,
     kind: KeyKind,
     wanted: Option<&str>,
-) -> Result<ObjectHandle, Refusal> {
+) -> Result<Vec<(ObjectHandle, bool)>, Refusal> {
     let template = [
         Attribute::Class(ObjectClass::PRIVATE_KEY),
         Attribute::KeyType(key_type),
@@ -142,11 +196,13 @@ fn find_key(
             [Attribute::Label(label)] => String::from_utf8_lossy(label).into_owned(),
             _ => String::new(),
         };
-        named.extend(wanted.is_none_or(|it| it == label).then_some(key));
+        let asks = session.get_attributes(key, &[AttributeType::AlwaysAuthenticate]);
+        let asks = asks.is_ok_and(|it| it.contains(&Attribute::AlwaysAuthenticate(true)));
+        named.extend(wanted.is_none_or(|it| it == label).then_some((key, asks)));
         all.push(format!("{label:?}"));
     }
     match named[..] {
-        [key] => Ok(key),
+        [_, ..] => Ok(named),
         _ if all.is_empty() => Err(unusable(format!(
             "it has no signing key of the certificate's type, {kind:?}"
         ))),
