@@ -274,7 +274,7 @@ impl Request {
             Self::Decisions(decisions) => {
                 for (item, decision) in (0..).zip(decisions.as_slice()) {
                     let name = BankId::of(&decision.bank, &decision.id);
-                    all.add(item, name, &[IdRole::Ending], Usage::Other);
+                    all.add(item, name, &ROLES[..2], Usage::Other);
                 }
             }
             _ => {}

@@ -62,7 +62,8 @@ impl Draft<'_> {
         };
         let items = || request.as_slice().iter().enumerate();
         let find = |draft: &mut Self, (index, decision): (usize, &Decision)| {
-            draft.find(request.keys[index], claims.get(index), by, decision)
+            let claims = claims.as_chunks().0.get(index);
+            draft.find(request.keys[index], claims, by, decision)
         };
         let has_failed =
             request.is_atomic && !items().all(|item| find(self, item).satisfies(item.1));
@@ -81,7 +82,7 @@ impl Draft<'_> {
     fn find(
         &mut self,
         key: IdKey,
-        claim: Option<&IdClaim>,
+        claims: Option<&[IdClaim; 2]>,
         by: BankNumber,
         decision: &Decision,
     ) -> Found {
@@ -91,7 +92,7 @@ impl Draft<'_> {
             _ => Fate::Refused(Reason::UnknownHold),
         };
         let Some(hold) = self.books.open_hold(&key).cloned() else {
-            return Found::Answered(match self.ending(key, claim) {
+            return Found::Answered(match self.ending(key, claims) {
                 Some((placed, banks)) if banks.decider == by => Fate::Repeated(placed),
                 other => refusal(other.map(|(_, banks)| banks)),
             });
@@ -113,16 +114,27 @@ impl Draft<'_> {
         Found::Open(hold, outcome)
     }
 
-    /// The ending of the hold whose id has `key`.
-    fn ending(&self, key: IdKey, claim: Option<&IdClaim>) -> Option<(Placed, HoldBanks)> {
-        if let Some(used) = self.recent.get(&key.to(IdRole::Ending))
-            && let Usage::Ending(Some(banks)) = used.usage
-        {
-            return Some((used.placed, banks));
-        }
-        let (used, leaf) = claim?.earlier()?;
-        let banks = hold_parties(leaf)?.numbers(&self.books.state.directory)?;
-        Some((used.placed, banks))
+    /// The ending of the hold whose id has `key`, unless that id has been used again since.
+    ///
+    /// A hold settles, and its id is forgotten. A new hold with that id is rejected. Its decider would
+    /// be told `settled`, and the rest of an atomic decision would settle without it.
+    fn ending(&self, key: IdKey, claims: Option<&[IdClaim; 2]>) -> Option<(Placed, HoldBanks)> {
+        let (placed, banks) = match self.recent.get(&key.to(IdRole::Ending)) {
+            Some(IdUse {
+                placed,
+                usage: Usage::Ending(Some(banks)),
+            }) => (placed, banks),
+            _ => {
+                let (used, leaf) = claims?[1].earlier()?;
+                (
+                    used.placed,
+                    hold_parties(leaf)?.numbers(&self.books.state.directory)?,
+                )
+            }
+        };
+        let last_use = (self.recent.get(&key)).or_else(|| Some(claims?[0].earlier()?.0));
+        let is_its_own = last_use.is_none_or(|it| it.placed.seqno < placed.seqno);
+        is_its_own.then_some((placed, banks))
     }
 
     fn end(&mut self, hold: Arc<OpenHold>, outcome: Outcome) -> Placed {

@@ -11,6 +11,7 @@ use crate::directory::BankNumber;
 use crate::executor::rules::{Plan, Sent, Turn};
 use crate::executor::together::{Judgement, Members};
 use crate::id_check::{Cancel, Fate, IdCheck, IdClaim, IdUse, PaymentClaims, Placed};
+use crate::id_key::IdRole;
 use crate::outcome::{Outcome, Reason};
 use crate::record::{EmptyRequestRecord, PaymentRecord};
 use crate::request::{Reply, Request};
@@ -340,6 +341,11 @@ impl Draft<'_> {
     fn judge(&self, claims: &PaymentClaims<'_>) -> Option<Fate> {
         let own = claims.own?;
         let fate = own.judge(self.use_of(own), self.time().unwrap_or_default());
+        // A return is held, and its original's id is forgotten. If that id were used again, the new
+        // payment would pass for returned.
+        if fate.is_none() && self.books.open_hold(&own.key.to(IdRole::Return)).is_some() {
+            return Some(Fate::Refused(Reason::IdConflict));
+        }
         let Some(ending) = claims.ending else {
             return fate;
         };

@@ -1,0 +1,79 @@
+"""With `forget_ids_after`, a hold or a return is not taken for that of a later use of its id."""
+
+import time
+
+import pytest
+
+from rigs.clocks import clocks_off_by
+from rigs.holds import HOUR, add_payee, answer, decide, hold, pay, payment, statuses
+from rigs.service import LONG, expect, require, within
+
+DAY = 86_400_000
+
+
+@pytest.mark.parametrize("case", ["same leader", "late ending", "control"])
+def test_a_rejected_leg_fails_its_group(site, case):
+    """In the control both are forgotten, and the leader is restarted."""
+
+    def fill():
+        return pay(service, [payment(f"{time.time_ns()}-{n}") for n in range(5)])
+
+    def fill_for(seconds):
+        until = time.monotonic() + seconds
+        within(LONG, lambda: fill() and time.monotonic() > until)
+
+    service = add_payee(site.service(snapshot_every=5, names=["replica1"]), 10**6)
+    service.stop("replica1")
+    with clocks_off_by("+0 x20000"):  # A day takes 4.3 s.
+        service.start("replica1")
+        pay(service, [hold("H", 100, DAY)])
+        fill_for(2 if case == "late ending" else 0)
+        require(statuses(decide(service, ["H"])) == ["settled"], "the first H")
+        service.operate("policy", "--forget-ids-after", 1)
+        require(within(LONG, lambda: fill() and service.ask("/v1/payments/H")[0] == 404), "kept")
+        fill_for(0 if case == "late ending" else 3)
+        service.operate("policy", "--forget-ids-after", "off")
+        if case != "same leader":
+            service.stop("replica1")
+            service.start("replica1")
+        sent = statuses(pay(service, [hold("H", 10**9, DAY), hold("G", 5, DAY)]))
+        require(sent == ["insufficient_funds", "held"], sent)
+        told = decide(service, ["H", "G"], atomic=True)
+    expect(statuses(told) == ["unknown_hold", "group_failed"], "no leg to settle", told)
+
+
+def refund(id, amount, **more):
+    back = {"from": "other", "to": "bank", "returns": {"bank": "bank", "id": "X"}}
+    return payment(id, amount) | back | more
+
+
+def test_an_id_is_free_only_once_no_held_return_names_it(site):
+    def fill():
+        return pay(service, [payment(f"{time.time_ns()}-{n}") for n in range(5)])
+
+    def confirm():
+        decision = {"decisions": [{"bank": "other", "id": "R1", "confirm": True}]}
+        done = answer(service, "/v1/decisions", decision, "bank")["results"]
+        require(statuses(done) == ["settled"], done)
+
+    service = add_payee(site.service(snapshot_every=5, names=["replica1"]), 10**6)
+    pay(service, [payment("X", 100)])
+    service.stop("replica1")
+    with clocks_off_by("+0 x100000"):  # Some days pass.
+        service.start("replica1")
+        for _ in range(60):
+            fill()
+            time.sleep(0.05)
+        service.stop("replica1")
+    service.start("replica1")
+    require(
+        statuses(pay(service, [refund("R1", 100, hold={"ms": HOUR})], "other")) == ["held"], "R1"
+    )
+    service.operate("policy", "--forget-ids-after", 1)
+    require(within(LONG, lambda: fill() and service.ask("/v1/payments/X")[0] == 404), "X is kept")
+    assert statuses(pay(service, [payment("X", 777)])) == ["id_conflict"]
+    confirm()
+    (new,) = pay(service, [payment("X", 777)])
+    require(new["status"] == "settled" and not new.get("repeated"), new)
+    told = statuses(pay(service, [refund("R2", 777)], "other"))
+    expect(told == ["settled"], "the first return of the new payment to settle", told)
