@@ -151,7 +151,10 @@ async fn watch(api: Arc<Api>, rounds: Arc<Rounds>) {
 
 async fn news_after(api: &Api, seen: Seqno) -> Option<News> {
     let query = Query::History(HistoryQuery::News(seen));
-    match api.query(Principal::Operator, query).await {
+    match api
+        .query(Principal::Operator, query, Box::pin(async { Ok(()) }))
+        .await
+    {
         Ok(Answer::News(news)) => Some(news),
         _ => None,
     }

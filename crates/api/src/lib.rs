@@ -101,14 +101,19 @@ impl Api {
     }
 
     /// A mirror passes queries on, and no replica must get one that its release does not know.
-    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+    async fn query(
+        &self,
+        caller: Principal,
+        query: Query,
+        turn: service::Turn<'_>,
+    ) -> Result<Answer, Refusal> {
         let is_later = |format: Format| self.service.status().storage_format < Some(format.into());
         if self.read_only && query.came_with().is_some_and(is_later) {
             let message =
                 "a mirror answers this only once every replica is upgraded; ask a replica";
             return Err(Refusal::catching_up(message));
         }
-        self.service.query(caller, query).await
+        self.service.query_in_turn(caller, query, turn).await
     }
 
     /// The node's status, with `can_commit` found out afresh.

@@ -321,15 +321,27 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
         }
         Query::State(StateQuery::Account(_) | StateQuery::Channel(_)) => None,
     };
-    let _turn = match turns {
-        Some(turns) => Some(caller.unless_gone(turns.wait(&caller.principal)).await??),
-        None => None,
+    let (principal, mut taken) = (caller.principal.clone(), Ok(None));
+    let take = async {
+        let turn = match turns {
+            Some(turns) => Some(caller.unless_gone(turns.wait(&caller.principal)).await??),
+            None => None,
+        };
+        if let Some(items) = items {
+            api.metrics.history_reads.inc();
+            caller.reserve(HISTORY_READ_BYTES + items * TRANSACTION_BYTES)?;
+        }
+        Ok::<_, ApiError>(turn)
     };
-    if let Some(items) = items {
-        api.metrics.history_reads.inc();
-        caller.reserve(HISTORY_READ_BYTES + items * TRANSACTION_BYTES)?;
-    }
-    let answer = api.query(caller.principal.clone(), query).await;
+    let turn = async {
+        taken = take.await;
+        taken
+            .as_ref()
+            .map(drop)
+            .map_err(|_| kedge_protocol::Refusal::overloaded())
+    };
+    let answer = api.query(principal, query, Box::pin(turn)).await;
+    let _turn = taken?;
     caller.release();
     // Even a refusal says something about the books.
     caller.confirm(api)?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use kedge_books::{Directory, Precondition, Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
@@ -12,6 +13,9 @@ pub use kedge_wire::{Progress, Readiness, Role, Status};
 
 use super::query::{Answer, Query};
 pub use kedge_protocol::Acknowledgement;
+
+/// Ends once the caller may have work done for a read, or with the reason why it may not.
+pub type Turn<'a> = BoxFuture<'a, Result<(), Refusal>>;
 
 /// What a node takes the other end of a peer connection for. It decides what the connection counts
 /// against, and grants nothing.
@@ -114,6 +118,20 @@ pub trait Service: Send + Sync + 'static {
 
     /// Answers from committed state that reflects everything acknowledged before the call.
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal>;
+
+    /// The same, but no work is done before `turn`. A replica first waits for the other nodes.
+    ///
+    /// A bank has two turns. Held across that round trip, they would let only twenty of its workers
+    /// a second connect. The others would take the node for silent, and join the queue again.
+    async fn query_in_turn(
+        &self,
+        caller: Principal,
+        query: Query,
+        turn: Turn<'_>,
+    ) -> Result<Answer, Refusal> {
+        turn.await?;
+        self.query(caller, query).await
+    }
 
     /// For the operator `key`, the directory that a change would meet at a leader which has too few
     /// sites to answer a `query`, and the last seqno that it has released.

@@ -377,6 +377,15 @@ impl Service for Port {
         self.https().query(caller, query).await
     }
 
+    async fn query_in_turn(
+        &self,
+        caller: Principal,
+        query: Query,
+        turn: kedge_api::service::Turn<'_>,
+    ) -> Result<Answer, Refusal> {
+        self.https().query_in_turn(caller, query, turn).await
+    }
+
     async fn unconfirmed_directory(
         &self,
         key: &Fingerprint,

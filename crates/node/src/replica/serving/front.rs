@@ -28,11 +28,17 @@ impl query::ReadState for Engine {
 
 impl Running {
     /// Answers from state that reflects everything acknowledged before the call.
-    pub(crate) async fn answer(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+    pub(crate) async fn answer(
+        &self,
+        caller: Principal,
+        query: Query,
+        turn: impl Future<Output = Result<(), Refusal>>,
+    ) -> Result<Answer, Refusal> {
         let horizon = match query.time_to_settle() {
             Some(time) => Some(Box::pin(self.engine.catch_up_to(time)).await?),
             None => self.engine.catch_up().await.map(|_| None)?,
         };
+        turn.await?;
         match query {
             Query::State(query) => query::from_state(&*self.engine, &caller, query).await,
             Query::History(query) => {
@@ -310,11 +316,20 @@ impl Service for Replica {
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        (self.query_in_turn(caller, query, Box::pin(async { Ok(()) }))).await
+    }
+
+    async fn query_in_turn(
+        &self,
+        caller: Principal,
+        query: Query,
+        turn: kedge_api::service::Turn<'_>,
+    ) -> Result<Answer, Refusal> {
         let running = self.serving()?;
         if !running.is_awake().await {
             return Err(Refusal::no_leader());
         }
-        running.answer(caller, query).await
+        running.answer(caller, query, turn).await
     }
 
     async fn unconfirmed_directory(

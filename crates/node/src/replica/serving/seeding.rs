@@ -115,6 +115,6 @@ impl Source for Running {
         if !self.is_awake().await {
             return Err(Refusal::no_leader());
         }
-        self.answer(caller, query).await
+        self.answer(caller, query, async { Ok(()) }).await
     }
 }
