@@ -15,8 +15,8 @@
 | ACTC | ignore, as before; a column in the file of agents; accept | Accept. It is the only acceptance in FedNow and RTP. A bank that sends it as a mere receipt is told ACSC, and must stop passing it on |
 | Over 8 KiB | a larger attachment, which needs a new format; compress | Compress, and only then, so that every earlier payment keeps its bytes |
 
-**Left out.** A business header's `CpyDplct` is no part of these messages. A pacs.002 names its hold by the UETR and the payer alone: comparing its other ids would add a round trip to every decision.
+**What the first version missed.** A second model got past it in seven ways. The worst was a choice: a pacs.002 was not compared with its hold, to save a round trip, so accepting an announcement settled its cover. The others were `CpyDplct`, `--hold` on a file with a deadline, and names compared by their spelling.
 
-**Cost.** A duplicate of over 8 KiB has another bar than under 0.5.0, which cut its spelling short. That matters only if a loss then takes the payment that had its UETR.
+**Cost.** Each decision now reads its hold first. That is one more round trip, and after a recovery onto empty machines it waits for the record of ids, as a transfer does. A duplicate of over 8 KiB has another bar than under 0.5.0, which cut its spelling short. That matters only if a loss then takes the payment that had its UETR.
 
-**Tests.** `field/gateway/test_terms.py` and `test_callers.py`. All eleven fail on 0.5.0.
+**Tests.** `field/gateway/test_terms.py` and `test_callers.py`. The first eleven were seen to fail on 0.5.0.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use kedge_books::limits::{MAX_ATTACHMENT_BYTES, check_name};
 use kedge_client::{Attachment, Hold, Payment, PaymentId, PaymentName};
-use kedge_iso20022::{Agent, Amount, Fault, MAX_PACKED_BYTES, Names, Transfer, Uetr};
+use kedge_iso20022::{Agent, Amount, Fault, MAX_PACKED_BYTES, Names, Transfer, Uetr, main_office};
 use kedge_trust::Hash;
 
 use crate::terms;
@@ -57,7 +57,7 @@ impl Agents {
     pub fn payment(&self, names: &Names, transfer: &Transfer) -> Result<Payment, Fault> {
         let terms = transfer.terms.as_ref().map_err(Fault::clone)?;
         let mut payment = self.movement(names, transfer)?;
-        terms::apply(terms, self, &mut payment)?;
+        terms::apply(terms, transfer, self, &mut payment)?;
         Ok(payment)
     }
 
@@ -112,7 +112,7 @@ impl Agents {
         }
     }
 
-    fn route(&self, agent: &Agent, currency: &str) -> Result<&Route, Fault> {
+    pub(crate) fn route(&self, agent: &Agent, currency: &str) -> Result<&Route, Fault> {
         let routes = self.routes(agent)?;
         let element = &agent.element;
         let found = routes[0].iter().find(|it| it.currency == currency);
@@ -137,14 +137,6 @@ fn ambiguous(Agent { element, .. }: &Agent, what: &str) -> Fault {
 fn routing_number(name: &str) -> Option<&str> {
     let is_one = |it: &&str| it.len() == 9 && it.bytes().all(|it| it.is_ascii_digit());
     name.strip_prefix("USABA:").filter(is_one)
-}
-
-/// A BIC of eight characters is the same as with the branch `XXX`.
-fn main_office(name: &str) -> &str {
-    let name = name.trim_ascii();
-    name.strip_suffix("XXX")
-        .filter(|it| it.len() == 8)
-        .unwrap_or(name)
 }
 
 pub(crate) fn id_of_uetr(uetr: &Uetr) -> PaymentId {

@@ -9,7 +9,7 @@ use kedge_books::Reason;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
 use kedge_client::{Decision, PaymentId, Transaction};
 use kedge_iso20022::status::{Status, Told};
-use kedge_iso20022::{Amount, Body, Fault, Item, Names, Query, Transfer, Verdict};
+use kedge_iso20022::{Amount, Body, Fault, Item, Names, Paid, Query, Transfer, Verdict};
 
 use crate::agents::{id_of, id_of_uetr};
 use crate::bars::Bars;
@@ -143,31 +143,24 @@ impl Gateway {
         self.lookups.ask(id).await?.ok_or_else(open)
     }
 
-    async fn find(&self, item: &Item<Query>) -> Done {
-        let Item { names, content, .. } = item;
-        let id = id_of(names, &content.as_ref().map_err(Fault::clone)?.uetr);
+    async fn find(&self, Item { names, content, .. }: &Item<Query>) -> Done {
+        let query = content.as_ref().map_err(Fault::clone)?;
+        let id = id_of(names, &query.uetr);
         let found = self.lookups.ask(id).await?;
         let unknown = "OrgnlUETR names nothing that this bank has sent, but it may be on its way";
         let result = found.as_ref().and_then(PaymentResult::of);
         let result = result.ok_or_else(|| Fault::new("AG09", unknown))?;
-        let paid = found.as_ref().and_then(Transaction::payment);
         // Once a UETR has failed, so has every transfer that has it.
-        if let Some(paid) = paid.filter(|_| !has_failed(result)) {
-            let by_the_api = || Names {
-                end_to_end: Some(paid.reference.chars().take(35).collect()),
-                ..Names::default()
-            };
-            let names = attached(paid).map_or_else(by_the_api, |it| it.names);
-            let amount = Amount::new(paid.amount, &paid.currency).ok();
-            if let Some(element) = item.differs_from(&names, amount.as_ref()) {
-                let text = format!("OrgnlUETR is that of a payment with another {element}");
-                return Err(Fault::new("AM05", text).into());
-            }
+        if let Some(paid) = found.as_ref().and_then(as_named)
+            && !has_failed(result)
+            && let Some(element) = query.about.doubt(names, &paid)
+        {
+            return Err(of_another(element));
         }
         self.noted(id, result, found.as_ref()).await
     }
 
-    async fn decide(&self, Item { content, .. }: &Item<Verdict>) -> Done {
+    async fn decide(&self, Item { names, content, .. }: &Item<Verdict>) -> Done {
         let verdict = content.as_ref().map_err(Fault::clone)?;
         let decision = Decision {
             bank: self.agents.bank(&verdict.payer)?.into(),
@@ -175,8 +168,34 @@ impl Gateway {
             confirm: verdict.accepts,
             was_settled: false,
         };
-        Ok(self.decisions.ask(decision).await?)
+        let found = self.holds.ask((decision.bank.clone(), decision.id)).await?;
+        let hold = found.as_ref().and_then(as_named);
+        let hold = hold.ok_or_else(|| reasons::fault(Reason::UnknownHold))?;
+        match verdict.about.contradiction(names, &hold) {
+            Some(element) => Err(of_another(element)),
+            None => Ok(self.decisions.ask(decision).await?),
+        }
     }
+}
+
+fn as_named(found: &Transaction) -> Option<Paid> {
+    let paid = found.payment()?;
+    let by_the_api = || Names {
+        end_to_end: Some(paid.reference.chars().take(35).collect()),
+        ..Names::default()
+    };
+    let (names, transfer) = attached(paid).map(|it| (it.names, it.content.ok())).unzip();
+    let terms = transfer.flatten().and_then(|it| it.terms.ok());
+    Some(Paid {
+        names: names.unwrap_or_else(by_the_api),
+        amount: Amount::new(paid.amount, &paid.currency).ok(),
+        parties: terms.unwrap_or_default().parties,
+    })
+}
+
+fn of_another(element: &str) -> Failure {
+    let text = format!("OrgnlUETR is that of a payment with another {element}");
+    Fault::new("AM05", text).into()
 }
 
 fn name_the_deadline((item, told): (&Item<Transfer>, &mut Told)) {

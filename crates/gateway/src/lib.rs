@@ -30,8 +30,8 @@ pub use listen::{Tls, serve};
 
 use crate::gather::Gatherer;
 
-/// Of one batch. The service takes each in a request of its own.
-const CANCELLATIONS_IN_FLIGHT: usize = 64;
+/// Of one batch of cancellations, or of other banks' payments. The service takes each in a request of its own.
+const IN_FLIGHT: usize = 64;
 
 pub struct Gateway {
     client: Client,
@@ -42,6 +42,8 @@ pub struct Gateway {
     payments: Gatherer<Payment, PaymentResult>,
     decisions: Gatherer<Decision, PaymentResult>,
     lookups: Gatherer<PaymentId, Option<Transaction>>,
+    /// By the payer's bank and its id.
+    holds: Gatherer<(String, PaymentId), Option<Transaction>>,
     cancellations: Gatherer<PaymentId, PaymentResult>,
 }
 
@@ -67,9 +69,19 @@ impl Gateway {
                 &client,
                 |client, all| async move { client.payments(&all).await },
             ),
+            holds: Gatherer::new(&client, |client, all| async move {
+                let client = &client;
+                let find =
+                    |(bank, id): (String, _)| async move { client.payment_of(&bank, id).await };
+                stream::iter(all)
+                    .map(find)
+                    .buffered(IN_FLIGHT)
+                    .try_collect()
+                    .await
+            }),
             cancellations: Gatherer::new(&client, |client, all| async move {
                 let each = stream::iter(all).map(|id| client.cancel(id));
-                each.buffered(CANCELLATIONS_IN_FLIGHT).try_collect().await
+                each.buffered(IN_FLIGHT).try_collect().await
             }),
             client,
             agents,

@@ -2,19 +2,31 @@
 
 use chrono::{DateTime, Utc};
 use kedge_client::Payment;
-use kedge_iso20022::{Fault, Given, Terms};
+use kedge_iso20022::{Fault, Given, Terms, Transfer};
 use kedge_trust::Time;
 
 use crate::Agents;
 
-pub(crate) fn apply(terms: &Terms, agents: &Agents, payment: &mut Payment) -> Result<(), Fault> {
-    let is_another =
-        |it: &&Given<String>, own| it.value != own && agents.owner(&it.value).is_some();
-    let (from, to) = (&*payment.from, &*payment.to);
-    let mut strays = (terms.settles_on.iter())
-        .filter(|it| it.value != from && it.value != to)
-        .chain((terms.payers_accounts.iter()).filter(|it| is_another(it, from)))
-        .chain((terms.payees_accounts.iter()).filter(|it| is_another(it, to)));
+pub(crate) fn apply(
+    terms: &Terms,
+    transfer: &Transfer,
+    agents: &Agents,
+    payment: &mut Payment,
+) -> Result<(), Fault> {
+    let sides = [
+        (&transfer.payer, &payment.from),
+        (&transfer.payee, &payment.to),
+    ];
+    let of_parties = terms.parties.iter().filter_map(|party| {
+        let given = (party.account.as_ref()).filter(|it| agents.owner(&it.value).is_some())?;
+        let listed = agents.route(&party.agent, &payment.currency);
+        let (_, used) = sides.iter().find(|(agent, used)| {
+            party.agent.is(agent) || listed.as_ref().is_ok_and(|it| it.account == **used)
+        })?;
+        (given.value != **used).then_some(given)
+    });
+    let is_stray = |it: &&Given<String>| sides.iter().all(|(_, used)| it.value != **used);
+    let mut strays = terms.settles_on.iter().filter(is_stray).chain(of_parties);
     if let Some(Given { element, .. }) = strays.next() {
         let text = format!("{element} is not the account that the file of agents gives");
         return Err(Fault::new("AC01", text));

@@ -9,6 +9,7 @@ mod amount;
 pub mod cash;
 mod element;
 mod message;
+mod original;
 mod parse;
 mod read;
 pub mod status;
@@ -17,10 +18,11 @@ mod writer;
 
 pub use amount::Amount;
 pub use message::{
-    Agent, Body, Item, Kind, Message, Names, Query, Single, Transfer, Uetr, Verdict,
+    Agent, Body, Item, Message, Names, Query, Single, Transfer, Uetr, Verdict, main_office,
 };
+pub use original::{Described, Kind, Paid};
 pub use read::{read, read_single};
-pub use terms::{Given, Terms};
+pub use terms::{Given, Party, Terms};
 pub use writer::Writer;
 
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;

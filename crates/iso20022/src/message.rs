@@ -5,8 +5,9 @@ use std::sync::Arc;
 use uuid::fmt::Hyphenated;
 use uuid::{Uuid, Variant, Version};
 
-use crate::status::UNKNOWN;
-use crate::{Amount, Fault, MAX_PACKED_BYTES, MAX_SINGLE_BYTES, Terms, Writer, read_single};
+use crate::{
+    Amount, Described, Fault, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES, Terms, Writer, read_single,
+};
 
 /// Attachments are among a payment's values, so this must never change.
 const PACKING_LEVEL: i32 = 6;
@@ -53,67 +54,6 @@ pub struct Names {
     pub uetr: Option<Uetr>,
 }
 
-/// What a message's name stands for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// None is given, or it is nothing that ISO or SWIFT would call a message.
-    Unnamed,
-    /// pacs.008.
-    CustomerTransfer,
-    /// pacs.009.
-    BankTransfer,
-    /// pacs.004.
-    Return,
-    /// pacs.028.
-    Query,
-    /// camt.054.
-    Notification,
-    /// camt.056.
-    Recall,
-    Other,
-}
-
-impl Kind {
-    /// Banks write these names in many ways, such as `PACS.004`, `pacs004` or a whole namespace.
-    fn of(name: &str) -> Self {
-        let name = name.to_ascii_lowercase();
-        let mut words = name
-            .split(|it: char| !it.is_ascii_alphanumeric())
-            .peekable();
-        while let Some(word) = words.next() {
-            let (area, rest) = word.split_at(word.find(char::is_numeric).unwrap_or(word.len()));
-            let rest = Some(rest).filter(|it| !it.is_empty());
-            let number = rest.or(words.peek().copied()).and_then(|it| it.get(..3));
-            let Some(number) = number.and_then(|it| it.parse::<u16>().ok()) else {
-                continue;
-            };
-            return match (&area[area.len().saturating_sub(4)..], number) {
-                ("pacs", 8) | ("mt", 102 | 103) => Self::CustomerTransfer,
-                ("pacs", 9) | ("mt", 200..=203 | 205) => Self::BankTransfer,
-                ("pacs", 4) => Self::Return,
-                ("pacs", 28) => Self::Query,
-                ("camt", 54) => Self::Notification,
-                ("camt", 56) | ("mt", 192 | 292) => Self::Recall,
-                (area, _) if area.len() == 4 || area == "mt" => Self::Other,
-                _ => continue,
-            };
-        }
-        Self::Unnamed
-    }
-
-    pub fn may_be_a_transfer(self) -> bool {
-        matches!(
-            self,
-            Self::Unnamed | Self::CustomerTransfer | Self::BankTransfer
-        )
-    }
-
-    /// Whether a payee may know a transfer by it.
-    pub(crate) fn may_tell_of_a_transfer(self) -> bool {
-        self.may_be_a_transfer() || matches!(self, Self::Query | Self::Notification)
-    }
-}
-
 impl Names {
     pub fn kind(&self) -> Kind {
         Kind::of(self.kind.as_deref().unwrap_or_default())
@@ -151,12 +91,21 @@ pub struct Agent {
     /// At least one of its BIC, `SYSTEM:MEMBER`, `MEMBER` and its LEI, in that order.
     pub names: Vec<String>,
     /// Those that stand for it and no other. A member's id is without its system only if the
-    /// message names none, since two systems can give one number to different banks.
+    /// message names none, since two systems can give one number to different banks. A BIC is
+    /// without `XXX`, and an LEI does not stand for a branch.
     pub exact_names: Vec<String>,
 }
 
+/// A BIC of eight characters is the same as with the branch `XXX`.
+pub fn main_office(name: &str) -> &str {
+    let name = name.trim_ascii();
+    name.strip_suffix("XXX")
+        .filter(|it| it.len() == 8)
+        .unwrap_or(name)
+}
+
 impl Agent {
-    pub(crate) fn is(&self, other: &Self) -> bool {
+    pub fn is(&self, other: &Self) -> bool {
         (self.exact_names.iter()).any(|it| other.exact_names.contains(it))
     }
 }
@@ -244,34 +193,7 @@ impl Single {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Query {
     pub uetr: Uetr,
-    /// `OrgnlTxRef/IntrBkSttlmAmt`, if a transfer is asked about.
-    pub amount: Option<Amount>,
-}
-
-impl Item<Query> {
-    /// The element by which it asks about something else than `paid`, which has its UETR.
-    ///
-    /// A second transfer with one UETR is rejected, and that answer is lost. Its bank asks, is told
-    /// that the first has settled, and books the second as paid.
-    pub fn differs_from(&self, paid: &Names, amount: Option<&Amount>) -> Option<&'static str> {
-        fn differ<T: PartialEq>(asked: Option<T>, paid: Option<T>) -> bool {
-            asked.zip(paid).is_some_and(|(asked, paid)| asked != paid)
-        }
-        let ids = |of: fn(&Names) -> &Option<String>| {
-            let [asked, paid] = [&self.names, paid].map(|it| of(it).as_deref().map(str::trim));
-            differ(asked.filter(|it| *it != UNKNOWN), paid)
-        };
-        let kind = |of: &Names| Some(of.kind()).filter(|it| *it != Kind::Unnamed);
-        let asked = self.content.as_ref().ok().and_then(|it| it.amount.as_ref());
-        let differences = [
-            ("OrgnlMsgNmId", differ(kind(&self.names), kind(paid))),
-            ("OrgnlInstrId", ids(|it| &it.instruction)),
-            ("OrgnlEndToEndId", ids(|it| &it.end_to_end)),
-            ("OrgnlTxId", ids(|it| &it.transaction)),
-            ("OrgnlTxRef/IntrBkSttlmAmt", differ(asked, amount)),
-        ];
-        Some(differences.into_iter().find(|it| it.1)?.0)
-    }
+    pub about: Described,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -279,4 +201,5 @@ pub struct Verdict {
     pub uetr: Uetr,
     pub payer: Agent,
     pub accepts: bool,
+    pub about: Described,
 }

@@ -8,11 +8,12 @@ use chrono::NaiveDate;
 
 use crate::amount::decimal;
 use crate::element::Element;
+use crate::message::main_office;
 use crate::parse::TagLimits;
-use crate::terms::{check_is_direct, is_of_four_digits};
+use crate::terms::{check_is_direct, check_is_no_copy, is_of_four_digits};
 use crate::{
-    Agent, Amount, Body, Fault, Item, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES, MAX_TRANSACTIONS,
-    Message, Names, Query, Single, Terms, Transfer, Uetr, Verdict, Writer, parse,
+    Agent, Amount, Body, Described, Fault, Item, Kind, MAX_PACKED_BYTES, MAX_SINGLE_BYTES,
+    MAX_TRANSACTIONS, Message, Names, Query, Single, Terms, Transfer, Uetr, Verdict, Writer, parse,
 };
 
 const TOTALS: [&str; 3] = ["CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"];
@@ -78,6 +79,7 @@ fn read_body(bytes: &[u8], limits: TagLimits, names: &mut Names) -> Result<Body,
     match items.len() {
         0 => Err(root.lacks(item)),
         1..=MAX_TRANSACTIONS => body(&Group {
+            is_no_copy: check_is_no_copy(Element(document)),
             names,
             kind,
             root,
@@ -89,6 +91,7 @@ fn read_body(bytes: &[u8], limits: TagLimits, names: &mut Names) -> Result<Body,
 }
 
 struct Group<'a> {
+    is_no_copy: Result<(), Fault>,
     names: &'a Names,
     kind: &'a str,
     root: Element<'a>,
@@ -128,7 +131,7 @@ fn transfers(group: &Group) -> Result<Body, Fault> {
         } else {
             check_chain(item, agents)?;
         }
-        terms_of_all.clone()?.with(*item, day, agents)
+        terms_of_all.clone()?.with(*item, day)
     };
     let transfer = |item: Element, _: &Names, uetr| {
         let day = day_of(item)?.or(day_of_all.clone()?);
@@ -144,15 +147,22 @@ fn transfers(group: &Group) -> Result<Body, Fault> {
         })
     };
     let all = group.each(paths, |_| Ok(group.names.clone()), transfer);
-    Ok(match check_is_direct(header, "SttlmInf") {
-        Ok(()) => Body::Transfers(all),
-        Err(why) => Body::Announcements(all, why),
-    })
+    Ok(
+        match group
+            .is_no_copy
+            .clone()
+            .and(check_is_direct(header, "SttlmInf"))
+        {
+            Ok(()) => Body::Transfers(all),
+            Err(why) => Body::Announcements(all, why),
+        },
+    )
 }
 
 /// The return of a direct debit, or of a return, moves money the other way.
 fn check_can_be_returned(original: Kind) -> Result<(), Fault> {
-    let is_sound = original.may_tell_of_a_transfer() || original == Kind::Recall;
+    let is_sound =
+        original.may_tell_of_a_transfer() || matches!(original, Kind::Recall | Kind::Unknown);
     require_kind(is_sound, "no transfer that can be returned")
 }
 
@@ -182,16 +192,10 @@ fn require_kind(is_sound: bool, what: &str) -> Result<(), Fault> {
 fn queries(group: &Group) -> Result<Body, Fault> {
     let query = |item: Element, original: &Names, uetr| {
         // The UETR of a recall is that of its transfer, which has settled although the recall has not.
-        let is_return = original.is_return();
-        let is_payment = is_return || original.kind().may_be_a_transfer();
+        let is_payment = original.is_return() || original.kind().may_be_a_transfer();
         require_kind(is_payment, "no transfer or return")?;
-        check_is_direct(item, "OrgnlTxRef/SttlmInf")?;
-        let amount = item.find("OrgnlTxRef/IntrBkSttlmAmt")?;
-        let amount = amount
-            .filter(|_| !is_return)
-            .map(Amount::read)
-            .transpose()?;
-        Ok(Query { uetr, amount })
+        let about = Described::read(item, original)?;
+        Ok(Query { uetr, about })
     };
     Ok(Body::Queries(group.each(
         OF_ORIGINAL,
@@ -208,7 +212,7 @@ fn verdicts(group: &Group) -> Result<Body, Fault> {
         // To accept a request to cancel a transfer must not settle that transfer.
         let may_be_held = original.kind().may_tell_of_a_transfer();
         require_kind(may_be_held, "no transfer that can be held")?;
-        check_is_direct(item, "OrgnlTxRef/SttlmInf")?;
+        group.is_no_copy.clone()?;
         let accepts = match item.find("TxSts")? {
             Some(own) if accepts(own)? && of_all == Ok(Some(false)) => {
                 return Err(own.fault("NARR", "accepts what GrpSts rejects"));
@@ -220,6 +224,7 @@ fn verdicts(group: &Group) -> Result<Body, Fault> {
             uetr,
             payer: payer(&item)?,
             accepts,
+            about: Described::read(item, original)?,
         })
     };
     Ok(Body::Verdicts(group.each(
@@ -409,7 +414,10 @@ fn agent(element: Element) -> Result<Agent, Fault> {
         .or(within(id.id_at("ClrSysMmbId/ClrSysId/Prtry")?))
         .or(member.clone());
     let (bic, lei) = (id.id_at("BICFI")?, id.id_at("LEI")?);
-    let exact_names = Vec::from_iter([&bic, &exact, &lei].into_iter().flatten().cloned());
+    let office = bic.as_deref().map(main_office);
+    let entity = (lei.as_deref()).filter(|_| office.is_none_or(|it| it.len() <= 8));
+    let exact_names = [office, exact.as_deref(), entity].into_iter().flatten();
+    let exact_names = exact_names.map(String::from).collect();
     let names = Vec::from_iter([bic, in_system, member, lei].into_iter().flatten());
     if names.is_empty() {
         return Err(element.fault("RC01", "has no BICFI, ClrSysMmbId or LEI"));

@@ -27,9 +27,16 @@ pub struct Terms {
     pub last: Option<Given<DateTime<Utc>>>,
     /// `SttlmAcct`.
     pub settles_on: Option<Given<String>>,
-    /// The account that the message gives its payer, which may be one outside the ledger.
-    pub payers_accounts: Vec<Given<String>>,
-    pub payees_accounts: Vec<Given<String>>,
+    pub parties: Vec<Party>,
+}
+
+/// An agent in the transfer's chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Party {
+    pub role: &'static str,
+    pub agent: Agent,
+    /// It may be one outside the ledger.
+    pub account: Option<Given<String>>,
 }
 
 /// A value, and the element to name if it stands in the way.
@@ -63,6 +70,18 @@ pub(crate) fn check_is_direct(parent: Element, path: &str) -> Result<(), Fault> 
     Ok(())
 }
 
+/// Refuses a message that its business header marks as sent only for information.
+pub(crate) fn check_is_no_copy(document: Element) -> Result<(), Fault> {
+    let around = document.0.ancestors().skip(1).flat_map(|it| it.children());
+    let beside = around.filter(|it| !document.0.ancestors().any(|own| own == *it));
+    for mark in beside.flat_map(|it| it.descendants()).map(Element) {
+        if mark.name() == "CpyDplct" && mark.token()? != "DUPL" {
+            return Err(mark.fault("AG03", "says that this is only a copy, for information"));
+        }
+    }
+    Ok(())
+}
+
 impl Terms {
     /// Those that the header sets for all of its transfers.
     pub(crate) fn of_header(header: Element) -> Result<Self, Fault> {
@@ -83,12 +102,7 @@ impl Terms {
     }
 
     /// With those of one transfer, whose `IntrBkSttlmDt` is `day`.
-    pub(crate) fn with(
-        mut self,
-        item: Element,
-        day: Option<NaiveDate>,
-        [payer, payee]: [&Agent; 2],
-    ) -> Result<Self, Fault> {
+    pub(crate) fn with(mut self, item: Element, day: Option<NaiveDate>) -> Result<Self, Fault> {
         if let Some(lock) = item.find("PmtSgntr/ILPV4")? {
             return Err(lock.fault("AG03", "sets a condition that the ledger cannot check"));
         }
@@ -110,16 +124,14 @@ impl Terms {
         }
         self.add_expiries(item)?;
         for role in ACCOUNT_OWNERS {
-            let Some(Ok(owner)) = agent_at(item, role) else {
-                continue;
-            };
-            let accounts = match () {
-                () if owner.is(payer) => &mut self.payers_accounts,
-                () if owner.is(payee) => &mut self.payees_accounts,
-                () => continue,
-            };
-            if let Some(account) = item.find(&format!("{role}Acct"))? {
-                accounts.push(account_id(account)?);
+            if let Some(Ok(agent)) = agent_at(item, role) {
+                let account = item.find(&format!("{role}Acct"))?;
+                let account = account.map(account_id).transpose()?;
+                self.parties.push(Party {
+                    role,
+                    agent,
+                    account,
+                });
             }
         }
         Ok(self)
