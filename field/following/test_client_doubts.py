@@ -95,6 +95,6 @@ def test_a_revoked_mirrors_key_gives_no_balance(site):
         status, reply = service.ask(path)
         return status, reply | ({"balance": 777} if "balance" in reply else {})
 
-    with lying(*files, answer) as url, desk.client(urls=[url]) as bank:
+    with lying(*files, answer) as url, desk.client(urls=[url], trust_mirrors=True) as bank:
         assert bank.account("B").balance == 0
     assert asked

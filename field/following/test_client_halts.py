@@ -134,7 +134,9 @@ def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site, read)
     images = images_for_a_rollback(service, site.dir / "images")
     desk = Desk(service, site.dir / "desk", THREE)
     require(within(LONG, lambda: service.call("mirror1", "/v1/accounts/B")[0] == 200), "no mirror")
-    with desk.client(urls=[f"https://127.0.0.1:{service.ports['mirror1']}"]) as reader:
+    with desk.client(
+        urls=[f"https://127.0.0.1:{service.ports['mirror1']}"], trust_mirrors=True
+    ) as reader:
         require(desk.pay("command") == "settled", "no payment")
         cursor = reader.page(1).cursor
         roll_back(service, images)

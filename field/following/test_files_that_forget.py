@@ -21,7 +21,7 @@ from rigs.bank_programs import (
     pays,
     running,
 )
-from rigs.mishaps import RECORD_BYTES, drafts, expect_nothing_sent, pay_once
+from rigs.mishaps import RECORD_BYTES, drafts, pay_once
 from rigs.service import require
 
 FOLDERS = 4
@@ -65,16 +65,15 @@ def pay_through(programs, mishaps, rng):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_after_an_approved_loss_nobody_who_was_told_pays_until_a_person_accepts(
-    request, site, seed
-):
+def test_after_an_approved_loss_nobody_who_was_told_pays_until_a_person_accepts(site, seed):
     service, rng = site.service(**APPROVALS), random.Random(seed)
     programs = [Program(site, service, f"desk{number}", rng) for number in range(FOLDERS)]
     stack, kept = Desk(service, site.dir / "stack"), checkpoint_of(service)
     backup = image_of(service, site.dir / "backup")
     balance = service.balance()
     for each in programs:
-        expect_nothing_sent(request, service, each.pay("read only"), balance)
+        assert each.pay("read only").get("error", {}).get("code") == "unavailable"
+    assert service.balance() == balance, "a folder that can store nothing has paid"
     told = pay_through(programs, [None, "full disk", "held lock", "unstored"], rng)
     go_back_to(service, backup)
     require(stack.run("follow", "--once", "--checkpoint", kept).ok, "the stack did not follow")

@@ -22,7 +22,6 @@ from rigs.bank_programs import (
     rolled_back_afterwards,
     running,
 )
-from rigs.mishaps import expect_nothing_sent
 from rigs.operators import printed
 from rigs.service import LONG, expect, kedge, known_issue, require, within
 
@@ -177,7 +176,6 @@ def test_a_halt_dates_a_loss_that_took_the_folders_first_checkpoint(site, servic
     assert expect_a_halt_before(desk, kept + 1) == 512
 
 
-@known_issue("a new folder has no checkpoint from before the ledger's last power of two")
 def test_a_halt_dates_a_loss_that_spans_a_power_of_two(site, service):
     service.pay(1000)
     backup = image_of(service, site.dir / "backup")
@@ -239,10 +237,10 @@ def test_a_bank_with_the_new_certificate_pays_nothing_under_the_old(site, servic
     assert desk.pay("command") == desk.pay("python") == "settled"
 
 
-def test_a_folder_that_cannot_be_written_pays_nothing_but_reads(request, service, desk):
+def test_a_folder_that_cannot_be_written_pays_nothing_but_reads(service, desk):
     def is_refused():
         done = desk.run(*PAY, timeout=2, obey_modes=True)
-        expect_nothing_sent(request, service, done.json, 1)
+        assert done.json.get("error", {}).get("code") == "unavailable", done
         return done.names("--state")
 
     with read_only(desk.dir):

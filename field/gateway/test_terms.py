@@ -105,6 +105,8 @@ def test_a_question_is_answered_only_about_what_it_names(site, service, payer):
         assert said(payer, question(uetr, kind, element("OrgnlEndToEndId", "invoice"))) == "ACSC"
 
     require(said(payer, having(uetr=uetr, amount="9", reference="second")) == "RJCT AM05", "AM05")
+    for more in element("OrgnlTxId", "second"), element("OrgnlTxRef", agents(CdtrAgt=OTHER_HELD)):
+        assert said(payer, question(uetr, more=more)) == "AM05"
     by_the_api = new_uetr()
     pay(service, [payment(by_the_api, 100, reference="invoice")])
     amount = '<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">9</IntrBkSttlmAmt></OrgnlTxRef>'
@@ -217,3 +219,63 @@ def test_a_return_or_a_report_that_means_something_else_moves_nothing(site, serv
         assert said(payee, report, name) in ("NARR", "CH21", "AG03")
     assert funds(service) == (-100, 100)
     assert text(payee.post(pacs002(held, "ACTC"))[1], "TxSts") == "ACSC"
+
+
+def test_a_report_on_something_else_decides_no_hold(site, service, payer):
+    payee, uetr = Gateway(site, service, "other"), new_uetr()
+    require(said(payer, cover(uetr).replace(OTHER, OTHER_HELD)) == "PDNG", "the cover")
+
+    def accepting(names):
+        return pacs002(uetr, "ACCP").replace("<TxInfAndSts>", "<TxInfAndSts>" + names)
+
+    def of(amount):
+        return element("OrgnlTxRef", f'<IntrBkSttlmAmt Ccy="EUR">{amount}</IntrBkSttlmAmt>')
+
+    for kind, code in ("pacs.008.001.08", "AM05"), ("FIToFIPmtCxlReq", "AG03"), ("fin.292", "AG03"):
+        assert said(payee, accepting(element("OrgnlGrpInf/OrgnlMsgNmId", kind))) == code
+    for names in element("OrgnlEndToEndId", "another"), of(900):
+        assert said(payee, accepting(names)) == "AM05"
+    assert said(payee, marked("COPY", accepting("")), "CpyDplct") == "AG03"
+    assert funds(service) == (0, 100)
+    own = element("OrgnlGrpInf/OrgnlMsgNmId", "pacs.009") + element("OrgnlEndToEndId", "invoice")
+    assert said(payee, accepting(own + of(1))) == said(payee, accepting(own)) == "ACSC"
+
+
+def marked(mark, message):
+    return element("Envelope", element("AppHdr/CpyDplct", mark) + element("Body", message))
+
+
+def test_a_copy_for_information_pays_nothing(service, payer):
+    message = having()
+    for mark in "COPY", "CODU":
+        assert said(payer, marked(mark, message), "CpyDplct") == "RJCT AG03"
+    assert funds(service) == (0, 0)
+    assert said(payer, marked("DUPL", message)) == said(payer, marked("COPY", message)) == "ACSC"
+
+
+def test_an_agents_other_names_hide_neither_its_account_nor_its_branch(site, service):
+    lei = "529900T8BM49AURSDO55"
+    listed = f"{AGENTS}{lei},other,other,EUR,\nOTHRFRPPRES,other,reserve,EUR,\n"
+    payer, entity = Gateway(site, service, "bank", agents=listed), element("LEI", lei)
+    reserve = element("CdtrAgtAcct/Id/Othr/Id", "reserve")
+    for instructed in element("BICFI", OTHER + "XXX"), entity:
+        assert (
+            said(payer, having(element("InstdAgt/FinInstnId", instructed) + reserve)) == "RJCT AC01"
+        )
+    for bic, fate in ("OTHRFRPPLYO", "RJCT RC01"), ("NEWBFRPP", "ACSC"):
+        assert (
+            said(payer, having(element("InstdAgt/FinInstnId", element("BICFI", bic) + entity)))
+            == fate
+        )
+
+
+def test_a_file_keeps_its_deadline_and_is_known_under_other_terms(site, service):
+    expiry = element("XpryDtTm", (datetime.now(UTC) + 2 * HOUR).isoformat())
+    (file := site.dir / "message.xml").write_text(having(header=expiry))
+    words = "pay", "--file", file, "--timeout", LONG, "--agents"
+    for flags in ("--hold", "3h"), ("--not-after", "2999-01-01T00:00:00Z"):
+        assert service.as_bank(*words, agents_file(site), *flags).names("its own deadline")
+    for listed in AGENTS, AGENTS.replace("XXX,other,other,EUR,", "XXX,other,other,EUR,1m"):
+        done = service.as_bank(*words, agents_file(site, listed))
+        assert done.ok and done.json["results"][0]["status"] == "settled", done
+    assert funds(service) == (-100, 0)

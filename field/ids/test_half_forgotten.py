@@ -7,7 +7,7 @@ import pytest
 from rigs.bank_programs import Desk
 from rigs.clocks import clocks_off_by
 from rigs.ids import send
-from rigs.service import LONG, expect, known_issue, require, within
+from rigs.service import LONG, expect, require, within
 
 
 @pytest.mark.parametrize("restarts", [True, False])
@@ -33,7 +33,6 @@ def test_an_id_that_no_look_up_finds_is_new(site, restarts, amount):
     expect(is_new or service.ask("/v1/payments/X")[0] == 200, "a new payment", again)
 
 
-@known_issue("the bar of a duplicate outlives its forgotten id")
 def test_pay_takes_a_forgotten_id_with_values_that_it_once_refused(site):
     def is_forgotten():
         send(service, [f"{time.time_ns()}-{n}" for n in range(5)])

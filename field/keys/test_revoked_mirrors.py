@@ -46,7 +46,7 @@ def test_a_bank_that_reaches_no_replica_does_not_believe_a_revoked_mirror(site):
         return 200, answers.get(urlsplit(path).path, {})
 
     def balance(url, patience):
-        with desk.client(urls=[url], patience=patience) as bank:
+        with desk.client(urls=[url], patience=patience, trust_mirrors=True) as bank:
             return bank.account("B").balance
 
     with lying(*files, answer) as url:
@@ -63,9 +63,10 @@ def test_a_bank_that_reaches_only_a_mirror_reads_there(isolated_site):
     desk, group = Desk(service, isolated_site.dir / "desk", ["mirror1"]), network.group_of(999)
     network.block(service.ports_of(*THREE, *service.keepers), [group])
     files = "--identity", desk.identity, "--cert", desk.certificate, "--key", desk.key
+    files += ("--trust-mirrors",)
     for reader in (
         [program(), "--json", "balance", "B", "--url", *desk.urls, *files, "--timeout", str(LONG)],
-        [sys.executable, "-c", READER, json.dumps(desk.settings(), default=str)],
+        [sys.executable, "-c", READER, json.dumps(desk.settings(trust_mirrors=True), default=str)],
     ):
         assert json.loads(subprocess.check_output(reader, group=group))["balance"] == 3
 
@@ -108,9 +109,9 @@ def upgraded_from_0_1_0(site):
 def balance_by(reader, desk, patience):
     """Or else all that it printed."""
     if reader == "command":
-        done = desk.run("balance", "B", timeout=patience)
+        done = desk.run("balance", "B", "--trust-mirrors", timeout=patience)
         return done.json.get("balance", done.text)
-    settings = json.dumps(desk.settings(patience=patience), default=str)
+    settings = json.dumps(desk.settings(patience=patience, trust_mirrors=True), default=str)
     script = READER if reader == "python" else BARE_READER
     done = subprocess.run([sys.executable, "-c", script, settings], capture_output=True, text=True)
     digits = re.fullmatch(r'(?:{"balance": )?(\d+)}?\n', done.stdout)

@@ -12,7 +12,11 @@ def test_a_payment_is_looked_up_through_a_mirror(isolated_site):
         bank.pay([Payment("A", "B", 1, "EUR", id="X"), Payment("A", "none", 1, "EUR", id="R")])
     desk = Desk(service, site.dir / "reader", names=["mirror1"])
     site.network.block(service.ports_of(*THREE), callers=[0])
-    assert (done := desk.run("payment", "X")).json.get("status") == "settled", done
-    assert (done := desk.run("payment", "R")).json.get("status") == "rejected", done
-    with desk.client() as bank:
+    assert (done := desk.run("payment", "X", "--trust-mirrors")).json.get("status") == "settled", (
+        done
+    )
+    assert (done := desk.run("payment", "R", "--trust-mirrors")).json.get("status") == "rejected", (
+        done
+    )
+    with desk.client(trust_mirrors=True) as bank:
         assert [it and it["status"] for it in bank.payments(["X", "Y"])] == ["settled", None]

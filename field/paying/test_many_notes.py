@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 from rigs.desk import ONE, Desk, code
-from rigs.service import expect, known_issue, require
+from rigs.service import expect, require
 
 # A child's peak begins at its parent's, so the parent must be small.
 MEASURE = """
@@ -20,7 +20,6 @@ def kilobytes_to_pay(desk):
     return int(subprocess.check_output([sys.executable, "-c", MEASURE, *run.process.args]))
 
 
-@known_issue("every run of `kedge pay` loads all of its folder's noted rejections")
 def test_a_payment_needs_no_memory_for_other_payments_rejections(site):
     desk = Desk(site, site.service(names=["replica1"]))
     typo = "--from", "A", "--to", "X", "--amount", 1, "--currency", "EUR", "--id", "typo"

@@ -56,7 +56,9 @@ def test_a_long_poll_at_a_mirror_names_a_loss(site):
     service.pay(5)
     path = f"/v1/transactions?from={service.seqno + 1}&wait=0.2"
     require(within(LONG, lambda: service.is_current("mirror1")), "the mirror does not follow")
-    with Desk(service, site.dir / "desk", ["mirror1"], "operator").client() as auditor:
+    with Desk(service, site.dir / "desk", ["mirror1"], "operator").client(
+        trust_mirrors=True
+    ) as auditor:
         assert auditor.call(path).json().get("losses")
         with pytest.raises(HistoryLost):
             auditor.page(service.seqno + 1, wait=0.2)

@@ -10,7 +10,7 @@ import sys
 from contextlib import ExitStack
 
 from rigs.bank_programs import CLIENT_FILES, PAY, give_up_override, read_only
-from rigs.service import LONG, expect, known_issue, program, require
+from rigs.service import LONG, program, require
 
 GATEWAY = """
 import json, sys
@@ -50,15 +50,6 @@ def pay_once(desk, by, state, mishap):
         done = subprocess.run(list(map(str, words)), capture_output=True, preexec_fn=confine)
     require(done.stdout, done.stderr)
     return json.loads(done.stdout)
-
-
-def expect_nothing_sent(request, service, said, balance):
-    """`said` is the JSON of a payment from a folder that cannot be written."""
-    assert service.balance() == balance, "a folder that can store nothing has paid"
-    code = said.get("error", {}).get("code")
-    if code == "outcome_unknown":
-        request.applymarker(known_issue("a slow try at storing passes for a request that was sent"))
-    expect(code == "unavailable", "unavailable", said)
 
 
 def drafts(_, names):

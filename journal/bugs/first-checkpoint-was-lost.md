@@ -10,8 +10,10 @@
 
 Taking the recovery's word instead would hide a rollback before the loss from a reader. A proof for each power of two back would date it more evenly, but a first call would then wait for old segments, and perhaps for the archive.
 
-**What is left.** Those seqnos are the first one's with its lowest bits cleared. If the lost part spans the ledger's last power of two, none is kept, and the halt names 0.
+**Across a power of two.** Those seqnos are the first one's with its lowest bits cleared, so a loss that took the ledger's last power of two left none. A second proof now begins just before that power, if it is within 2^20 transactions. It reaches back to half of it.
 
-**Cost.** One more request at a folder's first call, and after each acceptance.
+**What is left.** A deeper loss can still be dated after 0. Only a root from before the loss can prove what was kept, and it must be fetched before the loss is known. So to date every loss, each new folder would need proofs from the whole history, and its first payment would wait for the archive.
 
-**Test.** `test_a_halt_dates_a_loss_that_took_the_folders_first_checkpoint`. What is left is `test_a_halt_dates_a_loss_that_spans_a_power_of_two`, marked as a known issue.
+**Cost.** One or two more requests at a folder's first call, and after each acceptance.
+
+**Test.** `test_a_halt_dates_a_loss_that_took_the_folders_first_checkpoint`, and `test_a_halt_dates_a_loss_that_spans_a_power_of_two`.

@@ -6,6 +6,6 @@
 
 **Cause.** A note is kept for at least a week, and until 16 MiB more have followed it. Each run loads them all.
 
-**Open.** No fix has been tried. `pay` could parse only the lines of its own ids, their bars and their groups.
+**Fix.** A run of up to 8,192 rows parses only the lines of its own ids, their bars and their groups. It still scans the file once.
 
-**Test.** `field/paying/test_many_notes.py`, marked as a known issue.
+**Test.** `field/paying/test_many_notes.py`.

@@ -10,7 +10,7 @@ A row that differs from the first only in its deadline, hold, attachment or grou
 
 A UUIDv7's bar is a UUIDv7 of the same time. Any other would need every old id to be readable, and so stop payments that the service still takes.
 
-**Still open.** A second tester found that the bar outlives an id that the service has forgotten, since an unused id is taken for a lost one. The bar would have to name the first payment's seqno. That errs on the safe side, and was left (`test_pay_takes_a_forgotten_id_with_values_that_it_once_refused`, expected to fail).
+**A forgotten id.** A second tester found that the bar outlived an id that the service had forgotten, since an unused id was taken for a lost one. The bar's note now has the first payment's seqno. If the ledger still has that payment there, the id was forgotten and the bar is passed over (`field/ids/test_half_forgotten.py`). A note of 0.5.0 has no seqno, and nor does another folder, so those still refuse if the bar is set.
 
 **Cost.** Two more reads before each 8,192 rows with given ids, on the command's path of payment. A bar is put back only from the folder that noted it, like any rejection.
 

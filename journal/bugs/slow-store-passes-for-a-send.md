@@ -5,6 +5,6 @@
 **Cause.** An attempt's timer starts before the client tries again to store its checkpoint. If that takes over 200 ms, the attempt can be given up, and then counts as sent.
 Delaying each refused `open` by 300 ms gave the same answer.
 
-**Open.** No fix has been tried. The client should store before the timer starts.
+**Fix.** The client stores before the timer starts.
 
-**Test.** `test_unseen_losses.py` and `test_files_that_forget.py` in `field/following` excuse that answer alone, once they have seen that nothing was paid.
+**Test.** `field/paying/test_doubt.py`. Two tests in `field/following` that excused the answer are strict again.

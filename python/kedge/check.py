@@ -63,7 +63,9 @@ class Caller:
 
     def connect(self, url: str, identity: Identity | None) -> Link:
         context = self.credentials.trusting(identity.pem if identity else None)
-        return Link(url, context, self.timeout, partial(self.pulses.beat, url))
+        link = Link(url, context, self.timeout, partial(self.pulses.beat, url))
+        process.note_handshake(link.handshake_time)
+        return link
 
     def commits(self, held: Held, successor: "Followed") -> bool:
         """Whether a replica confirms a read now, under an identity that `successor` has left.

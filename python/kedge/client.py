@@ -76,6 +76,10 @@ class Client(ById):
     anything. `sync_checkpoints` costs a sync for each reply, and lets it notice a rollback of
     its last replies after a crash of its own machine too.
 
+    Only replicas answer it, unless `trust_mirrors`. That takes reads of balances off the replicas,
+    but nothing proves what a mirror says: turn it on only for a reader that acts on nothing
+    (journal/bugs/balances-from-a-lying-mirror.md).
+
     `timeout` bounds the silence of one node, and `patience` the retries of one call, in seconds.
     """
 
@@ -91,6 +95,7 @@ class Client(ById):
         state: str | PathLike[str] | None = None,
         follow: Literal["lossless", "approved"] | None = None,
         sync_checkpoints: bool = False,
+        trust_mirrors: bool = False,
     ) -> None:
         if not urls:
             raise ValueError("give the URL of at least one node")
@@ -101,7 +106,8 @@ class Client(ById):
         self._trust = Trust(Folder(files, follow, sync_checkpoints))
         # A missing or unreadable file is an error now, not a retry later.
         credentials.trusting(self._trust.newest().pem)
-        self._route = Route(urls, Caller(credentials, timeout, self._trust, tuple(urls)))
+        caller = Caller(credentials, timeout, self._trust, tuple(urls))
+        self._route = Route(urls, caller, trust_mirrors)
         _routes.add(self._route)
         weakref.finalize(self, self._trust.folder.close)
         self._patience = patience

@@ -23,6 +23,8 @@ Ask = Callable[[str], Response]
 """GETs a path from the node."""
 
 FOR_GOOD = ("unknown_key", "forbidden", "not_found")
+NEAR = 1 << 20
+"""A proof from further back might wait for the archive, and with it a first payment."""
 MOST_OWED = 16
 """A node that leaves more than so many checkpoints unproved does not pass at all."""
 
@@ -151,12 +153,20 @@ def shortfall(
 
 
 def before(ask: Ask, anchor: Anchor, first: int) -> list[Checkpoint]:
-    """Some checkpoints of this history from before `first`, for a caller that has no others."""
-    if old := next((it for it in range(first - 1, 0, -1) if it.bit_count() > 1), None):
-        with suppress(Answered, NotSent, Halted):
-            response = ask(f"/v1/checkpoint?from={old}")
-            return prefixes(signed_in(response, anchor), old, response.json().get("proof", []))
-    return []
+    """Some checkpoints of this history from before `first`, for a caller that has no others.
+
+    One proof reaches back only to the last power of two. If that is near, a loss may well take it
+    too, so a second proof begins just before it.
+    """
+    found: list[Checkpoint] = []
+    if last := next((it for it in range(first - 1, 0, -1) if it.bit_count() > 1), None):
+        further = (1 << last.bit_length() - 1) - 1
+        for old in [last, further] if further > 1 and last - further <= NEAR else [last]:
+            with suppress(Answered, NotSent, Halted):
+                response = ask(f"/v1/checkpoint?from={old}")
+                newest = signed_in(response, anchor)
+                found += prefixes(newest, old, response.json().get("proof", []))
+    return found
 
 
 def unread(seqno: int, identity: str) -> Halted:

@@ -19,6 +19,9 @@ from kedge.transport import Link
 CALM, TROUBLED = 5.0, 0.04
 """The seconds between two questions: of a client while calls succeed, and of all that share
 its process and its files while none does."""
+AFTER_NEWS, LONGEST_GAP_AFTER_NEWS = 30.0, 1.0
+"""For so long after news of a successor, the keepers are asked ever less often. They have said what
+they know, and it is the successor's own nodes that say when it opens."""
 
 
 class Lookout:
@@ -27,10 +30,16 @@ class Lookout:
         self._being_asked: set[str] = set()
         self._idle: dict[str, Link] = {}
         self._turn, self._asked_at = random.getrandbits(16), -math.inf
+        self._identity, self._news_at = caller.trust.newest(), -math.inf
 
     def look(self, gap: float) -> None:
         """Asks the next keeper, unless one was asked within `gap`."""
         if (now := time.monotonic()) < self._asked_at + gap:
+            return
+        if (newest := self._caller.trust.newest()) != self._identity:
+            self._identity, self._news_at = newest, now
+        since_news = now - self._news_at if now < self._news_at + AFTER_NEWS else 0
+        if now < self._asked_at + min(since_news / 2, LONGEST_GAP_AFTER_NEWS):
             return
         if gap == TROUBLED:
             turns = process.lookouts.setdefault(self._caller.trust.folder.files.state, Word(gap))

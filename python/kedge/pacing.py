@@ -12,7 +12,7 @@ import os
 import random
 import threading
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -25,6 +25,8 @@ RECENT = 1.0
 """For so long a pass is news, an open check needs no second, and a successor is about to open."""
 POLLS_A_SECOND = 500
 """Of all the threads that wait."""
+IN_A_ROW, SLOW, SLOWEST, MEMORY = 3, 0.7, 3.0, 15.0
+"""So many handshakes that are slow, within that memory, make each pause as long as they took."""
 
 
 @dataclass
@@ -85,6 +87,7 @@ class Process:
         """That under which a check last passed."""
         self._waiting: set[int] = set()
         self._hurries_until = -math.inf
+        self._handshakes = deque([(0.0, -math.inf)] * IN_A_ROW, IN_A_ROW)
 
     def hurry(self) -> None:
         """The keepers have signed for a successor, so it is about to open."""
@@ -93,10 +96,19 @@ class Process:
         for word in list(self.words.values()):
             word.due_at = min(word.due_at, now - LONGEST_PAUSE)
 
+    def note_handshake(self, took: float) -> None:
+        """Hundreds of workers return together, and their questions fill the machine or its link. A
+        handshake waits for nothing else, so a process whose every one is slow asks less often."""
+        self._handshakes.append((took, time.monotonic()))
+
     def after(self, pause: float) -> float:
         """When a pause of about that length ends."""
         now = time.monotonic()
-        return now + random.uniform(0.5, 1) * (FIRST_PAUSE if now < self._hurries_until else pause)
+        pause = FIRST_PAUSE if now < self._hurries_until else pause
+        fastest = min(took * (now < at + MEMORY) for took, at in self._handshakes.copy())
+        if fastest >= SLOW:
+            pause = min(fastest, SLOWEST)
+        return now + random.uniform(0.5, 1) * pause
 
     @contextmanager
     def waiting(self) -> Iterator[None]:

@@ -36,7 +36,7 @@ GRAVEST_FIRST = [
 
 
 def is_write(path: str, body: bytes | None) -> bool:
-    """Whether only a replica may answer. A look-up by id has a body, but changes nothing."""
+    """Whether a mirror may never answer. A look-up by id has a body, but changes nothing."""
     return body is not None and path != "/v1/payments/lookup"
 
 
@@ -76,10 +76,11 @@ class Node:
 
 
 class Route:
-    def __init__(self, urls: Sequence[str], caller: Caller) -> None:
+    def __init__(self, urls: Sequence[str], caller: Caller, trusts_mirrors: bool) -> None:
         for url in urls:
             address(url)
         self._given, self._caller, self._trust = list(urls), caller, caller.trust
+        self._trusts_mirrors = trusts_mirrors
         self._pinned = (-1, -1), 0.0  # The versions that were last asked for, and when.
         self._heard_of = self._awaited = ""  # Two identities; see `_take_news`.
         self.after_fork()
@@ -145,6 +146,12 @@ class Route:
     ) -> Response:
         """With `claims` the node is also told of the newest checkpoint. Until `stays` it is not
         left for another."""
+        writes = is_write(path, body)
+        if not (on.is_replica or writes or self._trusts_mirrors):
+            raise NotSent(
+                f"{on.url} is no replica. Nothing proves what a mirror says, so one is read only "
+                "with trust_mirrors=True"
+            )
         if on.unread is not None and path in MOVE_MONEY:
             raise self._nodes[on.url].check.unread(on.unread)
         if path in MOVE_MONEY and (why := self._trust.folder.why_unstored()):
@@ -171,7 +178,6 @@ class Route:
 
         watch = is_futile if trust.newest().names_roster else None
         response = on.send(path, body, hold, watch, trust.claim() if claims else None, precondition)
-        writes = is_write(path, body)
         if not writes and not on.is_replica:
             self._caller.admit_again(on)
         if response.status != 200:

@@ -141,11 +141,7 @@ impl Client {
         let mut all = Vec::with_capacity(ids.len());
         while let Some(ids) = ids[all.len()..].chunks(MAX_ITEMS).next() {
             let body = json(&LookupRequest { ids: ids.into() });
-            let reply = match self.call(LOOKUP, Some(body)).await {
-                // It has a body, but changes nothing.
-                Err(Error::OutcomeUnknown { last }) => Err(Error::Unavailable { last }),
-                reply => reply,
-            }?;
+            let reply = self.call(LOOKUP, Some(body)).await?;
             let found = from_json::<LookedUp>(&reply)?.payments;
             let is_own = |(found, id): (&Option<Transaction>, &PaymentId)| {
                 let id_of = |it| PaymentResult::of(it)?.id;

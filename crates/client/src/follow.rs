@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use kedge_successor::{Lead, Node, Proved, Refused, Seen, Stop, trace};
+use bytes::Bytes;
+use kedge_successor::{Lead, Node, Proved, Refused, Seen, Stop, Verified, trace};
 use kedge_trust::{Admission, Anchor, Code, Fingerprint, Followed, Halt, Hash, Lineage, Seqno};
 use kedge_wire::{ListedNode, Problem, SignedCheckpoint, from_json};
 use rustls::CertificateError::{BadSignature, UnknownIssuer};
@@ -153,11 +154,44 @@ pub(crate) fn unread(node: &Connection, trust: &Arc<Trust>, seqno: Seqno) -> Fai
 
 /// Takes what a node's lineage proves: newer pins, or a successor.
 pub(crate) async fn learn_from(node: &Connection, trust: &Arc<Trust>) {
-    let held = trust.held().await;
-    if let Ok(lead) = trace(&Asked::new(node, trust), &held.anchor, &held.pins).await {
-        trust.learn(&held, &lead);
-        trust.blocking(Trust::refresh).await;
+    learn_if_new(node, trust, None).await;
+}
+
+/// A lineage as it came, with what the caller held when it asked.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Told {
+    era: Era,
+    from: Fingerprint,
+    json: Bytes,
+}
+
+/// The same, unless the node says only what is `known`, as every keeper does throughout an outage.
+/// That is neither read nor verified again.
+pub(crate) async fn learn_if_new(
+    node: &Connection,
+    trust: &Arc<Trust>,
+    known: Option<Told>,
+) -> Option<Told> {
+    let (era, from) = (trust.era(), trust.anchor().fingerprint());
+    let reply = node.ask(&lineage_path(from), trust.claim()).await.ok();
+    let told = reply.map(|it| Told {
+        era,
+        from,
+        json: it.body,
+    });
+    if told.is_some() && told == known {
+        return None;
     }
+    let (held, mut asked) = (trust.held().await, Asked::new(node, trust));
+    asked.told = told;
+    let lead = trace(&asked, &held.anchor, &held.pins).await.ok()?;
+    trust.learn(&held, &lead);
+    trust.blocking(Trust::refresh).await;
+    asked.told
+}
+
+fn lineage_path(from: Fingerprint) -> String {
+    format!("/v1/succession?from={from}")
 }
 
 /// Has a node that is no replica show again that it is admitted, unless it has just done so.
@@ -215,7 +249,7 @@ pub(crate) struct Claimed {
 /// `None` unless the node's certificate bears it out.
 pub(crate) async fn claimed(node: &Connection, held: Fingerprint) -> Option<Claimed> {
     // A key that a recovery may have lost is told only of the way across that recovery.
-    let reply = match node.ask(&format!("/v1/succession?from={held}"), None).await {
+    let reply = match node.ask(&lineage_path(held), None).await {
         Err(_no_way_from_there) => node.ask("/v1/succession", None).await,
         reply => reply,
     };
@@ -237,6 +271,8 @@ struct Asked<'a> {
     trust: &'a Arc<Trust>,
     /// Whether it offers its checkpoints for keeping, which it does not in format 1.
     offers_checkpoints: AtomicBool,
+    /// What it has just said, and need not be asked again.
+    told: Option<Told>,
 }
 
 impl<'a> Asked<'a> {
@@ -245,6 +281,7 @@ impl<'a> Asked<'a> {
             connection,
             trust,
             offers_checkpoints: false.into(),
+            told: None,
         }
     }
 
@@ -488,7 +525,14 @@ impl Node for Asked<'_> {
     type Error = Failure;
 
     async fn lineage(&self, from: Fingerprint) -> Result<Lineage, Failure> {
-        self.get(&format!("/v1/succession?from={from}")).await
+        match self.told.as_ref().filter(|told| told.from == from) {
+            Some(told) => from_json(&told.json).map_err(|why| Failure::NotSent(why.to_string())),
+            None => self.get(&lineage_path(from)).await,
+        }
+    }
+
+    fn verified(&self) -> Option<&Verified> {
+        Some(&self.trust.verified)
     }
 
     async fn checkpoint(&self, from: Option<Seqno>) -> Result<SignedCheckpoint, Failure> {

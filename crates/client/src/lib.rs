@@ -35,6 +35,7 @@ mod follow;
 mod liveness;
 mod numbered;
 mod own_stack;
+mod pace;
 mod places;
 mod pulse;
 mod rejections;
@@ -111,6 +112,13 @@ pub struct Settings {
     /// it adds a hop, of 2 ms or more, to every payment. Turn it on when the leader's machine is
     /// short of cores, and a [`Batcher`] is not enough (journal/measurements/single-payments.md).
     pub follower: Option<usize>,
+    /// Let a mirror among `urls` answer reads.
+    ///
+    /// That takes reads of balances off the replicas. It is off because nothing proves what a mirror
+    /// says, so one that has been taken over can give any balance or payment. Turn it on for a reader
+    /// that acts on nothing, or whose mirror is as well guarded as itself
+    /// (journal/bugs/balances-from-a-lying-mirror.md).
+    pub trusts_mirrors: bool,
 }
 
 impl Settings {
@@ -133,6 +141,7 @@ impl Settings {
             key: key.into(),
             patience: Duration::from_secs(60),
             follower: None,
+            trusts_mirrors: false,
         }
     }
 }
@@ -147,8 +156,7 @@ pub struct Client {
     is_forced: bool,
     /// Whether its writes take no precondition, and so can alter nothing.
     only_restates: bool,
-    /// Whether only a replica may answer a look-up by id.
-    trusts_no_mirror: bool,
+    trusts_mirrors: bool,
 }
 
 impl Client {
@@ -162,7 +170,7 @@ impl Client {
             patience: settings.patience,
             is_forced: false,
             only_restates: false,
-            trusts_no_mirror: false,
+            trusts_mirrors: settings.trusts_mirrors,
         })
     }
 
@@ -173,12 +181,12 @@ impl Client {
         Self { is_forced, ..self }
     }
 
-    /// For a program that pays by what it finds: only replicas answer its look-ups by id. A mirror
-    /// that has been taken over could say that a settled payment was rejected.
+    /// For a program that pays by what it finds: only replicas answer it, whatever its settings say. A
+    /// mirror that has been taken over could say that a settled payment was rejected.
     #[must_use]
     pub fn trusting_no_mirror(self) -> Self {
         Self {
-            trusts_no_mirror: true,
+            trusts_mirrors: false,
             ..self
         }
     }

@@ -6,9 +6,9 @@
 mod file;
 mod releases;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -59,6 +59,8 @@ impl Rejection {
 /// Those of one client's folder.
 pub struct Rejections {
     client: Client,
+    /// As it was given. One that reaches only a mirror, and trusts it, must still learn its bank's name.
+    reader: Client,
     path: PathBuf,
     bank: OnceLock<String>,
     noted: Mutex<Noted>,
@@ -67,12 +69,25 @@ pub struct Rejections {
 impl Rejections {
     /// Reads what has been noted so far. Blocks.
     pub fn open(client: &Client) -> Result<Self, Error> {
+        Self::open_with(client, Noted::read)
+    }
+
+    /// The same for a caller that will restore only these ids. It holds no other notes in memory.
+    pub fn open_about(client: &Client, ids: HashSet<PaymentId>) -> Result<Self, Error> {
+        Self::open_with(client, |path| Noted::read_about(path, ids))
+    }
+
+    fn open_with(
+        client: &Client,
+        read: impl FnOnce(&Path) -> io::Result<Noted>,
+    ) -> Result<Self, Error> {
         let ledger = client.anchor().minted_for().map(|(it, _)| it.to_string());
         let name = format!("rejected-{}", ledger.unwrap_or_default());
         let path = client.route.transport.trust.beside_state(&name);
         Ok(Self {
-            noted: Noted::read(&path).map_err(unusable(&path))?.into(),
+            noted: read(&path).map_err(unusable(&path))?.into(),
             client: client.clone().trusting_no_mirror(),
+            reader: client.clone(),
             bank: OnceLock::new(),
             path,
         })
@@ -98,9 +113,12 @@ impl Rejections {
                 .lock()
                 .find(bank, new.rejection.id)
                 .is_none_or(|old| {
-                    new.rejection.stand_in.is_some()
-                        && (old.rejection.stand_in.is_none()
-                            || new.seqno.is_some() && new.seqno != old.seqno)
+                    let has_moved = new.seqno.is_some() && new.seqno != old.seqno;
+                    match (&old.rejection.stand_in, &new.rejection.stand_in) {
+                        (None, Some(_)) => true,
+                        (Some(_), None) => false,
+                        _ => has_moved,
+                    }
                 })
         };
         let lines = notes.filter(is_news).map(|it| Line::Note(bank.into(), it));
@@ -202,6 +220,21 @@ impl Rejections {
         Ok(self.noted.lock().unrestored(decisions))
     }
 
+    /// Whether `bar` was noted against a payment with the id `first` that the ledger still has. The
+    /// caller has found that id unused, so it has been forgotten rather than lost.
+    pub async fn has_outlived(&self, bar: PaymentId, first: PaymentId) -> Result<bool, Error> {
+        if !self.noted.lock().has(bar) {
+            return Ok(false);
+        }
+        let bank = self.bank().await?;
+        let Some(seqno) = self.noted.lock().find(bank, bar).and_then(|it| it.seqno) else {
+            return Ok(false);
+        };
+        let kept = self.client.transaction(seqno).await.ok();
+        let kept = kept.as_ref().and_then(Transaction::payment);
+        Ok(kept.is_some_and(|it| it.bank == bank && it.id == Some(first)))
+    }
+
     /// An id that the service has forgotten is free for a new payment. Its transaction is still
     /// in the ledger, which a lost one's is not. If that cannot be read, it counts as lost.
     async fn unless_forgotten(&self, bank: &str, note: &Note) -> Option<Rejection> {
@@ -260,7 +293,7 @@ impl Rejections {
         if let Some(known) = self.bank.get() {
             return Ok(known);
         }
-        let name = self.client.controls().await?.bank;
+        let name = self.reader.controls().await?.bank;
         Ok(self.bank.get_or_init(|| name))
     }
 }

@@ -9,6 +9,7 @@
 //! | 409 `overtaken` | never | likewise, unless an earlier attempt may have been applied |
 //! | a node that cannot be followed | never | another node; the caller gets it once none passes |
 //! | a refusal of a write by a node that is no replica | never | another node |
+//! | a read that has come to a mirror, unless mirrors are trusted | never sent | another node |
 //! | any other error | never | the caller gets it |
 //!
 //! A pause ends as soon as a node that has not failed since says that it leads, or that it commits.
@@ -26,8 +27,8 @@ use tokio::time::{sleep, sleep_until, timeout};
 use crate::connection::{Failure, LONG_BYTES};
 use crate::pulse::{LONGEST_SILENCE, Length};
 use crate::route::{self, Node, NodeShowed};
-use crate::transport::Checked;
-use crate::write::{LOOKUP, Write, is_write};
+use crate::transport::{Checked, MIRRORS_ARE_NOT_TRUSTED};
+use crate::write::{Write, is_write};
 use crate::{Client, Error, Halted};
 
 /// An attempt that takes this long makes the client look for a newer leader.
@@ -49,6 +50,7 @@ struct Request<'a> {
     path: &'a str,
     body: Option<Write>,
     hold: Duration,
+    needs_replica: bool,
     /// How long it is left alone to cross the link.
     grace: Duration,
     /// How much longer it stays at a slow node. This doubles with each attempt that is lost, so a
@@ -87,16 +89,15 @@ impl Client {
         body: Option<Bytes>,
         hold: Duration,
     ) -> Result<(Bytes, bool), Error> {
-        let mut body = body.map(|json| Write::new(path, json, self.is_forced));
-        if let Some(body) = &mut body {
-            body.is_read = path == LOOKUP && !self.trusts_no_mirror;
-        }
+        let body = body.map(|json| Write::new(path, json, self.is_forced));
         let (started, writes) = (Instant::now(), is_write(body.as_ref()));
+        let needs_replica = writes || !self.trusts_mirrors;
         let (mut in_doubt, mut pauses) = (false, Pauses::default());
         let mut request = Request {
             path,
             body,
             hold,
+            needs_replica,
             grace: Duration::ZERO,
             stay: Duration::ZERO,
             is_blind: writes && self.route.has_yet_to_choose(),
@@ -126,7 +127,7 @@ impl Client {
             }
             let overloaded = matches!(&failure, Failure::Answered { problem, .. } if problem.code == Code::Overloaded.name());
             if !overloaded && !is_definite(&failure) {
-                self.route.failed(node, failure.clone(), writes);
+                self.route.failed(node, failure.clone(), needs_replica);
             }
             match failure.clone() {
                 Failure::Lost(_)
@@ -172,7 +173,15 @@ impl Client {
                 self.route.transport.trust.remember(halted).await;
             }
             if is_over || halted.is_some() {
-                return Err(given_up(halted.map_or(failure, Failure::Halted), in_doubt));
+                let mut error = given_up(halted.map_or(failure, Failure::Halted), in_doubt);
+                if let Error::Unavailable { last } = &mut error
+                    && needs_replica != writes
+                    && self.route.has_a_mirror()
+                    && !last.contains(MIRRORS_ARE_NOT_TRUSTED)
+                {
+                    *last = format!("{last}. {MIRRORS_ARE_NOT_TRUSTED}");
+                }
+                return Err(error);
             }
             (request.is_blind, request.is_repeated) = (false, true);
             let is_unread = matches!(failure.code(), Some(Code::CatchingUp | Code::HistoryUnread));
@@ -191,7 +200,7 @@ impl Client {
             tokio::select! {
                 () = sleep(pause) => {}
                 () = self.route.transport.trust.adopted.notified() => {}
-                () = self.route.until_promising(writes), if !overloaded => {}
+                () = self.route.until_promising(needs_replica), if !overloaded => {}
             }
         }
     }
@@ -273,10 +282,10 @@ impl Client {
         request: &Request<'_>,
         limit: Duration,
     ) -> (Node, Result<Checked, Failure>) {
-        let (writes, unable) = (is_write(request.body.as_ref()), &request.unable);
+        let (needs_replica, unable) = (request.needs_replica, &request.unable);
         let deadline = tokio::time::Instant::now() + limit;
         loop {
-            let node = self.route.preferred(writes);
+            let node = self.route.preferred(needs_replica);
             let address = self.route.address(node);
             tokio::select! {
                 biased;
@@ -284,7 +293,7 @@ impl Client {
                 () = sleep_until(deadline) => {
                     return (node, Err(Failure::NotSent(format!("https://{address} did not answer"))));
                 }
-                () = self.route.moved_from(node, writes, unable) => {}
+                () = self.route.moved_from(node, needs_replica, unable) => {}
             }
         }
     }
@@ -300,6 +309,7 @@ impl Client {
             path,
             body,
             hold,
+            needs_replica,
             grace,
             stay,
             is_blind,
@@ -307,7 +317,11 @@ impl Client {
             unable,
         } = request.clone();
         let stay = if is_blind { LONGEST_SILENCE } else { stay };
-        let (transport, writes) = (&self.route.transport, is_write(body.as_ref()));
+        let transport = &self.route.transport;
+        if needs_replica && !is_write(body.as_ref()) {
+            on.check_is_replica()?;
+        }
+        transport.check_ready(on, path).await?;
         let (pulse, length) = (on.pulse(), Length::default());
         let sent = body.as_ref().map_or(0, |it| it.json.len());
         let is_moving = || match sent > 0 && length.load(Relaxed) <= sent {
@@ -325,7 +339,7 @@ impl Client {
                 pulse.excuse(grace.min(limit));
                 sleep(hold + grace.max(stay).min(limit)).await;
                 loop {
-                    self.route.moved_from(node, writes, &unable).await;
+                    self.route.moved_from(node, needs_replica, &unable).await;
                     if !is_moving() {
                         break;
                     }

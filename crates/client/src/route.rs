@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use hyper::Uri;
 use hyper::http::uri::Authority;
-use kedge_wire::Status;
+use kedge_wire::{Role, Status};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
@@ -62,8 +62,8 @@ impl Route {
             .collect()
     }
 
-    pub(crate) fn preferred(self: &Arc<Self>, writes: bool) -> Node {
-        self.survey_if_older_than(SURVEY_LIFETIME, writes)
+    pub(crate) fn preferred(self: &Arc<Self>, needs_replica: bool) -> Node {
+        self.survey_if_older_than(SURVEY_LIFETIME, needs_replica)
     }
 
     pub(crate) fn has_yet_to_choose(&self) -> bool {
@@ -71,7 +71,7 @@ impl Route {
     }
 
     /// Turns away from a node that could not serve a call.
-    pub(crate) fn failed(self: &Arc<Self>, node: Node, failure: Failure, writes: bool) {
+    pub(crate) fn failed(self: &Arc<Self>, node: Node, failure: Failure, needs_replica: bool) {
         // A balancer leaves an open connection where it is, even at a replica that is cut off.
         let is_refusal = matches!(
             failure,
@@ -81,7 +81,7 @@ impl Route {
             self.transport.abandon(&self.address(node));
         }
         self.nodes.lock().hear(node, Heard::Failed(failure));
-        self.survey_if_older_than(PROBE_GAP, writes);
+        self.survey_if_older_than(PROBE_GAP, needs_replica);
     }
 
     pub(crate) fn served(&self, node: Node) {
@@ -89,10 +89,15 @@ impl Route {
     }
 
     /// Keeps asking who leads, and returns once this node is worth leaving.
-    pub(crate) async fn moved_from(self: &Arc<Self>, node: Node, writes: bool, unable: &[Node]) {
+    pub(crate) async fn moved_from(
+        self: &Arc<Self>,
+        node: Node,
+        needs_replica: bool,
+        unable: &[Node],
+    ) {
         loop {
             sleep(POLL_INTERVAL).await;
-            let preferred = self.survey_if_older_than(PROBE_GAP, writes);
+            let preferred = self.survey_if_older_than(PROBE_GAP, needs_replica);
             if (self.nodes.lock()).is_worth_leaving(node, preferred, unable, Instant::now()) {
                 return;
             }
@@ -100,10 +105,10 @@ impl Route {
     }
 
     /// Keeps asking, and returns once the preferred node is likely to serve a call.
-    pub(crate) async fn until_promising(self: &Arc<Self>, writes: bool) {
+    pub(crate) async fn until_promising(self: &Arc<Self>, needs_replica: bool) {
         loop {
-            let node = self.survey_if_older_than(PROBE_GAP, writes);
-            if self.nodes.lock().is_promising(node, writes) {
+            let node = self.survey_if_older_than(PROBE_GAP, needs_replica);
+            if self.nodes.lock().is_promising(node, needs_replica) {
                 return;
             }
             sleep(POLL_INTERVAL).await;
@@ -112,6 +117,10 @@ impl Route {
 
     pub(crate) fn are_all_mirrors(&self) -> bool {
         self.nodes().are_all_mirrors()
+    }
+
+    pub(crate) fn has_a_mirror(&self) -> bool {
+        self.nodes().has_a_mirror()
     }
 
     /// What the nodes have said since `since`.
@@ -142,20 +151,21 @@ impl Route {
         let mut nodes = self.nodes.lock();
         if let Some(listed) = self.transport.trust.listed(&mut nodes.listing) {
             nodes.enlist(listed.identity, &listed.nodes);
-            self.lookout.enlist(&listed.keepers);
+            self.lookout.enlist(listed.identity, &listed.keepers);
         }
         nodes
     }
 
     /// Asks each node for its status in the background, so that a silent one delays nothing.
     /// Returns the node preferred meanwhile.
-    fn survey_if_older_than(self: &Arc<Self>, age: Duration, writes: bool) -> Node {
+    fn survey_if_older_than(self: &Arc<Self>, age: Duration, needs_replica: bool) -> Node {
+        let (is_troubled, age) = (age == PROBE_GAP, age.max(self.transport.pace.gap()));
         let mut nodes = self.nodes();
-        for node in nodes.begin_survey(age, age == PROBE_GAP, writes) {
+        for node in nodes.begin_survey(age, is_troubled, needs_replica) {
             tokio::spawn(self.clone().probe(node, false));
         }
         self.lookout.look(&self.transport, age);
-        nodes.choose(writes)
+        nodes.choose(needs_replica)
     }
 
     async fn probe(self: Arc<Self>, node: Node, confirm: bool) {
@@ -177,14 +187,21 @@ impl Route {
                 .send(&checked, "/v1/status", None, true, &Default::default())
                 .await?;
             let status = serde_json::from_slice::<Status>(&status);
-            let status = status.map_err(|why| Failure::NotSent(why.to_string()))?;
+            let mut status = status.map_err(|why| Failure::NotSent(why.to_string()))?;
             if !status.serves() {
                 checked.doubt();
                 return Err(Failure::NotSent(status.message.unwrap_or_default()));
             }
+            // By saying that it leads, a mirror would draw every call to itself.
+            if checked.is_mirror() {
+                status.role = Role::Mirror;
+            }
             Ok(Heard::Status(Box::new(status)))
         };
-        let (pulse, limits) = (transport.pulse(&address), (LONGEST_SILENCE, LONGEST_PROBE));
+        let (pulse, limits) = (
+            transport.pulse(&address),
+            (transport.pace.silence(), LONGEST_PROBE),
+        );
         pulse.ask();
         let heard = pulse.unless_silent(Instant::now(), limits, ask).await;
         let heard = heard.unwrap_or_else(|| {

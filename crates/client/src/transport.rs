@@ -9,7 +9,7 @@ use bytes::Bytes;
 use hyper::http::uri::Authority;
 use kedge_successor::Refused;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint};
-use kedge_wire::{SignedCheckpoint, from_json};
+use kedge_wire::{Problem, SignedCheckpoint, from_json};
 use parking_lot::Mutex;
 use tokio_rustls::TlsConnector;
 
@@ -17,6 +17,7 @@ use crate::coalesce::Coalescer;
 use crate::connection::{Connection, Failure, Reply, Versions};
 use crate::flight::Flight;
 use crate::follow::Pass;
+use crate::pace::Pace;
 use crate::pulse::{Length, Pulse};
 use crate::route::parse;
 use crate::trust::{Era, Rank, Trust};
@@ -30,11 +31,15 @@ const PIN_GAP: Duration = Duration::from_secs(1);
 /// work without either.
 const MOVE_MONEY: [&str; 2] = ["/v1/payments", "/v1/decisions"];
 
+pub(crate) const MIRRORS_ARE_NOT_TRUSTED: &str =
+    "Nothing proves what a mirror says, so one is read only with --trust-mirrors";
+
 pub(crate) struct Transport {
     pub(crate) trust: Arc<Trust>,
     pub(crate) given: Vec<Authority>,
     /// The caller's own.
     pub(crate) key: Option<Fingerprint>,
+    pub(crate) pace: Arc<Pace>,
     pulses: Mutex<HashMap<Authority, Arc<Pulse>>>,
     tls: TlsConnector,
     links: Mutex<HashMap<Authority, Arc<Flight<Arc<Link>>>>>,
@@ -64,6 +69,7 @@ impl Transport {
             key,
             trust: Arc::new(Trust::open(settings)?),
             given: (settings.urls.iter().map(|url| parse(url))).collect::<Result<_, _>>()?,
+            pace: Arc::default(),
             pulses: Mutex::default(),
             links: Mutex::default(),
             coalescer: Mutex::default(),
@@ -84,8 +90,21 @@ impl Transport {
         self.check(link, true).await
     }
 
+    /// Fails unless a request for `path` may be sent. This can wait for a disk, so it comes before an
+    /// attempt's time begins: one that is given up counts as sent.
+    pub(crate) async fn check_ready(&self, on: &Checked, path: &str) -> Result<(), Failure> {
+        if !MOVE_MONEY.contains(&path) {
+            return Ok(());
+        }
+        if let Some(seqno) = on.pass.unread {
+            on.doubt();
+            return Err(follow::unread(&on.link.connection, &self.trust, seqno));
+        }
+        self.trust.check_stored().await.map_err(Failure::NotSent)
+    }
+
     /// POSTs `body` if there is one, and otherwise GETs. With `claims` the node is also told of the
-    /// newest checkpoint.
+    /// newest checkpoint. What moves money has passed [`Self::check_ready`].
     pub(crate) async fn send(
         &self,
         on: &Checked,
@@ -95,13 +114,6 @@ impl Transport {
         length: &Length,
     ) -> Result<Bytes, Failure> {
         let moves_money = MOVE_MONEY.contains(&path);
-        if let Some(seqno) = on.pass.unread.filter(|_| moves_money) {
-            on.doubt();
-            return Err(follow::unread(&on.link.connection, &self.trust, seqno));
-        }
-        if moves_money {
-            self.trust.check_stored().await.map_err(Failure::NotSent)?;
-        }
         let departure = self.coalescer.lock().join(Instant::now().into());
         if let Some(departure) = departure {
             tokio::time::sleep_until(departure).await;
@@ -280,9 +292,12 @@ impl Transport {
     pub(crate) async fn link(&self, address: &Authority) -> Result<Arc<Link>, Failure> {
         let open = || {
             let opening = Connection::open(address.clone(), self.tls.clone(), self.pulse(address));
-            async {
+            let (pace, began) = (self.pace.clone(), Instant::now());
+            async move {
+                let connection = opening.await?;
+                pace.note_handshake(began.elapsed());
                 Ok(Arc::new(Link {
-                    connection: opening.await?,
+                    connection,
                     issuer: OnceLock::new(),
                     checked: Flight::default(),
                     pinned: Mutex::default(),
@@ -325,6 +340,31 @@ impl Link {
 impl Checked {
     pub(crate) fn pulse(&self) -> &Pulse {
         &self.link.connection.pulse
+    }
+
+    pub(crate) fn is_mirror(&self) -> bool {
+        self.pass.rank == Rank::Other
+    }
+
+    /// For a read that only a replica may answer. A mirror is turned away from as if it had refused.
+    pub(crate) fn check_is_replica(&self) -> Result<(), Failure> {
+        if self.pass.rank == Rank::Replica {
+            return Ok(());
+        }
+        // It may have been made a replica since it was checked.
+        self.doubt();
+        let message = format!("https://{} is no replica", self.link.connection.address);
+        Err(match self.is_mirror() {
+            false => Failure::NotSent(message),
+            true => Failure::Answered {
+                status: 405,
+                problem: Problem {
+                    code: Code::ReadOnly.name().into(),
+                    message: format!("{message}. {MIRRORS_ARE_NOT_TRUSTED}"),
+                    ..Problem::default()
+                },
+            },
+        })
     }
 
     /// Has the node checked again. One that a recovery left behind may know where the service went.

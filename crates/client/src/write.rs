@@ -11,7 +11,7 @@ const CONDITIONAL: [&str; 2] = ["/v1/account-changes", "/v1/directory"];
 
 pub(crate) const LOOKUP: &str = "/v1/payments/lookup";
 
-/// Whether a request with this body is one that only a replica may answer.
+/// Whether a request with this body is one that a mirror may never answer.
 pub(crate) fn is_write(body: Option<&Write>) -> bool {
     body.is_some_and(|it| !it.is_read)
 }
@@ -32,7 +32,7 @@ impl Write {
             json,
             precondition,
             is_forced,
-            is_read: false,
+            is_read: path == LOOKUP,
         }
     }
 

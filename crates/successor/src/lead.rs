@@ -1,5 +1,7 @@
 //! Where a node's lineage leads.
 
+use std::sync::{Mutex, PoisonError};
+
 use kedge_trust::{
     Anchor, Code, Completeness, Fingerprint, Halt, KeeperList, Lineage, Pins, Roster, Route, Seqno,
     Unfollowed,
@@ -14,6 +16,24 @@ pub struct Lead {
     pub(crate) held: Anchor,
     /// `None` from a node under the held identity that has no lineage to give.
     pub(crate) verified: Option<(Route, Lineage)>,
+}
+
+/// The last lineage that verified. Every node gives the same one, and it has many signatures.
+#[derive(Default)]
+pub struct Verified(Mutex<Option<(Lineage, Anchor, Pins, Route)>>);
+
+impl Verified {
+    fn route(&self, lineage: &Lineage, held: &Anchor, pins: &Pins) -> Result<Route, Unfollowed> {
+        let last = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(last) = &*last()
+            && (&last.0, &last.1, &last.2) == (lineage, held, pins)
+        {
+            return Ok(last.3.clone());
+        }
+        let route = lineage.verify(held, pins)?;
+        *last() = Some((lineage.clone(), held.clone(), pins.clone(), route.clone()));
+        Ok(route)
+    }
 }
 
 /// Asks `node` what leads from `held` to its own identity, and verifies the answer.
@@ -42,7 +62,11 @@ pub async fn trace<N: Node>(node: &N, held: &Anchor, pins: &Pins) -> Result<Lead
         }
         Err(refusal) => return Err(Stop::Later(refusal)),
     };
-    match lineage.verify(held, pins) {
+    let route = match node.verified() {
+        Some(verified) => verified.route(&lineage, held, pins),
+        None => lineage.verify(held, pins),
+    };
+    match route {
         Ok(route) => Ok(Lead {
             held: held.clone(),
             verified: Some((route, lineage)),

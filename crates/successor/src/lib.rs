@@ -18,7 +18,7 @@ mod shortfall;
 use kedge_trust::{Anchor, Code, Fingerprint, Halt, Lineage, Seqno};
 use kedge_wire::SignedCheckpoint;
 
-pub use self::lead::{Lead, trace};
+pub use self::lead::{Lead, Verified, trace};
 pub use self::prove::{Proved, Seen};
 pub use self::shortfall::Shortfall;
 
@@ -37,6 +37,11 @@ pub trait Node: Sync {
         &self,
         from: Option<Seqno>,
     ) -> impl Future<Output = Result<SignedCheckpoint, Self::Error>> + Send;
+
+    /// Where a caller that asks again and again keeps what it has verified.
+    fn verified(&self) -> Option<&Verified> {
+        None
+    }
 
     /// Whether it has shown a certificate that `anchor` issued.
     fn is_under(&self, _anchor: &Anchor) -> bool {

@@ -6,11 +6,15 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use futures::future::join_all;
 use kedge_trust::merkle::prefixes;
 use kedge_trust::{Checkpoint, Halt, Seqno};
 
 use crate::prove::Answer;
 use crate::{Lead, Node, Stop, is_for_good};
+
+/// A proof from further back than this might wait for the archive, and with it a first payment.
+const NEAR: u64 = 1 << 20;
 
 pub struct Shortfall {
     /// The first checkpoint that was not proved.
@@ -45,8 +49,18 @@ impl Lead {
     }
 
     /// Some checkpoints of this history from before `first`, for a caller that has no others.
+    ///
+    /// One proof reaches back only to the last power of two. If that is near, a loss may well take
+    /// it too, so a second proof begins just before it.
     pub async fn before<N: Node>(&self, node: &N, first: Seqno) -> Option<Vec<Checkpoint>> {
         let from = (1..first.0).rfind(|it| !it.is_power_of_two())?;
+        let further = Some((1 << from.ilog2()) - 1).filter(|it| *it > 1 && from - it <= NEAR);
+        let proofs = further.into_iter().chain([from]);
+        let all = join_all(proofs.map(|from| self.prefixes(node, from))).await;
+        Some(all.into_iter().flatten().flatten().collect())
+    }
+
+    async fn prefixes<N: Node>(&self, node: &N, from: u64) -> Option<Vec<Checkpoint>> {
         let answer = node.checkpoint(Some(Seqno(from))).await.ok()?;
         let newest = self.verified::<()>(&answer).ok()?;
         let found = prefixes(from, (newest.seqno.0, newest.root), &answer.proof)?;

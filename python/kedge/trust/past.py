@@ -18,7 +18,7 @@ from kedge.trust.files import open_own
 from kedge.trust.state import checkpoint_to
 
 SLOT, BITS = 128, 64
-SLOTS = range(1, 2 * BITS + 1)
+SLOTS = range(1, 3 * BITS + 1)
 
 
 def read(path: Path) -> list[Checkpoint]:
@@ -44,11 +44,15 @@ def note(path: Path, left: Checkpoint | None, newest: Checkpoint) -> None:
 
 
 def note_before_first(path: Path, earlier: list[Checkpoint]) -> None:
-    """No two of `earlier` have the same lowest bit in their seqnos."""
+    """No two of `earlier` have both the same highest and the same lowest bit in their seqnos.
+    There are at most two highest bits, and they are neighbours."""
     file = open_own(path)
     try:
         for checkpoint in earlier:
-            _write(file, BITS + (checkpoint[0] & -checkpoint[0]).bit_length(), checkpoint)
+            highest, lowest = (
+                it.bit_length() for it in (checkpoint[0], checkpoint[0] & -checkpoint[0])
+            )
+            _write(file, (2 - highest % 2) * BITS + lowest, checkpoint)
     finally:
         os.close(file)
 

@@ -1,8 +1,8 @@
 //! The file of a folder's rejections, which is only appended to.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,7 +37,7 @@ pub(super) enum Line {
 pub(super) struct Note {
     #[serde(flatten)]
     pub(super) rejection: Rejection,
-    /// Where the ledger had it, if it has a stand-in.
+    /// Where the ledger had it, if it has a stand-in. For a bar, where it had the payment that came first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) seqno: Option<Seqno>,
 }
@@ -53,17 +53,40 @@ pub(super) struct Noted {
 
 impl Noted {
     pub(super) fn read(path: &Path) -> io::Result<Self> {
-        let read = |path: &Path| match fs::read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            bytes => bytes,
+        Self::read_if(path, |_| true)
+    }
+
+    /// Only the notes of these ids, and of the others in their groups.
+    pub(super) fn read_about(path: &Path, mut ids: HashSet<PaymentId>) -> io::Result<Self> {
+        let noted = Self::read_if(path, |id| ids.contains(id))?;
+        let asked = ids.len();
+        ids.extend(noted.groups.values().flat_map(HashMap::keys));
+        match ids.len() > asked {
+            true => Self::read_if(path, |id| ids.contains(id)),
+            false => Ok(noted),
+        }
+    }
+
+    fn read_if(path: &Path, is_wanted: impl Fn(&PaymentId) -> bool) -> io::Result<Self> {
+        let open = |path: &Path| match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => file.map(Some),
         };
-        // The newer is read first, since it may be about to become the older.
-        let (newer, mut noted) = (read(path)?, Self::default());
-        for bytes in [read(&older(path))?, newer] {
-            let lines = bytes.split(|it| *it == b'\n');
-            lines
-                .flat_map(serde_json::from_slice)
-                .for_each(|it| noted.add(it));
+        // The newer is opened first, since it may be about to become the older.
+        let (newer, mut noted, mut bytes) = (open(path)?, Self::default(), Vec::new());
+        for file in [open(&older(path))?, newer].into_iter().flatten() {
+            let mut file = BufReader::with_capacity(1 << 16, file);
+            while file.read_until(b'\n', &mut bytes)? > 0 {
+                if noted_id(&bytes).is_none_or(|id| is_wanted(&id)) {
+                    match serde_json::from_slice(&bytes) {
+                        Ok(Line::Group(_, members)) if !members.iter().any(&is_wanted) => {}
+                        Ok(Line::Release(_, release)) if !is_wanted(&release.hold) => {}
+                        Ok(line) => noted.add(line),
+                        Err(_cut_short) => {}
+                    }
+                }
+                bytes.clear();
+            }
         }
         Ok(noted)
     }
@@ -126,6 +149,13 @@ impl Noted {
         let is_due = |bank: &&String| self.restored.get(*bank) != Some(&decisions);
         banks.into_iter().filter(is_due).cloned().collect()
     }
+}
+
+/// The id with which a note begins, found without reading the rest. No string can hold these bytes.
+fn noted_id(line: &[u8]) -> Option<PaymentId> {
+    const START: &[u8] = b"{\"id\":";
+    let at = line.windows(START.len()).position(|it| it == START)? + START.len();
+    PaymentId::deserialize(&mut serde_json::Deserializer::from_slice(&line[at..])).ok()
 }
 
 fn older(path: &Path) -> PathBuf {

@@ -10,27 +10,40 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::http::uri::Authority;
+use kedge_trust::Fingerprint;
 use parking_lot::Mutex;
 
 use super::{LONGEST_PROBE, parse};
-use crate::follow::learn_from;
-use crate::pulse::LONGEST_SILENCE;
+use crate::follow::{Told, learn_if_new};
 use crate::transport::Transport;
+
+/// For so long after news of a successor, the keepers are asked ever less often. They have said what
+/// they know, and it is the successor's own nodes that say when it opens.
+const AFTER_NEWS: Duration = Duration::from_secs(30);
+const LONGEST_GAP_AFTER_NEWS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Lookout(Mutex<Keepers>);
 
 #[derive(Default)]
 struct Keepers {
+    identity: Option<Fingerprint>,
+    news_at: Option<Instant>,
     addresses: Vec<Authority>,
     being_asked: HashSet<Authority>,
     /// The place of the keeper that was asked last, and when.
     last: Option<(usize, Instant)>,
+    /// The answer that was last learnt from.
+    told: Option<Told>,
 }
 
 impl Lookout {
-    pub(super) fn enlist(&self, urls: &[String]) {
-        self.0.lock().addresses = urls.iter().filter_map(|url| parse(url).ok()).collect();
+    pub(super) fn enlist(&self, identity: Fingerprint, urls: &[String]) {
+        let mut keepers = self.0.lock();
+        if (keepers.identity.replace(identity)).is_some_and(|last| last != identity) {
+            keepers.news_at = Some(Instant::now());
+        }
+        keepers.addresses = urls.iter().filter_map(|url| parse(url).ok()).collect();
     }
 
     /// Asks the next keeper, unless one was asked within `gap`.
@@ -42,10 +55,17 @@ impl Lookout {
         tokio::spawn(async move {
             let ask = async {
                 if let Ok(link) = transport.link(&address).await {
-                    learn_from(&link.connection, &transport.trust).await;
+                    let known = lookout.0.lock().told.clone();
+                    if let Some(new) = learn_if_new(&link.connection, &transport.trust, known).await
+                    {
+                        lookout.0.lock().told = Some(new);
+                    }
                 }
             };
-            let (pulse, limits) = (transport.pulse(&address), (LONGEST_SILENCE, LONGEST_PROBE));
+            let (pulse, limits) = (
+                transport.pulse(&address),
+                (transport.pace.silence(), LONGEST_PROBE),
+            );
             if (pulse.unless_silent(Instant::now(), limits, ask).await).is_none() {
                 transport.abandon(&address);
             }
@@ -56,6 +76,9 @@ impl Lookout {
 
 impl Keepers {
     fn take_turn(&mut self, gap: Duration) -> Option<Authority> {
+        let since_news = self.news_at.map(|at| at.elapsed());
+        let since_news = since_news.filter(|it| *it < AFTER_NEWS).unwrap_or_default();
+        let gap = gap.max(LONGEST_GAP_AFTER_NEWS.min(since_news / 2));
         let last = match self.last {
             _ if self.addresses.is_empty() => return None,
             Some((_, at)) if at.elapsed() < gap => return None,

@@ -130,13 +130,17 @@ impl Nodes {
 
     /// Whether it has said that it leads or commits. A failure takes that back until it is next
     /// asked, so a caller that retries on this word cannot spin.
-    pub(super) fn is_promising(&self, node: Node, writes: bool) -> bool {
+    pub(super) fn is_promising(&self, node: Node, needs_replica: bool) -> bool {
         let entry = &self.entries[node.0];
-        (self.leader == Some(node) || entry.can_commit) && !(writes && entry.is_mirror())
+        (self.leader == Some(node) || entry.can_commit) && !(needs_replica && entry.is_mirror())
     }
 
     pub(super) fn are_all_mirrors(&self) -> bool {
         self.candidates(true).all(|(_, entry)| entry.is_mirror())
+    }
+
+    pub(super) fn has_a_mirror(&self) -> bool {
+        self.candidates(false).any(|(_, entry)| entry.is_mirror())
     }
 
     pub(super) fn enlist(&mut self, identity: Fingerprint, urls: &[String]) {
@@ -158,8 +162,8 @@ impl Nodes {
         }
     }
 
-    pub(super) fn choose(&self, writes: bool) -> Node {
-        let candidates = self.candidates(self.needs_listed(writes));
+    pub(super) fn choose(&self, needs_replica: bool) -> Node {
+        let candidates = self.candidates(self.needs_listed(needs_replica));
         let followers = candidates
             .clone()
             .filter(|(_, entry)| entry.role == Some(Role::Follower) && entry.can_commit);
@@ -173,8 +177,12 @@ impl Nodes {
                 .find(|(node, _)| Some(*node) == self.leader)
         };
         let rank = |(node, entry): &(Node, &Entry)| {
-            let is_good = self.is_serving(*node) && entry.will_do(writes);
-            (!is_good, writes && entry.is_mirror(), node.0 < self.next)
+            let is_good = self.is_serving(*node) && entry.will_do(needs_replica);
+            (
+                !is_good,
+                needs_replica && entry.is_mirror(),
+                node.0 < self.next,
+            )
         };
         let chosen = follower
             .or_else(leader)
@@ -187,9 +195,9 @@ impl Nodes {
         &mut self,
         age: Duration,
         is_troubled: bool,
-        writes: bool,
+        needs_replica: bool,
     ) -> Vec<Node> {
-        let candidates = self.candidates(self.needs_listed(writes));
+        let candidates = self.candidates(self.needs_listed(needs_replica));
         let is_choice =
             candidates.clone().nth(1).is_some() || is_troubled && self.known().nth(1).is_some();
         let due = candidates.filter(|(_, entry)| is_choice && entry.is_due(age));
@@ -251,6 +259,7 @@ impl Nodes {
                 if problem.code == Code::ReadOnly.name() =>
             {
                 entry.role = Some(Role::Mirror);
+                self.leader.take_if(|leader| *leader == node);
                 Ok(())
             }
             Heard::Failed(failure) => {
@@ -315,10 +324,10 @@ impl Nodes {
         due
     }
 
-    fn needs_listed(&self, writes: bool) -> bool {
+    fn needs_listed(&self, needs_replica: bool) -> bool {
         !self
             .candidates(false)
-            .any(|(_, entry)| entry.will_do(writes))
+            .any(|(_, entry)| entry.will_do(needs_replica))
     }
 
     fn candidates(&self, with_listed: bool) -> impl Iterator<Item = (Node, &Entry)> + Clone {
@@ -354,9 +363,9 @@ impl Entry {
     }
 
     /// Whether nothing speaks against it.
-    fn will_do(&self, writes: bool) -> bool {
+    fn will_do(&self, needs_replica: bool) -> bool {
         let is_silent = self.is_probing && self.asked_at.is_some_and(|at| at.elapsed() >= SILENT);
-        !(is_silent || self.has_failed() || writes && self.is_mirror())
+        !(is_silent || self.has_failed() || needs_replica && self.is_mirror())
     }
 
     fn is_due(&self, age: Duration) -> bool {

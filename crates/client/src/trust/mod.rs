@@ -25,7 +25,7 @@ mod stop;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kedge_successor::Lead;
+use kedge_successor::{Lead, Verified};
 use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, RosterEntry};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -59,6 +59,7 @@ pub(crate) struct Trust {
     storing: tokio::sync::Mutex<()>,
     /// Notified when a successor has been adopted.
     pub(crate) adopted: Notify,
+    pub(crate) verified: Verified,
 }
 
 struct Belief {
@@ -153,6 +154,7 @@ impl Trust {
             belief: belief.into(),
             storing: Default::default(),
             adopted: Notify::new(),
+            verified: Verified::default(),
         };
         // Others in the folder must not follow what this client would not, even before it calls.
         if settings.follow.is_some() {

@@ -18,7 +18,7 @@ use super::files::open_own;
 
 pub(super) const EXTENSION: &str = "past";
 const SLOT: usize = 128;
-const SLOTS: RangeInclusive<u32> = 1..=2 * u64::BITS;
+const SLOTS: RangeInclusive<u32> = 1..=3 * u64::BITS;
 
 pub(super) fn all(path: &Path) -> Vec<Checkpoint> {
     let file = File::open(path).ok();
@@ -44,10 +44,13 @@ pub(super) fn note(path: &Path, left: Option<Checkpoint>, newest: Checkpoint) ->
     }
 }
 
-/// No two of `earlier` have the same lowest bit in their seqnos.
+/// No two of `earlier` have both the same highest and the same lowest bit in their seqnos. There
+/// are at most two highest bits, and they are neighbours.
 pub(super) fn note_before_first(path: &Path, earlier: &[Checkpoint]) -> io::Result<()> {
     let file = open_own(path, OpenOptions::new().write(true))?;
-    let slot = |it: &Checkpoint| u64::BITS + 1 + it.seqno.0.trailing_zeros();
+    let slot = |it: &Checkpoint| {
+        (1 + it.seqno.0.ilog2() % 2) * u64::BITS + 1 + it.seqno.0.trailing_zeros()
+    };
     (earlier.iter()).try_for_each(|it| write(&file, slot(it), Some(*it)))
 }
 

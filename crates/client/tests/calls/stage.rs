@@ -127,12 +127,10 @@ impl Stage {
                 .insert(fingerprint, Principal::Bank(name.into()));
         }
         let urls = self.nodes.iter().map(|node| &node.url);
-        Client::new(Settings::new(
-            urls,
-            self.file("service.pem"),
-            certificate,
-            key,
-        ))
+        Client::new(Settings {
+            trusts_mirrors: true,
+            ..Settings::new(urls, self.file("service.pem"), certificate, key)
+        })
         .unwrap()
     }
 

@@ -43,6 +43,9 @@ pub struct Connection {
     /// The state keeps the choice
     #[arg(long, value_name = "WORD")]
     follow: Option<BanksFollow>,
+    /// Let a mirror answer reads. Nothing proves what it says, so act on none of it
+    #[arg(long)]
+    trust_mirrors: bool,
     /// Your certificate
     #[arg(
         long,
@@ -90,6 +93,7 @@ impl Connection {
             settings.is_operator = own.is_ok_and(|own| own.iter().all(|it| operators.contains(it)));
         }
         (settings.state, settings.follow) = (self.state.clone(), self.follow);
+        settings.trusts_mirrors = self.trust_mirrors;
         settings.patience = Duration::from_secs(self.timeout.into());
         Ok(settings)
     }

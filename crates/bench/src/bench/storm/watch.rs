@@ -139,6 +139,7 @@ impl Watcher {
     pub fn client_of(&self, mirror: &Member) -> anyhow::Result<Client> {
         Ok(Client::new(Settings {
             urls: vec![mirror.url.clone()],
+            trusts_mirrors: true,
             ..self.settings.clone()
         })?)
     }

@@ -24,7 +24,12 @@ impl Job {
         for part in self.due().chunks(MAX_ITEMS) {
             let mut bars = Vec::new();
             for at in self.unused(part).await? {
-                bars.extend(self.bars(&self.rows[at]).into_iter().map(|it| (at, it)));
+                let row = &self.rows[at];
+                for bar in row.bars(self.is_message) {
+                    if !self.rejections.has_outlived(bar, row.asked.id()).await? {
+                        bars.push((at, bar));
+                    }
+                }
             }
             let (rows, bars): (Vec<_>, Vec<_>) = bars.into_iter().unzip();
             self.rejections.restore(bars.clone()).await?;
@@ -61,20 +66,6 @@ impl Job {
         Some(Rejection { id, stand_in: None })
     }
 
-    fn bars(&self, row: &Row) -> Vec<PaymentId> {
-        let payment = row.payment.unpack();
-        match row.given_id() {
-            None => Vec::new(),
-            Some(_) if self.is_message => (payment
-                .attachment
-                .iter()
-                .filter_map(|it| read_single(&it.0)))
-            .flat_map(|it| Bars::of(&it).both())
-            .collect(),
-            Some(id) => vec![bar_of(id, ids::values(&payment))],
-        }
-    }
-
     /// Those of `rows` with a given id that the ledger lacks.
     async fn unused(&self, rows: &[usize]) -> Result<Vec<usize>, Error> {
         let given = |&at: &usize| Some((at, self.rows[at].given_id()?));
@@ -87,6 +78,18 @@ impl Job {
 }
 
 impl Row {
+    pub(super) fn bars(&self, is_message: bool) -> Vec<PaymentId> {
+        let payment = self.payment.unpack();
+        match self.given_id() {
+            None => Vec::new(),
+            Some(_) if is_message => (payment.attachment.iter())
+                .filter_map(|it| read_single(&it.0))
+                .flat_map(|it| Bars::of(&it).both())
+                .collect(),
+            Some(id) => vec![bar_of(id, ids::values(&payment))],
+        }
+    }
+
     /// No other kind of id can be that of a payment with other values.
     fn given_id(&self) -> Option<PaymentId> {
         (self.source == IdSource::Given).then(|| self.asked.id())

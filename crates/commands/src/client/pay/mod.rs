@@ -17,7 +17,7 @@ use std::iter::successors;
 use std::path::PathBuf;
 
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Payment, Rejection, Rejections, new_id};
+use kedge_client::{Payment, Rejection, new_id};
 
 use self::packed::Packed;
 use self::report::Rejects;
@@ -210,13 +210,13 @@ impl Pay {
             (None, _) => vec![self.typed()],
         };
         ids::check_distinct(&rows)?;
-        self.terms.add_to(&mut rows)?;
+        self.terms.add_to(&mut rows, self.agents.is_some())?;
         if let Some(rejected) = &self.rejected {
             report::check_path(rejected, self.file.as_deref())?;
         }
         let client = self.connection.client()?.trusting_no_mirror();
         let mut job = Job {
-            rejections: Rejections::open(&client)?,
+            rejections: send::rejections_for(&client, &rows, self.agents.is_some())?,
             client,
             rows,
             is_atomic: self.atomic,

@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 use std::iter::successors;
 
+use kedge_books::Reason;
 use kedge_client::wire::{
     MAX_BODY_BYTES, MAX_ITEMS, PaymentResult, PaymentStatus, PaymentsRequest, Unread,
 };
-use kedge_client::{Client, Error, Payment, Rejections, Transaction};
+use kedge_client::{Client, Error, Payment, PaymentId, Rejections, Transaction};
 use serde_json::json;
 
 use super::sent::{self, Sent};
@@ -63,6 +64,19 @@ impl From<Error> for Stop {
     }
 }
 
+/// The folder's notes, as far as a job with these rows may need them.
+pub fn rejections_for(
+    client: &Client,
+    rows: &[Row],
+    is_message: bool,
+) -> Result<Rejections, Error> {
+    if rows.len() > MAX_ITEMS {
+        return Rejections::open(client);
+    }
+    let ids = (rows.iter()).flat_map(|row| row.ids_so_far().chain(row.bars(is_message)));
+    Rejections::open_about(client, ids.collect())
+}
+
 impl Job {
     pub async fn pay(&mut self, is_batch: bool, resumes: bool) -> Result<(), Stop> {
         for row in &mut self.rows {
@@ -73,9 +87,8 @@ impl Job {
         // Failures are noted under the bank's name, and by then the service may be gone.
         self.rejections.bank_if_any().await?;
         for part in self.rows.chunks(MAX_ITEMS) {
-            let asked =
-                (part.iter()).flat_map(|row| successors(Some(row.asked), |it| it.previous()));
-            (self.rejections.restore(asked.map(Try::id).collect())).await?;
+            let asked = part.iter().flat_map(Row::ids_so_far);
+            self.rejections.restore(asked.collect()).await?;
         }
         (self.look_up(|row| row.source == IdSource::Derived || row.asked.previous().is_some()))
             .await?;
@@ -198,18 +211,28 @@ impl Job {
                      from this run or from another desk at the same moment.",
                 );
             }
+            // An attempt is held up, and the next is refused for its date. The first arrives once that
+            // date has come, and settles. Told of a rejection, the clerk pays under a new id.
+            let is_early = |it: &PaymentResult| it.reason == Some(Reason::IdFromTheFuture);
+            let is_in_doubt = lost_after.is_some() && results.iter().any(is_early);
             let mut refused = Vec::new();
             for ((&at, result), sent) in part.iter().zip(results).zip(senders) {
                 let row = &mut self.rows[at];
                 if result.place().is_none() {
                     row.sending = None;
-                    refused.push((at, result));
+                    let may_yet_settle = is_in_doubt && (self.is_atomic || is_early(&result));
+                    refused.extend((!may_yet_settle).then_some((at, result)));
                 } else if !are_stand_ins {
                     row.set_result(result);
                     row.sending = Some((row.tried.number, sent));
                 }
             }
             self.note_refusals(refused).await?;
+            if is_in_doubt {
+                let last = "an id is dated ahead of the ledger's time (id_from_the_future), but an \
+                            attempt that went unanswered may still settle. Set this machine's clock";
+                return Err(Error::OutcomeUnknown { last: last.into() }.into());
+            }
         }
         Ok(())
     }
@@ -222,13 +245,18 @@ impl Job {
             let row = &self.rows[*at];
             let first =
                 (found.as_ref()).filter(|it| !row.needs_stand_in() && !row.is_stood_for(it));
-            bars.extend(first.and_then(|it| self.bar(row, it.payment()?)));
+            bars.extend(first.and_then(|it| Some((Some(it.seqno), self.bar(row, it.payment()?)?))));
         }
-        self.rejections.note(bars).await?;
+        self.rejections.note_at(bars).await?;
         for ((at, refusal), found) in refused.into_iter().zip(found) {
             let row = &mut self.rows[at];
-            let stand_in = found.filter(|it| row.is_stood_for(it));
-            match stand_in.as_ref().and_then(PaymentResult::of) {
+            // An earlier release, or another file of agents, may have given a message other terms.
+            let is_its_message = |it: &Transaction| {
+                let own = row.payment.unpack().attachment;
+                self.is_message && it.payment().is_some_and(|it| it.attachment == own)
+            };
+            let own = found.filter(|it| row.is_stood_for(it) || is_its_message(it));
+            match own.as_ref().and_then(PaymentResult::of) {
                 Some(result) => row.note_earlier(result),
                 None => row.set_result(refusal),
             }
@@ -271,6 +299,11 @@ impl Job {
 }
 
 impl Row {
+    /// Those of the try that is asked for, and of each before it.
+    fn ids_so_far(&self) -> impl Iterator<Item = PaymentId> {
+        successors(Some(self.asked), |it| it.previous()).map(Try::id)
+    }
+
     /// Whether `found`, which has its id, is a stand-in for it, so that it has been rejected.
     ///
     /// An invoice's number is used twice. Taken for the stand-in's payment, the second would be told

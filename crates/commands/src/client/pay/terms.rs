@@ -44,7 +44,7 @@ pub fn hold_millis(text: &str) -> Result<u32, &'static str> {
 
 impl Terms {
     /// Gives them to each row in place of its own, and checks the rows.
-    pub(super) fn add_to(&self, rows: &mut [Row]) -> anyhow::Result<()> {
+    pub(super) fn add_to(&self, rows: &mut [Row], is_message: bool) -> anyhow::Result<()> {
         let refusal = |why: kedge_books::Invalid| Refusal::new(Code::BadRequest, why.to_string());
         let mut returns = None;
         if let [bank, id] = &self.returns[..] {
@@ -63,6 +63,13 @@ impl Terms {
         }
         for row in rows {
             let mut it = row.payment.unpack();
+            let sets_times = self.hold.is_some() || self.not_after.is_some();
+            ensure!(
+                !(is_message && sets_times && it.not_after.is_some()),
+                "transaction {} has its own deadline, which --hold or --not-after could outlast; \
+                 leave those out, and give any hold in the file of agents",
+                word(row.line)
+            );
             it.returns = returns.clone().or(it.returns);
             it.attachment = attachment.clone().or(it.attachment);
             if let Some(ms) = self.hold {
