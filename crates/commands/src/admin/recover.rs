@@ -174,6 +174,13 @@ impl Recovery {
             flags.die_after.map(Milestone::from),
         );
         let anchor = folder::anchor_in(flags.identity.as_ref().unwrap_or(&operator.identity))?;
+        // Keepers try receipts only behind their fence, so a wrong file would close the service.
+        let receipts = folder::read_receipts(&flags.receipts)?;
+        for (name, bytes) in &receipts {
+            anyhow::Context::with_context(kedge_trust::Receipt::from_bytes(bytes), || {
+                format!("cannot use {name}")
+            })?;
+        }
         let snapshot = flags.snapshot.as_ref().map(std::path::absolute);
         let key = NodeKey::load(&operator.certificate, &operator.key)?;
         let published = Published::new(operator.identity.clone(), anchor.clone());
@@ -218,7 +225,7 @@ impl Recovery {
             choices: Choices {
                 snapshot: snapshot.transpose()?,
                 full_replay: flags.full_replay,
-                receipts: folder::read_receipts(&flags.receipts)?,
+                receipts,
                 from_files: false,
             },
             attestation: Attestation {

@@ -206,7 +206,10 @@ impl Keeper {
             match self.stance().note.ended.contains(identity) {
                 true => Refusal::new(
                     kedge_trust::Code::StaleIdentity,
-                    format!("{name} has gone on under identity {}", self.identity()),
+                    format!(
+                        "{name} has gone on under identity {}, after {identity}",
+                        self.identity()
+                    ),
                 ),
                 false => Refusal::catching_up(format!("{name} has yet to load that ledger")),
             }
