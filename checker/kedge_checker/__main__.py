@@ -5,9 +5,6 @@ import gc
 import shutil
 import sys
 import tempfile
-import time
-import traceback
-from contextlib import closing
 from pathlib import Path
 
 from kedge.identity import CANNOT_FOLLOW
@@ -16,10 +13,7 @@ from kedge_checker.clients import load
 from kedge_checker.clients.site import Site
 from kedge_checker.faults import sandbox
 from kedge_checker.judge import CHECKS, judge
-from kedge_checker.machines import one_machine, timetable
-from kedge_checker.machines.machine import Machine
-from kedge_checker.machines.office import Office, Settings
-from kedge_checker.record import Record, Stall, Writer
+from kedge_checker.record import Record
 
 
 def main() -> int:
@@ -29,8 +23,6 @@ def main() -> int:
 
 
 def _run(given: argparse.Namespace) -> int:
-    if given.sites and given.keepers:
-        sys.exit("keepers replace needed sites; give only one of --sites and --keepers")
     if given.sites:
         _require_following()
     no_sandbox = sandbox.enter()
@@ -52,47 +44,6 @@ def _record(given: argparse.Namespace) -> int:
     return 0
 
 
-def _timetable(given: argparse.Namespace) -> int:
-    for step in timetable.PARTS[given.part]:
-        if isinstance(step, timetable.Outside):
-            print(step.at, step.fault, ",".join(map(str, step.places)), step.act)
-    return 0
-
-
-def _machine(given: argparse.Namespace) -> int:
-    machine = Machine(*(getattr(given, name) for name in Machine.__match_args__))
-    since = time.time() if given.on else 0
-    if given.on:
-        getattr(machine, given.on)()
-    for step in timetable.when_due(timetable.PARTS[given.part], given.place, given.begun, since):
-        getattr(machine, step.act)(*step.arguments)
-    return 0
-
-
-def _office(given: argparse.Namespace) -> int:
-    """An act that fails is on the record. The next is still tried, since the machines go on."""
-    _require_following()
-    settings = Settings(*(getattr(given, name) for name in Settings.__match_args__))
-    with closing(Office(settings, given.part)) as office:
-        for step in timetable.when_due(timetable.PARTS[given.part], timetable.OFFICE, given.begun):
-            try:
-                getattr(office, step.act)(*step.arguments)
-            except Exception as stall:
-                traceback.print_exc()
-                Writer(given.dir, "stalls").add(Stall(f"{step}: {stall!r}"))
-    return 0
-
-
-def _one_machine(given: argparse.Namespace) -> int:
-    _require_following()
-    if no_sandbox := sandbox.enter():
-        sys.exit(no_sandbox)
-    given.dir.mkdir(parents=True)
-    given.places, given.archive = one_machine.URLS, one_machine.ARCHIVE
-    one_machine.play(Settings(*(getattr(given, name) for name in Settings.__match_args__)))
-    return _verdict(given.dir, ["chains", "tampering", "alarms"])
-
-
 def _require_following() -> None:
     """Or the banks' clients would seem to fail, minutes later."""
     if CANNOT_FOLLOW:
@@ -111,8 +62,8 @@ def _path(text: str) -> Path:
 
 
 def _parser() -> argparse.ArgumentParser:
-    record, program, site, clients, released, timed, budget, verdict = (
-        argparse.ArgumentParser(add_help=False) for _ in range(8)
+    record, program, site, clients, verdict = (
+        argparse.ArgumentParser(add_help=False) for _ in range(5)
     )
     record.add_argument("--dir", type=_path, required=True, help="the record's directory")
     program.add_argument("--kedge", type=_path, default="target/release/kedge", help="the program")
@@ -122,10 +73,6 @@ def _parser() -> argparse.ArgumentParser:
     clients.add_argument("--rate", type=float, default=3000, help="awkward payments a second")
     clients.add_argument("--bulk-rate", type=float, default=30_000, help="plain ones, besides")
     clients.add_argument("--seed", type=int, default=1)
-    timed.add_argument("--part", type=int, required=True, choices=timetable.PARTS)
-    timed.add_argument("--begun", type=float, required=True, help="the part's Unix time")
-    released.add_argument("--released", type=_path, required=True, help="the program of 0.1.0")
-    budget.add_argument("--disk-budget", default="2GB", metavar="SIZE")
     verdict.add_argument(
         "--without",
         nargs="+",
@@ -154,13 +101,14 @@ def _parser() -> argparse.ArgumentParser:
         help="whether banks follow recoveries by themselves, or are handed each certificate",
     )
     whole.add_argument("--disk-budget", metavar="SIZE", help="replicas then rely on the archive")
-    whole.add_argument(
+    deck = whole.add_mutually_exclusive_group()
+    deck.add_argument(
         "--sites",
         action="store_true",
-        help="four sites, warm spares and approvals; disasters leave too few replicas to sign",
+        help="four sites, warm spares and approvals; disasters take whole sites, or the keepers",
     )
-    whole.add_argument(
-        "--keepers", action="store_true", help="five keepers; disasters take every replica's disk"
+    deck.add_argument(
+        "--keepers", action="store_true", help="aim at the keepers, and take every replica's disk"
     )
     whole.set_defaults(act=_run)
 
@@ -170,27 +118,6 @@ def _parser() -> argparse.ArgumentParser:
         "--gateways", action="store_true", help="also Python clients, which must never halt"
     )
     recording.set_defaults(act=_record)
-
-    listing = add("timetable", help="list the faults that separate machines need from outside")
-    listing.add_argument("part", type=int, choices=timetable.PARTS)
-    listing.set_defaults(act=_timetable)
-
-    machine = add("machine", parents=[program, released, timed], help="be one node's machine")
-    machine.add_argument("--place", type=int, required=True)
-    machine.add_argument("--home", type=_path, required=True, help="for the node's folder")
-    machine.add_argument("--logs", type=_path, required=True)
-    machine.add_argument("--office", required=True, metavar="URL", help="serves its handed-out/")
-    machine.add_argument("--on", metavar="ACT", help="after a power loss: do this, and go on")
-    machine.set_defaults(act=_machine)
-
-    of_an_office = [record, program, released, clients, budget]
-    office = add("office", parents=[*of_an_office, timed], help="be operators and banks")
-    office.add_argument("--places", nargs=14, required=True, metavar="URL")
-    office.add_argument("--archive", required=True, metavar="PLACE")
-    office.set_defaults(act=_office)
-
-    alone = add("one-machine", parents=of_an_office, help="play the whole timetable here, as root")
-    alone.set_defaults(act=_one_machine)
 
     judging = add("judge", parents=[record, verdict], help="compare a record with the promises")
     judging.set_defaults(act=lambda given: _verdict(given.dir, given.without))

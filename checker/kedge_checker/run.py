@@ -61,12 +61,11 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
     try:
         program.must(
             *("cluster", "up", "--dir", home, "--replicas", plan.replicas),
-            *("--banks", losses.BANKS if plan.sites else 4),
+            *("--keepers", 5, "--banks", losses.BANKS if plan.sites else 4),
             *("--mirrors", plan.mirrors, "--snapshot-every", plan.snapshot_every),
             *(["--archive", home / ARCHIVE] if plan.archive else []),
             *(["--disk-budget", plan.disk_budget] if plan.disk_budget else []),
             *(sites.SHAPE if plan.sites else []),
-            *(keepers.SHAPE if plan.keepers else []),
         )
         cluster = Cluster(program, home, sites.VOTERS + sites.SPARES if plan.sites else "")
         cluster.hand_out_keys()

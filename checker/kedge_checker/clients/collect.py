@@ -35,16 +35,13 @@ READERS = 8
 """As many reads of history as a node works on for the operator."""
 
 
-def collect(site: Site, directory: Path, program: Program, copies: int | None = None) -> int:
-    """Returns the ledger's length, or 0 if the record now says why it could not be collected.
-
-    Each stretch is read from every node, or from that many `copies` of them in turn.
-    """
+def collect(site: Site, directory: Path, program: Program) -> int:
+    """Returns the ledger's length, or 0 if the record now says why it could not be collected."""
     writer = Writer(directory, "final")
     try:
         _outlast_holds(site)
-        with readers(3 * READERS if copies else READERS) as pool:
-            differences = _save_ledger(site, pool, directory / LEDGER, copies or len(site.nodes))
+        with readers(READERS) as pool:
+            differences = _save_ledger(site, pool, directory / LEDGER)
             record = Record.load(directory)
             accounts = [opened.account["id"] for opened in record.all(Opened)]
             balances = pool.map(partial(_balances, site, accounts), site.nodes)
@@ -83,13 +80,13 @@ def stretches(last: int, length: int) -> list[range]:
     return [range(first, min(first + length, last + 1)) for first in range(1, last + 1, length)]
 
 
-def _save_ledger(site: Site, pool: Executor, path: Path, copies: int) -> dict[str, list[int]]:
+def _save_ledger(site: Site, pool: Executor, path: Path) -> dict[str, list[int]]:
     """Saves the ledger, whole or not at all. Returns where each node's differs."""
     parts = stretches(last_seqno(site), STRETCH)
     differences: dict[str, list[int]] = {url: [] for url in site.nodes}
     draft = path.with_suffix(".new")
     with draft.open("wb") as file:
-        compared = pool.map(partial(_compare, site, copies), parts)
+        compared = pool.map(partial(_compare, site), parts)
         for stretch, (lines, dissenters) in zip(parts, compared, strict=True):
             file.write(lines)
             for url in dissenters:
@@ -98,11 +95,11 @@ def _save_ledger(site: Site, pool: Executor, path: Path, copies: int) -> dict[st
     return differences
 
 
-def _compare(site: Site, copies: int, stretch: range) -> tuple[bytes, list[str]]:
+def _compare(site: Site, stretch: range) -> tuple[bytes, list[str]]:
     """A stretch of one node's ledger, and the nodes that serve something else there."""
     parse = cache(json.loads)  # Most nodes send the very same bytes.
     turn = stretch.start // STRETCH
-    asked = [site.nodes[(turn + copy) % len(site.nodes)] for copy in range(copies)]
+    asked = [site.nodes[(turn + step) % len(site.nodes)] for step in range(len(site.nodes))]
     served = {url: read_stretch(site, url, stretch, parse) for url in asked}
     first = served[asked[0]]
     return as_lines(first), [url for url in asked if served[url] != first]

@@ -15,14 +15,10 @@ from kedge_checker.program import Program, Stalled
 from kedge_checker.record import Reread, Writer
 
 
-def reread(
-    site: Site, program: Program, record: Writer, after: str, last: int, one_in: int = 1
-) -> None:
+def reread(site: Site, program: Program, record: Writer, after: str, last: int) -> None:
     """Reads up to the seqno `last`, each stretch from another replica. Stops at a failure."""
     with readers(READERS) as pool:
-        for event in pool.map(
-            partial(_reread, site, program, after), stretches(last, PAGE)[::one_in]
-        ):
+        for event in pool.map(partial(_reread, site, program, after), stretches(last, PAGE)):
             record.add(event)
             if event.error:
                 pool.shutdown(cancel_futures=True)

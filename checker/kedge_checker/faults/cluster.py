@@ -38,6 +38,7 @@ class Cluster:
         self.replicas = [node for node in self.nodes if node.role == "replica"]
         self.mirrors = [node for node in self.nodes if node.role == "mirror"]
         self.spares = [node for node in self.nodes if node.role == "spare"]
+        self.keepers = [node for node in self.nodes if node.role == "keeper"]
         self.sites = dict(zip(self.replicas + self.spares, sites, strict=False))
         self.minority = (len(self.replicas) - 1) // 2
         self.operator = directory / "operator"
@@ -49,17 +50,13 @@ class Cluster:
         archive = self.directory / ARCHIVE
         return Sources(self.site.identity, archive if archive.exists() else None)
 
-    def on_this_machine(self) -> list[Node]:
-        """The nodes whose folders can be read."""
-        return self.nodes + self.former
-
     def pids(self) -> dict[Node, int]:
         """The nodes that are running now, by their command lines.
 
         `cluster.json` may lack one that a killed command started, or list a pid that has gone to
         a stranger, which must never get a signal.
         """
-        known = self.on_this_machine()
+        known = self.nodes + self.former
         configs = {os.fsencode(node.data.parent / "node.toml"): node for node in known}
         found = {}
         for process in Path("/proc").glob("[0-9]*"):

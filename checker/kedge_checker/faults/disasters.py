@@ -40,7 +40,7 @@ class Disasters:
             self.replicas_die_halfway,
             self.spoilt_halfway,
             self.old_leader_sleeps_through,
-            self.too_few_disks,
+            self.too_few_keepers,
             self.retired_certificate,
             self.keys_are_revoked,
             self.replica_is_removed,
@@ -81,18 +81,14 @@ class Disasters:
         on_all = {name: first[name] for name in set(first).intersection(*others)}
         self._recover("recover after tampering", how=how, forged=on_all)
 
-    def too_few_disks(self) -> None:
-        """A majority of disks is away, and then one of those turns up, as it was."""
-        self._stage.crash(self._cluster.nodes)
-        found, *lost = self._stage.some_replicas(self._cluster.minority + 1)
-        self._stage.back_up(found)
-        for node in (found, *lost):
-            self._stage.empty(node)
-        self._must_refuse("too_few_ledgers")
-        self._stage.crash(self._cluster.nodes)
-        self._stage.roll_back(found)
-        self._must_refuse("too_few_ledgers")
+    def too_few_keepers(self) -> None:
+        """Two keepers are away, so the other three are enough only while none has restarted."""
+        restarted, *away = self._stage.rng.sample(self._cluster.keepers, 3)
+        self._cluster.pause(away)
+        self._stage.crash([*self._cluster.replicas, restarted])
+        self._must_refuse("too_few_keepers")
         self._recover("recover from a bare majority", ["--disks-intact"], banks=["disks_attested"])
+        self._cluster.resume(away)
 
     def retired_certificate(self) -> None:
         """Going on from the parent would drop what its successor has acknowledged."""

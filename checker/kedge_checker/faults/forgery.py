@@ -1,10 +1,8 @@
-"""Rewrites a sidecar's links or a log's entries, and mends the checksums, by docs/formats/."""
+"""Rewrites a sidecar's links, and mends its checksum, by docs/formats/."""
 
 import hashlib
 import io
 import random
-import struct
-import zlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -15,8 +13,6 @@ Change = Callable[[random.Random, list[bytes]], None]
 PATH_COUNT_AT = 48
 HASH = 32
 FEWEST_LINKS = 2
-FRAME = struct.Struct(">4sIII")
-"""The magic, kind and version; the body's length and checksum; the checksum of all those."""
 
 
 def rewrite(rng: random.Random, path: Path, change: Change) -> bool:
@@ -54,23 +50,3 @@ def swap_two_links(rng: random.Random, links: list[bytes]) -> None:
 def drop_a_link(rng: random.Random, links: list[bytes]) -> None:
     """Keeps the anchor's own link, without which the chain would merely stop short."""
     del links[rng.randrange(len(links) - 1)]
-
-
-def falsify_log(data: Path, true: bytes, false: bytes) -> bool:
-    """Replaces a text by another of its length, in place. Returns whether any segment held it."""
-    found = False
-    for path in data.glob("ledger/*.segment"):
-        whole, place = path.read_bytes(), 0
-        last = whole.rfind(true)
-        while place <= last:
-            head, length, *_ = FRAME.unpack_from(whole, place)
-            body = whole[place + FRAME.size : place + FRAME.size + length]
-            if true in body:
-                body = body.replace(true, false)
-                checked = FRAME.pack(head, length, zlib.crc32(body), 0)[:-4]
-                with path.open("r+b") as file:
-                    file.seek(place)
-                    file.write(checked + zlib.crc32(checked).to_bytes(4) + body)
-                found = True
-            place += FRAME.size + length
-    return found

@@ -2,6 +2,7 @@
 
 import shutil
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 from kedge.model import Json
@@ -23,11 +24,13 @@ def drill_on_the_spares(stage: Stage) -> None:
         operators.approve(plan, 1, 2)
         cluster.program.must(*operators.recover, "--drill", "--approved", plan)
 
+        seen = site.newest_checkpoint(bank)
+        cluster.pause(cluster.keepers)  # The certificate names them, and they know the way.
         told = misled.try_once(None)
         misled.crash()
-        stage.note("following", "a drill answers a client", told.what == ANSWERED, False)
-        seen = site.newest_checkpoint(bank)
         stage.followers.once(bank, misled.identity, cluster.spares, "--checkpoint", seen)
+        cluster.resume(cluster.keepers)
+        stage.note("following", "a drill answers a client", told.what == ANSWERED, False)
         for identity in (misled.identity, site.identity, *site.banks_identities()):
             is_operators = identity == site.identity
             held = signers.of_certificate(identity) if is_operators else signers.of_client(identity)
@@ -64,10 +67,9 @@ def refuse_plan(stage: Stage, trial: str, plan: Path) -> None:
     stage.note("outcasts", f"{trial}: {result.output}", found, (1, "not_approved", before))
 
 
-def refuse_rival(stage: Stage, approver: int, after: int, onto: list[Node]) -> None:
+def refuse_rival(stage: Stage, approver: int, flags: Sequence[str], onto: list[Node]) -> None:
     """An operator who has approved one recovery of an identity is shown another."""
-    flags = "--accept-loss-after", after, "--onto", *names(onto)
-    rival = stage.operators.plan(stage.operators.recover, *flags)
+    rival = stage.operators.plan(stage.operators.recover, *flags, "--onto", *names(onto))
     code = stage.cluster.program.run(*stage.operators.approval(rival, approver)).code
     stage.note("outcasts", "the approval of a rival plan", code, "not_approved")
 

@@ -1,4 +1,4 @@
-"""The faults and disasters of a service with five keepers. None of them may lose a payment."""
+"""Faults and disasters that aim at the keepers, or leave nothing else. None may lose a payment."""
 
 from collections.abc import Callable
 
@@ -8,18 +8,12 @@ from kedge_checker.faults.disasters import Disasters
 from kedge_checker.faults.network import between
 from kedge_checker.faults.stage import Stage
 
-SHAPE = ["--keepers", "5"]
-
-
-def keepers_of(stage: Stage) -> list[Node]:
-    return [node for node in stage.cluster.nodes if node.role == "keeper"]
-
 
 def wait_until_all_count(stage: Stage) -> None:
     """One that slept through a recovery counts for a moment, under the identity that ended."""
 
     def all_count() -> bool:
-        statuses = [stage.cluster.site.status(node.url) for node in keepers_of(stage)]
+        statuses = [stage.cluster.site.status(node.url) for node in stage.cluster.keepers]
         identities = {status.get("fingerprint") for status in statuses}
         return len(identities) <= 1 and all(
             (status.get("keeper") or {}).get("counts") for status in statuses
@@ -29,7 +23,7 @@ def wait_until_all_count(stage: Stage) -> None:
 
 
 def some_keepers(stage: Stage, most: int, least: int = 1) -> list[Node]:
-    return stage.rng.sample(keepers_of(stage), stage.rng.randint(least, most))
+    return stage.rng.sample(stage.cluster.keepers, stage.rng.randint(least, most))
 
 
 def crash_keepers(stage: Stage) -> None:

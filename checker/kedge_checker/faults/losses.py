@@ -1,17 +1,18 @@
-"""The last two disasters of a service with sites, in which the survivors may lack something.
+"""The last disaster of a service with sites, in which acknowledged payments are really lost.
 
-They come after the ledger has been collected, so that their losses excuse nothing else.
+It comes after the ledger has been collected, so that its loss excuses nothing else.
 """
 
 import contextlib
+from functools import partial
 from typing import Unpack
 
-from kedge import Client, NewAccount
+from kedge import Client
 from kedge.model import Filter, Json
 from kedge_checker.clients.gateway import ANSWERED, NO_ANSWER, Teller
 from kedge_checker.clients.reread import reread
 from kedge_checker.clients.site import wait_for
-from kedge_checker.faults import forgery, signers
+from kedge_checker.faults import signers
 from kedge_checker.faults.cluster import Node
 from kedge_checker.faults.network import between, unsent_data_lost
 from kedge_checker.faults.stage import Stage
@@ -20,107 +21,47 @@ from kedge_checker.program import Stalled
 
 BANKS = 5
 HALT = "loss_accepted"
-ONLY_MIRRORS, REAL_LOSS = "only mirrors are left, and one lies", "lose payments with two sites"
-ON_MIRRORS = "only on mirrors"
-TRUE, FALSE = "the account as it was opened", "an account that no one chose"
+REAL_LOSS = "lose payments with two sites and every keeper"
 
 
 def strike(stage: Stage, collected: int) -> None:
     """Begins with all nodes stopped. `collected` is the length of the ledger that was collected."""
     stage.mend_archive()
     stage.cluster.start(stage.cluster.nodes)
-    tellers = hire_tellers(stage)
+    site = stage.cluster.site
+    tellers = [Teller(site, bank, stage.scratch / "tellers") for bank in site.banks()]
     try:
-        _leave_only_mirrors(stage, tellers, collected)
         _lose_payments(stage, tellers)
+        reread(stage.cluster.site, stage.cluster.program, stage.record, REAL_LOSS, collected)
     finally:
         for teller in tellers:
             teller.crash()
 
 
-def hire_tellers(stage: Stage) -> list[Teller]:
-    site = stage.cluster.site
-    return [Teller(site, bank, stage.scratch / "tellers") for bank in site.banks()]
-
-
-def _leave_only_mirrors(stage: Stage, tellers: list[Teller], collected: int) -> None:
-    """Replicas and spares lose their disks. The last payments are only on the mirrors.
-
-    The files of the mirror that has most are falsified, which must change nothing.
-    """
-    cluster, name = stage.cluster, ONLY_MIRRORS
-    liar, *honest = stage.rng.sample(cluster.mirrors, len(cluster.mirrors))
-    victims = cluster.replicas + cluster.spares
-    pay_everywhere(stage, tellers, "before the archive went")
-    wait_for("the opening to be archived", lambda: _opening_is_archived(stage))
-    with stage.fault(name, victims):
-        with stage.archive_unmounted():
-            paid = pay_everywhere(stage, tellers, ON_MIRRORS)
-            cluster.kill(honest)
-            _wait_for_commit(stage, [liar], open_the_account_to_falsify(stage, tellers[0].bank))
-            cluster.kill(victims)
-        forged = forgery.falsify_log(liar.data, TRUE.encode(), FALSE.encode())
-        stage.note("archive", "the liar's log was falsified", forged, True)
-        for node in victims:
-            stage.empty(node)
-        cluster.start(victims + honest)
-        report = recover_from_mirrors(stage, paid)
-    voters = [node for node in victims if node.name in {each["name"] for each in report["onto"]}]
-    cluster.write_off([], voters)
-    must_keep_what_mirrors_had(stage, tellers, collected)
-    reread(cluster.site, cluster.program, stage.record, name, collected)
-
-
-def open_the_account_to_falsify(stage: Stage, bank: str) -> int:
-    with stage.cluster.site.operator(stage.cluster.site.replicas) as operator:
-        operator.open_accounts([NewAccount(TRUE, bank, "EUR")])
-        return operator.account(TRUE).as_of
-
-
-def recover_from_mirrors(stage: Stage, paid: int, *flags: object) -> Json:
-    offer = stage.operators.offer()
-    archived = max(each["last"] for each in offer["sources"] if each["kind"] == "archive")
-    found = archived < paid <= offer["last"]
-    stage.note("archive", "all that an honest mirror alone had is offered", found, True)
-    return stage.operators.accept(offer["last"], *flags)
-
-
-def must_keep_what_mirrors_had(stage: Stage, tellers: list[Teller], collected: int) -> None:
-    for teller in tellers:
-        _must_follow(stage, teller, ONLY_MIRRORS)
-    with stage.cluster.site.operator(stage.cluster.site.replicas) as operator:
-        for teller in tellers:
-            reference = f"{ON_MIRRORS} {teller.bank}"
-            kept = _search(operator, collected, reference=reference)
-            stage.note("archive", f"{teller.bank}'s payment on the mirrors", len(kept), 1)
-        since = _search(operator, collected)
-        false = [each for each in since if FALSE in str(each)]
-        stage.note("archive", "falsified transactions in the ledger", false, [])
-
-
 def _lose_payments(stage: Stage, tellers: list[Teller]) -> None:
     cluster, victims = stage.cluster, stage.cluster.in_sites("ab")
-    loss = RealLoss(stage, tellers)
-    with stage.fault(REAL_LOSS, victims), contextlib.ExitStack() as silence:
-        with stage.archive_unmounted(), stage.partition(between(victims, stage.others(victims))):
+    loss, side = RealLoss(stage, tellers), victims + cluster.keepers
+    with stage.fault(REAL_LOSS, side), contextlib.ExitStack() as silence:
+        with stage.archive_unmounted(), stage.partition(between(side, stage.others(side))):
             loss.pay()
             replicas = [node for node in victims if node in cluster.replicas]
             _wait_for_commit(stage, replicas, max(loss.seen.values()))
-            cluster.kill(victims)
+            cluster.kill(side)
             silence.enter_context(unsent_data_lost())
-        stage.crash(victims)
+        stage.crash(side)
+        stage.replace_keepers_disks()
         seated = {each["name"] for each in loss.accept()["onto"]}
     cluster.write_off(victims, [node for node in cluster.nodes if node.name in seated])
     loss.exactly_the_told_must_halt()
     for holder in replicas:
         _must_list(stage, holder, loss.paid)
     for node in cluster.nodes:
-        if node not in victims:
+        if node not in side:
             _must_give(stage, f"kedge lost on {node.name}", _listed(stage, node), [])
 
 
 class RealLoss:
-    """Two sites are enough to pay. Two are cut off from all else, pay for a while, and are lost.
+    """Two sites and the keepers are cut off from all else, pay for a while, and are lost.
 
     One bank pays there, one pays and crashes, and one only reads. Those three must stop, and so
     must one that crashes having lost nothing, which it cannot know. No other may.
@@ -132,8 +73,7 @@ class RealLoss:
         # A person accepts the earlier loss, or a teller that restarts would halt over that one.
         for teller in tellers:
             stage.followers.accept(teller.bank, teller.identity)
-        stage.operators.change("policy", "--sites-needed", 2)
-        self._kept = pay_everywhere(stage, tellers, "before the cut")
+        self._kept = _pay_everywhere(stage, tellers, "before the cut")
 
     def pay(self) -> None:
         """While the sites are cut off."""
@@ -151,11 +91,11 @@ class RealLoss:
             answer = teller.try_once(f"after {REAL_LOSS} {teller.bank}").what
             stage.note("following", f"{teller.bank} with two sites lost", answer, NO_ANSWER)
         offer = stage.operators.offer()
-        report = stage.operators.accept(offer["last"])
+        report = stage.operators.take_the_last_resort()
         after = report["completeness"]["loss_accepted"]["after"]
         of_the_cut = self._kept <= after < min(self.seen.values())
         stage.note("following", "the loss is of the cut alone", of_the_cut, True)
-        named = sorted(each["name"] for each in offer["banks"] if each["seen"] > offer["last"])
+        named = sorted(each["name"] for each in offer["banks"] if each["seen"] > after)
         stage.note("following", "the banks that the dry run names", named, sorted(self.seen))
         return report
 
@@ -218,7 +158,7 @@ def _must_give(stage: Stage, what: str, listed: LostList, due: list[tuple[int, s
     stage.note("following", f"how {what} ends", listed.ending, SOUND)
 
 
-def pay_everywhere(stage: Stage, tellers: list[Teller], reference: str) -> int:
+def _pay_everywhere(stage: Stage, tellers: list[Teller], reference: str) -> int:
     """Returns the last seqno, once every node has it."""
     answers = [teller.insist(f"{reference} {teller.bank}") for teller in tellers]
     if any(answer.what != ANSWERED for answer in answers):
@@ -227,16 +167,12 @@ def pay_everywhere(stage: Stage, tellers: list[Teller], reference: str) -> int:
     return answers[-1].seqno
 
 
-def _opening_is_archived(stage: Stage) -> bool:
-    status: Json = stage.cluster.site.status(stage.cluster.leader().url)
-    return bool(status.get("opening_archived"))
-
-
-def _stored(stage: Stage, node: Node) -> int:
+def _has_stored(stage: Stage, node: Node, seqno: int) -> bool:
     status = stage.cluster.site.status(node.url)
-    return int(status.get("commit", 0) - status.get("unsynced", 0))
+    return int(status.get("commit", 0) - status.get("unsynced", 0)) >= seqno
 
 
 def _wait_for_commit(stage: Stage, nodes: list[Node], seqno: int) -> None:
     """Until it is on their disks, since a follower may apply what it has yet to sync."""
-    wait_for(f"seqno {seqno} everywhere", lambda: all(_stored(stage, n) >= seqno for n in nodes))
+    for node in nodes:
+        wait_for(f"seqno {seqno} on {node.name}", partial(_has_stored, stage, node, seqno))

@@ -7,8 +7,9 @@ from pathlib import Path
 from kedge.model import Json
 from kedge_checker.faults.cluster import Cluster
 from kedge_checker.faults.outcasts import Outcasts
-from kedge_checker.program import Stalled
 from kedge_checker.record import Refusal, Writer
+
+LAST_RESORT = "--without-keepers", "--accept-loss"
 
 
 class Operators:
@@ -21,8 +22,12 @@ class Operators:
 
     def plan(self, command: Sequence[object], *flags: object) -> Path:
         file = next(self._files)
-        self._cluster.program.must(*command, *flags, "--dry-run", "--plan", file)
+        self._cluster.program.must(*command, *flags, *self._saving(file))
         return file
+
+    @staticmethod
+    def _saving(plan: Path) -> list[object]:
+        return ["--dry-run", "--plan", plan]
 
     def approve(self, plan: Path, *numbers: int) -> None:
         for number in numbers:
@@ -33,16 +38,15 @@ class Operators:
         return ["approve", plan, "--cert", f"{key}.pem", "--key", f"{key}.key"]
 
     def offer(self) -> Json:
-        """The refusal of a dry run with too few disks, which says what could be recovered."""
+        """With most keepers gone only the last resort is left. This is its dry run."""
         refusal = self._cluster.program.run(*self.recover, "--dry-run").output
-        self._record.add(Refusal("too_few_ledgers", refusal))
-        offer: Json = refusal.get("error", {})
-        if "last" not in offer:
-            raise Stalled(f"the dry run names no seqno to accept: {refusal}")
-        return offer
+        self._record.add(Refusal("too_few_keepers", refusal))
+        return self._cluster.program.must(
+            *self.recover, *LAST_RESORT, *self._saving(next(self._files))
+        )
 
-    def accept(self, after: int, *flags: object) -> Json:
-        plan = self.plan(self.recover, "--accept-loss-after", after, *flags)
+    def take_the_last_resort(self) -> Json:
+        plan = self.plan(self.recover, *LAST_RESORT)
         self.approve(plan, 1, 2)
         report = self._cluster.program.must(*self.recover, "--approved", plan)
         self._outcasts.try_recovered(report, plan)

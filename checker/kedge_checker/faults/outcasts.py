@@ -94,10 +94,9 @@ class Outcasts:
             self.note("the seats, beside those of the plan", found_seats, due_seats)
         seated = {seat["name"] for seat in seats}
         self.note("the seats of removed machines", seated & set(names(cluster.former)), set())
-        if machines := cluster.on_this_machine():
-            holders = {node.name for node in machines if _holds_key(node, report)}
-            self.note("the new service key is where the docs say", bool(holders), True)
-            self.note("the machines that have it, and no seat", holders - seated, set())
+        holders = {node.name for node in cluster.nodes + cluster.former if _holds_key(node, report)}
+        self.note("the new service key is where the docs say", bool(holders), True)
+        self.note("the machines that have it, and no seat", holders - seated, set())
 
     def note(self, trial: str, found: object, due: object) -> None:
         self._record.add(Trial("outcasts", trial, str(found), str(due)))

@@ -1,4 +1,4 @@
-"""Disasters that leave too few replicas to sign, in a service of four sites with warm spares.
+"""Disasters that take whole sites, or every keeper, in a service of four sites with warm spares.
 
 Each ends in a recovery that two of three operators approve. Nothing that was acknowledged may be
 lost, and every bank must follow by itself. New machines then take the lost ones' places.
@@ -11,7 +11,7 @@ import tempfile
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import cycle
+from itertools import chain, cycle
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,25 +20,19 @@ from kedge_checker.clients.site import wait_for
 from kedge_checker.faults import impostors, signers
 from kedge_checker.faults.cluster import Node, names
 from kedge_checker.faults.disasters import STEPS
+from kedge_checker.faults.followers import BY_ITSELF
 from kedge_checker.faults.network import between, unsent_data_lost
+from kedge_checker.faults.operators import LAST_RESORT
 from kedge_checker.faults.stage import Stage
 from kedge_checker.program import PATIENCE, Stalled
 from kedge_checker.record import Followed, LossAcknowledged, Restore
 
 VOTERS = "aaabbcc"
 SPARES = "ddddd"
-SITES_NEEDED = 3
 CAPS = tuple(f"--credit-cap={currency}={2**63 - 1}" for currency in ("EUR", "USD", "XAU"))
 """They set no limit. With approvals, accounts get no credit without them."""
 SHAPE = (
-    *(
-        "--sites",
-        ",".join(VOTERS + SPARES),
-        "--spares",
-        len(SPARES),
-        "--sites-needed",
-        SITES_NEEDED,
-    ),
+    *("--sites", ",".join(VOTERS + SPARES), "--spares", len(SPARES)),
     *("--operators", 3, "--operators-needed", 2, "--banks-follow", "approved"),
     *CAPS,
 )
@@ -68,7 +62,7 @@ class SiteDisasters:
         self._stage = stage
         self._cluster = stage.cluster
         others = [step for step in STEPS if step not in ("mint", "record")]
-        self.opened: set[str] = set()
+        self._opened: set[str] = set()
         """The keys of identities that the service has really had."""
         self._deaths = cycle(["mint", None, "record", stage.rng.choice(others), None])
 
@@ -78,6 +72,7 @@ class SiteDisasters:
             self.two_sites,
             self.two_sites_cut_off_first,
             self.every_replica,
+            self.every_keeper,
         ]
 
     def large_site_and_one_more(self) -> None:
@@ -95,6 +90,25 @@ class SiteDisasters:
     def every_replica(self) -> None:
         self._lose("every replica", list(self._cluster.replicas))
 
+    def every_keeper(self) -> None:
+        """The replicas have every payment, but the last resort must record a possible loss."""
+        stage, cluster, name = self._stage, self._cluster, "lose every keeper"
+        self._wait_until_banks_are_answered()
+        ended = cluster.site.status(cluster.leader().url)["epoch"]
+        with stage.fault(name, cluster.keepers):
+            stage.crash(cluster.keepers)
+            stage.replace_keepers_disks()
+            banks = stage.operators.offer()["banks"]
+            named = [bank for bank in banks if bank["found"] is False or bank["held"] is False]
+            stage.note("following", "the banks that a dry run names, with nothing lost", named, [])
+            recovered = self._recover([], LAST_RESORT)
+        stage.followers.catch_up_by_checkpoint(name)
+        self._wait_for_gateways(name)
+        self._acknowledge(ended, recovered.end)
+        self._try_the_plan_again(recovered)
+        for node in cluster.keepers:
+            stage.back_up(node)
+
     def _lose(self, what: str, victims: list[Node], cut_off: bool = False) -> None:
         stage, cluster, name = self._stage, self._cluster, f"lose {what}"
         self._wait_until_banks_are_answered()
@@ -105,10 +119,12 @@ class SiteDisasters:
                     cluster.kill(victims)
                     silence.enter_context(unsent_data_lost())
             stage.crash(victims)
-            recovered = self.recover(victims)
+            recovered = self._recover(victims)
         seated = [replica["name"] for replica in recovered.report["onto"]]
         cluster.write_off(victims, [node for node in cluster.nodes if node.name in seated])
-        self.follow(name, recovered)
+        stage.followers.catch_up(name, recovered.report["fingerprint"], BY_ITSELF)
+        self._wait_for_gateways(name)
+        self._try_the_plan_again(recovered)
         cluster.site.wait_until_open()
         self._try_returning(stage.rng.choice(victims), recovered.report)
         self._rebuild()
@@ -125,19 +141,16 @@ class SiteDisasters:
         if inherited:
             wait_for("an answer to every bank", lambda: all(map(is_answered, site.banks())))
 
-    def recover(self, victims: list[Node], *flags: object) -> Recovered:
+    def _recover(self, victims: list[Node], flags: Sequence[str] = ()) -> Recovered:
         office = self._copy_office()
         plan = self._plan(victims, flags)
-        return Recovered(self._carry_out(plan), time.monotonic(), plan, office)
+        return Recovered(self._carry_out(plan, bool(flags)), time.monotonic(), plan, office)
 
-    def follow(self, after: str, recovered: Recovered) -> None:
-        """Every bank must follow, and the plan must be spent."""
-        stage, (report, end, plan, office) = self._stage, recovered
-        stage.followers.catch_up_by_checkpoint(after)
+    def _try_the_plan_again(self, recovered: Recovered) -> None:
+        """It must have been followed, and be spent."""
+        stage, (report, _, plan, office) = self._stage, recovered
         stage.outcasts.try_recovered(report, plan)
-        self._wait_for_gateways(after)
         self._cluster.site.wait_until_open(or_refilling=True)
-        self.acknowledge(end)
         impostors.refuse_plan(stage, "a plan that has been carried out", plan)
         impostors.refuse_second_successor(stage, plan, office, report)
 
@@ -147,33 +160,23 @@ class SiteDisasters:
             shutil.copy(self._cluster.directory / name, office)
         return office
 
-    def _plan(self, victims: list[Node], flags: Sequence[object]) -> Path:
+    def _plan(self, victims: list[Node], flags: Sequence[str]) -> Path:
         stage, operators = self._stage, self._stage.operators
-        offer = operators.offer()
-        end = max(each["last"] for each in offer["sources"])
-        named = [
-            bank
-            for bank in offer["banks"]
-            if bank["seen"] > end
-            or bank["found"] is False
-            or (bank["seen"] > offer["last"] and bank["held"] is not True)
-        ]
-        stage.note("following", "the banks that a dry run names, with nothing lost", named, [])
-        plan = operators.plan(operators.recover, "--accept-loss-after", offer["last"], *flags)
+        plan = operators.plan(operators.recover, *flags)
         first, second = stage.rng.sample([1, 2, 3], 2)
         operators.approve(plan, first)
         impostors.refuse_plan(stage, "a plan with one approval", plan)
         spares = [node for node in self._cluster.spares if node not in victims]
-        impostors.refuse_rival(stage, first, offer["last"], spares[:3])
+        impostors.refuse_rival(stage, first, flags, spares[:3])
         operators.approve(plan, second)
         return plan
 
-    def _carry_out(self, plan: Path) -> Json:
+    def _carry_out(self, plan: Path, is_last_resort: bool) -> Json:
         """Mostly the command is killed on its way first, which may leave a dangling identity."""
         stage, program = self._stage, self._cluster.program
         command, killed, held = [*stage.operators.recover, "--approved", plan], 0, set()
         # Past a possible loss, a bank's certificate stays that of an earlier identity.
-        known = self.opened
+        known = self._opened
         known.add(signers.of_certificate(self._cluster.site.identity))
         if step := next(self._deaths):
             killed += program.run(*command, "--die-after", step).status == -signal.SIGKILL
@@ -189,12 +192,8 @@ class SiteDisasters:
             "hand_out_certificate",
         }
         said = report["following"], report["followed"], warned
-        stage.note(
-            "following",
-            f"the report, killed after {step}",
-            said,
-            ("approved", True, {"loss_accepted"}),
-        )
+        due = ("approved", True, {"loss_accepted"}) if is_last_resort else ("keepers", True, set())
+        stage.note("following", f"the report, killed after {step}", said, due)
         if killed:
             stage.note("following", f"dangling identities held after {step}", held - known, set())
         return report
@@ -209,21 +208,30 @@ class SiteDisasters:
                 time.sleep(0.02)
             self._stage.record.add(Followed(bank, f"{after}, in Python", None, [None], {}))
 
-    def acknowledge(self, since: float) -> None:
-        """The readers page by seqno, which a bank may do again once it has done this."""
-        site = self._cluster.site
-        with site.operator(site.replicas) as operator:
-            *_, loss = (e for e in operator.recoveries() if "loss_accepted" in e["completeness"])
-        epoch, after = loss["epoch"], loss["completeness"]["loss_accepted"]["after"]
+    def _acknowledge(self, ended: int, since: float) -> None:
+        """The readers page by seqno, which a bank may do again once it has done this.
 
-        def by(bank: str) -> LossAcknowledged:
+        A run that was killed may have recorded a loss of its own since the epoch `ended`.
+        """
+        site = self._cluster.site
+        site.wait_until_open(or_refilling=True)
+        with site.operator(site.replicas) as operator:
+            losses = [each for each in operator.recoveries() if each["epoch"] > ended]
+
+        def by(bank: str) -> list[LossAcknowledged]:
+            done = []
             with site.client(bank, site.replicas) as client:
-                start = time.monotonic()
-                client.acknowledge(epoch)
-            return LossAcknowledged(bank, epoch, after, since, start, time.monotonic())
+                for loss in losses:
+                    epoch, after = loss["epoch"], loss["completeness"]["loss_accepted"]["after"]
+                    start = time.monotonic()
+                    client.acknowledge(epoch)
+                    done.append(
+                        LossAcknowledged(bank, epoch, after, since, start, time.monotonic())
+                    )
+            return done
 
         with ThreadPoolExecutor() as pool:
-            for done in pool.map(by, site.banks()):
+            for done in chain.from_iterable(pool.map(by, site.banks())):
                 self._stage.record.add(done)
 
     def _try_returning(self, node: Node, report: Json) -> None:
@@ -253,9 +261,6 @@ class SiteDisasters:
                 stage.operators.change("replica", "add", node.name)
                 cluster.write_off([], [*cluster.replicas, node])
         cluster.site.wait_until_open()
-        policy = cluster.program.must("policy", "--dir", cluster.directory)
-        if policy["sites_needed"] < SITES_NEEDED:
-            stage.operators.change("policy", "--sites-needed", SITES_NEEDED)
         stage.destroy_former()
         for node in cluster.nodes:
             if not stage.backup(node).exists():

@@ -216,6 +216,13 @@ class Stage:
         disks.empty(node.data)
         self._make_lasting(node)
 
+    def replace_keepers_disks(self) -> None:
+        """They have crashed, and start again with nothing but today's operator's certificate."""
+        for node in self.cluster.keepers:
+            shutil.copy(self.cluster.operator.with_suffix(".pem"), node.data.parent)
+            self.empty(node)
+        self.cluster.start(self.cluster.keepers)
+
     def prepare_spare(self, site: str) -> Node:
         return self._on_a_volume(self.cluster.prepare_spare(site))
 

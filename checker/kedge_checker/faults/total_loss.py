@@ -32,13 +32,17 @@ def lose_every_disk(stage: Stage, collected: int) -> None:
     cluster, site = stage.cluster, stage.cluster.site
     stage.mend_archive()
     cluster.start(cluster.nodes)
-    paid = pay(stage)
+    with site.client(site.banks()[0], site.replicas) as payer:
+        paid = _pay(stage, site.banks()[0], payer)
     with stage.fault(NAME, cluster.nodes):
         struck = time.monotonic()
         stage.crash(cluster.nodes, power_loss_share=1)
-        for node in cluster.nodes + cluster.former:
+        for node in stage.others(cluster.keepers) + cluster.former:
             stage.empty(node)
+        stage.replace_keepers_disks()
         recover = ["cluster", "recover", "--dir", cluster.directory]
+        stage.record.add(Refusal("too_few_keepers", cluster.program.run(*recover).output))
+        recover.append("--without-keepers")
         refusal = cluster.program.run(*recover).output
         stage.record.add(Refusal("too_few_ledgers", refusal))
         offer = re.search(r"--accept-loss-after (\d+)", refusal.get("error", {}).get("message", ""))
@@ -48,11 +52,11 @@ def lose_every_disk(stage: Stage, collected: int) -> None:
         report = cluster.program.must(*recover, "--accept-loss-after", after)
     stage.followers.catch_up(NAME, report["fingerprint"], ["loss_accepted"])
     stage.outcasts.try_recovered(report)
-    note(stage, paid, struck, after, report, collected)
+    _note(stage, paid, struck, after, report, collected)
     reread(site, cluster.program, stage.record, NAME, collected)
 
 
-def note(
+def _note(
     stage: Stage, paid: list[Paid], struck: float, after: int, report: Json, collected: int
 ) -> None:
     """Records what became of the last payments, and what the service says of its loss."""
@@ -66,12 +70,6 @@ def note(
     ]
     told = _page_beyond(stage, site.banks()[0], after)
     stage.record.add(TotalLoss(after, report, recorded, told, payments))
-
-
-def pay(stage: Stage) -> list[Paid]:
-    site = stage.cluster.site
-    with site.client(site.banks()[0], site.replicas) as payer:
-        return _pay(stage, site.banks()[0], payer)
 
 
 def _pay(stage: Stage, bank: str, payer: Client) -> list[Paid]:

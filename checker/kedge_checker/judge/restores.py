@@ -32,7 +32,7 @@ def recoveries_are_complete(history: History) -> Check:
 
 
 def unsafe_recoveries_refuse(history: History) -> Check:
-    check = Check("P1: a recovery with too few disks or a retired certificate refuses")
+    check = Check("P1: a recovery with too few keepers or a retired certificate refuses")
     for refusal in history.record.all(Refusal):
         check.expect(refusal.output.get("error", {}).get("code") == refusal.due, refusal)
     return check

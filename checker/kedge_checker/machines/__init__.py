@@ -1,1 +1,0 @@
-"""A run on separate machines, each of which follows its share of one fixed timetable."""
