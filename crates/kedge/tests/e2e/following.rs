@@ -3,7 +3,7 @@
 mod approved;
 mod banks;
 mod files;
-mod from_mirrors;
+mod last_resort;
 mod left_behind;
 mod nodes;
 mod sleepers;

@@ -84,8 +84,8 @@ fn mistakes_are_named_and_keys_are_private() {
         .collect();
     assert_eq!(
         secrets.len(),
-        4,
-        "the operator's, the bank's, the node's and the service's: {secrets:?}"
+        7,
+        "the operator's, the bank's, each node's and the service's: {secrets:?}"
     );
     for secret in secrets {
         assert_eq!(

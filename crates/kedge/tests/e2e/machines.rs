@@ -14,13 +14,14 @@ use std::process::Child;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{
-    Backup, Caller, Cluster, Kedge, Witness, eventually, kedge, print_status, scratch,
+    Backup, Caller, Cluster, Kedge, Node, Witness, eventually, kedge, print_status, scratch,
 };
 
 /// A service whose nodes are this test's own children.
 struct Site {
     nodes: BTreeMap<usize, Child>,
     urls: Vec<String>,
+    keepers: Vec<Child>,
     /// More lines for the description of the cluster.
     settings: String,
     /// Lends its folder, its turn, and the ports that its stopped nodes were given.
@@ -29,12 +30,13 @@ struct Site {
 
 impl Site {
     fn new(machines: usize) -> Self {
-        let lender = Cluster::up(&format!("--replicas {machines} --banks 0"));
+        let lender = Cluster::up(&format!("--replicas {machines} --keepers 3 --banks 0"));
         lender.command("down").ok();
-        let urls = lender.nodes().into_iter().map(|node| node.url).collect();
+        let urls = lender.replicas().into_iter().map(|node| node.url).collect();
         Self {
             nodes: BTreeMap::new(),
             urls,
+            keepers: Vec::new(),
             settings: String::new(),
             lender,
         }
@@ -59,9 +61,24 @@ impl Site {
                 "[[replicas]]\r\nurl = '{url}'\r\nname = 'r{number}'\r\nlisten = '{listen}'\r\n"
             );
         }
+        self.init(text, flags, numbers);
+    }
+
+    /// The same, for a description that lacks only the keepers.
+    fn init(&mut self, mut text: String, flags: &str, numbers: std::ops::Range<usize>) {
+        for Node { name, url, .. } in self.lender.keepers() {
+            let listen = url.trim_start_matches("https://");
+            text += &format!("[[keepers]]\nurl = '{url}'\nname = '{name}'\nlisten = '{listen}'\n");
+        }
         let config = self.lender.dir().join("described.toml");
         fs::write(&config, text).unwrap();
         init(&config, &self.office()).words(flags).ok();
+        if self.keepers.is_empty() {
+            for (keeper, machine) in self.lender.keepers().iter().zip(self.keepers_machines()) {
+                fs::rename(self.office().join("nodes").join(&keeper.name), machine).unwrap();
+            }
+            self.start_keepers();
+        }
         for number in numbers {
             fs::rename(
                 self.office().join(format!("nodes/r{number}")),
@@ -73,10 +90,42 @@ impl Site {
     }
 
     fn start(&mut self, number: usize) {
-        let node = kedge("node").with("--config", self.machine(number).join("node.toml"));
-        let log = self.lender.dir().join(format!("logs/r{number}.log"));
+        let node = self.spawn(&self.machine(number), &format!("r{number}"));
+        self.nodes.insert(number, node);
+    }
+
+    fn spawn(&self, machine: &Path, name: &str) -> Child {
+        let node = kedge("node").with("--config", machine.join("node.toml"));
+        let log = self.lender.dir().join(format!("logs/{name}.log"));
         let log = fs::File::options().append(true).create(true).open(log);
-        self.nodes.insert(number, node.spawn_with_log(log.unwrap()));
+        node.spawn_with_log(log.unwrap())
+    }
+
+    fn keepers_machines(&self) -> Vec<PathBuf> {
+        let machine = |keeper: Node| self.lender.dir().join(format!("{}'s machine", keeper.name));
+        self.lender.keepers().into_iter().map(machine).collect()
+    }
+
+    fn start_keepers(&mut self) {
+        for (keeper, machine) in self.lender.keepers().iter().zip(self.keepers_machines()) {
+            self.keepers.push(self.spawn(&machine, &keeper.name));
+            until_listening(&keeper.url);
+        }
+    }
+
+    fn kill_keepers(&mut self) {
+        for mut keeper in self.keepers.drain(..) {
+            keeper.kill().and_then(|()| keeper.wait()).unwrap();
+        }
+    }
+
+    /// They start again with empty disks, and so are the last resort's new ones.
+    fn lose_keepers(&mut self) {
+        self.kill_keepers();
+        for machine in self.keepers_machines() {
+            Backup(BTreeMap::new()).restore(&machine.join("data"));
+        }
+        self.start_keepers();
     }
 
     fn stop(&mut self, number: usize, signal: Signal) -> Option<i32> {
@@ -107,10 +156,7 @@ impl Site {
     /// `kedge recover`, once the nodes that were started listen.
     fn recover(&self, flags: &str) -> Kedge {
         for number in self.nodes.keys() {
-            let address = self.urls[*number].trim_start_matches("https://");
-            eventually("the node listens", || {
-                std::net::TcpStream::connect(address).ok()
-            });
+            until_listening(&self.urls[*number]);
         }
         kedge("recover")
             .with("--config", self.office().join("operator.toml"))
@@ -123,11 +169,18 @@ impl Drop for Site {
         if std::thread::panicking() {
             print_status(&self.office());
         }
-        for node in self.nodes.values_mut() {
+        for node in self.nodes.values_mut().chain(&mut self.keepers) {
             let _ = node.kill();
             let _ = node.wait();
         }
     }
+}
+
+fn until_listening(url: &str) {
+    let address = url.trim_start_matches("https://");
+    eventually("the node listens", || {
+        std::net::TcpStream::connect(address).ok()
+    });
 }
 
 fn init(config: &Path, dir: &Path) -> Kedge {
@@ -144,7 +197,6 @@ fn a_service_is_recovered_onto_new_machines_and_outlives_the_old_ones() {
 
     assert_eq!(site.stop(0, Signal::TERM), Some(0));
     fs::remove_dir_all(site.machine(0)).unwrap();
-    // After a planned stop it could be cleared again, and the two would be enough.
     site.stop(1, Signal::KILL);
     site.start(1);
     site.prepare("--add", 3..6);
@@ -152,11 +204,7 @@ fn a_service_is_recovered_onto_new_machines_and_outlives_the_old_ones() {
         site.recover("--onto r3,r4,r9").refused().code,
         "unknown_node"
     );
-    assert_eq!(
-        site.recover("--onto r3,r4,r5").refused().code,
-        "too_few_ledgers"
-    );
-    site.recover("--onto r3,r4,r5 --disks-intact").ok();
+    site.recover("--onto r3,r4,r5").ok();
     witness.move_to(site.urls[3..].to_vec());
     witness.pay(5);
 
@@ -166,12 +214,12 @@ fn a_service_is_recovered_onto_new_machines_and_outlives_the_old_ones() {
             .with("--url", site.urls[3..].join(","))
             .result()
             .ok()?;
-        (status
-            .to_string()
-            .matches("\"history_complete\":true")
-            .count()
-            == 3)
-            .then_some(())
+        let nodes = status["nodes"].as_array()?.iter();
+        let is_whole = |node: &&_| {
+            let text = serde_json::Value::to_string(node);
+            text.contains("\"history_complete\":true") && !text.contains("\"role\":\"keeper\"")
+        };
+        (nodes.filter(is_whole).count() == 3).then_some(())
     });
     site.destroy(1);
     site.destroy(2);
@@ -203,13 +251,14 @@ fn a_backup_alone_brings_the_service_back_once_the_loss_is_accepted() {
         site.destroy(number);
     }
 
+    site.lose_keepers();
     site.prepare("--add", 3..6);
     site.stop(3, Signal::KILL);
     backup.restore(&site.machine(3).join("data"));
     site.start(3);
-    let refusal = site.recover("--onto r3,r4,r5").refused();
+    let refusal = site.recover("--without-keepers --onto r3,r4,r5").refused();
     assert_eq!(refusal.code, "archive_unread", "{refusal:?}");
-    let flags = "--onto r3,r4,r5 --without-archive";
+    let flags = "--without-keepers --onto r3,r4,r5 --without-archive";
     let refusal = site.recover(flags).refused();
     // The backup need not show that its last request was committed, and keeps it all the same.
     let (_, after) = refusal.message.rsplit_once("--accept-loss-after ").unwrap();

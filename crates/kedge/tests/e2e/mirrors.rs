@@ -126,7 +126,7 @@ fn a_running_mirror_waits_after_attested_disks_until_it_is_given_the_new_certifi
     let replicas = cluster.replicas();
     cluster.wait_open(&mirror);
     replicas.iter().for_each(Node::kill);
-    replicas[0].empty_disk();
+    cluster.leave_a_bare_majority_of_keepers();
     cluster.start(&replicas);
     kedge("recover --disks-intact")
         .with("--config", cluster.dir().join("operator.toml"))

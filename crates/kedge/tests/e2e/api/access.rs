@@ -61,7 +61,7 @@ fn a_bank_sees_only_its_own_accounts_and_payments() {
     assert_eq!(theft["reason"], "not_owner");
     let theft = theft["seqno"].as_u64().unwrap();
 
-    for node in service.cluster.nodes() {
+    for node in service.cluster.servers() {
         let views = [
             (&payer, "a1", vec![settled, rejected]),
             (&payee, "b", vec![settled]),
@@ -148,7 +148,7 @@ fn unknown_revoked_and_nodes_keys_get_nothing() {
     );
 
     // The old key has a connection open to every node when it is rotated away.
-    let (old, nodes) = (service.cluster.bank("bank01"), service.cluster.nodes());
+    let (old, nodes) = (service.cluster.bank("bank01"), service.cluster.servers());
     let read = |caller: &Caller, url: &str| definite(|| caller.get(url, "/v1/accounts/a1"));
     nodes
         .iter()

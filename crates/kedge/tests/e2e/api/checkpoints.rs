@@ -19,7 +19,7 @@ fn every_acknowledgement_and_page_has_a_checkpoint_that_each_node_proves_it_hold
         let last = ok(reply)["results"][sequence as usize - 1]["seqno"].as_u64();
         assert!(Some(seen[seen.len() - 1].seqno.0) >= last);
     }
-    for node in cluster.nodes() {
+    for node in cluster.servers() {
         cluster.wait_open(&node);
         let get = |path: &str| super::definite(|| bank.get(&node.url, path));
         seen.push(get("/v1/transactions?limit=1").checkpoint.unwrap());

@@ -143,7 +143,11 @@ fn replicas_are_added_replaced_and_removed_while_payments_flow() {
     );
     let nodes = service.command("status").ok()["nodes"].take();
     let nodes = nodes.as_array().unwrap();
-    assert_eq!(nodes.len(), 3, "those that left are not asked: {nodes:?}");
+    assert_eq!(
+        nodes.len(),
+        3 + 3,
+        "those that left are not asked: {nodes:?}"
+    );
     assert!(
         nodes.iter().all(|node| node["error"].is_null()),
         "{nodes:?}"

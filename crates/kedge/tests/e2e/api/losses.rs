@@ -42,13 +42,11 @@ impl Service {
         self.cluster.crash();
         (self.cluster.nodes().iter()).for_each(|node| node.empty_disk());
         backup.restore(&self.cluster.replicas()[0].data);
-        let advice = self.cluster.command("recover").refused().message;
+        let recover = || self.cluster.command("recover --without-keepers");
+        let advice = recover().refused().message;
         let offered = advice.split("--accept-loss-after ").nth(1).expect(&advice);
         let last: String = offered.chars().take_while(char::is_ascii_digit).collect();
-        self.cluster
-            .command("recover")
-            .with("--accept-loss-after", &last)
-            .ok();
+        recover().with("--accept-loss-after", &last).ok();
         self.cluster.start(&self.cluster.nodes());
         self.cluster.settle();
         last.parse().unwrap()
@@ -150,7 +148,7 @@ fn a_reader_of_lost_transactions_is_refused_until_it_has_gone_back() {
             _ => {}
         }
         service.cluster.start(&service.cluster.nodes());
-        for node in service.cluster.nodes() {
+        for node in service.cluster.servers() {
             service.cluster.wait_open(&node);
             service.url = node.url;
             ok(service.page("bank02", &beyond));

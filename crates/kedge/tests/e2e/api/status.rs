@@ -17,11 +17,13 @@ fn verdict(cluster: &Cluster, words: &str) -> (Option<i32>, Value) {
 
 #[test]
 fn the_verdict_follows_each_failure_and_fails_once_nothing_can_commit() {
-    let cluster = Cluster::up("--replicas 5 --banks 1 --mirrors 2");
-    let whole = "survives 2 more failures: 5 of 5 replicas work. It has no keepers, so losing its \
-        replicas and spares together would lose acknowledged payments and halt banks; see \
-        docs/keepers.md. 2 of 2 mirrors are current.";
-    assert_eq!(verdict(&cluster, whole).0, Some(0));
+    let cluster = Cluster::up("--replicas 5 --keepers 5 --banks 1 --mirrors 2");
+    for words in [
+        "survives 2 more failures: 5 of 5 replicas work. 5 of 5 keepers work.",
+        "2 of 2 mirrors are current.",
+    ] {
+        assert_eq!(verdict(&cluster, words).0, Some(0));
+    }
 
     let leader = cluster.leader();
     let one_url = kedge("status --as bank01").with("--dir", cluster.dir());

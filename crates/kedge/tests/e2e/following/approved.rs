@@ -29,9 +29,14 @@ fn lose(cluster: &Cluster, pay: impl FnOnce()) {
     pay();
     cluster.crash();
     replicas.iter().for_each(Node::empty_disk);
+    cluster.lose_keepers();
     backup.restore(&replicas[0].data);
     let last = replicas[0].offline("rehearse", &cluster.identity()).ok()["seqno"].take();
-    cluster.carry_out(|| cluster.command(&format!("recover --accept-loss-after {last}")));
+    cluster.carry_out(|| {
+        cluster.command(&format!(
+            "recover --without-keepers --accept-loss-after {last}"
+        ))
+    });
 }
 
 impl Bank {
@@ -287,7 +292,9 @@ fn no_bank_leaves_an_identity_that_still_commits() {
     (0..3).for_each(|_| _ = cluster.command("add").ok());
     let new = cluster.replicas().split_off(3);
     cluster.wait_open(&old[0]);
+    let old = [old, cluster.keepers()].concat();
     old.iter().for_each(|node| node.signal(Signal::STOP));
+    (0..3).for_each(|_| _ = cluster.command("add --keeper").ok());
     new[0].kill();
     Backup::of(&old[0].data).restore(&new[0].data);
     let last = new[0].offline("rehearse", &cluster.identity()).ok()["seqno"].take();
@@ -295,13 +302,13 @@ fn no_bank_leaves_an_identity_that_still_commits() {
     let onto = Vec::from_iter(new.iter().map(|node| node.name.as_str())).join(",");
     cluster.carry_out(|| {
         cluster
-            .recover()
+            .last_resort()
             .words(&format!("--accept-loss-after {last} --onto {onto}"))
             .arg("--without-archive")
     });
     old.iter().for_each(|node| node.signal(Signal::CONT));
 
-    // The old replicas know of none of the new ones, and go on.
+    // The old replicas and keepers know of none of the new ones, and go on.
     let to_parent = Bank::of(&cluster, "to parent");
     fs::copy(&bank.identity, &to_parent.identity).unwrap();
     to_parent.pay(&all).ok();

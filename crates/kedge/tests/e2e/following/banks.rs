@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use kedge_client::{Client, Payment, Settings};
 
 use super::{Bank, Own, identity_in, move_every_replica, paid, recover, up, urls};
-use crate::harness::{Backup, Cluster, Node, eventually, kedge};
+use crate::harness::{Backup, Node, eventually, kedge};
 
 #[test]
 fn payments_in_flight_across_recoveries_and_a_move_are_each_made_once() {
@@ -89,10 +89,8 @@ fn the_follow_command_keeps_both_files_current_and_a_stranger_stops_nobody() {
             .with("--dir", &stranger)
             .arg(bank.keys.with_extension("pem"))
             .ok();
-        assert_eq!(
-            bank.follow("--once", foreign).refused().code,
-            "succession_invalid"
-        );
+        let refusal = cluster.while_keepers_are_paused(|| bank.follow("--once", foreign).refused());
+        assert_eq!(refusal.code, "succession_invalid");
 
         let given = format!("{foreign},{}", cluster.replicas()[0].url);
         let mut following = Own(bank.follow("", &given).spawn());
@@ -115,14 +113,6 @@ fn the_follow_command_keeps_both_files_current_and_a_stranger_stops_nobody() {
     }));
     other("down").ok();
     outcome.unwrap();
-}
-
-fn lose_disks(cluster: &Cluster, disks: usize) {
-    cluster.settle_signed();
-    cluster.crash();
-    cluster.replicas()[..disks]
-        .iter()
-        .for_each(Node::empty_disk);
 }
 
 #[test]
@@ -152,16 +142,10 @@ fn a_possible_loss_waits_for_a_person_however_many_sound_recoveries_come_after_i
         }
         assert_eq!((files(), paid(&witness)), (before.clone(), 1));
     };
-    lose_disks(&cluster, 1);
-    cluster.command("recover --disks-intact").ok();
+    cluster.leave_a_bare_majority_of_keepers();
+    recover(&cluster, "--disks-intact");
     stops("disks_attested");
-    lose_disks(&cluster, 2);
-    let found = cluster.replicas()[2]
-        .offline("rehearse", &cluster.identity())
-        .ok();
-    cluster
-        .command(&format!("recover --accept-loss-after {}", found["seqno"]))
-        .ok();
+    cluster.command(&cluster.lose_all_but_one()).ok();
     stops("loss_accepted");
     recover(&cluster, "");
     stops("loss_accepted");
@@ -183,7 +167,7 @@ fn a_possible_loss_waits_for_a_person_however_many_sound_recoveries_come_after_i
 }
 
 #[test]
-fn with_all_seven_disks_rolled_back_a_bank_that_saw_a_later_payment_sends_no_other() {
+fn with_every_disk_and_keeper_rolled_back_a_bank_that_saw_a_later_payment_sends_no_other() {
     let (cluster, witness) = up("--replicas 7");
     let (bank, earlier, all) = (
         Bank::of(&cluster, "bank"),
@@ -194,10 +178,12 @@ fn with_all_seven_disks_rolled_back_a_bank_that_saw_a_later_payment_sends_no_oth
     cluster.settle();
     cluster.crash();
     let images = Vec::from_iter(cluster.replicas().iter().map(|node| Backup::of(&node.data)));
+    let put_keepers_back = cluster.image_keepers();
     cluster.command("up").ok();
     bank.pay(&all).ok();
     cluster.crash();
     (images.iter().zip(cluster.replicas())).for_each(|(image, node)| image.restore(&node.data));
+    put_keepers_back();
     cluster.command("up").ok();
 
     let held = bank.holds();

@@ -6,15 +6,17 @@ use std::os::unix::fs::symlink;
 use super::{Bank, Own, identity_in, paid, recover, up, urls};
 use crate::harness::{Backup, Cluster, eventually};
 
-/// Rolls every disk back to before `pay`.
+/// Rolls every disk and keeper back to before `pay`.
 fn undo(cluster: &Cluster, pay: impl FnOnce()) {
     cluster.settle();
     cluster.crash();
     let images = Vec::from_iter(cluster.replicas().iter().map(|node| Backup::of(&node.data)));
+    let put_keepers_back = cluster.image_keepers();
     cluster.command("up").ok();
     pay();
     cluster.crash();
     (images.iter().zip(cluster.replicas())).for_each(|(image, node)| image.restore(&node.data));
+    put_keepers_back();
     cluster.command("up").ok();
 }
 

@@ -6,16 +6,16 @@ use serde_json::Value;
 
 use super::nodes::{assert_current, holds, wake};
 use super::{move_every_replica, up};
-use crate::harness::{Backup, Caller, Node, eventually, kedge};
+use crate::harness::{Backup, Caller, Node, eventually};
 
 const APPROVING: &str = "--operators 3 --operators-needed 2 --banks-follow approved";
 
 fn image(node: &Node) -> Backup {
-    Backup::of(node.data.parent().unwrap())
+    Backup::of(node.machine())
 }
 
 fn put_back(image: &Backup, node: &Node) {
-    image.restore(node.data.parent().unwrap());
+    image.restore(node.machine());
 }
 
 /// Waits until the status has `words` in `field`.
@@ -59,7 +59,7 @@ fn old_replicas_that_all_come_back_from_images_ask_the_mirrors_and_never_reopen(
 }
 
 #[test]
-fn mirrors_follow_an_approved_loss_and_set_aside_only_what_it_lacks() {
+fn mirrors_follow_an_approved_loss_even_from_beyond_it() {
     let (cluster, witness) = up(&format!("--replicas 3 --mirrors 2 {APPROVING}"));
     let [behind, ahead] = ["mirror1", "mirror2"].map(|name| cluster.node(name));
     assert_current(&cluster, &witness, &behind);
@@ -79,11 +79,12 @@ fn mirrors_follow_an_approved_loss_and_set_aside_only_what_it_lacks() {
     behind.kill();
     cluster.replicas().iter().for_each(Node::kill);
     cluster.replicas().iter().for_each(Node::empty_disk);
+    cluster.lose_keepers();
     kept.restore(&survivor.data);
     cluster.start(&cluster.replicas());
     cluster.carry_out(|| {
         cluster
-            .recover()
+            .last_resort()
             .with("--accept-loss-after", last.to_string())
     });
     witness.forget_after(last);
@@ -93,16 +94,19 @@ fn mirrors_follow_an_approved_loss_and_set_aside_only_what_it_lacks() {
     for mirror in [&behind, &ahead] {
         assert_current(&cluster, &witness, mirror);
     }
-    says(&cluster.operator(), &ahead, "alarms", "kedge lost");
     assert_eq!(
         cluster.wait_open(&behind)["alarms"],
         Value::Array(Vec::new())
     );
-    eventually("it has compared all that it holds", || {
-        ahead.data.join("compared").exists().then_some(())
+    let account = "/v1/accounts/account-1";
+    let shown = eventually("a read", || {
+        let reply = cluster.operator().get(&ahead.url, account).ok();
+        reply.filter(|reply| reply.status == 200)
     });
-    let listed = kedge("lost").with("--data", &ahead.data).ok().to_string();
-    assert!(listed.contains(&format!("\"seqno\":{lost}")), "{listed}");
+    assert_eq!(
+        shown.json()["balance"],
+        witness.read(account).json()["balance"]
+    );
     assert_eq!(holds(&behind), holds(&ahead));
 }
 
@@ -120,7 +124,7 @@ fn a_mirror_in_an_outage_blames_no_key_and_fails_its_health_check() {
             .ok()
             .map(|it| it.status)
     };
-    for node in cluster.nodes() {
+    for node in cluster.servers() {
         eventually("it is healthy", || {
             health(&node).filter(|status| *status == 200)
         });
@@ -174,8 +178,9 @@ fn mirrors_that_saw_or_are_shown_a_later_policy_refuse_a_lapsed_plan_with_an_ala
     replicas.iter().for_each(Node::kill);
     (images.iter().zip(&replicas)).for_each(|(image, node)| put_back(image, node));
     replicas[1..].iter().for_each(Node::empty_disk);
+    cluster.lose_keepers();
     cluster.start(&replicas);
-    cluster.carry_out(|| cluster.recover().with("--accept-loss-after", &last));
+    cluster.carry_out(|| cluster.last_resort().with("--accept-loss-after", &last));
     mirror.signal(Signal::CONT);
     says(&caller, &mirror, "alarms", "a plan that has lapsed");
     let _running = wake(&asleep);

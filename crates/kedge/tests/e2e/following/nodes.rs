@@ -136,6 +136,7 @@ fn no_node_follows_a_recovery_that_lacks_what_it_saw_committed() {
     cluster.crash();
     let rolled_back = || cluster.replicas()[..4].to_vec();
     let images = Vec::from_iter(rolled_back().iter().map(|node| Backup::of(&node.data)));
+    let put_keepers_back = cluster.image_keepers();
     cluster.command("up").ok();
     witness.pay(5);
     assert_current(&cluster, &witness, &mirror);
@@ -150,7 +151,8 @@ fn no_node_follows_a_recovery_that_lacks_what_it_saw_committed() {
             fs::remove_file(node.data.with_file_name(note)).unwrap();
         }
     }
-    cluster.start(&rolled_back());
+    put_keepers_back();
+    cluster.start_with_keepers(&rolled_back());
     assert_eq!(recover(&cluster, "")["followed"], true);
 
     let _running = wake(&late);

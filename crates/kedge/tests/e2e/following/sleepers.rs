@@ -45,8 +45,9 @@ fn banks_cross_to_a_successor_that_supersedes_theirs_unless_they_paid_under_that
         cluster.save_identity("parent.pem"),
         cluster.lose_all_but_one(),
     );
-    let folder = |node: &Node| node.data.parent().unwrap().to_owned();
-    let folders = Vec::from_iter(cluster.replicas().iter().map(folder));
+    cluster.crash();
+    let folder = |node: &Node| node.machine().to_owned();
+    let folders = Vec::from_iter(cluster.nodes().iter().map(folder));
     let images = Vec::from_iter(folders.iter().map(|folder| Backup::of(folder)));
     cluster.carry_out(|| cluster.command(&lossy));
     let first = identity_in(&cluster.identity());

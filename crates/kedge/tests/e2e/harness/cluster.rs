@@ -15,7 +15,7 @@ use serde_json::Value;
 
 use super::deadline::Deadline;
 use super::ports::HeldPorts;
-use super::{Caller, Kedge, Scratch, eventually, files_under, kedge, scratch};
+use super::{Backup, Caller, Kedge, Scratch, eventually, files_under, kedge, scratch};
 
 /// Stops its nodes when dropped. A test holds one at a time: few run at once,
 /// and a test that waited for a second could wait for ever.
@@ -98,6 +98,12 @@ impl Cluster {
         nodes.filter(|node| node.role == "keeper").collect()
     }
 
+    /// Those that answer reads, which keepers do not.
+    pub fn servers(&self) -> Vec<Node> {
+        let nodes = self.nodes().into_iter();
+        nodes.filter(|node| node.role != "keeper").collect()
+    }
+
     /// The operator, trusting today's identity. Ask again after a recovery.
     pub fn operator(&self) -> Caller {
         Caller::new(&self.identity(), &self.dir().join("operator"))
@@ -166,16 +172,66 @@ impl Cluster {
         }
     }
 
-    /// Leaves one disk, and gives the command that accepts the loss.
+    /// Empties every keeper's disk, and starts it again. The last resort takes them for its new ones.
+    pub fn lose_keepers(&self) {
+        let keepers = self.keepers();
+        keepers.iter().for_each(Node::kill);
+        for keeper in &keepers {
+            keeper.empty_disk();
+            // With no ledger, it obeys only the operator whose certificate lies beside it.
+            let [from, to] = [self.dir(), keeper.machine()].map(|it| it.join("operator.pem"));
+            std::fs::copy(from, to).unwrap();
+        }
+        self.start(&keepers);
+    }
+
+    /// Runs `body` while no keeper answers. Otherwise a client finds the service through them.
+    pub fn while_keepers_are_paused<T>(&self, body: impl FnOnce() -> T) -> T {
+        let signal = |signal| self.keepers().iter().for_each(|node| node.signal(signal));
+        signal(Signal::STOP);
+        let result = body();
+        signal(Signal::CONT);
+        result
+    }
+
+    /// The keepers stop for good, and three new ones start, which obey the folder's present operator.
+    pub fn replace_keepers(&self) {
+        for keeper in self.keepers() {
+            keeper.kill();
+            std::fs::remove_file(keeper.machine().join("node.toml")).unwrap();
+        }
+        (0..3).for_each(|_| _ = self.command("add --keeper").ok());
+    }
+
+    /// Of three keepers, kills one and restarts another. A recovery then needs `--disks-intact`.
+    pub fn leave_a_bare_majority_of_keepers(&self) {
+        let keepers = self.keepers();
+        keepers[..2].iter().for_each(Node::kill);
+        self.start(&keepers[1..2]);
+    }
+
+    /// Copies the stopped keepers' whole machines, and gives the function that kills them and puts
+    /// those copies back. They cannot tell that from a restart.
+    pub fn image_keepers(&self) -> impl FnOnce() + use<'_> {
+        let images = Vec::from_iter(self.keepers().iter().map(|node| Backup::of(node.machine())));
+        move || {
+            self.keepers().iter().for_each(Node::kill);
+            (images.iter().zip(self.keepers()))
+                .for_each(|(image, node)| image.restore(node.machine()));
+        }
+    }
+
+    /// Leaves one replica's disk and no keeper's, and gives the command that accepts the loss.
     pub fn lose_all_but_one(&self) -> String {
         self.settle_signed();
         self.crash();
         let replicas = self.replicas();
         replicas[1..].iter().for_each(Node::empty_disk);
+        self.lose_keepers();
         // From the disk, since the service may add a record of its own up to the last moment.
         let log = self.log_of(&replicas[0]).unwrap();
         let last = signed_commit(log.entries(), &log.head().key);
-        format!("recover --accept-loss-after {last}")
+        format!("recover --without-keepers --accept-loss-after {last}")
     }
 
     fn log_of(&self, node: &Node) -> Option<Tail> {
@@ -186,6 +242,10 @@ impl Cluster {
     pub fn start(&self, nodes: &[Node]) {
         let names = nodes.iter().map(|node| &node.name);
         names.fold(self.command("start"), Kedge::arg).ok();
+    }
+
+    pub fn start_with_keepers(&self, nodes: &[Node]) {
+        self.start(&[nodes, &self.keepers()].concat());
     }
 
     /// Kills every node at once.
@@ -248,6 +308,11 @@ fn arguments_of(pid: i32) -> Vec<PathBuf> {
 }
 
 impl Node {
+    /// The folder with its keys and notes, and its data directory.
+    pub fn machine(&self) -> &Path {
+        self.data.parent().unwrap()
+    }
+
     /// A node that has ended is not signalled, since its pid may be another process's by now.
     pub fn signal(&self, signal: Signal) {
         let pid = Pid::from_raw(self.pid).unwrap();

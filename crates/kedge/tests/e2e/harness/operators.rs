@@ -43,6 +43,11 @@ impl Cluster {
         kedge(words).with("--dir", self.dir())
     }
 
+    /// [`Self::recover`], by the last resort.
+    pub fn last_resort(&self) -> Kedge {
+        self.recover().arg("--without-keepers")
+    }
+
     /// `kedge recover` on the nodes as they are.
     pub fn recover(&self) -> Kedge {
         kedge("recover").with("--config", self.dir().join("operator.toml"))

@@ -116,7 +116,7 @@ fn a_dry_run_says_why_a_running_spare_cannot_be_used() {
 }
 
 #[test]
-fn sites_that_were_named_later_reach_the_files_and_a_recovery_counts_them() {
+fn sites_that_were_named_later_reach_the_files() {
     let cluster = Cluster::up("--replicas 5 --banks 0 --sites a");
     // As release 0.2.0 and the runbook leave them: beside the folder, which does not name the file.
     let office = cluster.dir().join("office");
@@ -130,23 +130,10 @@ fn sites_that_were_named_later_reach_the_files_and_a_recovery_counts_them() {
         fs::copy(cluster.dir().join(name), office.join(name)).unwrap();
     }
     let sites = "replica1=b,replica2=b,replica3=c,replica4=c,replica5=d";
-    let policy = kedge("policy --sites-needed 3").with("--site", sites);
+    let policy = kedge("policy").with("--site", sites);
     policy.with("--dir", &office).ok();
     let read = |path: PathBuf| toml::from_str::<Value>(&fs::read_to_string(path).unwrap()).unwrap();
     assert_eq!(read(office.join("operator.toml"))["sites"]["replica5"], "d");
     let described = read(cluster.dir().join("cluster.toml"));
     assert_eq!(described["replicas"][4]["site"], "d");
-
-    // With no sites in the file, the ledger's count.
-    let settings = office.join("operator.toml");
-    let text = fs::read_to_string(&settings).unwrap();
-    fs::write(&settings, text.split("[sites]").next().unwrap()).unwrap();
-    cluster.settle();
-    let recover = kedge("recover --dry-run --onto replica1,replica2,replica3");
-    let plan = recover.with("--config", settings).ok();
-    assert_eq!(plan["sites_needed"], 2, "{plan}");
-    assert!(
-        plan["warnings"].to_string().contains("sites_lowered"),
-        "{plan}"
-    );
 }

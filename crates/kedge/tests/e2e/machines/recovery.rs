@@ -84,25 +84,40 @@ fn offered_loss(message: &str) -> u64 {
 fn passing_over_a_lost_successor_is_a_loss_whose_number_is_checked_and_recorded() {
     let (mut site, witness) = Site::paying();
     let old = site.certificate();
+    site.kill_keepers();
+    let images = Vec::from_iter(site.keepers_machines().iter().map(|it| Backup::of(it)));
+    site.start_keepers();
     site.prepare("--add", 3..6);
-    site.recover("--onto r3,r4,r5").ok();
+    let successor = site.recover("--onto r3,r4,r5").ok()["fingerprint"].take();
     witness.move_to(site.urls[3..].to_vec());
     let newest = witness.pay(20);
     (3..6).for_each(|number| site.destroy(number));
     fs::write(site.office().join("service.pem"), &old).unwrap();
+    site.kill_keepers();
+    (images.iter().zip(site.keepers_machines())).for_each(|(image, it)| image.restore(&it));
+    site.lose_keepers();
 
-    let refusal = site.recover("").refused();
-    assert!(refusal.message.contains("r3, r4, r5"), "{refusal:?}");
+    assert_eq!(
+        site.recover("--without-keepers").refused().code,
+        "stale_identity"
+    );
+    let back = format!(
+        "--without-keepers --supersede {}",
+        successor.as_str().unwrap()
+    );
+    let refusal = site.recover(&back).refused();
     let last = offered_loss(&refusal.message);
     for wrong in [1, last - 1, newest] {
         let refusal = site
-            .recover(&format!("--accept-loss-after {wrong}"))
+            .recover(&format!("{back} --accept-loss-after {wrong}"))
             .refused();
         assert_eq!(offered_loss(&refusal.message), last);
     }
     assert_eq!(site.certificate(), old);
 
-    let report = site.recover(&format!("--accept-loss-after {last}")).ok();
+    let report = site
+        .recover(&format!("{back} --accept-loss-after {last}"))
+        .ok();
     let recorded = json!({"loss_accepted": {"disks": 3, "of": 3, "after": last}});
     assert_eq!(report["completeness"], recorded);
     assert!(has_warning(&report, "loss_accepted"), "{report}");
@@ -113,10 +128,14 @@ fn passing_over_a_lost_successor_is_a_loss_whose_number_is_checked_and_recorded(
 
 #[test]
 fn a_loss_beyond_the_end_of_whole_disks_is_refused() {
-    let (site, witness) = Site::paying();
-    let refusal = site.recover("--accept-loss-after 100000").refused();
+    let (mut site, _) = Site::paying();
+    let certificate = site.certificate();
+    site.lose_keepers();
+    let refusal = site
+        .recover("--without-keepers --accept-loss-after 100000")
+        .refused();
     assert!(refusal.message.contains("not 100000"), "{refusal:?}");
-    witness.pay(1);
+    assert_eq!(site.certificate(), certificate);
 }
 
 #[test]
@@ -146,7 +165,7 @@ fn full_or_unreadable_disks_are_named_and_no_loss_is_offered() {
     fs::rename(aside, segment).unwrap();
     site.stop(0, Signal::KILL);
     site.start_with(0, site.hold(0));
-    assert_eq!(site.recover("").ok()["completeness"]["quorum"]["disks"], 3);
+    assert_eq!(site.recover("").ok()["keepers"]["quorum"]["disks"], 3);
     witness.check();
 }
 
@@ -164,10 +183,7 @@ fn a_dry_run_says_whom_it_would_stop_and_changes_nothing() {
         .ok();
     assert_eq!(said["stops"], json!(["r0", "r1", "r2", "r3", "r4", "r5"]));
     assert_eq!(said["onto"][0]["name"], "r3");
-    assert_eq!(
-        said["completeness"],
-        json!({"quorum": {"disks": 3, "of": 3}})
-    );
+    assert_eq!(said["keepers"], json!({"quorum": {"disks": 3, "of": 3}}));
     let saved: Value = serde_json::from_slice(&fs::read(plan).unwrap()).unwrap();
     assert_eq!(saved["identity"], said["identity"]);
     // The office only notes that the plan was made there.
@@ -181,10 +197,15 @@ fn a_dry_run_says_whom_it_would_stop_and_changes_nothing() {
 fn a_recovery_stops_no_replica_that_the_operators_file_does_not_list() {
     let (mut site, witness) = Site::paying();
     site.prepare_spares();
+    let path = site.office().join("operator.toml");
+    let listed = fs::read(&path).unwrap();
     site.list_only_from(3);
-    let refusal = site.recover("--onto r3,r4,r5").refused();
+    site.lose_keepers();
+    let refusal = site.recover("--without-keepers --onto r3,r4,r5").refused();
     assert_eq!(refusal.code, "unknown_node");
     assert!(refusal.message.contains("--drill") && refusal.message.contains(&site.urls[1]));
+    fs::write(path, listed).unwrap();
+    site.recover("--without-keepers").ok();
     witness.pay(1);
     witness.check();
 }
@@ -218,7 +239,7 @@ fn a_drill_is_marked_as_one_and_leaves_the_service_recoverable() {
     );
 
     witness.pay(1);
-    assert_eq!(site.recover("").ok()["completeness"]["quorum"]["disks"], 3);
+    assert_eq!(site.recover("").ok()["keepers"]["quorum"]["disks"], 3);
     witness.check();
 }
 
@@ -264,9 +285,17 @@ fn a_plan_seats_the_live_machine_with_the_only_backup_and_no_dead_one() {
     for number in [0, 1, 2] {
         site.destroy(number);
     }
-    let last = offered_loss(&site.recover("--without-archive").refused().message);
+    site.lose_keepers();
+    let last = offered_loss(
+        &site
+            .recover("--without-keepers --without-archive")
+            .refused()
+            .message,
+    );
     let report = site
-        .recover(&format!("--without-archive --accept-loss-after {last}"))
+        .recover(&format!(
+            "--without-keepers --without-archive --accept-loss-after {last}"
+        ))
         .ok();
     let onto = Vec::from_iter(
         report["onto"]

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::{Site, init};
+use super::Site;
 use crate::harness::{Witness, kedge};
 
 /// Five replicas and two spares, of which two of three operators have charge.
@@ -20,17 +20,7 @@ fn with_spares() -> (Site, Witness) {
         );
         text += &format!("[[{table}]]\nurl = '{url}'\nname = 'r{number}'\nlisten = '{listen}'\n");
     }
-    let config = site.lender.dir().join("described.toml");
-    fs::write(&config, text).unwrap();
-    init(&config, &site.office()).ok();
-    for number in 0..7 {
-        fs::rename(
-            site.office().join(format!("nodes/r{number}")),
-            site.machine(number),
-        )
-        .unwrap();
-        site.start(number);
-    }
+    site.init(text, "", 0..7);
     let witness = Witness::at(&site.office(), site.urls[..5].to_vec());
     site.until_all_hold(witness.pay(20));
     (site, witness)

@@ -51,8 +51,12 @@ fn backups_beside_a_busy_node_pass_the_audit_and_bring_the_service_back() {
 
     cluster.crash();
     cluster.replicas().iter().for_each(|node| node.empty_disk());
+    cluster.lose_keepers();
     Backup::of(backup).restore(&data);
-    let recover = format!("recover --accept-loss-after {}", made["seqno"]);
+    let recover = format!(
+        "recover --without-keepers --accept-loss-after {}",
+        made["seqno"]
+    );
     cluster.command(&recover).ok();
     witness.check();
 

@@ -227,7 +227,7 @@ fn replicas_start_and_recover_on_disks_with_older_copies_strays_and_a_planted_su
         cluster.settle();
         cluster.crash();
         older.push(Backup::of(&replicas[0].data));
-        cluster.start(&replicas);
+        cluster.start(&cluster.nodes());
     }
     witness.pay(70);
     cluster.settle();
@@ -243,7 +243,7 @@ fn replicas_start_and_recover_on_disks_with_older_copies_strays_and_a_planted_su
         scatter_strays(&node.data);
         plant_successor(&LocalDisk::new(&node.data), &anchor);
     }
-    cluster.start(&replicas);
+    cluster.start(&cluster.nodes());
     witness.pay(70);
     cluster.settle();
     cluster.crash();

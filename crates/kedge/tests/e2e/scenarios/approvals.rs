@@ -343,7 +343,8 @@ fn a_loss_needs_its_own_approval_even_on_machines_that_remember_nothing() {
     for node in &nodes {
         fs::remove_file(node.data.with_file_name("operators")).unwrap();
     }
-    let words = format!("recover --accept-loss-after {last} --without-archive");
+    cluster.lose_keepers();
+    let words = format!("recover --without-keepers --accept-loss-after {last} --without-archive");
     let lossy = || cluster.command(&words);
     assert_eq!(lossy().refused().code, "not_approved");
     assert_eq!(
@@ -378,13 +379,14 @@ fn replace_lost_operators(banks_follow: &str) {
     let witness = Witness::of(&cluster);
     witness.pay(5);
     cluster.crash();
-    cluster.start(&cluster.replicas());
+    cluster.start(&cluster.nodes());
     witness.pay(1);
     cluster.command("down").ok();
     for ending in ["pem", "key"] {
         fs::remove_file(cluster.dir().join("operator").with_extension(ending)).unwrap();
     }
     kedge("key new").arg(cluster.dir().join("operator")).ok();
+    cluster.replace_keepers();
     for node in cluster.replicas() {
         fs::copy(
             cluster.dir().join("operator.pem"),
@@ -392,10 +394,17 @@ fn replace_lost_operators(banks_follow: &str) {
         )
         .unwrap();
     }
-    let preview = cluster.command("recover --dry-run").ok();
+    let preview = cluster
+        .command("recover --without-keepers --without-archive --dry-run")
+        .ok();
     assert_eq!(preview["operators_needed"], 1, "{preview}");
     assert_eq!(preview["following"], "by_hand", "{preview}");
-    assert_eq!(cluster.command("recover").ok()["followed"], false);
+    assert_eq!(
+        cluster
+            .command("recover --without-keepers --without-archive")
+            .ok()["followed"],
+        false
+    );
     let listing = witness.read("/v1/directory").json();
     assert_eq!(listing["banks_follow"], "lossless");
     assert_eq!(listing["operator"].as_array().unwrap().len(), 1);

@@ -75,9 +75,10 @@ fn a_replica_that_cannot_complete_its_history_serves_and_holds_up_no_recovery() 
         fs::read(second(&replicas[0])).unwrap(),
     );
     emptied.kill();
-    replicas[..2]
-        .iter()
-        .for_each(|node| alter(&second(node), |bytes| bytes[good.len() / 3] ^= 1));
+    for node in replicas[..2].iter().chain(&cluster.keepers()) {
+        eventually("it is sealed", || sealed(&node.data).get(1).cloned());
+        alter(&second(node), |bytes| bytes[good.len() / 3] ^= 1);
+    }
     emptied.empty_disk();
     cluster.command("up").ok();
     let is_refilling =

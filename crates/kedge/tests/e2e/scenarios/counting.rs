@@ -1,4 +1,4 @@
-//! How many disks a recovery needs, and what the operator must attest with fewer.
+//! What the operator must accept with no keeper left, and few replicas.
 
 use super::busy_cluster;
 use crate::harness::{Cluster, Witness, eventually};
@@ -23,37 +23,6 @@ fn assert_recovered(cluster: &Cluster, witness: &Witness, grounds: &str) {
 }
 
 #[test]
-fn five_disks_of_seven_are_enough() {
-    let (cluster, witness) = busy_cluster(7);
-    cluster.crash();
-    lose(&cluster, 2);
-    cluster.command("recover").ok();
-    assert_recovered(&cluster, &witness, "quorum");
-}
-
-#[test]
-fn four_disks_that_kept_running_are_enough() {
-    let (cluster, witness) = busy_cluster(7);
-    lose(&cluster, 3);
-    cluster.command("recover").ok();
-    assert_recovered(&cluster, &witness, "majority_running");
-}
-
-#[test]
-fn four_disks_that_stopped_need_the_operators_word() {
-    let (cluster, witness) = busy_cluster(7);
-    cluster.crash();
-    lose(&cluster, 3);
-    let refusal = cluster.command("recover").refused();
-    assert_eq!(refusal.code, "too_few_ledgers");
-    assert!(refusal.message.contains("--disks-intact"), "{refusal:?}");
-    assert!(cluster.nodes().iter().all(|node| !node.is_running()));
-
-    cluster.command("recover --disks-intact").ok();
-    assert_recovered(&cluster, &witness, "majority_attested");
-}
-
-#[test]
 fn three_disks_need_the_operator_to_repeat_the_last_seqno() {
     let (cluster, witness) = busy_cluster(7);
     cluster.settle_signed();
@@ -62,9 +31,11 @@ fn three_disks_need_the_operator_to_repeat_the_last_seqno() {
         .unwrap();
     cluster.crash();
     lose(&cluster, 4);
+    cluster.lose_keepers();
+    let recover = || cluster.command("recover --without-keepers");
     let wrong = format!("--accept-loss-after {}", last - 1);
-    for flags in ["", "--disks-intact", &wrong] {
-        let refusal = cluster.command("recover").words(flags).refused();
+    for flags in ["", &wrong] {
+        let refusal = recover().words(flags).refused();
         assert_eq!(refusal.code, "too_few_ledgers");
         assert!(
             refusal
@@ -74,9 +45,7 @@ fn three_disks_need_the_operator_to_repeat_the_last_seqno() {
         );
     }
 
-    cluster
-        .command(&format!("recover --accept-loss-after {last}"))
-        .ok();
+    recover().with("--accept-loss-after", last.to_string()).ok();
     assert_recovered(&cluster, &witness, "loss_accepted");
 }
 

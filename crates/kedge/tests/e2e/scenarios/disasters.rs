@@ -1,4 +1,4 @@
-//! Disasters that leave too few disks, recovered by the runbook. A lost machine is paused, so that it
+//! Disasters that take most replicas, and some that take the keepers too, recovered by the runbook. A lost machine is paused, so that it
 //! is dark and refuses no connection.
 
 use std::fs;
@@ -10,9 +10,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use super::busy_cluster;
-use crate::harness::{
-    Backup, Cluster, Kedge, Node, Witness, alter, eventually, files_under, kedge,
-};
+use crate::harness::{Backup, Cluster, Kedge, Node, Witness, eventually, kedge};
 
 const APPROVALS: &str = "--banks 1 --operators 3 --operators-needed 2 --banks-follow approved";
 
@@ -72,14 +70,14 @@ fn error_of(command: Kedge) -> Value {
 /// The first dry run's error, once every one of these `sources` is in it.
 fn shortfall(cluster: &Cluster, sources: usize) -> Value {
     eventually("the sources answer", || {
-        let error = error_of(cluster.recover().arg("--dry-run"));
+        let error = error_of(cluster.last_resort().arg("--dry-run"));
         (error["sources"].as_array()?.len() >= sources).then_some(error)
     })
 }
 
 fn accepting(cluster: &Cluster, error: &Value) -> Kedge {
     assert_eq!(error["code"], "too_few_ledgers", "{error}");
-    (cluster.recover()).with("--accept-loss-after", error["last"].to_string())
+    (cluster.last_resort()).with("--accept-loss-after", error["last"].to_string())
 }
 
 fn names(list: &Value) -> Vec<&str> {
@@ -89,29 +87,16 @@ fn names(list: &Value) -> Vec<&str> {
     names
 }
 
-fn last_of(report: &Value, kind: &str) -> Option<u64> {
-    let sources = report["sources"].as_array().unwrap().iter();
-    let of_kind = sources.filter(|source| source["kind"] == kind);
-    of_kind.filter_map(|source| source["last"].as_u64()).max()
-}
-
 fn until_current(cluster: &Cluster, seqno: u64) {
-    for node in cluster.nodes() {
+    for node in cluster.servers() {
         cluster.until_holds(&node, seqno);
-    }
-}
-
-fn empty_every_replica(cluster: &Cluster) {
-    for node in cluster.replicas() {
-        node.kill();
-        node.empty_disk();
     }
 }
 
 #[test]
 fn with_every_replica_lost_warm_spares_take_over_and_a_bank_follows_by_itself() {
     let cluster = Cluster::up(&format!(
-        "--replicas 3 --spares 3 --sites a,a,a,s --sites-needed 2 --mirrors 1 {APPROVALS}"
+        "--replicas 3 --spares 3 --sites a,a,a,s --mirrors 1 {APPROVALS}"
     ));
     let witness = Witness::of(&cluster);
     let bank = Bank::of(&cluster);
@@ -119,25 +104,11 @@ fn with_every_replica_lost_warm_spares_take_over_and_a_bank_follows_by_itself() 
     until_current(&cluster, last);
     let _dark = Dark::of(cluster.replicas());
 
-    let error = shortfall(&cluster, 4);
-    assert_eq!(error["following"], "approved");
-    assert_eq!(error["last"], last);
-    assert_eq!(
-        [last_of(&error, "spare"), last_of(&error, "mirror")],
-        [Some(last); 2]
-    );
-    let message = error["message"].as_str().unwrap();
-    assert!(
-        message.contains("Every node of enough sites is here"),
-        "{message}"
-    );
-    assert!(message.lines().all(|line| line.len() < 200), "{message}");
-
-    let report = cluster.carry_out(|| accepting(&cluster, &error));
+    let report = cluster.carry_out(|| cluster.recover());
     assert_eq!(names(&report["onto"]), ["spare1", "spare2", "spare3"]);
     assert_eq!(
         (&report["following"], &report["path"]),
-        (&json!("approved"), &json!("memory"))
+        (&json!("keepers"), &json!("memory"))
     );
     bank.pay();
     let settings = fs::read_to_string(cluster.dir().join("operator.toml")).unwrap();
@@ -158,33 +129,18 @@ fn with_every_replica_lost_warm_spares_take_over_and_a_bank_follows_by_itself() 
 }
 
 #[test]
-fn a_plan_spreads_the_seats_over_sites_and_lowers_sites_needed_to_those_that_are_left() {
-    let shape = "--replicas 3 --spares 4 --sites a,b,c,c,c,d,e --sites-needed 3";
+fn a_plan_spreads_the_seats_over_sites() {
+    let shape = "--replicas 3 --spares 4 --sites a,b,c,c,c,d,e";
     let cluster = Cluster::up(&format!("{shape} {APPROVALS}"));
     let witness = Witness::of(&cluster);
     until_current(&cluster, witness.pay(20));
     let _dark = Dark::of(["replica1", "replica2", "spare4"].map(|name| cluster.node(name)));
 
-    let error = shortfall(&cluster, 4);
-    // A payment could have been acknowledged by the three sites that are dark.
-    assert!(
-        error["message"]
-            .to_string()
-            .contains("may have been acknowledged"),
-        "{error}"
-    );
-    let said = accepting(&cluster, &error).arg("--dry-run").ok();
+    let said = cluster.recover().arg("--dry-run").ok();
     assert_eq!(names(&said["onto"]), ["replica3", "spare1", "spare3"]);
-    assert_eq!(
-        (&said["sites_needed"], &said["operators_needed"]),
-        (&json!(2), &json!(2))
-    );
+    assert_eq!(said["operators_needed"], 2);
     assert!(said["warnings"].to_string().contains("spare4"), "{said}");
-    let report = cluster.carry_out(|| accepting(&cluster, &error));
-    assert!(
-        report["warnings"].to_string().contains("--sites-needed 3"),
-        "{report}"
-    );
+    let report = cluster.carry_out(|| cluster.recover());
     witness.move_to(vec![cluster.node("spare1").url]);
     witness.pay(1);
     witness.check();
@@ -196,7 +152,7 @@ fn a_plan_spreads_the_seats_over_sites_and_lowers_sites_needed_to_those_that_are
 
 /// Ransomware has the spares' keys too.
 #[test]
-fn lost_spares_leave_with_the_replicas_and_the_status_counts_the_sites_that_remain() {
+fn lost_spares_leave_with_the_replicas() {
     let shape = "--replicas 3 --spares 2 --sites a,b,c,d --mirrors 1";
     let cluster = Cluster::up(&format!("{shape} {APPROVALS}"));
     let witness = Witness::of(&cluster);
@@ -207,13 +163,12 @@ fn lost_spares_leave_with_the_replicas_and_the_status_counts_the_sites_that_rema
         cluster.command("add --spare").with("--site", site).ok();
     }
 
-    let error = shortfall(&cluster, 2);
-    let warnings = accepting(&cluster, &error).words("--dry-run").ok()["warnings"].to_string();
+    let warnings = cluster.recover().words("--dry-run").ok()["warnings"].to_string();
     assert!(
         warnings.contains("spare1, spare2: this spare gets no seat"),
         "{warnings}"
     );
-    let report = cluster.carry_out(|| accepting(&cluster, &error));
+    let report = cluster.carry_out(|| cluster.recover());
     assert_eq!(names(&report["onto"]), ["replica3", "spare3", "spare4"]);
     assert_eq!(names(&report["lost"]), lost);
     witness.move_to(vec![cluster.node("spare3").url]);
@@ -223,77 +178,6 @@ fn lost_spares_leave_with_the_replicas_and_the_status_counts_the_sites_that_rema
     assert_eq!(directory["spares"], json!([]), "{directory}");
     let file = fs::read_to_string(cluster.dir().join("operator.toml")).unwrap();
     assert!(!file.contains("[[spares]]"), "{file}");
-
-    // Three sites are needed, and each has one node.
-    let status = eventually("all three work", || {
-        let status = cluster.change("status").result().ok()?;
-        (status["verdict"].to_string().contains("3 of 3")).then_some(status)
-    });
-    assert_eq!(status["failures_survived"], 0, "{status}");
-}
-
-#[test]
-fn empty_machines_get_what_the_archive_lacks_from_the_one_mirror_that_is_neither_dark_nor_false() {
-    let cluster = Cluster::empty();
-    let (archive, earlier) = (cluster.dir().join("store"), cluster.dir().join("earlier"));
-    fs::create_dir(&archive).unwrap();
-    (cluster.command("up").with("--archive", &archive))
-        .words(&format!(
-            "--replicas 3 --mirrors 5 --snapshot-every 50 --credit-cap EUR=1000000 {APPROVALS}"
-        ))
-        .ok();
-    let witness = Witness::of(&cluster);
-    let bank = Bank::of(&cluster);
-    cluster.carry_out(|| cluster.change(&format!("bank add late {}", "ab".repeat(32))));
-    witness.pay(120);
-    eventually("the archive fills", || {
-        (cluster.wait_open(&cluster.leader())["unarchived"] == 0).then_some(())
-    });
-    // From here on the archive takes nothing.
-    fs::rename(&archive, &earlier).unwrap();
-    let cut = witness.pay(120);
-    // Its evidence takes a seqno, which must not come after the last payment.
-    eventually("the snapshot is recorded", || {
-        let snapshot = cluster.wait_open(&cluster.leader())["snapshot_seqno"].as_u64();
-        snapshot.filter(|&seqno| seqno >= cut)
-    });
-    bank.pay();
-    let last = witness.pay(1);
-    until_current(&cluster, last);
-    empty_every_replica(&cluster);
-    for node in cluster.replicas() {
-        forget_everything(&node);
-    }
-    cluster.start(&cluster.replicas());
-    let _dark = Dark::of([cluster.node("mirror2")]);
-    // These go on showing the true header, and supply other bytes.
-    for name in ["mirror1", "mirror3", "mirror4"] {
-        for file in files_under(&cluster.node(name).data.join("ledger")) {
-            alter(&file, |bytes| bytes.reverse());
-        }
-    }
-
-    let unread = eventually("the machines answer", || {
-        Some(error_of(cluster.recover().arg("--dry-run")))
-            .filter(|it| it["code"] == "archive_unread")
-    });
-    assert!(unread["last"].is_null(), "{unread}");
-    fs::rename(&earlier, &archive).unwrap();
-    let error = shortfall(&cluster, 5);
-    assert_eq!(
-        (&error["last"], &error["silent_mirrors"]),
-        (&json!(last), &json!(["mirror2"]))
-    );
-    assert!(last_of(&error, "archive") < Some(last - 100), "{error}");
-    let report = cluster.carry_out(|| accepting(&cluster, &error));
-    assert_eq!(report["following"], "approved", "{report}");
-    bank.pay();
-    witness.check();
-}
-
-/// Leaves what a machine that has never served has beside its data.
-fn forget_everything(node: &Node) {
-    fs::remove_file(node.data.with_file_name("operators")).unwrap();
 }
 
 fn archived(replicas: usize) -> (Cluster, Witness) {
@@ -322,17 +206,21 @@ fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
     let last = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
     cluster.replicas()[1..].iter().for_each(Node::empty_disk);
+    cluster.lose_keepers();
     fs::rename(cluster.dir().join("store"), cluster.dir().join("elsewhere")).unwrap();
     fs::create_dir(cluster.dir().join("store")).unwrap();
 
-    let accept = format!("recover --accept-loss-after {last}");
-    for words in ["recover --dry-run", "recover", &accept] {
-        let refusal = cluster.command(words).refused();
+    let accept = format!("--accept-loss-after {last}");
+    for words in ["--dry-run", "", &accept] {
+        let refusal = cluster
+            .command("recover --without-keepers")
+            .words(words)
+            .refused();
         assert_eq!(refusal.code, "archive_unread", "{refusal:?}");
         assert!(!refusal.message.contains("--accept-loss"), "{refusal:?}");
     }
     // The crash may have come before the last commit was signed, and the offer is then lower.
-    let without = || cluster.command("recover --without-archive");
+    let without = || cluster.command("recover --without-keepers --without-archive");
     let offer = without().arg("--dry-run").refused().message;
     let (_, after) = offer.rsplit_once("--accept-loss-after ").unwrap();
     let (after, end) = (after.trim().parse::<u64>().unwrap(), last.as_u64().unwrap());
@@ -349,8 +237,8 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
     let (cluster, witness) = archived(3);
     let (first, nodes) = (cluster.save_identity("first.pem"), cluster.replicas());
     cluster.crash();
-    let [early, late] = [0, 100].map(|payments| {
-        cluster.start(&nodes);
+    let after = |payments| {
+        cluster.start(&cluster.nodes());
         (0..payments).for_each(|_| _ = witness.pay(1));
         cluster.settle();
         cluster.crash();
@@ -361,7 +249,8 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
                 .collect::<Vec<_>>(),
             Backup::of(&cluster.dir().join("store")),
         )
-    });
+    };
+    let (early, put_keepers_back, late) = (after(0), cluster.image_keepers(), after(100));
     let put_back = |(disks, _): &(Vec<Backup>, _), count: usize| {
         nodes.iter().for_each(Node::empty_disk);
         for (node, disk) in nodes.iter().zip(disks).take(count) {
@@ -374,6 +263,7 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
         let _if_any = fs::remove_file(node.data.with_file_name("marks"));
     }
     early.1.restore(&cluster.dir().join("store"));
+    put_keepers_back();
     let mut report = cluster.command("recover").ok();
     let (successor, parting) = (report["fingerprint"].take(), report["seqno"].take());
     eventually("the archive holds the successor", || {
@@ -382,7 +272,12 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
     cluster.crash();
 
     put_back(&late, 1);
-    let back = || cluster.command("recover").with("--identity", &first);
+    cluster.lose_keepers();
+    let back = || {
+        cluster
+            .command("recover --without-keepers")
+            .with("--identity", &first)
+    };
     assert_eq!(back().refused().code, "stale_identity");
     let superseding = || back().with("--supersede", successor.as_str().unwrap());
     assert_eq!(error_of(superseding())["last"], parting);
@@ -404,10 +299,6 @@ fn a_record_whose_disks_are_then_lost_is_still_followed() {
             node.kill();
             node.empty_disk();
         }
-        // All four are needed, and the slowest may still be installing the successor.
-        eventually("four disks count", || {
-            cluster.command("recover --dry-run").result().ok()
-        });
         let report = cluster.command("recover").ok();
         assert_eq!(report["followed"], true, "{report}");
         bank.pay();
@@ -476,9 +367,14 @@ fn recover_beside_a_removed_replica(cluster: &Cluster, witness: &Witness, disks_
         .iter()
         .for_each(Node::empty_disk);
 
-    let error = error_of(cluster.command("recover"));
+    cluster.lose_keepers();
+
+    let error = error_of(cluster.command("recover --without-keepers"));
     assert_eq!(error["code"], "too_few_ledgers", "{error}");
-    let accept = format!("recover --accept-loss-after {}", error["last"]);
+    let accept = format!(
+        "recover --without-keepers --accept-loss-after {}",
+        error["last"]
+    );
     let report = cluster.command(&accept).ok();
     assert_eq!(names(&report["onto"]), ["replica1", "replica2", "replica3"]);
 }
@@ -506,6 +402,7 @@ fn a_reruns_report_covers_the_loss_and_the_approvals_of_its_first_attempt() {
         let cluster = Cluster::up(&format!("--replicas 3 --spares 3 {APPROVALS}"));
         until_current(&cluster, Witness::of(&cluster).pay(5));
         cluster.replicas().iter().for_each(Node::kill);
+        cluster.lose_keepers();
         let error = shortfall(&cluster, 3);
         let plan = cluster.planned(accepting(&cluster, &error), "plan.json", &[1, 2]);
         let run = || cluster.recover().with("--approved", &plan);
@@ -521,45 +418,4 @@ fn a_reruns_report_covers_the_loss_and_the_approvals_of_its_first_attempt() {
             "{report}"
         );
     }
-}
-
-#[test]
-fn a_backup_from_before_a_recovery_is_led_to_the_payments_that_a_mirror_took_since() {
-    let cluster = Cluster::up("--replicas 3 --mirrors 1 --banks 1");
-    let (witness, nodes) = (Witness::of(&cluster), cluster.replicas());
-    until_current(&cluster, witness.pay(5));
-    let (first, folder) = (
-        cluster.save_identity("first.pem"),
-        cluster.dir().join("backup"),
-    );
-    kedge("backup")
-        .with("--data", &nodes[0].data)
-        .with("--to", &folder)
-        .ok();
-    cluster.recover().ok();
-    // Its record takes a seqno, which must not come after the last payment.
-    witness.until_recorded("succession", 1);
-    let last = witness.pay(20);
-    until_current(&cluster, last);
-    empty_every_replica(&cluster);
-    Backup::of(&folder).restore(&nodes[0].data);
-
-    for node in &nodes {
-        fs::copy(&first, node.data.with_file_name("service.pem")).unwrap();
-    }
-    let refusal = cluster
-        .command("recover --dry-run")
-        .with("--identity", &first)
-        .refused();
-    assert_eq!(refusal.code, "stale_identity", "{refusal:?}");
-    assert!(refusal.message.contains("mirror1"), "{refusal:?}");
-
-    let opening = cluster.identity().with_extension("opening");
-    fs::rename(&opening, opening.with_extension("away")).unwrap();
-    let refusal = cluster.command("recover --dry-run").refused();
-    assert!(refusal.message.contains("service.opening"), "{refusal:?}");
-    fs::rename(opening.with_extension("away"), &opening).unwrap();
-
-    // The command adds the opening that was kept beside the newest certificate.
-    assert_eq!(error_of(cluster.command("recover --dry-run"))["last"], last);
 }

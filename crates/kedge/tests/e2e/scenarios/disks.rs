@@ -85,7 +85,7 @@ fn a_service_whose_replicas_were_all_killed_restarts_under_the_same_identity() {
     witness.under_load(|| {
         for absent in [0, 2] {
             cluster.crash();
-            cluster.start(&cluster.replicas()[absent..]);
+            cluster.start_with_keepers(&cluster.replicas()[absent..]);
             witness.pay(1);
         }
     });

@@ -151,7 +151,7 @@ fn a_real_recovery_ends_a_drill_that_was_left_running_and_still_needs_its_approv
 fn a_bank_that_meets_a_drill_in_a_disaster_is_not_halted() {
     let cluster = Cluster::up(
         "--replicas 3 --spares 3 --banks 1 --operators 3 --operators-needed 2 \
-         --banks-follow approved --sites a,b,c,d --sites-needed 3",
+         --banks-follow approved --sites a,b,c,d",
     );
     let witness = Witness::of(&cluster);
     until_warm(&cluster, witness.pay(5));

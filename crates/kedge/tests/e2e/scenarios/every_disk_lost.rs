@@ -28,6 +28,11 @@ fn until_archived(cluster: &Cluster) {
 fn lose_every_disk(cluster: &Cluster) {
     cluster.crash();
     cluster.replicas().iter().for_each(Node::empty_disk);
+    cluster.lose_keepers();
+}
+
+fn last_resort(cluster: &Cluster) -> Kedge {
+    cluster.command("recover --without-keepers")
 }
 
 /// Runs the command, and again with the loss that it offers.
@@ -49,7 +54,7 @@ fn seven_empty_disks_reopen_from_the_archive_also_in_an_epoch_without_payments()
     for epoch in 0..2 {
         until_archived(&cluster);
         lose_every_disk(&cluster);
-        let report = accepting_the_loss(|| cluster.command("recover"));
+        let report = accepting_the_loss(|| last_resort(&cluster));
         assert_eq!(report["epoch"], epoch);
         assert!(
             report["replicas"].as_array().unwrap().len() >= 5,
@@ -78,7 +83,7 @@ fn backups_of_earlier_identities_and_the_archive_together_reach_the_end() {
     for (node, backup) in cluster.replicas().iter().zip(backups) {
         backup.restore(&node.data);
     }
-    accepting_the_loss(|| cluster.command("recover"));
+    accepting_the_loss(|| last_resort(&cluster));
     witness.check();
 }
 
@@ -94,12 +99,12 @@ fn a_disaster_at_any_step_of_a_recovery_leaves_a_way_back_that_the_refusal_names
             .output();
         lose_every_disk(&cluster);
         if step == "publish" {
-            let refusal = cluster.command("recover").refused();
+            let refusal = last_resort(&cluster).refused();
             assert_eq!(refusal.code, "unknown_identity", "{refusal:?}");
             let (_, earlier) = refusal.message.rsplit_once("--identity ").unwrap();
-            accepting_the_loss(|| cluster.command("recover").with("--identity", earlier));
+            accepting_the_loss(|| last_resort(&cluster).with("--identity", earlier));
         } else {
-            accepting_the_loss(|| cluster.command("recover"));
+            accepting_the_loss(|| last_resort(&cluster));
         }
         witness.check();
     }
@@ -112,7 +117,8 @@ fn the_command_warns_while_the_opening_cannot_be_archived() {
     let (elsewhere, earlier) = (scratch(), cluster.save_identity("earlier.pem"));
     let unmounted = elsewhere.path().join("archive");
     fs::rename(archive.path(), &unmounted).unwrap();
-    let report = cluster.command("recover").ok();
+    cluster.lose_keepers();
+    let report = last_resort(&cluster).arg("--without-archive").ok();
     assert!(
         report["warnings"].to_string().contains("not_archived"),
         "{report}"
@@ -122,16 +128,13 @@ fn the_command_warns_while_the_opening_cannot_be_archived() {
     fs::rename(&unmounted, archive.path()).unwrap();
     // With the opening that was kept beside it, the new certificate would do.
     fs::remove_dir_all(cluster.dir().join("service.opening")).unwrap();
-    assert_eq!(
-        cluster.command("recover").refused().code,
-        "unknown_identity"
-    );
-    accepting_the_loss(|| cluster.command("recover").with("--identity", &earlier));
+    assert_eq!(last_resort(&cluster).refused().code, "unknown_identity");
+    accepting_the_loss(|| last_resort(&cluster).with("--identity", &earlier));
     witness.check();
 }
 
 #[test]
-fn with_no_archive_the_new_certificate_opens_a_backup_from_before_its_recovery() {
+fn with_no_archive_the_new_certificate_opens_a_backup_from_before_its_last_resort() {
     let (cluster, backup) = (
         Cluster::up("--replicas 3 --banks 1 --snapshot-every 50"),
         scratch(),
@@ -142,7 +145,8 @@ fn with_no_archive_the_new_certificate_opens_a_backup_from_before_its_recovery()
     let back_up = crate::harness::kedge("backup").with("--data", &cluster.node("replica1").data);
     back_up.with("--to", backup.path()).ok();
     let last = witness.pay(120);
-    cluster.command("recover").ok();
+    cluster.lose_keepers();
+    last_resort(&cluster).ok();
 
     let drill = crate::harness::kedge("rehearse").with("--data", backup.path());
     let report = drill.with("--identity", cluster.identity()).ok();
@@ -155,6 +159,6 @@ fn with_no_archive_the_new_certificate_opens_a_backup_from_before_its_recovery()
     let mut files = Backup::of(backup.path());
     (files.0).extend(Backup::of(&cluster.identity().with_extension("opening")).0);
     files.restore(&cluster.node("replica1").data);
-    accepting_the_loss(|| cluster.command("recover"));
+    accepting_the_loss(|| last_resort(&cluster));
     witness.check();
 }

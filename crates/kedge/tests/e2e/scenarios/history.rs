@@ -37,7 +37,7 @@ fn the_right_log_wins_over_longer_ones() {
     let unheard = bank.post_within(A_MOMENT, &leader.url, "/v1/payments", &doomed);
     assert!(!unheard.is_ok_and(|reply| reply.status == 200));
     cluster.crash();
-    cluster.start(&others);
+    cluster.start_with_keepers(&others);
     witness.pay(3);
     for node in &others {
         cluster.wait_open(node);
@@ -74,6 +74,7 @@ fn a_receipt_shows_that_every_disk_was_rolled_back() {
         .offline("rehearse", &cluster.identity())
         .ok();
     let backed_up = backed_up["seqno"].as_u64().unwrap();
+    let put_keepers_back = cluster.image_keepers();
     cluster.command("up").ok();
     let newest = witness.pay(20);
     let late = save_receipt(&cluster, &witness, newest);
@@ -85,6 +86,7 @@ fn a_receipt_shows_that_every_disk_was_rolled_back() {
             fs::remove_file(node.data.with_file_name(note)).unwrap();
         }
     }
+    put_keepers_back();
 
     let refusal = cluster
         .command("recover")
@@ -97,7 +99,7 @@ fn a_receipt_shows_that_every_disk_was_rolled_back() {
         refusal.message.contains(&backed_up.to_string()),
         "{refusal:?}"
     );
-    assert!(cluster.nodes().iter().all(|node| !node.is_running()));
+    assert!(cluster.replicas().iter().all(|node| !node.is_running()));
 
     cluster.command("recover").with("--receipts", early).ok();
     witness.forget_after(backed_up);

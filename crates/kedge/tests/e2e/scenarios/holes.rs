@@ -22,7 +22,7 @@ fn reopens_after(change: impl FnOnce(&mut Vec<u8>, EntryId)) {
     let tail = Tail::of_file(&disk, &name(&log).unwrap().to_string()).unwrap();
     alter(&log, |bytes| change(bytes, tail.last_id().unwrap()));
 
-    cluster.start(&cluster.replicas());
+    cluster.start(&cluster.nodes());
     cluster.settle();
     witness.pay(1);
     witness.check();

@@ -91,7 +91,7 @@ fn an_older_or_foreign_certificate_is_refused_and_changes_nothing() {
     let before = (disks(&cluster), fs::read(cluster.identity()).unwrap());
     try_both();
     assert!(before == (disks(&cluster), fs::read(cluster.identity()).unwrap()));
-    assert!(cluster.nodes().iter().all(|node| !node.is_running()));
+    assert!(cluster.replicas().iter().all(|node| !node.is_running()));
 }
 
 #[test]

@@ -20,7 +20,7 @@ fn an_image_from_a_clean_stop_does_not_revive_the_identity_that_a_recovery_ended
     stalled.iter().for_each(|node| node.signal(Signal::STOP));
     cluster.start(std::slice::from_ref(imaged));
     let onto = Vec::from_iter(recovered.iter().map(|node| node.name.as_str()));
-    let recovery = cluster.recover().words("--disks-intact --onto");
+    let recovery = cluster.recover().words("--onto");
     recovery.arg(onto.join(",")).ok();
 
     let now = |node: &Node| cluster.node(&node.name);

@@ -9,7 +9,7 @@ use crate::harness::{Backup, Cluster, Node, Witness, eventually, kedge};
 
 const LOST: u64 = 2 * SNAPSHOT_EVERY + 9;
 
-/// Four of five disks go back to before `LOST` payments, or are emptied but for the first `kept`.
+/// The keepers and four of five disks go back to before `LOST` payments, or are emptied but for the first `kept`.
 /// Gives the fifth, which is left stopped, and the last seqno that all share.
 fn roll_back_four(kept: usize) -> (Cluster, Witness, Node, u64) {
     let (cluster, witness) = busy_cluster(5);
@@ -17,7 +17,8 @@ fn roll_back_four(kept: usize) -> (Cluster, Witness, Node, u64) {
     let fork = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.command("down").ok();
     let backups = Vec::from_iter(cluster.replicas().iter().map(|it| Backup::of(&it.data)));
-    cluster.start(&cluster.replicas());
+    let put_keepers_back = cluster.image_keepers();
+    cluster.start(&cluster.nodes());
     witness.pay(SNAPSHOT_EVERY);
     witness.pay(SNAPSHOT_EVERY);
     let mut request = witness.request(8);
@@ -35,7 +36,8 @@ fn roll_back_four(kept: usize) -> (Cluster, Witness, Node, u64) {
         fs::remove_file(node.data.with_file_name("marks")).unwrap();
     }
     nodes[kept..].iter().for_each(Node::empty_disk);
-    cluster.start(&nodes);
+    put_keepers_back();
+    cluster.start_with_keepers(&nodes);
     (cluster, witness, good, fork.as_u64().unwrap())
 }
 
@@ -86,7 +88,11 @@ fn a_loss_that_no_link_admits_stops_the_service_and_is_listed() {
     assert_eq!(return_with_the_new_certificate(&cluster, &good), alarm);
     assert_eq!(lost(&good, "")["branches"][0]["accepted"], false);
 
-    recover(&cluster, &format!("--accept-loss-after {fork}"));
+    cluster.lose_keepers();
+    recover(
+        &cluster,
+        &format!("--without-keepers --accept-loss-after {fork}"),
+    );
     witness.pay(SNAPSHOT_EVERY);
     cluster.settle();
     witness.check();
@@ -116,7 +122,11 @@ fn a_loss_that_no_link_admits_stops_the_service_and_is_listed() {
 #[test]
 fn what_lies_beyond_an_accepted_loss_is_kept_and_saved_as_text() {
     let (cluster, _, good, fork) = roll_back_four(2);
-    recover(&cluster, &format!("--accept-loss-after {fork}"));
+    cluster.lose_keepers();
+    recover(
+        &cluster,
+        &format!("--without-keepers --accept-loss-after {fork}"),
+    );
     assert_eq!(lost(&good, "")["count"], 0);
     let unheard = lost(&good, &format!("--bank bank01 --after {fork}"));
     assert_eq!(unheard["count"], LOST);

@@ -11,7 +11,6 @@ mod doctored;
 mod drills;
 mod every_disk_lost;
 mod false_entries;
-mod fences;
 mod history;
 mod holes;
 mod identity;

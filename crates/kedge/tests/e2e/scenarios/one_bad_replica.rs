@@ -95,7 +95,7 @@ fn the_files_of_a_successor_that_never_was_veto_nothing() {
     cluster.command("down").ok();
     let homes = Vec::from_iter(
         cluster
-            .replicas()
+            .nodes()
             .into_iter()
             .map(|node| node.data.with_file_name("")),
     );
@@ -120,7 +120,7 @@ fn the_files_of_a_successor_that_never_was_veto_nothing() {
     }
 
     assert_eq!(
-        cluster.command("recover").ok()["completeness"]["quorum"]["disks"],
+        cluster.command("recover").ok()["keepers"]["quorum"]["disks"],
         3
     );
     witness.pay(1);

@@ -72,15 +72,16 @@ fn back_up(cluster: &Cluster) -> (Backup, u64) {
 fn a_revoked_key_recovers_nothing_even_from_emptied_and_rolled_back_disks() {
     let (cluster, witness) = busy_cluster(3);
     let (nodes, (backup, last)) = (cluster.replicas(), back_up(&cluster));
-    cluster.start(&nodes);
+    cluster.start(&cluster.nodes());
     cluster.settle();
     rotate(&cluster, &nodes);
     cluster.crash();
     nodes.iter().for_each(Node::empty_disk);
+    cluster.lose_keepers();
     backup.restore(&nodes[0].data);
     cluster.start(&nodes);
 
-    let loss = format!("--accept-loss-after {last}");
+    let loss = format!("--without-keepers --accept-loss-after {last}");
     let refusal = recover(&cluster, "old.toml").words(&loss).refused();
     assert_eq!(refusal.code, "not_admitted");
     // The backup lists only the revoked key.
@@ -97,15 +98,11 @@ fn a_replica_that_missed_the_change_learns_of_it_from_the_others() {
     cluster.crash();
     // With one disk gone the others cannot reopen, and so the first cannot catch up.
     nodes[1].empty_disk();
-    cluster.start(&nodes);
+    cluster.start(&cluster.nodes());
 
-    let refusal = recover(&cluster, "old.toml")
-        .arg("--disks-intact")
-        .refused();
+    let refusal = recover(&cluster, "old.toml").refused();
     assert_eq!(refusal.code, "not_admitted");
-    recover(&cluster, "operator.toml")
-        .arg("--disks-intact")
-        .ok();
+    recover(&cluster, "operator.toml").ok();
     assert_only_the_new_key_serves(&cluster, &witness);
 }
 
@@ -144,6 +141,11 @@ fn a_lost_key_is_replaced_by_whoever_administers_the_machines() {
     for node in cluster.replicas() {
         give_certificate(&cluster, &node);
     }
-    cluster.command("recover").ok();
+    // The keepers obey only the listed operators.
+    assert_eq!(cluster.command("recover").refused().code, "not_admitted");
+    cluster.replace_keepers();
+    cluster
+        .command("recover --without-keepers --without-archive")
+        .ok();
     assert_only_the_new_key_serves(&cluster, &witness);
 }

@@ -76,7 +76,7 @@ fn a_reopening_lapses_the_approvals_that_were_not_used() {
     let (cluster, witness, _) = approving(3);
     let plan = cluster.planned(cluster.recover(), "plan.json", &[1, 2]);
     cluster.crash();
-    cluster.start(&cluster.replicas());
+    cluster.start(&cluster.nodes());
     for node in cluster.replicas() {
         eventually("the version moves", || {
             announced(&cluster, &node).filter(|now| *now > 0)
@@ -145,6 +145,7 @@ fn a_plans_machines_open_no_second_successor_whatever_else_they_forget() {
         fs::remove_file(node.data.with_file_name("operators")).unwrap();
         fs::copy(&before, node.data.with_file_name("service.pem")).unwrap();
     }
+    cluster.lose_keepers();
     backup.restore(&nodes[0].data);
     fs::copy(&before, cluster.identity()).unwrap();
     let refusal = run().refused();

@@ -66,7 +66,7 @@ fn with_three_down_a_crash_of_a_fourth_closes_the_service_and_its_status_says_wh
     witness.check();
 }
 
-/// Five disks go back to a backup and reopen, and pay `more` before the two good ones return.
+/// The keepers and five disks go back to a backup and reopen, and pay `more` before the two good ones return.
 fn a_loss_is_loud(more: u64) {
     let (cluster, witness) = busy_cluster(7);
     let commit = || {
@@ -94,7 +94,8 @@ fn a_loss_is_loud(more: u64) {
         .iter()
         .map(|node| Backup::of(&node.data))
         .collect();
-    cluster.start(&replicas);
+    let put_keepers_back = cluster.image_keepers();
+    cluster.start(&cluster.nodes());
     let paid = (0..5).map(|_| witness.pay(100)).max().unwrap();
     cluster.settle();
     let on_one_branch = cursor_at_end();
@@ -105,18 +106,19 @@ fn a_loss_is_loud(more: u64) {
         // Whole machines go back, or their marks would keep them from reopening.
         fs::remove_file(node.data.with_file_name("marks")).unwrap();
     }
-    cluster.start(forgetful);
+    put_keepers_back();
+    cluster.start_with_keepers(forgetful);
     witness.forget_after(fork);
     let paid_again = (0..more).map(|_| witness.pay(100)).max().unwrap();
     assert_eq!(commit() > paid, more > 5);
     let on_the_other = cursor_at_end();
     cluster.start(good);
     for node in &replicas {
-        let status = wait_for_message(&cluster, node, "committed transactions are lost");
+        let status = wait_for_message(&cluster, node, "disks were rolled back");
         assert!(
             status["alarms"]
                 .to_string()
-                .contains(&format!("from seqno {fork} ")),
+                .contains(&format!("what follows seqno {fork}.")),
             "{status}"
         );
     }
@@ -127,10 +129,12 @@ fn a_loss_is_loud(more: u64) {
     let kept = good[0].offline("rehearse", &cluster.identity()).ok();
     assert!(kept["seqno"].as_u64().unwrap() >= paid, "{kept}");
 
-    let refusal = cluster.command("recover").refused();
+    cluster.lose_keepers();
+    let recover = || cluster.command("recover --without-keepers");
+    let refusal = recover().refused();
     let acceptance = format!("--accept-loss-after {fork}");
     assert!(refusal.message.contains(&acceptance), "{refusal:?}");
-    cluster.command("recover").words(&acceptance).ok();
+    recover().words(&acceptance).ok();
     cluster.settle();
 
     // The recovered log goes on past the fork along either branch. A cursor says which it was on,
@@ -191,7 +195,7 @@ fn the_disk_counts_once_it_is_mended(file: &str, spoil: impl FnOnce(&Path), says
     let mended = cluster.dir().join("mended");
     fs::copy(&path, &mended).unwrap();
     spoil(&path);
-    cluster.start(&replicas);
+    cluster.start(&cluster.nodes());
     wait_for_message(&cluster, &replicas[0], says);
 
     fs::rename(mended, path).unwrap();

@@ -177,13 +177,16 @@ fn replicas_that_recover_together_read_each_section_of_the_archive_once() {
             .iter()
             .for_each(|file| fs::remove_file(file).unwrap());
     }
+    site.cluster.keepers().iter().for_each(Node::empty_disk);
     let mut bucket = site.bucket.state();
     bucket
         .objects
         .retain(|name, _| !name.ends_with(".snapshot"));
     bucket.read.clear();
     drop(bucket);
-    assert_eq!(site.command("recover").ok()["path"], "snapshot");
+    // The new keepers read the archive too, but only after this step.
+    site.command("recover --without-keepers --die-after mint")
+        .output();
 
     // Whole files and their ends are what the upkeep reads afterwards.
     let mut read = site.bucket.state().read.clone();
@@ -191,6 +194,10 @@ fn replicas_that_recover_together_read_each_section_of_the_archive_once() {
     read.retain(|(name, _), _| name.ends_with(".segment"));
     let shared = read.values().filter(|count| **count == 1).count();
     assert!(shared > read.len() / 2, "{read:?}");
+    assert_eq!(
+        site.command("recover --without-keepers").ok()["path"],
+        "snapshot"
+    );
     witness.check();
 }
 
@@ -205,7 +212,9 @@ fn empty_machines_restore_the_state_between_the_dry_run_and_the_recovery() {
     let logs = files_under(&site.cluster.dir().join("logs"));
     logs.iter().for_each(|log| fs::write(log, "").unwrap());
     site.cluster.replicas().iter().for_each(Node::empty_disk);
-    site.command("start replica1 replica2 replica3").ok();
+    site.cluster.keepers().iter().for_each(Node::empty_disk);
+    site.command("start replica1 replica2 replica3 keeper1 keeper2 keeper3")
+        .ok();
     let restores = |node: &Node| {
         let log = fs::read(site.cluster.dir().join(format!("logs/{}.log", node.name)));
         let log = String::from_utf8_lossy(&log.unwrap()).into_owned();
@@ -214,13 +223,13 @@ fn empty_machines_restore_the_state_between_the_dry_run_and_the_recovery() {
     let replicas = site.cluster.replicas();
     // One that is slow to start misses a dry run.
     let refusal = eventually("all have restored the state", || {
-        let refusal = site.cluster.recover().arg("--dry-run").refused();
+        let refusal = site.cluster.last_resort().arg("--dry-run").refused();
         (replicas.iter().all(|node| restores(node) == 1)).then_some(refusal)
     });
     assert!(files_under(&replicas[0].data.join("ledger")).is_empty());
 
     let (_, last) = refusal.message.rsplit_once("--accept-loss-after ").unwrap();
-    let recover = site.cluster.recover().with("--accept-loss-after", last);
+    let recover = site.cluster.last_resort().with("--accept-loss-after", last);
     let report = recover.ok();
     assert!(
         report["searches"][0]["requests"].as_u64() > Some(0),

@@ -1,61 +1,12 @@
-//! Sites, warm spares and `sites_needed`, through the operator's commands.
+//! Sites and warm spares, through the operator's commands.
 
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::harness::{Cluster, Node, Witness, eventually, kedge};
 
 fn holds_a_service_key(cluster: &Cluster, name: &str) -> bool {
     let files = std::fs::read_dir(cluster.dir().join("nodes").join(name)).unwrap();
     (files.flatten()).any(|file| file.file_name().to_string_lossy().starts_with("service-"))
-}
-
-fn outcome_of(status: &Value, lost: &[&str]) -> Value {
-    let mut losses = status["site_losses"].as_array().unwrap().iter();
-    losses.find(|loss| loss["lost"] == json!(lost)).unwrap()["outcome"].clone()
-}
-
-#[test]
-fn four_sites_need_three_and_the_operator_can_lower_that_after_a_loss() {
-    let cluster = Cluster::up(
-        "--replicas 5 --spares 1 --banks 1 --sites a,a,b,b,c,s --operators 3 --operators-needed 2 --banks-follow approved",
-    );
-    let witness = Witness::of(&cluster);
-    witness.pay(5);
-    assert_eq!(cluster.change("policy").ok()["sites_needed"], 3);
-    let status = cluster.change("status").ok();
-    assert!(
-        status["verdict"]
-            .as_str()
-            .unwrap()
-            .contains("1 of 1 spares are warm")
-    );
-    let verdict = status["verdict"].as_str().unwrap();
-    assert!(
-        verdict.contains("rides out the loss of: any one site"),
-        "{verdict}"
-    );
-    assert_eq!(outcome_of(&status, &["a"]), "ridden_out");
-    assert_eq!(outcome_of(&status, &["a", "b"]), "recovered");
-    let raise = || cluster.change("policy --sites-needed 5");
-    let plan = cluster.planned(raise(), "raise.json", &[1, 2]);
-    let refusal = raise().with("--approved", plan).refused();
-    assert!(refusal.message.contains("only 4 sites"), "{refusal:?}");
-
-    cluster.node("replica5").kill();
-    witness.pay(5);
-    cluster.node("spare1").kill();
-    eventually("the status says what is missing", || {
-        let refusal = cluster.change("status").result().err()?;
-        refusal.message.contains("needs 3 sites").then_some(())
-    });
-    cluster.carry_out(|| cluster.change("policy --sites-needed 2"));
-    witness.pay(5);
-    assert_eq!(
-        outcome_of(&cluster.change("status").ok(), &["a", "b"]),
-        "may_lose"
-    );
-    witness.move_to(vec![cluster.node("replica1").url]);
-    witness.check();
 }
 
 #[test]
@@ -142,19 +93,6 @@ fn an_emptied_node_finds_the_service_although_all_in_its_settings_are_gone() {
 }
 
 #[test]
-fn a_service_whose_first_payment_needs_the_spares_sites_opens_and_reopens() {
-    let cluster =
-        Cluster::up("--replicas 3 --spares 2 --banks 1 --sites a,b,b,c,d --sites-needed 4");
-    let witness = Witness::of(&cluster);
-    witness.pay(5);
-    cluster.crash();
-    cluster.node("spare1").empty_disk();
-    cluster.command("up").ok();
-    witness.pay(5);
-    witness.check();
-}
-
-#[test]
 fn a_node_can_be_added_after_a_recovery_gave_a_spare_a_lost_replicas_place() {
     let cluster = Cluster::up("--replicas 5 --spares 1 --banks 1");
     cluster.node("replica5").kill();
@@ -167,7 +105,7 @@ fn a_node_can_be_added_after_a_recovery_gave_a_spare_a_lost_replicas_place() {
 fn warm_spares_are_seated_before_one_whose_disk_is_empty() {
     let cluster = Cluster::up("--replicas 3 --spares 4 --banks 1");
     let last = Witness::of(&cluster).pay(5);
-    for node in cluster.nodes() {
+    for node in cluster.servers() {
         cluster.until_holds(&node, last);
     }
     let cold = cluster.node("spare1");
@@ -175,7 +113,7 @@ fn warm_spares_are_seated_before_one_whose_disk_is_empty() {
     cold.kill();
     cold.empty_disk();
     cluster.start(std::slice::from_ref(&cold));
-    let recover = || (cluster.recover()).with("--accept-loss-after", last.to_string());
+    let recover = || cluster.recover();
     eventually("the empty one could take a seat", || {
         let onto_it = recover().words("--dry-run --onto spare1,spare2,spare3");
         onto_it.result().ok()

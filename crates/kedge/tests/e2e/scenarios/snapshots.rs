@@ -78,7 +78,7 @@ fn a_bad_piece_on_every_disk_is_fetched_from_a_peer_whose_bad_one_is_another() {
 fn with_no_good_snapshot_a_full_replay_reaches_the_same_state() {
     let (cluster, witness) = busy_cluster(3);
     let replayed = stop_and_replay(&cluster);
-    for node in cluster.replicas() {
+    for node in cluster.nodes() {
         node.snapshots()
             .iter()
             .for_each(|snapshot| alter(snapshot, Vec::clear));

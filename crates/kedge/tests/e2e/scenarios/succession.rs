@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use kedge_trust::{
-    Anchor, Code, Endorsement, Lineage, Link, OwnKey, Roster, ServiceKey, Signed, Statement,
-    Succession,
+    Anchor, Code, Endorsement, KeeperSuccession, Lineage, Link, OwnKey, Roster, ServiceKey, Signed,
+    Statement, Succession,
 };
 use reqwest::Identity;
 use reqwest::blocking::Client;
@@ -170,34 +170,24 @@ fn a_replica_that_has_the_new_anchor_gives_the_lineage_before_it_can_open() {
 #[test]
 fn nobody_follows_attested_disks_an_accepted_loss_or_operators_that_root_replaced() {
     let (cluster, witness) = busy_cluster(3);
-    let lose = |disks: usize| {
-        cluster.settle_signed();
-        let held = anchor_in(&cluster.identity());
-        cluster.crash();
-        cluster.replicas()[..disks]
-            .iter()
-            .for_each(Node::empty_disk);
-        held
-    };
+    let held_now = || anchor_in(&cluster.identity());
     let stops = |held: &Anchor, code| {
         let lineage = lineage(&cluster, &cluster.leader(), held);
-        assert!(lineage.successions.is_empty());
         assert_stops(&lineage, held, code);
     };
 
-    let held = lose(1);
-    assert_handed_out(&cluster.command("recover --disks-intact").ok());
+    let held = held_now();
+    cluster.leave_a_bare_majority_of_keepers();
+    assert_handed_out(&cluster.recover().arg("--disks-intact").ok());
     stops(&held, Code::DisksAttested);
 
-    let held = lose(2);
-    let found = cluster.replicas()[2]
-        .offline("rehearse", &cluster.identity())
-        .ok();
-    let accept = format!("recover --accept-loss-after {}", found["seqno"]);
-    assert_handed_out(&cluster.command(&accept).ok());
+    let held = held_now();
+    assert_handed_out(&cluster.command(&cluster.lose_all_but_one()).ok());
     stops(&held, Code::LossAccepted);
 
-    let held = lose(0);
+    let held = held_now();
+    cluster.settle_signed();
+    cluster.crash();
     for ending in ["pem", "key"] {
         fs::remove_file(cluster.dir().join("operator").with_extension(ending)).unwrap();
     }
@@ -209,11 +199,16 @@ fn nobody_follows_attested_disks_an_accepted_loss_or_operators_that_root_replace
         )
         .unwrap();
     }
-    assert_handed_out(&cluster.command("recover").ok());
-    stops(&held, Code::SuccessionInvalid);
+    cluster.replace_keepers();
+    assert_handed_out(
+        &cluster
+            .command("recover --without-keepers --without-archive")
+            .ok(),
+    );
+    stops(&held, Code::LossAccepted);
 
     // Whoever was handed that certificate follows the next recovery again.
-    let held = lose(0);
+    let held = held_now();
     cluster.command("recover").ok();
     follows(&cluster, &cluster.leader(), &held);
     witness.pay(1);
@@ -260,7 +255,8 @@ fn nobody_follows_a_drill_and_the_replicas_left_behind_point_to_the_new_ones() {
         let follow = follow
             .with("--url", &practice.url)
             .with("--identity", &copy);
-        assert_eq!(follow.refused().code, "succession_invalid");
+        let refusal = cluster.while_keepers_are_paused(|| follow.refused());
+        assert_eq!(refusal.code, "succession_invalid");
         assert_eq!(anchor_in(&copy), anchor_in(&cluster.identity()));
     }));
     running.kill().and_then(|()| running.wait()).unwrap();
@@ -275,10 +271,10 @@ fn nobody_follows_a_drill_and_the_replicas_left_behind_point_to_the_new_ones() {
 }
 
 #[test]
-fn a_thief_of_every_retired_key_and_three_replicas_leads_nobody_away() {
+fn a_thief_of_every_retired_key_and_every_replica_and_two_keepers_leads_nobody_away() {
     let (cluster, _witness) = busy_cluster(7);
     let (held, nodes) = (anchor_in(&cluster.identity()), cluster.replicas());
-    let stolen = Vec::from_iter(nodes[..3].iter().map(own_key));
+    let stolen = Vec::from_iter(nodes.iter().chain(&cluster.keepers()[..2]).map(own_key));
     let retired = service_key(&nodes[0], &held);
     let settings = cluster.dir().join("operator.toml");
     kedge("recover --die-after mint")
@@ -293,22 +289,27 @@ fn a_thief_of_every_retired_key_and_three_replicas_leads_nobody_away() {
     cluster.command("recover").ok();
     let true_one = lineage(&cluster, &cluster.leader(), &held);
     true_one.follow(&held, None).unwrap();
-    let real = true_one.successions[0].clone();
+    let real = true_one.keeper_successions[0].clone();
 
-    let altered = |alter: &dyn Fn(&mut Signed<Succession>)| {
+    let altered = |alter: &dyn Fn(&mut Signed<KeeperSuccession>)| {
         let mut lineage = true_one.clone();
-        lineage.successions[0].signatures.truncate(4);
-        alter(&mut lineage.successions[0]);
+        lineage.keeper_successions[0].signatures.truncate(2);
+        alter(&mut lineage.keeper_successions[0]);
         assert_stops(&lineage, &held, Code::SuccessionInvalid);
     };
     altered(&|_| {});
-    altered(&|four| four.signatures.extend(four.signatures.clone()));
-    altered(&|four| {
-        let later = Succession {
+    altered(&|two| two.signatures.extend(two.signatures.clone()));
+    altered(&|two| {
+        let later = KeeperSuccession {
             ballot: (real.statement.ballot.0 + 1, 0),
             ..real.statement.clone()
         };
-        (four.signatures).extend(nodes.iter().map(|node| own_key(node).sign(&later)));
+        (two.signatures).extend(
+            cluster
+                .keepers()
+                .iter()
+                .map(|node| own_key(node).sign(&later)),
+        );
     });
 
     for key in [dangling, ServiceKey::generate()] {
@@ -316,22 +317,39 @@ fn a_thief_of_every_retired_key_and_three_replicas_leads_nobody_away() {
         let first = &true_one.rosters[0].statement;
         let (identity, replicas) = (key.public().fingerprint(), first.replicas.clone());
         let roster = Roster::after(Some(first), first.ledger, identity, replicas);
-        let forged = Succession {
-            roster: first.hash(),
-            certificate: key.anchor_naming(&roster, None, claims.epoch).pem().into(),
-            link: Link::sign(&claims, &key),
+        let certificate = String::from(key.anchor_naming(&roster, None, claims.epoch).pem());
+        let link = Link::sign(&claims, &key);
+        let by_keepers = KeeperSuccession {
+            certificate: certificate.clone(),
+            link: link.clone(),
             ..real.statement.clone()
+        };
+        let by_replicas = Succession {
+            parent: held.fingerprint(),
+            roster: first.hash(),
+            mid_change: false,
+            ballot: real.statement.ballot,
+            certificate: certificate.clone(),
+            link: link.clone(),
         };
         let service =
             [&retired, &key].map(|key| OwnKey::from_pem(key.to_pem().as_bytes()).unwrap());
-        let own = stolen.iter().chain(&service).map(|key| key.sign(&forged));
+        let keys = || stolen.iter().chain(&service);
         let lineage = Lineage {
-            certificate: forged.certificate.clone(),
-            links: vec![forged.link.clone()],
+            certificate,
+            links: vec![link],
             rosters: vec![true_one.rosters[0].clone(), Signed::new(roster)],
             successions: vec![Signed {
-                signatures: own.chain(real.signatures.clone()).collect(),
-                statement: forged,
+                signatures: keys().map(|key| key.sign(&by_replicas)).collect(),
+                statement: by_replicas,
+            }],
+            keeper_lists: true_one.keeper_lists.clone(),
+            keeper_successions: vec![Signed {
+                signatures: (keys()
+                    .map(|key| key.sign(&by_keepers))
+                    .chain(real.signatures.clone()))
+                .collect(),
+                statement: by_keepers,
             }],
             ..Lineage::default()
         };
@@ -360,8 +378,6 @@ fn the_first_certificate_leads_through_a_move_of_every_replica() {
             .arg(&old.name)
             .with("--dir", cluster.dir());
         assert_eq!(again.refused().code, "key_invalid");
-        let verdict = kedge("status").with("--dir", cluster.dir()).ok()["verdict"].to_string();
-        assert!(verdict.contains("A recovery is due"), "{verdict}");
         old.empty_disk();
     }
     let (node, new) = (
@@ -375,7 +391,6 @@ fn the_first_certificate_leads_through_a_move_of_every_replica() {
     cluster.crash();
     assert_eq!(cluster.command("recover").ok()["followed"], true);
     assert_eq!(names(&follows(&cluster, &node, &held)), new);
-    assert!(cluster.wait_open(&node)["recovery_due"].is_null());
     witness.move_to(new.map(|name| cluster.node(name).url).into());
     witness.check();
 }
@@ -418,7 +433,7 @@ fn a_replica_that_missed_the_signatures_does_not_say_that_there_are_none() {
     recover("record").output();
     cluster.crash();
     let before = crate::harness::Backup::of(&node.data);
-    cluster.start(&cluster.replicas());
+    cluster.start(&cluster.nodes());
     recover("publish").output();
     cluster.crash();
     before.restore(&node.data);
