@@ -7,7 +7,7 @@ from rigs.archives import archived_service
 from rigs.disasters import destroy, expect_nothing_lost, kept_service, lose_everything
 from rigs.keepers import copy_machines
 from rigs.operators import await_archive, code, kept, loss_after, settle
-from rigs.service import KEEPERS, LONG, SAMPLE, THREE, expect, kedge, release, require
+from rigs.service import KEEPERS, THREE, expect, release, require
 from rigs.upgrading import add_first_keepers, restart_in_this_release, service_without_keepers
 
 
@@ -88,14 +88,6 @@ def test_a_loss_is_dated_before_the_keepers_payments_that_it_drops(site):
     recovery = service.recover_as_advised("--without-keepers")
     after = loss_after(recovery)
     expect(not recovery.ok or after < dropped, f"a loss before seqno {dropped}", after)
-
-
-def test_sites_take_the_place_of_the_keepers_that_a_recovery_leaves(site):
-    service = site.service(names=SAMPLE | dict.fromkeys(KEEPERS))
-    destroy(service, *KEEPERS[:3])
-    assert (recovery := service.recover_as_advised("--without-keepers")).ok, recovery
-    listed = kedge("directory", "--dir", service.office, "--timeout", LONG)
-    expect(listed.json["sites_needed"] == 3, "three sites for each payment", listed)
 
 
 def test_a_keeper_that_can_get_no_ledger_is_not_waited_for(site):

@@ -1,6 +1,6 @@
 # Tests that went when every service got keepers: the running service
 
-These are from `archive`, `availability`, `keys` and `membership` in `field/`. Each tested only a mechanism that a service with keepers does not have.
+These are from `archive`, `availability`, `keepers`, `keys` and `membership` in `field/`. Each tested only a mechanism that a service with keepers does not have.
 Every other test of those folders was ported, as were all of `following`, `holds`, `ids`, `paying` and `reads`.
 
 With keepers `sites_needed` is 1, so no payment waits for a site, and no site has a fence or needs a witness. Keepers cannot be added under a
@@ -9,6 +9,7 @@ certificate from 0.1.0, so 0.5.0 recovers such a service first, and this release
 | test | mechanism | its promise is now in |
 | --- | --- | --- |
 | `archive/test_segment_bounds`: in `a_mirror_keeps_up_with_the_shortest_segments`, the check of the mirror's log | mirrors' ledgers | the rest of that test: the mirror shows every payment |
+| `keepers/test_last_resorts`: `sites_take_the_place_of_the_keepers_that_a_recovery_leaves` | `sites_needed` after the last resort | `keepers/test_new_keepers`: `it_opens_with_the_empty_keepers_and_keeps_recover_after` |
 | `keys/test_lost_revocations`: `a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows` | mirrors' ledgers | the same file: `a_node_that_returns_names_the_revocations_that_the_directory_lacks`, for a replica and a spare |
 | the same file: `a_lost_revocation_is_named_before_its_mirror_has_the_new_certificate`, a known issue | mirrors' ledgers | none |
 | `availability/test_leaders`: `a_leader_that_reaches_too_few_sites_gives_way` | `sites_needed` | `keepers/test_absent_keepers`: `a_leader_that_reaches_too_few_keepers_hands_over` |
