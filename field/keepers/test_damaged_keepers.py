@@ -111,6 +111,7 @@ def test_a_recovery_from_three_damaged_keepers_records_a_possible_loss(site):
     expect(says(service, "keeper4", f"vouch for nothing: {names}"), "a wait", "none")
     refusal = service.recover("--disks-intact")
     expect(code(refusal) == "too_few_keepers" and refusal.names(names), "a refusal", refusal)
+    service.add_empty_keepers()
     recovery = service.recover_as_advised("--without-keepers")
     expect("loss_accepted" in recovery.json.get("completeness", {}), "a possible loss", recovery)
 

@@ -166,12 +166,13 @@ def test_without_keepers_is_refused_while_they_suffice_and_records_a_loss(site):
     gateway = running(site, Desk(service, site.dir / "desk"))
     assert code(service.recover("--dry-run", "--without-keepers")) == "bad_settings"
     destroy(service, *KEEPERS[:3])
+    service.add_empty_keepers()
     recovery = service.recover(*approval_of(service, "--without-keepers"))
     expect("loss_accepted" in recovery.json.get("completeness", {}), "a possible loss", recovery)
     assert recovery.names("never run again: keeper1, keeper2, keeper3")
     assert pays(gateway) == "settled"
-    assert not directory(service).get("keepers")
-    assert "quorum" in service.recover(*approval_of(service)).json["completeness"]
+    assert directory(service)["listed_keepers"] == service.keepers[-3:]
+    assert service.recover(*approval_of(service)).json["completeness"] == "keepers"
 
 
 def test_a_drill_neither_fences_nor_feeds_the_keepers(site):

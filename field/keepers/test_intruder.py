@@ -10,7 +10,7 @@ from rigs.disasters import approval_of, expect_nothing_lost, kept_service, lose_
 from rigs.keepers import counts
 from rigs.keys import use_key
 from rigs.operators import APPROVALS, approve, await_archive, code, directory, settle
-from rigs.service import KEEPERS, THREE, kedge, require
+from rigs.service import KEEPERS, THREE, empty, kedge, require
 
 
 def test_one_operator_neither_recovers_nor_changes_the_keepers(site):
@@ -46,6 +46,7 @@ def test_his_successor_takes_along_no_bank_and_no_keeper_and_blocks_no_recovery(
     assert code(his.recover()) == code(his.recover("--without-keepers")) == "not_admitted"
 
     site.network.block(service.ports_of(*KEEPERS))
+    his.add_empty_keepers()
     require((taken := his.recover("--without-keepers")).ok, taken)
     site.network.heal()
     his.pay(5)
@@ -70,6 +71,8 @@ def test_his_import_of_the_ledger_takes_along_no_bank_and_no_keeper(site):
     his = site.machines(site.dir / "his", THREE)
     his.ports, his.requests = {name: service.ports[name] for name in THREE}, 100
     his.init(banks=["bank"])
+    for name in his.keepers:
+        empty(his.data(name))
     his.start(flags=["--hold", "--from", service.data("replica1")])
     taken = his.recover("--import", site.dir / "his.toml", "--identity", service.identity)
     require(taken.ok, taken)

@@ -26,6 +26,7 @@ def test_without_keepers_takes_the_log_of_those_that_are_left(site):
     settle(service)
     destroy(service, *KEEPERS[:3])
     lose_all_but(service, backup)
+    service.add_empty_keepers()
     recovery = service.recover_as_advised("--without-keepers")
     assert recovery.ok, recovery
     expect(kept(service) == service.paid, f"{service.paid} payments", kept(service))
@@ -85,6 +86,7 @@ def test_a_number_of_sites_that_keepers_refuse_stops_no_payment(site):
 def test_a_loss_is_dated_before_the_keepers_payments_that_it_drops(site):
     service, dropped = forked_before_the_keepers(site, with_them=1, without=100)
     service.recover()
+    service.add_empty_keepers()
     recovery = service.recover_as_advised("--without-keepers")
     after = loss_after(recovery)
     expect(not recovery.ok or after < dropped, f"a loss before seqno {dropped}", after)
@@ -99,6 +101,7 @@ def test_a_keeper_that_can_get_no_ledger_is_not_waited_for(site):
     destroy(service, *KEEPERS[:4])
     lose_everything(service)
     service.start("keeper5")
+    service.add_empty_keepers()
     began = time.monotonic()
     require((recovery := service.recover_as_advised("--without-keepers")).ok, recovery)
     took = time.monotonic() - began

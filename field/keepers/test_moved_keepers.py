@@ -1,7 +1,7 @@
 """The operator's folder is from before most keepers moved."""
 
 from rigs.descriptions import apply, description
-from rigs.operators import copy_office, kept, put_office_back
+from rigs.operators import code, copy_office, kept, put_office_back
 from rigs.service import KEEPERS, THREE, expect, free_port, require
 
 
@@ -17,8 +17,9 @@ def test_a_recovery_finds_keepers_at_their_listed_addresses(site):
         require((applied := apply(service)).ok and service.opens(), applied)
     service.pay(5)
     put_office_back(service, older)
+    service.add_empty_keepers()
     needless = service.recover_as_advised("--without-keepers")
-    expect(not needless.ok, "no loss to be recorded", needless)
+    expect(code(needless) == "bad_settings", "no loss to be recorded", needless)
     recovery = service.recover()
     expect(recovery.ok, "a recovery through the keepers", recovery)
     assert kept(service) == service.paid

@@ -30,6 +30,7 @@ def test_a_damaged_open_segment_hides_no_sealed_one(site, fault):
     shutil.copytree(backup, service.data("spare7"), dirs_exist_ok=True)
     service.start()
 
+    service.add_empty_keepers()
     recovery = service.recover_as_advised("--without-keepers")
     expect(recovery.ok and recovery.json["seqno"] >= sealed, f"seqno {sealed}", recovery)
     service.pay(1)
@@ -53,6 +54,7 @@ def test_old_images_of_every_replica_hide_no_sealed_segment_of_its(site):
     service.start("keeper1")
     service.start(*THREE, flags=["--hold"])
 
+    service.add_empty_keepers()
     recovery = service.recover_as_advised("--without-keepers")
     expect(recovery.ok and recovery.json["seqno"] >= sealed, f"seqno {sealed}", recovery)
     service.pay(1)

@@ -8,7 +8,7 @@ import pytest
 from rigs.disasters import approval_of
 from rigs.disks import mend_disks, slow_disks, use_faulty_disks
 from rigs.operators import APPROVALS, CLEAN, FIVE, add_clean_machines, seats, warnings
-from rigs.service import KEEPERS, LONG, THREE, expect, require, within
+from rigs.service import LONG, THREE, expect, require, within
 from rigs.unattended import SPARES, pay_as_bank, roles, standing_by
 
 
@@ -65,7 +65,7 @@ def test_a_recovery_without_keepers_removes_the_lost_replicas(site):
     service.kill(*THREE)
     pay_as_bank(service)
     require(roles(service)[1] == set(THREE), "the lost replicas are no spares")
-    service.kill(*KEEPERS)
-    require((recovery := service.recover_as_advised("--without-keepers")).ok, recovery)
+    service.lose_keepers()
+    require((recovery := service.recover_as_advised()).ok, recovery)
     listed = set.union(*roles(service))
     expect(listed.isdisjoint(THREE), "none of the lost replicas", listed)
