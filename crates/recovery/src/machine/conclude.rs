@@ -295,6 +295,10 @@ impl Machine {
         // One that has opened already no longer knows the record, and turns the anchor away.
         let (identity, members) = (plan.anchor.fingerprint(), concluding.members());
         self.ask_under(identity, Topic::Opened, members.clone(), AwaitOpen);
+        // If it was handed that anchor, it has never seen the keepers' word.
+        if let Some(lineage) = concluding.kept_succession() {
+            self.ask(Topic::Announce, members.clone(), Deliver(lineage));
+        }
         self.hand_over(&concluding, members);
         Ok(Some(Phase::Open(concluding)))
     }

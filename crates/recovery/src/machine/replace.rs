@@ -278,6 +278,8 @@ impl Machine {
             Vec::from_iter(fenced.reports.values().filter_map(|it| it.lineage.clone()));
         let keepers = fenced.choice.kept.iter().flat_map(|it| it.reports.values());
         lineages.extend(keepers.filter_map(|it| it.lineage.clone()));
+        // Nodes that were handed the identity's certificate have never seen the keepers' word for it.
+        lineages.extend(self.plan.succession.clone());
         lineages.dedup();
 
         let step = Mint {

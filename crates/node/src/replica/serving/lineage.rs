@@ -3,7 +3,10 @@
 //! The ledger has them all, but a succession is signed only after the opening block is made. So the
 //! replica's note keeps the last steps, until and after a leader has recorded them.
 
+use std::sync::Arc;
+
 use kedge_api::service::{no_ancestor, no_succession_yet};
+use kedge_books::Directory;
 use kedge_protocol::Refusal;
 use kedge_tasks::offload;
 use kedge_trust::{Code, Fingerprint, Lineage, Policy, links_between};
@@ -90,14 +93,23 @@ impl Replica {
         (offload(noting).await).unwrap_or_else(|cause| self.host.fail(cause));
     }
 
-    /// Notes `lineage`, which leads through `parent` to a successor. Blocks.
+    /// Notes `lineage`, which leads through `parent` to a successor. Once that has opened here, it must
+    /// bring the keepers' word for it, which the ledger lacks. Blocks.
     pub(crate) fn note_lineage(
         &self,
         parent: Fingerprint,
         lineage: Lineage,
     ) -> Result<(), Refusal> {
         let durable_state = &self.host.durable_state;
-        if !durable_state.get().is_fenced(&parent) {
+        let is_due = |directory: Arc<Directory>| {
+            let (mut records, last) = (
+                directory.lineage().clone(),
+                lineage.keeper_successions.last(),
+            );
+            lineage.certificate == self.anchor.load().pem()
+                && last.is_some_and(|it| records.add_keeper_succession(it) == Ok(true))
+        };
+        if !durable_state.get().is_fenced(&parent) && !self.known_directory().is_some_and(is_due) {
             let message = format!("no recovery has stopped {}", self.host.setup.name);
             return Err(Refusal::new(Code::NoReply, message));
         }
