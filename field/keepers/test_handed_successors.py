@@ -1,4 +1,4 @@
-"""A run is killed as it publishes, and every node is then started with the published certificate."""
+"""A run is killed as it publishes, and every node is started with the new certificate."""
 
 import shutil
 

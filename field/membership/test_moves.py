@@ -5,12 +5,10 @@ import shutil
 import pytest
 
 from kedge import Client, Payment
-from rigs.service import expect, free_port, kedge, known_issue
-
-STAY_PUT = known_issue("a recovery leaves moved keepers at their old addresses, and never opens")
+from rigs.service import expect, free_port, kedge
 
 
-@pytest.mark.parametrize("keepers", ["stay", pytest.param("move", marks=STAY_PUT)])
+@pytest.mark.parametrize("keepers", ["stay", "move"])
 def test_every_address_changes(site, keepers):
     """All disks move. The operator corrects each node's own address and `operator.toml`."""
     service = site.service()

@@ -7,7 +7,7 @@ import pytest
 
 from rigs.operators import is_lossless
 from rigs.outages import replicas
-from rigs.service import LONG, empty, expect, kedge, known_issue, require, sealed_ends, within
+from rigs.service import LONG, empty, expect, kedge, require, sealed_ends, within
 
 ROLLED, GOOD = replicas(4), "replica5"
 
@@ -76,7 +76,6 @@ def test_a_good_disk_that_returns_after_a_recovery_stops_the_service(
     service.pay(1)
 
 
-@known_issue("a recovery through keepers that were all put back passes over a loss that is known")
 def test_a_loss_that_has_stopped_the_service_is_recorded_although_the_keepers_agree(site):
     service, fork = lose_payments_unsaid(site, 0)
     service.start(GOOD)
