@@ -127,6 +127,11 @@ impl Choice {
     }
 }
 
+/// Whether the machine still takes entries, for all that it knows.
+pub fn is_serving(report: &DiskReport) -> bool {
+    report.fence.is_none() && report.log_summary.iter().any(|log| log.cleared)
+}
+
 /// The machines' logs. One that cannot be true does not count.
 pub fn log_summaries(reports: &Reports) -> LogSummaries {
     let adopted = fence::adopted(reports.values().filter_map(|report| report.fence.as_ref()));

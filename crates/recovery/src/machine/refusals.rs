@@ -16,7 +16,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Checkpoint, Code, Completeness, Seqno};
 
 use super::Machine;
-use super::choose::{Choice, Reports, keeps_pledges, log_summaries, with_tokens_out};
+use super::choose::{Choice, Reports, is_serving, keeps_pledges, log_summaries, with_tokens_out};
 use crate::outcome::{LossToAccept, names};
 use crate::round::Obstacle;
 use crate::seats::{FEWEST, are_enough};
@@ -296,8 +296,12 @@ impl Machine {
         members: &[Member],
     ) -> Result<(), Refusal> {
         let plan = &self.plan;
-        let are_gone =
-            self.are_replicas_gone(choice) || plan.attestation.disks_intact || plan.proposes;
+        // Three of seven are being patched, and the others take payments. That is no disaster.
+        let serves = |id: &ReplicaId| self.rounds.looks.answers.get(id).is_some_and(is_serving);
+        let is_open = !choice.is_lossy() && choice.log.quorum.may_commit(serves);
+        let are_gone = (self.are_replicas_gone(choice) && !is_open)
+            || plan.attestation.disks_intact
+            || plan.proposes;
         if (are_gone || choice.adopts.is_some())
             && members.len() >= FEWEST.min(choice.replicas.len())
         {

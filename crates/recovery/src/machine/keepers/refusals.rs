@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use kedge_books::{Member, Principal};
-use kedge_protocol::{DiskReport, Refusal};
+use kedge_protocol::Refusal;
 use kedge_restore::Warning;
 use kedge_rules::discard::Loss;
 use kedge_rules::keepers::{self, PossibleLoss};
@@ -13,6 +13,7 @@ use kedge_trust::{Checkpoint, Code};
 use super::Kept;
 use crate::id_of;
 use crate::machine::Machine;
+use crate::machine::choose::is_serving;
 use crate::machine::refusals::grouped;
 use crate::outcome::names;
 use crate::round::{Obstacle, Round};
@@ -151,8 +152,6 @@ impl Machine {
         if kept.choice.loss_after.is_some() {
             return Ok(());
         }
-        let is_serving =
-            |it: &DiskReport| it.fence.is_none() && it.log_summary.iter().any(|log| log.cleared);
         let is_growing = !is_fenced && self.rounds.looks.answers.values().any(is_serving);
         let (own, compared) = (
             kept.choice.end.checkpoint(),
