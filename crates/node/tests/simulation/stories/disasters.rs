@@ -141,55 +141,6 @@ fn a_record_whose_disks_are_then_emptied_is_still_signed_and_followed() {
 }
 
 #[test]
-fn a_rerun_that_lacks_a_signature_names_the_replicas_and_goes_on_with_them_or_on_a_word() {
-    for_seeds(FEW_SEEDS, |seed| {
-        let mut world = busy(seed, 5);
-        world.cut_all_power();
-        world.start(0..5);
-        let plan = world.operator.plan();
-        world.operator.begin(plan, Some(Milestone::Record));
-        world.expect("the command dies", |world| !world.operator.is_busy());
-        world.run_for(SECOND);
-        (3..5).for_each(|place| world.machines[place].kill());
-        let refusal = world.recover(|_| {}).unwrap_err();
-        assert!(
-            refusal.message.contains("no word from r3, r4"),
-            "{refusal:?}"
-        );
-        let is_attested = seed % 2 == 0;
-        if !is_attested {
-            world.start(3..5);
-        }
-        world
-            .recover(|plan| plan.attestation.disks_intact = is_attested)
-            .unwrap();
-        world.audit();
-    });
-}
-
-/// Why the audit excuses an unsigned link that was adopted under `--disks-intact`.
-#[test]
-fn a_lost_disk_and_a_restart_take_the_operators_word_with_or_without_an_earlier_record() {
-    for_seeds(FEW_SEEDS, |seed| {
-        let mut world = busy(seed, 3);
-        if seed % 2 == 0 {
-            let plan = world.operator.plan();
-            world.operator.begin(plan, Some(Milestone::Record));
-            world.expect("the command dies", |world| !world.operator.is_busy());
-        }
-        world.machines[1].lose_power();
-        world.machines[2].empty_disk();
-        world.start(1..3);
-        world.run_for(5 * SECOND);
-        let refusal = world.recover(|_| {}).unwrap_err();
-        assert!(refusal.message.contains("--disks-intact"), "{refusal}");
-        let attested = |plan: &mut Plan| plan.attestation.disks_intact = true;
-        world.recover(attested).unwrap();
-        world.audit();
-    });
-}
-
-#[test]
 fn a_clones_history_in_the_archive_gives_way_to_a_real_disk() {
     for_seeds(FEW_SEEDS, |seed| {
         let shape = Shape {

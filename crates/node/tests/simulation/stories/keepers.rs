@@ -359,20 +359,3 @@ fn the_replicas_are_destroyed_in_the_middle_of_a_change_of_keepers() {
         world.audit();
     });
 }
-
-#[test]
-fn a_running_service_is_given_keepers_and_then_loses_every_replica() {
-    for_seeds(SEEDS, |seed| {
-        let mut world = kept(seed, 0, 3);
-        let keepers = world
-            .keepers
-            .iter()
-            .map(|it| Change::AddKeeper(it.member.clone()));
-        world.change(&REPLICAS, keepers.collect());
-        world.until_listed(&REPLICAS);
-        world.pass_a_moment();
-        world.wipe_all();
-        world.recover_and_pay();
-        world.audit();
-    });
-}

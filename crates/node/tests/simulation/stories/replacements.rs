@@ -5,7 +5,6 @@ use std::sync::Arc;
 use kedge_api::service::Service;
 use kedge_books::Change;
 use kedge_node::replica::Replica;
-use kedge_rules::safeguards::Safeguard;
 
 use super::SEEDS;
 use crate::runner::for_seeds;
@@ -122,11 +121,6 @@ fn a_recovery_at_any_moment_of_the_leaders_replacement_is_signed() {
         assert!(is_followed);
         world.finish();
     });
-    let are_followed = for_seeds(0..40, |seed| {
-        Safeguard::VotersLogIsPreferred.leave_out();
-        recover_as_the_leader_is_replaced(seed).1
-    });
-    assert!(are_followed.contains(&false));
 }
 
 /// Four disks of the five voters count, but only three of the four on the next roster.

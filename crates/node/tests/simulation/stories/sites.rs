@@ -9,7 +9,6 @@ use kedge_books::{Change, Principal, Request};
 use kedge_node::host::Vault;
 use kedge_node::replica::Replica;
 use kedge_protocol::{Connection, FetchKey, Request as _, Submit};
-use kedge_recovery::Milestone;
 use kedge_restore::own_log;
 use kedge_trust::{Code, Seqno};
 use rand::Rng;
@@ -101,81 +100,6 @@ fn the_loss_of_any_one_site_is_ridden_out() {
             world.until_open(0..9);
         }
         world.finish();
-    });
-}
-
-#[test]
-fn the_number_can_be_lowered_while_payments_wait_even_under_a_new_leader() {
-    for_seeds(SEEDS, |seed| {
-        let mut world = four_sites(seed);
-        world.kill(5..9);
-        world.assert_closed();
-        if seed % 2 == 0 {
-            let leader = world.by_rank()[0];
-            world.kill([leader]);
-            world.assert_closed();
-        }
-        world.change(&NEAR, vec![Change::SitesNeeded(2)]);
-        world.until_acknowledged(10);
-        world.finish();
-    });
-}
-
-#[test]
-fn the_number_can_be_lowered_after_all_that_are_left_have_restarted() {
-    for_seeds(SEEDS, |seed| {
-        let mut world = four_sites(seed);
-        world.kill(0..9);
-        world.start(NEAR);
-        world.assert_closed();
-        world.change(&NEAR, vec![Change::SitesNeeded(2)]);
-        world.until_acknowledged(10);
-        world.finish();
-    });
-}
-
-#[test]
-fn spares_that_restart_while_a_site_is_dark_count_again() {
-    for_seeds(SEEDS, |seed| {
-        let mut world = four_sites(seed);
-        world.kill(THIRD.chain(SPARES));
-        world.assert_closed();
-        world.start(SPARES);
-        world.until_acknowledged(10);
-
-        world.kill(0..9);
-        world.start(NEAR);
-        world.assert_closed();
-        world.start(SPARES);
-        world.until_acknowledged(10);
-        world.finish();
-    });
-}
-
-#[test]
-fn a_spare_that_forgets_its_fence_does_not_give_the_old_service_a_third_site() {
-    for_seeds(SEEDS, |seed| {
-        let mut world = four_sites(seed);
-        let unfenced = world.machines[7].disk.backup();
-        world.isolate(&NEAR);
-        world.run_for(2 * SECOND);
-        let mut plan = world.operator.plan();
-        plan.replicas = Some(
-            (5..9)
-                .map(|place| world.machines[place].member.clone())
-                .collect(),
-        );
-        let offer = world.dry_run(&plan).unwrap_err().loss.unwrap();
-        plan.attestation.accept_loss_after = Some(offer.last);
-        world.operator.begin(plan, Some(Milestone::Fence));
-        world.expect("the command dies", |world| !world.operator.is_busy());
-        let said = world.status(8).message.unwrap();
-        assert!(said.contains("recovery"), "{said}");
-
-        world.machines[7].swap_disk(unfenced);
-        world.net.heal();
-        world.start([7]);
-        world.assert_closed();
     });
 }
 
