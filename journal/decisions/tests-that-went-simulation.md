@@ -15,3 +15,4 @@ Names are those in `crates/node/tests/simulation`, under `stories/` unless they 
 | `sites::spares_that_restart_while_a_site_is_dark_count_again` | `sites_needed` | `keepers::payments_wait_while_two_keepers_are_down_and_a_third_has_restarted` |
 | `sites::a_spare_that_forgets_its_fence_does_not_give_the_old_service_a_third_site` | sites' fences | `keepers::images_from_before_a_recovery_stay_closed` |
 | `keepers::a_running_service_is_given_keepers_and_then_loses_every_replica` | serving before the first list of keepers, which is now left to release 0.5.0 | `keepers::every_keeper_is_replaced_in_turn_and_the_new_ones_alone_reopen_the_service` for keepers that join; `field/upgrades` for the step under 0.5.0 |
+| the half of `rotation::leaving_a_safeguard_out_locks_the_operator_out_or_admits_the_removed_replica` that left out `DirectoryNamesReplicas` | counting replicas' disks: only a disk that counts brings its own voters, so leaving the rule out changes nothing now (8 seeds, both ways of recovering) | `rotation::a_removed_replica_is_not_admitted_again_or_given_the_new_key`, through the keepers and by the last resort |

@@ -227,8 +227,7 @@ impl World {
             let from = Some(held.fingerprint());
             let lineage = self.insist([*place], |replica| async move { replica.lineage(from) });
             let is_signed = |link: &&Link| {
-                (lineage.successions.iter()).any(|one| one.statement.link == **link)
-                    || (lineage.keeper_successions.iter()).any(|one| one.statement.link == **link)
+                (lineage.keeper_successions.iter()).any(|one| one.statement.link == **link)
             };
             let (signed, unsigned): (Vec<_>, Vec<_>) = lineage.links.iter().partition(is_signed);
             let is_lossless = |link: &&&Link| link.claims().may_be_followed();
@@ -245,11 +244,8 @@ impl World {
                     .all(|link| is_lossless(&link) || is_for_keepers(link)),
                 "r{place}"
             );
-            let is_due = |link: &&&Link| {
-                is_lossless(link)
-                    && !(self.operator).adopted_on_its_word(link.signer().fingerprint())
-            };
-            let missing = Vec::from_iter(unsigned.iter().filter(is_due).map(|one| one.claims()));
+            let missing =
+                Vec::from_iter(unsigned.iter().filter(is_lossless).map(|one| one.claims()));
             assert!(missing.is_empty(), "r{place}: nobody signed {missing:?}");
             match lineage.follow(&held, None) {
                 Ok(followed) => {

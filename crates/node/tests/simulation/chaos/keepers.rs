@@ -1,10 +1,10 @@
-//! Random faults in a service with keepers.
+//! Random faults of the keepers too, while workers also pay by id and decide holds.
 //!
-//! The replicas suffer all that they do without keepers, and may also be destroyed or go back to
+//! The replicas suffer all of their own faults, and may also be destroyed or go back to
 //! images all at once. Keepers suffer any fault of a process or a link, and their list changes. A
 //! minority of them may forget at once. In the end a recovery with no flag must be enough.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kedge_api::service::Service;
@@ -67,7 +67,18 @@ struct KeptChaos {
     has_operator: bool,
 }
 
-fn run(seed: u64) -> (usize, u64) {
+/// What one seed came to.
+#[derive(Debug, PartialEq, Eq)]
+struct Tally {
+    recoveries: usize,
+    /// How often an id was answered as a repeat.
+    repeats: usize,
+    /// The statuses that payments were seen to have.
+    statuses: BTreeSet<&'static str>,
+    trace: u64,
+}
+
+fn run(seed: u64) -> Tally {
     let (keepers, unlisted) = [(5, 0), (3, 0), (5, 1), (3, 2)][seed as usize % 4];
     let mut kept = KeptChaos::new(Chaos::shaped(seed, |shape| {
         (shape.keepers, shape.unlisted_keepers) = (keepers, unlisted)
@@ -75,7 +86,12 @@ fn run(seed: u64) -> (usize, u64) {
     kept.rage();
     kept.finish();
     let world = kept.chaos.world;
-    (world.operator.recoveries(), world.net.trace())
+    Tally {
+        recoveries: world.operator.recoveries(),
+        repeats: world.banks.tellers.repeats,
+        statuses: world.banks.dealers.statuses(),
+        trace: world.net.trace(),
+    }
 }
 
 /// Operators also change the nodes, in three seeds of four by approved plans, and all is delivered again.
@@ -299,10 +315,18 @@ impl KeptChaos {
 }
 
 #[test]
-fn with_keepers_nothing_is_lost_whatever_becomes_of_the_replicas() {
+fn nothing_is_lost_no_id_pays_twice_and_every_hold_ends_once() {
     let seeds = for_seeds(0..60, run);
-    let recoveries: usize = seeds.iter().map(|(recoveries, _)| recoveries).sum();
-    println!("{} seeds: {recoveries} recoveries", seeds.len());
+    let recoveries: usize = seeds.iter().map(|it| it.recoveries).sum();
+    let repeats: usize = seeds.iter().map(|it| it.repeats).sum();
+    println!(
+        "{} seeds: {recoveries} recoveries, {repeats} repeats",
+        seeds.len()
+    );
+    for status in ["held", "settled", "released", "expired", "rejected"] {
+        assert!(seeds.len() == 1 || seeds.iter().any(|it| it.statuses.contains(status)));
+    }
+    assert!(repeats > 0);
 }
 
 #[test]

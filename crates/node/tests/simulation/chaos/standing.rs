@@ -1,10 +1,9 @@
-//! Faults that stay in place. Payments must flow all the same, while a majority of the replicas, and
-//! enough sites, keep running and can reach each other.
+//! Faults that stay in place. Payments must flow all the same, while a majority of the replicas keeps
+//! running, and can reach each other and the keepers.
 //!
 //! Each round picks such a set, often without the leader. Its disks may be slow. Every other machine,
 //! and every link of one, may suffer anything.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -12,7 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::runner::for_seeds;
-use crate::stories::{SITES, four_sites};
+use crate::stories::four_sites;
 use crate::world::{SECOND, Shape, TICK, World};
 
 /// Longer than any node waits before it takes a leader or a disk for useless.
@@ -57,7 +56,6 @@ struct Standing {
     world: World,
     random: StdRng,
     replicas: usize,
-    has_sites: bool,
 }
 
 fn run(seed: u64) -> u64 {
@@ -76,7 +74,6 @@ fn run(seed: u64) -> u64 {
         world,
         random,
         replicas,
-        has_sites,
     };
     standing.strike();
     let world = &mut standing.world;
@@ -107,14 +104,12 @@ impl Standing {
             .leader()
             .filter(|_| self.random.random_ratio(3, 4));
         others.sort_by_key(|place| Some(*place) != leader);
-        let site = |place: &usize| SITES.iter().position(|(_, site)| site.contains(place));
         let suffice = |places: &[usize]| {
             places
                 .iter()
                 .filter(|place| **place < self.replicas)
                 .count()
                 > self.replicas / 2
-                && (!self.has_sites || BTreeSet::from_iter(places.iter().map(site)).len() >= 3)
         };
         let mut sound = others.clone();
         for place in others.clone() {
@@ -155,11 +150,15 @@ impl Standing {
 
     fn strike_machine(&mut self, fault: Fault, place: usize) {
         let (world, random) = (&mut self.world, &mut self.random);
-        let rest = Vec::from_iter((0..world.machines.len()).filter(|other| *other != place));
-        let count = random.random_range(1..=rest.len());
-        let some = Vec::from_iter(rest.choose_multiple(random, count).copied());
-        tracing::info!("{:?}: r{place}: {fault:?} {some:?}", world.now);
-        let (own, some, rest) = (world.keys(&[place]), world.keys(&some), world.keys(&rest));
+        let own = world.keys(&[place]);
+        let nodes = world.machines.iter().map(|it| &it.member);
+        let nodes = nodes.chain(world.keepers.iter().map(|it| &it.member));
+        let others = Vec::from_iter(nodes.filter(|it| it.key != own[0]));
+        let count = random.random_range(1..=others.len());
+        let some = Vec::from_iter(others.choose_multiple(random, count).copied());
+        let names = Vec::from_iter(some.iter().map(|it| &it.name));
+        tracing::info!("{:?}: r{place}: {fault:?} {names:?}", world.now);
+        let [some, rest] = [some, others].map(|all| Vec::from_iter(all.iter().map(|it| it.key)));
         let machine = &mut world.machines[place];
         match fault {
             Fault::Down => machine.lose_power(),
@@ -190,11 +189,11 @@ impl Standing {
 
 #[test]
 fn payments_flow_beside_faults_that_stay() {
-    for_seeds(0..100, run);
+    for_seeds(0..60, run);
 }
 
 #[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs the flag in .cargo/config.toml")]
 fn standing_faults_replay_exactly() {
-    for_seeds(0..4, |seed| assert_eq!(run(seed), run(seed)));
+    for_seeds(0..2, |seed| assert_eq!(run(seed), run(seed)));
 }

@@ -28,24 +28,36 @@ pub(super) fn with_approvals(mut world: World) -> World {
     world
 }
 
+fn plan_onto(onto: &[Machine]) -> RecoveryPlan {
+    RecoveryPlan {
+        onto: onto.iter().map(|one| (&one.member).into()).collect(),
+        banks_follow: BanksFollow::Approved,
+        ..RecoveryPlan::default()
+    }
+}
+
 impl World {
-    fn approved_recovery(&self, version: u64, accept_loss_after: Option<Seqno>) -> Proposal {
-        self.approved_onto(&self.machines, version, accept_loss_after)
+    fn approved_recovery(&self, version: u64) -> Proposal {
+        let plan = Plan::Recovery(plan_onto(&self.machines));
+        signed(Proposal::new(self.anchor().fingerprint(), version, plan))
     }
 
-    fn approved_onto(
-        &self,
-        onto: &[Machine],
-        version: u64,
-        accept_loss_after: Option<Seqno>,
-    ) -> Proposal {
-        let plan = Plan::Recovery(RecoveryPlan {
-            onto: onto.iter().map(|one| (&one.member).into()).collect(),
-            accept_loss_after,
-            banks_follow: BanksFollow::Approved,
-            ..RecoveryPlan::default()
-        });
-        signed(Proposal::new(self.anchor().fingerprint(), version, plan))
+    /// Destroys the keepers, and has the last resort approved: onto so many machines, and new keepers.
+    fn approved_last_resort(&mut self, seats: usize, accept_loss_after: Seqno) -> Proposal {
+        let mut plan = RecoveryPlan {
+            accept_loss_after: Some(accept_loss_after),
+            without_archive: true,
+            supersedes: [RecoveryPlan::KEEPERS].into(),
+            ..plan_onto(&self.machines[..seats])
+        };
+        for place in self.lose_keepers() {
+            plan.add_new_keeper((&self.keepers[place].member).into());
+        }
+        signed(Proposal::new(
+            self.anchor().fingerprint(),
+            0,
+            Plan::Recovery(plan),
+        ))
     }
 
     /// Sends a fence on the newest identity to `place` alone, and gives the code of its refusal.
@@ -82,7 +94,7 @@ impl World {
 fn a_plan_for_a_version_to_come_stops_no_replica() {
     for_seeds(SEEDS, |seed| {
         let mut world = two_of_three(seed, 3);
-        let approval = world.approved_recovery(1, None);
+        let approval = world.approved_recovery(1);
         for place in 0..3 {
             assert_eq!(
                 world.fence_refusal(place, &approval),
@@ -97,7 +109,7 @@ fn a_plan_for_a_version_to_come_stops_no_replica() {
 fn a_used_approval_shuts_out_no_replica_that_missed_the_opening() {
     for_seeds(SEEDS, |seed| {
         let (mut world, late) = (two_of_three(seed, 5), 4);
-        let approval = world.approved_recovery(0, None);
+        let approval = world.approved_recovery(0);
         assert_eq!(world.fence_refusal(late, &approval), None);
         world.machines[late].kill();
         let replicas = Vec::from_iter(world.machines.iter().map(|one| one.member.clone()));
@@ -118,21 +130,17 @@ fn a_used_approval_shuts_out_no_replica_that_missed_the_opening() {
 }
 
 #[test]
-fn wherever_an_approved_recovery_dies_banks_are_led_only_to_the_identity_that_opens() {
-    use Milestone::{Choose, Fence, Mint, Publish, Record};
-    for_seeds(0..15, |seed| {
+fn wherever_an_approved_last_resort_dies_banks_are_led_only_to_the_identity_that_opens() {
+    use Milestone::{Choose, Fence, Mint, Open, Publish, Record};
+    for_seeds(0..12, |seed| {
         let mut world = two_of_three(seed, 5);
         world.come_to_rest();
         let (held, last) = (world.anchor(), world.status(0).commit);
-        let approval = world.approved_recovery(0, Some(last));
+        let approval = world.approved_last_resort(5, last);
         world.machines.iter_mut().for_each(Machine::kill);
         world.machines[2..].iter_mut().for_each(Machine::empty_disk);
         world.start(0..5);
-        let replicas = Vec::from_iter(world.machines.iter().map(|one| one.member.clone()));
-        let approved = |plan: &mut kedge_recovery::Plan| {
-            (plan.approval, plan.replicas) = (Some(approval.clone()), Some(replicas.clone()));
-            plan.attestation.accept_loss_after = Some(last);
-        };
+        let approved = |plan: &mut kedge_recovery::Plan| plan.adopt(approval.clone());
         let leads_to = |world: &World, place: usize| {
             let lineage =
                 world.machines[place].read(|replica| replica.lineage(Some(held.fingerprint())))?;
@@ -144,7 +152,7 @@ fn wherever_an_approved_recovery_dies_banks_are_led_only_to_the_identity_that_op
 
         let mut plan = world.operator.plan();
         approved(&mut plan);
-        let dies_after = [Fence, Choose, Mint, Record, Publish][seed as usize % 5];
+        let dies_after = [Fence, Choose, Mint, Record, Publish, Open][seed as usize % 6];
         world.operator.begin(plan, Some(dies_after));
         world.expect("the command dies", |world| !world.operator.is_busy());
         world.run_for(SECOND);
@@ -174,13 +182,8 @@ fn replicas_that_return_with_more_than_an_accepted_loss_kept_raise_an_alarm() {
         world.machines.iter_mut().for_each(Machine::kill);
         (world.machines.iter_mut().zip(backups)).for_each(|(one, disk)| one.swap_disk(disk));
         world.start(0..3);
-        let approval = world.approved_onto(&world.machines[..3], 0, Some(last));
-        let replicas = Vec::from_iter(world.machines[..3].iter().map(|one| one.member.clone()));
-        let approved = |plan: &mut kedge_recovery::Plan| {
-            (plan.approval, plan.replicas) = (Some(approval), Some(replicas));
-            plan.attestation.accept_loss_after = Some(last);
-        };
-        world.recover(approved).unwrap();
+        let approval = world.approved_last_resort(3, last);
+        world.recover(|plan| plan.adopt(approval)).unwrap();
 
         world.start(3..5);
         let both = format!("seqno {committed}, and the service went on from seqno {last} ");

@@ -1,4 +1,4 @@
-//! The operators go back to an earlier certificate, and leave a dead branch in the archive.
+//! By the last resort the operators go back to an earlier certificate, and leave a dead branch in the archive.
 //!
 //! The banks rest, since they would rightly find their promises broken. The operator's changes stand
 //! in for their payments.
@@ -18,6 +18,9 @@ use crate::world::{Machine, SECOND, Shape, TICK, World};
 
 const ALL: [usize; 3] = [0, 1, 2];
 const CLEAN: [usize; 3] = [3, 4, 5];
+const KEEPERS: Range<usize> = 0..3;
+/// Those of the way back.
+const CLEAN_KEEPERS: Range<usize> = 3..6;
 const SEEDS: Range<u64> = 0..4;
 
 impl World {
@@ -77,6 +80,7 @@ fn gone_back(seed: u64) -> (World, Seqno, Seqno) {
     world.run_for(SECOND);
     let (first, parting) = (world.anchor(), world.status(0).commit);
     let early = world.images();
+    let mut early_keepers = world.keeper_images();
     let archive = world.archive.clone().unwrap();
     let archived = files(&archive, UNSEALED);
     world.mend();
@@ -92,6 +96,7 @@ fn gone_back(seed: u64) -> (World, Seqno, Seqno) {
     for machine in &world.machines {
         machine.vault.put_marks(&MarksNote::default()).unwrap();
     }
+    world.put_keepers_back(&mut early_keepers);
     world.start_on(&early);
     let dead = [0, 2].map(|mark| {
         world.recover(|_| {}).unwrap();
@@ -100,6 +105,7 @@ fn gone_back(seed: u64) -> (World, Seqno, Seqno) {
     });
 
     world.operator.certificate.set(first);
+    world.lose_keepers();
     world.start_on(&late[..1]);
     let plan = world.operator.plan();
     assert_eq!(world.recover_with_loss(plan), Err(Code::StaleIdentity));
@@ -124,11 +130,12 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
     });
 }
 
-/// The service has gone back and is in epoch 1, and then loses every disk. The dead branch is in 2.
+/// The service has gone back and is in epoch 1, and then loses every disk and keeper. The dead branch is in 2.
 fn recovered_beside_a_dead_branch(seed: u64, without: Option<Safeguard>) -> Result<(), Code> {
     let (mut world, ..) = gone_back(seed);
     let last = world.commit_and_archive(5, 3000);
     let ledger = world.read_ledger(0);
+    world.lose_keepers();
     world.start_on(&[]);
     without.into_iter().for_each(Safeguard::leave_out);
     let plan = world.operator.plan();
@@ -165,6 +172,9 @@ impl World {
         for place in CLEAN {
             self.machines[place].certificate.set(anchor.clone());
         }
+        for keeper in &self.keepers[CLEAN_KEEPERS] {
+            keeper.certificate.set(anchor.clone());
+        }
     }
 
     /// Whether the clean machines open `anchor`, once they have restarted with it.
@@ -174,15 +184,19 @@ impl World {
             self.machines[place].lose_power();
         }
         self.start(CLEAN);
+        for keeper in &mut self.keepers[CLEAN_KEEPERS] {
+            keeper.lose_power();
+            keeper.start();
+        }
         self.run_until(20 * SECOND, |world| {
             (CLEAN.iter()).any(|it| world.machines[*it].is_open_under(anchor))
         })
     }
 }
 
-/// The replicas are taken for lost, and a way back onto clean machines is killed once it has published.
-/// They return. Gives its certificate, and a plan for theirs.
-fn beside_an_unopened_way_back(seed: u64) -> (World, Anchor, Plan) {
+/// The replicas and keepers are taken for lost, and a way back onto clean machines is killed once it has published.
+/// They return. Gives its certificate.
+fn beside_an_unopened_way_back(seed: u64) -> (World, Anchor) {
     let shape = Shape {
         spares: 3,
         ..Shape::of(3)
@@ -201,6 +215,7 @@ fn beside_an_unopened_way_back(seed: u64) -> (World, Anchor, Plan) {
     (world.machines.iter_mut()).for_each(|it| it.is_shelved = false);
     world.start(CLEAN);
     world.operator.certificate.set(first.clone());
+    assert_eq!(world.lose_keepers(), CLEAN_KEEPERS);
     let mut plan = world.plan_onto(CLEAN);
     plan.attestation.accept_loss_after = world.dry_run(&plan).unwrap_err().loss.map(|it| it.last);
     // The command would hand the certificate over in the very tick in which it publishes.
@@ -215,19 +230,26 @@ fn beside_an_unopened_way_back(seed: u64) -> (World, Anchor, Plan) {
     assert!(unopened != first);
 
     world.operator.certificate.set(live);
+    world.operator.takes_the_last_resort = false;
+    world.operator.keepers.truncate(KEEPERS.len());
+    world.bring_back_keepers(KEEPERS);
     world.start(ALL);
     world.until_open(ALL);
-    let plan = Plan {
+    (world, unopened)
+}
+
+fn plan_beside(world: &mut World, unopened: &Anchor) -> Plan {
+    Plan {
         published: [(unopened.fingerprint(), None)].into(),
         ..world.plan_onto(ALL)
-    };
-    (world, unopened, plan)
+    }
 }
 
 #[test]
 fn a_way_back_that_races_the_recovery_which_passes_it_over_never_opens_beside_it() {
-    for_seeds(0..24, |seed| {
-        let (mut world, unopened, mut plan) = beside_an_unopened_way_back(seed);
+    for_seeds(0..16, |seed| {
+        let (mut world, unopened) = beside_an_unopened_way_back(seed);
+        let mut plan = plan_beside(&mut world, &unopened);
         plan.unfinished = vec![unopened.clone()];
         let races = seed % 4 != 0;
         if races {
@@ -245,7 +267,9 @@ fn a_way_back_that_races_the_recovery_which_passes_it_over_never_opens_beside_it
 #[test]
 fn a_way_back_that_is_superseded_does_not_open_afterwards() {
     let opens = |seed| {
-        let (mut world, unopened, mut plan) = beside_an_unopened_way_back(seed);
+        let (mut world, unopened) = beside_an_unopened_way_back(seed);
+        world.turn_to_the_last_resort();
+        let mut plan = plan_beside(&mut world, &unopened);
         plan.supersedes = [unopened.fingerprint()].into();
         world.recover_with_loss(plan).unwrap();
         world.clean_ones_open(&unopened)

@@ -1,36 +1,23 @@
-//! Disasters that the old replicas cannot sign for, recovered by the runbook: two dry runs, two
-//! approvals and the command. The machines that are lost stay dark.
+//! Most replicas are lost, and the service is recovered by the runbook: a dry run, two approvals and
+//! the command. The machines that are lost stay dark.
 
 use std::ops::Range;
 
 use kedge_api::service::Service;
 use kedge_books::Change;
-use kedge_recovery::{Following, Milestone, Plan, Preview};
+use kedge_recovery::{Following, Milestone, Plan};
 use kedge_trust::{Code, Completeness, Pins, Route, Seqno};
 use rand::Rng;
 
 use super::approvals::with_approvals;
+use super::busy;
 use super::sites::four_sites;
-use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{SECOND, Shape, TICK, World, approvers};
+use crate::world::{SECOND, Shape, TICK, World, signed};
 
 const FEW_SEEDS: Range<u64> = 0..4;
 
 impl World {
-    /// Gives `plan` with the loss that a dry run names, as two operators have approved it.
-    fn approve_loss(&mut self, mut plan: Plan) -> (Plan, Preview) {
-        let refused = self.dry_run(&plan).unwrap_err();
-        assert_eq!(refused.refusal.code, Code::TooFewLedgers, "{refused}");
-        plan.attestation.accept_loss_after = Some(refused.loss.unwrap().last);
-        let preview = self.dry_run(&plan).unwrap();
-        let mut proposal = plan.proposal(&preview);
-        let approval = proposal.approval().statement;
-        (proposal.signatures).extend(approvers().map(|key| key.sign(&approval)));
-        plan.adopt(proposal);
-        (plan, preview)
-    }
-
     fn destroy(&mut self, places: &[usize]) {
         self.isolate(places);
         (places.iter()).for_each(|place| self.machines[*place].lose_power());
@@ -52,29 +39,32 @@ fn recovered_without(seed: u64, lost: &[usize], dies_after: Option<Milestone>) {
     let moment = world.random.random_range(0..200);
     world.run_for(TICK * moment);
     world.destroy(lost);
+    let file = |plan: &mut Plan| {
+        plan.spares = plan.contacts.split_off(7);
+        let site = |place: usize| ["a", "a", "a", "b", "b", "c", "c", "s", "s"][place].to_owned();
+        plan.sites = (0..9)
+            .map(|place| (format!("r{place}"), site(place)))
+            .collect();
+    };
     let mut plan = world.operator.plan();
-    plan.spares = plan.contacts.split_off(7);
-    let site = |place: usize| ["a", "a", "a", "b", "b", "c", "c", "s", "s"][place].to_owned();
-    plan.sites = (0..9)
-        .map(|place| (format!("r{place}"), site(place)))
-        .collect();
-    let (plan, preview) = world.approve_loss(plan);
+    file(&mut plan);
+    let preview = world.dry_run(&plan).unwrap();
+    let approval = signed(plan.proposal(&preview));
+    plan.adopt(approval.clone());
     let left = Vec::from_iter((0..9).filter(|place| !lost.contains(place)));
     let mut onto = Vec::from_iter(preview.onto.iter().map(|member| member.key));
     onto.sort_by_key(|key| world.machines.iter().position(|one| one.member.key == *key));
     assert_eq!(onto, world.keys(&left));
-    assert_eq!(preview.findings.following, Following::Approved);
+    assert_eq!(preview.findings.following, Following::Keepers);
 
     if dies_after.is_some() {
         world.operator.begin(plan.clone(), dies_after);
         world.expect("the command dies", |world| !world.operator.is_busy());
     }
-    let (anchor, attempt) = (world.anchor(), world.random.random());
-    let rerun = Plan {
-        anchor,
-        attempt,
-        ..plan
-    };
+    let mut rerun = world.operator.plan();
+    world.operator.recall(&mut rerun);
+    file(&mut rerun);
+    rerun.adopt(approval);
     // The command may have opened the service within the tick in which it was killed.
     if let Err(refusal) = world.recover(|plan| *plan = rerun) {
         assert!(
@@ -87,8 +77,8 @@ fn recovered_without(seed: u64, lost: &[usize], dies_after: Option<Milestone>) {
     for place in left {
         let from = Some(held.fingerprint());
         let lineage = world.insist([place], |replica| async move { replica.lineage(from) });
-        let Ok(Route::Approved(step)) = lineage.verify(&held, &Pins::default()) else {
-            panic!("r{place} shows no approved successor");
+        let Ok(Route::Signed(step)) = lineage.verify(&held, &Pins::default()) else {
+            panic!("r{place} shows no signed successor");
         };
         assert_eq!(*step.anchor(), world.anchor());
     }
@@ -119,7 +109,7 @@ fn an_approved_recovery_that_dies_at_any_step_is_finished_under_the_same_approva
 
 #[test]
 fn a_record_whose_disks_are_then_emptied_is_still_signed_and_followed() {
-    for_seeds(SEEDS, |seed| {
+    for_seeds(FEW_SEEDS, |seed| {
         let mut world = busy(seed, 7);
         let (plan, step) = (
             world.operator.plan(),
@@ -154,6 +144,7 @@ fn a_clones_history_in_the_archive_gives_way_to_a_real_disk() {
         world.run_for(2 * SECOND);
         let parting = world.status(0).commit;
         let images = Vec::from_iter(world.machines.iter().map(|one| one.disk.backup()));
+        let mut keeper_images = world.keeper_images();
         // The images run for a test, in which they elect more often and do more.
         for round in 1..4 {
             world.cut_all_power();
@@ -166,6 +157,7 @@ fn a_clones_history_in_the_archive_gives_way_to_a_real_disk() {
         for (machine, image) in world.machines.iter_mut().zip(images) {
             machine.swap_disk(image);
         }
+        world.put_keepers_back(&mut keeper_images);
         world.start(0..3);
         world.banks.resume();
         world.until_acknowledged(3);
@@ -174,6 +166,7 @@ fn a_clones_history_in_the_archive_gives_way_to_a_real_disk() {
         world.run_for(2 * SECOND);
 
         world.cut_all_power();
+        world.lose_keepers();
         (1..3).for_each(|place| world.machines[place].empty_disk());
         world.start(0..3);
         let mut plan = world.operator.plan();

@@ -3,15 +3,17 @@
 //! Here the seed is the number of that write. Each story returns whether the procedure reached it,
 //! and the last seed must lie beyond its end, which shows that no write was left out.
 
+use kedge_api::service::Status;
 use kedge_recovery::Milestone;
 use kedge_trust::{Format, Seqno};
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{Shape, WAIT_TIMEOUT, World};
+use crate::world::{Machine, Shape, WAIT_TIMEOUT, World};
 
 /// The one world whose writes are counted.
 const WORLD: u64 = 1;
+const ALL: [usize; 3] = [0, 1, 2];
 
 /// Tries the first `usual` writes, and more for as long as the procedure reaches them: how many it
 /// has depends on how the world's timing divides payments into blocks and segments.
@@ -34,52 +36,68 @@ fn for_every_write(usual: u64, story: impl Fn(u64) -> bool + Sync) {
     );
 }
 
+/// Places among the world's machines and keepers.
+struct Victims<'a>(&'a [usize], &'a [usize]);
+
+impl Victims<'_> {
+    fn doom(&self, world: &World, writes: u64) {
+        (self.0.iter()).for_each(|place| world.machines[*place].disk.fail_after(writes));
+        (self.1.iter()).for_each(|place| world.keepers[*place].disk.fail_after(writes));
+    }
+
+    /// `None` for each that has failed.
+    fn statuses(&self, world: &World) -> Vec<Option<Status>> {
+        let machines = self.0.iter().map(|place| world.machines[*place].status());
+        let keepers = self.1.iter().map(|place| world.keepers[*place].status());
+        machines.chain(keepers).collect()
+    }
+}
+
 /// Dooms the disks of `victims`, and runs until each has failed or has a snapshot from `seqno` on.
 /// Says whether any failed.
-fn interrupt(world: &mut World, victims: &[usize], writes: u64, seqno: Seqno) -> bool {
-    victims
-        .iter()
-        .for_each(|place| world.machines[*place].disk.fail_after(writes));
+fn interrupt(world: &mut World, victims: &Victims, writes: u64, seqno: Seqno) -> bool {
+    victims.doom(world, writes);
     let is_over = |world: &World| {
-        let mut statuses = victims
-            .iter()
-            .filter_map(|place| world.machines[*place].status());
+        let mut statuses = victims.statuses(world).into_iter().flatten();
         statuses.all(|status| status.snapshot_seqno >= Some(seqno))
     };
     let is_over = world.run_until(WAIT_TIMEOUT / 10, is_over);
-    let has_failed = victims
-        .iter()
-        .any(|place| !world.machines[*place].is_running());
+    let has_failed = victims.statuses(world).iter().any(Option::is_none);
     assert!(is_over || has_failed, "{}", world.describe());
     has_failed
 }
 
 /// From the fence to the first snapshot under the new identity. The last replica's disk is empty.
-fn recovery(victims: &[usize], writes: u64) -> bool {
-    let mut world = busy(WORLD, 5);
+fn recovery(victims: Victims, writes: u64) -> bool {
+    let mut world = busy(WORLD, 3);
     world.come_to_rest();
-    world.machines[4].empty_disk();
-    world.start([4]);
+    world.machines[2].empty_disk();
+    world.start([2]);
     let (end, plan) = (world.status(0).commit, world.operator.plan());
     world.operator.begin(plan, None);
-    let was_reached = interrupt(&mut world, victims, writes, end);
+    let was_reached = interrupt(&mut world, &victims, writes, end);
     world.finish();
     was_reached
 }
 
 #[test]
 fn a_recovery_survives_a_power_loss_at_every_write_of_a_holder() {
-    for_every_write(100, |writes| recovery(&[0], writes));
+    for_every_write(100, |writes| recovery(Victims(&[0], &[]), writes));
 }
 
 #[test]
 fn a_recovery_survives_a_power_loss_at_every_write_of_an_empty_replica() {
-    for_every_write(170, |writes| recovery(&[4], writes));
+    for_every_write(170, |writes| recovery(Victims(&[2], &[]), writes));
 }
 
 #[test]
 fn a_recovery_survives_a_power_loss_at_every_write_of_all_replicas() {
-    for_every_write(170, |writes| recovery(&[0, 1, 2, 3, 4], writes));
+    for_every_write(170, |writes| recovery(Victims(&ALL, &[]), writes));
+}
+
+#[test]
+fn a_recovery_survives_a_power_loss_at_every_write_of_all_keepers() {
+    for_every_write(70, |writes| recovery(Victims(&[], &ALL), writes));
 }
 
 #[test]
@@ -91,7 +109,7 @@ fn a_recovery_that_dies_at_each_step_in_turn_is_finished_by_the_next() {
             let plan = world.operator.plan();
             world.operator.begin(plan, Some(milestone));
             world.expect("the command dies", |world| !world.operator.is_busy());
-            world.cut_all_power();
+            world.cut_power_everywhere();
             world.start(0..7);
         }
         world.finish();
@@ -111,51 +129,47 @@ fn snapshotting_survives_a_power_loss_at_every_write_of_all_replicas() {
         );
         world.until_acknowledged(70);
         let next = world.banks.record.known_committed().next();
-        let was_reached = interrupt(&mut world, &[0, 1, 2], writes, next);
+        let was_reached = interrupt(&mut world, &Victims(&ALL, &[]), writes, next);
         world.finish();
         was_reached
     });
 }
 
-/// From the first start on the disks of release 0.1.0 to the first snapshot in format 2.
-fn upgrade(victims: &[usize], writes: u64) -> bool {
+/// From the first start on the disks of release 0.1.0, through the last resort, to the first snapshot
+/// in today's format.
+fn upgrade(victims: Victims, writes: u64) -> bool {
     let mut world = World::released(WORLD);
     let next = world.banks.record.known_committed().next();
     world.banks.resume();
-    victims
-        .iter()
-        .for_each(|place| world.machines[*place].disk.fail_after(writes));
-    world.start(0..3);
-    let is_upgraded = |world: &World, place: &usize| {
-        let status = world.machines[*place].status();
-        status.is_some_and(|status| {
-            status.format == Some(Format::V2) && status.snapshot_seqno > Some(next)
-        })
+    victims.doom(&world, writes);
+    world.machines.iter_mut().for_each(Machine::start_on_hold);
+    let plan = world.operator.plan();
+    world.operator.begin(plan, None);
+    let is_upgraded = |status: &Option<Status>| {
+        (status.iter()).any(|it| it.storage_format == Some(Format::V4.into()) && it.snapshot_seqno > Some(next))
     };
-    let has_failed = |world: &World| {
-        victims
-            .iter()
-            .any(|place| !world.machines[*place].is_running())
-    };
+    let has_failed = |world: &World| victims.statuses(world).iter().any(Option::is_none);
     world.expect("the upgrade ends or is cut short", |world| {
-        has_failed(world) || victims.iter().all(|place| is_upgraded(world, place))
+        has_failed(world) || victims.statuses(world).iter().all(is_upgraded)
     });
     let was_reached = has_failed(&world);
     world.cut_all_power();
-    world.mend();
-    world.expect("every replica has a snapshot in format 2", |world| {
-        (0..3).all(|place| is_upgraded(world, &place))
-    });
+    if world.anchor() == world.first_anchor {
+        world.machines.iter_mut().for_each(Machine::start_on_hold);
+    }
     world.finish();
+    world.expect("every replica has a snapshot in format 4", |world| {
+        (world.machines.iter()).all(|it| is_upgraded(&it.status()))
+    });
     was_reached
 }
 
 #[test]
 fn an_upgrade_survives_a_power_loss_at_every_write_of_one_replica() {
-    (0..3).for_each(|place| for_every_write(60, |writes| upgrade(&[place], writes)));
+    for_every_write(170, |writes| upgrade(Victims(&[0], &[]), writes));
 }
 
 #[test]
 fn an_upgrade_survives_a_power_loss_at_every_write_of_all_replicas() {
-    for_every_write(60, |writes| upgrade(&[0, 1, 2], writes));
+    for_every_write(170, |writes| upgrade(Victims(&ALL, &[]), writes));
 }

@@ -8,7 +8,6 @@ use crate::world::{SECOND, Shape, World};
 fn a_spare_whose_disk_hangs_after_the_look_gives_its_seat_to_another() {
     for_seeds(0..4, |seed| {
         let shape = Shape {
-            keepers: 3,
             spares: 4,
             ..Shape::of(3)
         };

@@ -51,12 +51,13 @@ fn a_rolled_back_holder_and_the_three_that_lag_elect_nobody() {
 }
 
 #[test]
-fn a_recovery_finds_the_payments_although_one_holder_was_rolled_back() {
+fn the_last_resort_finds_the_payments_although_one_holder_was_rolled_back() {
     for_seeds(SEEDS, |seed| {
         let mut world = busy(seed, 7);
         let backups: Vec<_> = world.machines.iter().map(|one| one.disk.backup()).collect();
         let (holders, lagging) = four_hold_more(&mut world);
         world.cut_all_power();
+        world.lose_keepers();
         world.machines[holders[0]].swap_disk(backups[holders[0]].clone());
         world.net.heal();
         world.start(lagging.into_iter().chain([holders[0]]));
@@ -69,7 +70,7 @@ fn a_recovery_finds_the_payments_although_one_holder_was_rolled_back() {
 }
 
 /// A disk with the newest payments starts from an old snapshot while cut off, loses power at some
-/// write, and is then the only one with them that a recovery finds.
+/// write, and is then the only one with them that the last resort finds.
 #[test]
 fn newer_entries_survive_a_restart_from_an_old_snapshot() {
     for_seeds(0..24, |seed| {
@@ -90,12 +91,11 @@ fn newer_entries_survive_a_restart_from_an_old_snapshot() {
         world.machines[witness].lose_power();
 
         world.net.heal();
+        world.lose_keepers();
         world.machines[holders[0]].empty_disk();
         world.start(lagging.into_iter().chain([witness, holders[0]]));
-        let report = world
-            .recover(|plan| plan.attestation.disks_intact = true)
-            .unwrap();
-        assert!(report.seqno >= world.banks.record.known_committed());
+        let plan = world.operator.plan();
+        world.recover_with_loss(plan).unwrap();
         world.finish();
     });
 }
@@ -124,6 +124,9 @@ fn a_recovery_does_without_a_segment_that_only_one_replica_had_sealed() {
             .map(|file| file.name);
         let sealed = names.rfind(|name| matches!(name, SegmentName::Sealed { .. }));
         disk.remove(&sealed.unwrap().to_string()).unwrap();
+        if seed % 2 == 1 {
+            world.lose_keepers();
+        }
 
         world.start(0..3);
         world.recover(|_| {}).unwrap();

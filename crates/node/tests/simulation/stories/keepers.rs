@@ -1,4 +1,4 @@
-//! With keepers, nothing that becomes of the operator's machines loses a payment or gives a false
+//! Nothing that becomes of the operator's machines loses a payment or gives a false
 //! answer. No recovery here has a flag for a loss.
 
 use std::ops::Range;

@@ -20,8 +20,7 @@ fn a_removal_before_a_latecomer_has_caught_up_can_need_the_operator() {
         let mut world = recovered_without_one(seed);
         assert!(is_excused_after_a_removal_and_a_power_loss(&mut world));
         world.assert_closed();
-        let recovered = world.recover(|plan| plan.attestation.disks_intact = true);
-        recovered.unwrap();
+        world.recover(|_| {}).unwrap();
         world.finish();
     });
 }

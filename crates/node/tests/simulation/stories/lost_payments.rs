@@ -1,4 +1,5 @@
-//! More disks are rolled back than the service survives. The loss must be loud.
+//! Most replicas are rolled back, and every keeper with them. The loss must be loud, and only the last
+//! resort goes on from it.
 //!
 //! The banks rest, since they would rightly find their promises broken. The operator's changes stand
 //! in for their payments.
@@ -15,6 +16,13 @@ use crate::runner::for_seeds;
 use crate::world::{Machine, OPERATOR, SECOND, Shape, World};
 
 impl World {
+    #[track_caller]
+    fn be_sent_to_the_last_resort(&mut self) {
+        let refusal = self.recover(|_| {}).unwrap_err();
+        assert!(refusal.message.contains("--without-keepers"), "{refusal}");
+        self.turn_to_the_last_resort();
+    }
+
     /// Commits `count` transactions that differ with `mark`, and gives the last seqno.
     pub(super) fn commit_changes(&mut self, side: &[usize], count: u64, mark: u64) -> Seqno {
         for change in 0..count {
@@ -43,6 +51,7 @@ fn good_disks_that_return_keep_what_was_committed_and_stop_the_service() {
         world.come_to_rest();
         let (everyone, fork) = (world.by_rank(), world.status(0).commit);
         let backups: Vec<_> = world.machines.iter().map(|one| one.disk.backup()).collect();
+        let mut keepers = world.keeper_images();
         if reuses_term {
             world.machines.iter_mut().for_each(Machine::kill);
             world.start(0..7);
@@ -55,6 +64,7 @@ fn good_disks_that_return_keep_what_was_committed_and_stop_the_service() {
         for &place in forgetful {
             world.machines[place].put_back(backups[place].backup());
         }
+        world.put_keepers_back(&mut keepers);
         world.start(forgetful.to_vec());
         world.until_open(forgetful.to_vec());
         world.commit_changes(forgetful, added, 2);
@@ -78,9 +88,8 @@ fn good_disks_that_return_keep_what_was_committed_and_stop_the_service() {
             assert_eq!(log.unwrap().last_seqno(), committed);
         }
 
-        let refusal = world
-            .recover(|plan| plan.attestation.disks_intact = true)
-            .unwrap_err();
+        world.be_sent_to_the_last_resort();
+        let refusal = world.recover(|_| {}).unwrap_err();
         assert_eq!(refusal.code, Code::TooFewLedgers);
         assert!(
             refusal
@@ -109,12 +118,14 @@ fn good_disks_that_return_after_a_recovery_stop_the_service_and_keep_what_it_los
         world.come_to_rest();
         let (everyone, fork) = (world.by_rank(), world.status(0).commit);
         let backups: Vec<_> = world.machines.iter().map(|one| one.disk.backup()).collect();
+        let mut keepers = world.keeper_images();
         let committed = world.commit_changes(&everyone, lost, 0);
         let (forgetful, good) = everyone.split_at(5);
         good.iter().for_each(|place| world.machines[*place].kill());
         for &place in forgetful {
             world.machines[place].put_back(backups[place].backup());
         }
+        world.put_keepers_back(&mut keepers);
         world.start(forgetful.to_vec());
         world.until_open(forgetful.to_vec());
         world.commit_changes(forgetful, added, 2);
@@ -131,10 +142,16 @@ fn good_disks_that_return_after_a_recovery_stop_the_service_and_keep_what_it_los
         world.mend();
         world.expect("every replica stops, and names the seqno", |world| {
             (0..7).map(|place| world.status(place)).all(|status| {
-                let names_it = |alarm: &String| alarm.contains(&format!("from seqno {fork} "));
+                // One that has loaded no directory yet does not speak of keepers.
+                let ways = [
+                    format!("follows seqno {fork}."),
+                    format!("from seqno {fork} "),
+                ];
+                let names_it = |alarm: &String| ways.iter().any(|it| alarm.contains(it));
                 status.state == Readiness::Recovering && status.alarms.iter().any(names_it)
             })
         });
+        world.be_sent_to_the_last_resort();
         assert_eq!(world.recover(|_| {}).unwrap_err().code, Code::TooFewLedgers);
         let accept = |plan: &mut kedge_recovery::Plan| {
             plan.attestation.accept_loss_after = Some(fork);
@@ -181,11 +198,13 @@ fn a_history_is_told_from_its_twin_by_its_root() {
         world.come_to_rest();
         let fork = world.status(0).commit;
         let backups: Vec<_> = world.machines.iter().map(|one| one.disk.backup()).collect();
-        let run = |world: &mut World, side: &[usize], mark: u64| {
+        let mut keepers = world.keeper_images();
+        let mut run = |world: &mut World, side: &[usize], mark: u64| {
             world.machines.iter_mut().for_each(Machine::kill);
             for &place in side {
                 world.machines[place].put_back(backups[place].backup());
             }
+            world.put_keepers_back(&mut keepers);
             world.start(side.to_vec());
             world.until_open(side.to_vec());
             world.commit_changes(side, 3, 9_000 + mark);
@@ -200,6 +219,7 @@ fn a_history_is_told_from_its_twin_by_its_root() {
             (0..7).all(|place| world.status(place).state == Readiness::Recovering)
         });
 
+        world.be_sent_to_the_last_resort();
         let choose = |plan: &mut kedge_recovery::Plan| {
             (plan.floor, plan.attestation.accept_loss_after) = (Some(first.end), Some(fork));
         };

@@ -32,7 +32,7 @@ use kedge_api::service::{Role, Status};
 
 use crate::world::{Machine, SECOND, Shape, World};
 
-pub use sites::{SITES, four_sites};
+pub use sites::four_sites;
 pub use unattended::unattended;
 
 const SEEDS: std::ops::Range<u64> = 0..8;
@@ -59,6 +59,13 @@ impl World {
 
     fn cut_all_power(&mut self) {
         self.machines.iter_mut().for_each(Machine::lose_power);
+    }
+
+    /// The keepers lose theirs too, and are the first to start again.
+    fn cut_power_everywhere(&mut self) {
+        self.cut_all_power();
+        self.keepers.iter_mut().for_each(Machine::lose_power);
+        self.keepers.iter_mut().for_each(Machine::start);
     }
 
     /// Stops the banks, and lets the replicas write all that was acknowledged.

@@ -71,8 +71,8 @@ fn disks_from_before_a_change_of_the_voters_elect_nobody() {
     assert!(!lead.contains(&false));
 }
 
-/// Says whether three replicas elect a leader when they return from a disaster that the service
-/// survived on its spares.
+/// Says whether three replicas elect a leader when they and their keepers return from a disaster,
+/// after which the last resort went on with the spares.
 fn return_after_a_recovery_on_the_spares(seed: u64) -> bool {
     let shape = Shape {
         spares: 3,
@@ -87,10 +87,12 @@ fn return_after_a_recovery_on_the_spares(seed: u64) -> bool {
     world.come_to_rest();
     world.banks.stop_reading();
     (0..3).for_each(|place| world.machines[place].lose_power());
+    world.lose_keepers();
     let last = world.status(3).commit;
     let recovered = world.recover(|plan| plan.attestation.accept_loss_after = Some(last));
     recovered.unwrap();
     world.until_open(3..6);
+    world.bring_back_keepers(0..3);
     world.start(0..3);
     world.comes_to_lead(&[0, 1, 2])
 }
@@ -105,8 +107,8 @@ fn lost_replicas_that_return_take_their_spares_word_that_the_identity_has_ended(
     assert!(!lead.contains(&false));
 }
 
-/// Says whether three replicas elect a leader when they return from a disaster, after which an
-/// `operator` recovered the service from the archive onto machines that they never knew.
+/// Says whether three replicas elect a leader when they and their keepers return from a disaster, after
+/// which an `operator` recovered the service from the archive onto machines that they never knew.
 fn return_after_a_recovery_elsewhere(seed: u64, operator: OwnKey) -> bool {
     let shape = Shape {
         spares: 3,
@@ -121,12 +123,14 @@ fn return_after_a_recovery_elsewhere(seed: u64, operator: OwnKey) -> bool {
     world.banks.stop_reading();
     world.run_for(15 * SECOND);
     (0..3).for_each(|place| world.machines[place].lose_power());
+    world.lose_keepers();
     let mut plan = world.operator.plan();
     (plan.replicas, plan.own_key) = (Some(plan.contacts[3..].to_vec()), Some(operator.into()));
     world.recover_with_loss(plan).unwrap();
     world.until_open(3..6);
     world.run_for(SECOND);
-    world.isolate(&[0, 1, 2]);
+    world.cut_off(&[0, 1, 2], 0..3);
+    world.bring_back_keepers(0..3);
     world.start(0..3);
     world.comes_to_lead(&[0, 1, 2])
 }

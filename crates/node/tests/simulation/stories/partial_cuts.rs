@@ -40,16 +40,17 @@ fn a_leader_whose_majority_rests_on_a_hung_disk_hands_over() {
 }
 
 #[test]
-fn a_leader_that_reaches_too_few_sites_hands_over_to_one_that_reaches_enough() {
+fn a_leader_that_reaches_too_few_keepers_hands_over_to_one_that_reaches_enough() {
     for_seeds(0..4, |seed| {
         let mut world = four_sites(seed);
-        // The leader keeps a majority, and the third site is the only one that it loses besides the spares.
-        let (own, lost): (&[usize], &[usize]) = match world.by_rank()[0] {
-            0..3 => (&[0, 1, 2], &[5, 6, 7, 8]),
-            3..5 => (&[3, 4], &[5, 6, 7, 8]),
-            _ => (&[5, 6], &[3, 4, 7, 8]),
-        };
-        world.cut(own, lost);
+        // The leader keeps every replica, and its whole site loses two keepers.
+        let leader = world.by_rank()[0];
+        let (_, site) = (SITES.into_iter())
+            .find(|(_, site)| site.contains(&leader))
+            .unwrap();
+        let (own, lost) = (world.keys(&Vec::from_iter(site)), world.keeper_keys(0..2));
+        world.block(&own, &lost);
+        world.block(&lost, &own);
         world.run_for(SECOND);
         world.until_acknowledged(10);
         world.finish();
@@ -84,11 +85,7 @@ fn a_leader_whose_whole_site_takes_no_calls_hands_over_to_another_site() {
 fn a_recovery_gets_past_a_replica_that_only_the_operator_reaches() {
     for_seeds(0..10, |seed| {
         let (alone, is_cut_later) = (seed as usize % 5, seed >= 5);
-        let shape = Shape {
-            keepers: 3,
-            ..Shape::of(5)
-        };
-        let mut world = under_load(seed, shape);
+        let mut world = under_load(seed, Shape::of(5));
         let plan = world.operator.plan();
         let run = world.operator.begin(plan, None);
         if is_cut_later {

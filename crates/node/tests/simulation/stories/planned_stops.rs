@@ -139,7 +139,6 @@ fn a_disk_that_is_rolled_back_past_its_fence_has_no_token() {
         world.start([returning]);
         world.run_for(SECOND);
         let mut plan = world.operator.plan();
-        plan.attestation.disks_intact = true;
         plan.replicas = Some(
             ranks[1..]
                 .iter()
@@ -191,9 +190,8 @@ fn a_deposed_leader_honours_no_token() {
 }
 
 /// A follower stops and is imaged, and is fenced with three others as a bare majority. The image is
-/// put back beside the leader and the last two, who hear from nobody else. Says whether the recovery
-/// went ahead, and whether those four then acknowledge anything.
-fn image_a_stopped_follower(seed: u64, cut_off_first: bool) -> (bool, bool) {
+/// put back beside the leader and the last two, who hear from nobody else. Says whether it serves.
+fn image_a_stopped_follower(seed: u64, cut_off_first: bool) -> bool {
     let mut world = busy(seed, 7);
     let ranks = world.by_rank();
     let (stalled, imaged) = (&ranks[..3], ranks[3]);
@@ -214,9 +212,7 @@ fn image_a_stopped_follower(seed: u64, cut_off_first: bool) -> (bool, bool) {
         .iter()
         .map(|place| world.machines[*place].member.clone());
     let onto = onto.collect();
-    let recovered = world.recover(|plan| {
-        (plan.attestation.disks_intact, plan.replicas) = (true, Some(onto));
-    });
+    world.recover(|plan| plan.replicas = Some(onto)).unwrap();
 
     ranks[4..]
         .iter()
@@ -226,15 +222,14 @@ fn image_a_stopped_follower(seed: u64, cut_off_first: bool) -> (bool, bool) {
     machine.vault = image.1.into();
     machine.certificate.set(image.2);
     world.start(ranks[..4].iter().copied());
-    let revives = world.run_until(8 * SECOND, |world| world.status(imaged).serves());
-    (recovered.is_ok(), revives)
+    world.run_until(8 * SECOND, |world| world.status(imaged).serves())
 }
 
 #[test]
 fn an_image_of_a_stopped_replica_does_not_revive_an_identity_that_a_recovery_ended() {
     for_seeds(SEEDS, |seed| {
-        assert_eq!(image_a_stopped_follower(seed, false), (true, false));
-        // Its leader needed it, so no recovery may take that identity for ended.
-        assert_eq!(image_a_stopped_follower(seed, true), (false, true));
+        assert!(!image_a_stopped_follower(seed, false));
+        // Its leader needed it, and holds its token.
+        assert!(!image_a_stopped_follower(seed, true));
     });
 }

@@ -13,7 +13,7 @@ fn the_service_restarts_by_itself_after_all_lose_power_under_load() {
         let mut world = busy(seed, 7);
         let anchor = world.anchor();
         for requests in 1..=5 {
-            world.cut_all_power();
+            world.cut_power_everywhere();
             world.start(0..7);
             world.until_acknowledged(7 * requests);
         }

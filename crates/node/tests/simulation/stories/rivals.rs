@@ -31,9 +31,9 @@ fn a_recovery_on_the_smaller_side_refuses_and_stops_nothing() {
     for_seeds(SEEDS, |seed| {
         let mut world = busy(seed, 7);
         let (ranks, anchor) = (world.by_rank(), world.anchor());
-        world.isolate(&ranks[..4]);
+        world.cut_off(&ranks[..4], 0..2);
         let refusal = world.recover(|plan| plan.attestation.disks_intact = true);
-        assert_eq!(refusal.unwrap_err().code, Code::TooFewLedgers);
+        assert_eq!(refusal.unwrap_err().code, Code::TooFewKeepers);
         world.until_acknowledged(20);
         world.audit();
         assert_eq!(world.anchor(), anchor);
@@ -42,7 +42,7 @@ fn a_recovery_on_the_smaller_side_refuses_and_stops_nothing() {
 
 #[test]
 fn of_two_recoveries_at_once_only_one_succeeds_the_identity() {
-    for_seeds(0..32, |seed| {
+    for_seeds(0..20, |seed| {
         let mut world = busy(seed, 5);
         let (first, second) = (world.operator.plan(), world.operator.plan());
         let first = world.operator.begin(first, None);

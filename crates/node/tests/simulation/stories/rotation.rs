@@ -1,4 +1,5 @@
-//! The power fails everywhere in the instant that a change of keys or replicas is acknowledged.
+//! The power fails everywhere in the instant that a change of keys or replicas is acknowledged. In odd
+//! seeds the keepers do not come back.
 
 use std::time::Duration;
 
@@ -25,15 +26,20 @@ impl World {
         while !task.is_finished() {
             self.step();
         }
-        self.cut_all_power();
+        self.cut_power_everywhere();
         assert!(matches!(
             task.outcome(),
             Outcome::Done(Ok(Reply::Changes(Ok(_))))
         ));
     }
 
-    /// Starts every replica so that it waits for a recovery, and learns nothing meanwhile.
-    fn start_on_hold(&mut self) {
+    /// Starts every replica so that it waits for a recovery, and learns nothing meanwhile. New keepers
+    /// are prepared for the `operator`.
+    fn start_on_hold(&mut self, seed: u64, operator: Fingerprint) {
+        self.operator.key = operator;
+        if seed % 2 == 1 {
+            self.lose_keepers();
+        }
         self.machines
             .iter_mut()
             .for_each(|machine| machine.start_on_hold());
@@ -51,7 +57,7 @@ fn rotate(seed: u64) -> (World, [Result<(), Code>; 2]) {
         Change::AddOperator { key: NEXT },
         Change::RevokeKey { key: OPERATOR },
     ]);
-    world.start_on_hold();
+    world.start_on_hold(seed, NEXT);
     let outcomes = [OPERATOR, NEXT].map(|key| {
         world.operator.key = key;
         world.recover(|_| {}).map(drop).map_err(|why| why.code)
@@ -79,7 +85,7 @@ fn remove(seed: u64) -> (bool, bool) {
     let removed = world.by_rank()[4];
     let name = world.machines[removed].member.name.clone();
     world.change_and_cut_power(vec![Change::RemoveReplica { name: name.clone() }]);
-    world.start_on_hold();
+    world.start_on_hold(seed, OPERATOR);
 
     world.recover(|_| {}).unwrap();
     world.until_acknowledged(20);
@@ -95,19 +101,14 @@ fn a_removed_replica_is_not_admitted_again_or_given_the_new_key() {
 }
 
 #[test]
-fn leaving_a_safeguard_out_locks_the_operator_out_or_admits_the_removed_replica() {
+fn leaving_a_safeguard_out_locks_the_operator_out() {
     for safeguard in [Safeguard::LoggedKeysCount, Safeguard::PeersVouchForKeys] {
-        let is_locked_out = for_seeds(0..3, |seed| {
+        let is_locked_out = for_seeds(0..6, |seed| {
             safeguard.leave_out();
             rotate(seed).1[1].is_err()
         });
         assert!(is_locked_out.contains(&true), "{safeguard:?}");
     }
-    let outcomes = for_seeds(0..3, |seed| {
-        Safeguard::DirectoryNamesReplicas.leave_out();
-        remove(seed)
-    });
-    assert!(outcomes.contains(&(true, true)), "{outcomes:?}");
 }
 
 /// A replica sleeps through its removal and a change of the operator's key, and then runs again.
@@ -137,14 +138,17 @@ fn recover_beside_a_removed_replica(seed: u64, wait: Duration) -> Result<(), Cod
         (0..3).all(|place| world.status(place).unarchived == Some(0))
     });
     world.cut_all_power();
-    (seed as usize % 2..3).for_each(|place| world.machines[place].empty_disk());
-    world.start_on_hold();
+    (seed as usize / 2 % 2..3).for_each(|place| world.machines[place].empty_disk());
+    world.start_on_hold(seed, NEXT);
     if !wait.is_zero() {
         world.run_for(wait);
     }
 
     let plan = world.operator.plan();
-    world.recover_with_loss(plan)?;
+    match plan.without_keepers {
+        true => world.recover_with_loss(plan).map(drop)?,
+        false => world.recover(|_| {}).map(drop).map_err(|why| why.code)?,
+    }
     world.until_open(0..3);
     assert_eq!(world.status(0).voters, ["r0", "r1", "r2"]);
     world.banks.resume();
@@ -162,7 +166,7 @@ fn a_removed_replica_that_still_runs_has_no_veto() {
     for_seeds(0..2, |seed| {
         Safeguard::RemovedReplicasHaveNoVeto.leave_out();
         // If a search names it to the others before it has started, they vouch for the key.
-        let outcome = recover_beside_a_removed_replica(seed, SECOND);
+        let outcome = recover_beside_a_removed_replica(2 * seed + 1, SECOND);
         assert_eq!(outcome, Err(Code::NotAdmitted));
     });
 }

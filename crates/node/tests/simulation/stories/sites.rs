@@ -1,4 +1,4 @@
-//! Sites of three, two and two replicas, and two spares in a fourth. A payment needs three sites.
+//! Sites of three, two and two replicas, and two spares in a fourth.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use kedge_node::host::Vault;
 use kedge_node::replica::Replica;
 use kedge_protocol::{Connection, FetchKey, Request as _, Submit};
 use kedge_restore::own_log;
+use kedge_store::MemoryDisk;
 use kedge_trust::{Code, Seqno};
 use rand::Rng;
 
@@ -37,7 +38,6 @@ pub fn four_sites(seed: u64) -> World {
             site: site.into(),
         }));
     }
-    changes.push(Change::SitesNeeded(3));
     world.change(&NEAR, changes);
     world.until_open(0..9);
     world.until_acknowledged(30);
@@ -49,9 +49,12 @@ impl World {
         (places.into_iter()).for_each(|place| self.machines[place].lose_power());
     }
 
-    fn synced(&self, place: usize) -> Seqno {
-        let log = own_log(&self.machines[place].disk.backup(), &self.anchor());
-        log.unwrap().last_seqno()
+    /// How much a majority of the keepers has on its disks.
+    fn kept(&self) -> Seqno {
+        let log = |disk: &MemoryDisk| own_log(&disk.backup(), &self.anchor()).unwrap();
+        let mut ends = Vec::from_iter(self.keepers.iter().map(|it| log(&it.disk).last_seqno()));
+        ends.sort();
+        ends[ends.len() / 2]
     }
 
     fn answers_a_read(&mut self, place: usize) -> bool {
@@ -66,7 +69,7 @@ impl World {
 }
 
 #[test]
-fn two_sites_that_are_cut_off_answer_nothing_that_the_others_lack() {
+fn two_sites_that_are_cut_off_answer_nothing_that_the_keepers_lack() {
     for_seeds(SEEDS, |seed| {
         let mut world = four_sites(seed);
         let moment = world.random.random_range(0..200);
@@ -78,11 +81,10 @@ fn two_sites_that_are_cut_off_answer_nothing_that_the_others_lack() {
         world.assert_closed();
         assert!(!NEAR.into_iter().any(|place| world.answers_a_read(place)));
         let said = world.status(world.leader().unwrap()).message.unwrap();
-        assert!(said.contains("needs 3 sites"), "{said}");
+        assert!(said.contains("keepers"), "{said}");
 
-        world.kill(5..9);
         let applied = NEAR.map(|place| world.status(place).commit);
-        let kept = (5..9).map(|place| world.synced(place)).max();
+        let kept = Some(world.kept());
         assert!(applied.into_iter().max() <= kept, "{applied:?} {kept:?}");
         world.finish();
     });
@@ -129,7 +131,7 @@ fn a_spare_is_warm_without_the_key_and_gets_it_only_as_a_replica() {
             let leader = Connection::new(network.clone(), leader.clone());
             let change = Submit(
                 OPERATOR,
-                vec![Request::Changes(vec![Change::SitesNeeded(1)])],
+                vec![Request::Changes(vec![Change::SnapshotEvery(70)])],
                 None,
                 None,
             );
@@ -190,19 +192,20 @@ fn another_site_leads_within_half_a_second_of_the_leaders_going_dark() {
 }
 
 #[test]
-fn through_random_faults_all_that_is_applied_anywhere_is_held_in_three_sites() {
+fn through_random_faults_all_that_is_applied_anywhere_is_held_by_most_keepers() {
     for_seeds(SEEDS, |seed| {
         let mut world = four_sites(seed);
         for _ in 0..25 {
             let (_, site) = SITES[world.random.random_range(0..SITES.len())].clone();
             let (one, leader) = (world.random.random_range(0..9), world.leader());
-            match world.random.random_range(0..9) {
+            match world.random.random_range(0..10) {
                 0 => world.kill(site),
                 1 => world.kill(leader),
                 2 => world.machines[one].stop(),
                 3 => site.for_each(|place| world.machines[place].pause()),
                 4 => world.isolate(&Vec::from_iter(site)),
                 5 => world.isolate(&NEAR),
+                6 => world.isolate_keepers(&[one % 3]),
                 _ => world.mend(),
             }
             let span = TICK * world.random.random_range(1..700);
@@ -212,11 +215,7 @@ fn through_random_faults_all_that_is_applied_anywhere_is_held_in_three_sites() {
                 .map(|status| status.commit)
                 .max()
                 .unwrap_or_default();
-            let holds = |place: usize| world.synced(place) >= applied;
-            let holding = SITES
-                .into_iter()
-                .filter(|(_, site)| site.clone().any(holds));
-            assert!(holding.count() >= 3, "{}", world.describe());
+            assert!(world.kept() >= applied, "{}", world.describe());
         }
         world.mend();
         world.run_for(3 * SECOND);
@@ -241,7 +240,6 @@ fn a_new_identity_opens_on_its_first_roll_call_wherever_that_is_called() {
     });
 }
 
-/// The new leader takes the spares in first, and that change waits for the site that is late.
 #[test]
 fn a_site_that_is_a_little_late_for_an_opening_delays_it_no_more_than_that() {
     for_seeds(SEEDS, |seed| {

@@ -6,8 +6,8 @@ use kedge_store::{Disk, SegmentFile, SegmentName};
 use crate::runner::for_seeds;
 use crate::world::{SECOND, Shape, World};
 
-/// The operator goes on once `is_ready` holds of every replica. Gives the world, unless the last
-/// copy of some segment was thrown away.
+/// The operator goes on once `is_ready` holds of every replica. Gives the world, unless the
+/// replicas' last copy of some segment was thrown away.
 fn replace_in_waves(seed: u64, is_ready: fn(&Status) -> bool) -> Option<World> {
     let mut world = World::new(seed, Shape::of(7));
     world.until_acknowledged(200);
@@ -30,10 +30,9 @@ fn replace_in_waves(seed: u64, is_ready: fn(&Status) -> bool) -> Option<World> {
         // One old segment is out of reach for a while, as if the links were slow.
         let (name, hidden) = (history[history.len() / 2].to_string(), "hidden");
         let rename = |world: &World, from: &str, to: &str| {
-            world
-                .machines
-                .iter()
-                .for_each(|one| _ = one.disk.rename(from, to));
+            let disks = world.machines.iter().map(|one| &one.disk);
+            let disks = disks.chain(world.keepers.iter().map(|one| &one.disk));
+            disks.for_each(|disk| _ = disk.rename(from, to));
         };
         let are_ready = |world: &World| (0..7).all(|place| is_ready(&world.status(place)));
         rename(&world, &name, hidden);

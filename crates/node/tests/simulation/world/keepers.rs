@@ -1,14 +1,16 @@
 //! The keepers' machines. They have no archive, and nobody hands them a new certificate.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use kedge_api::service::Service;
 use kedge_books::Member;
-use kedge_trust::Fingerprint;
+use kedge_node::keeper::Keeper;
+use kedge_trust::{Fingerprint, KeeperList};
 use rand::Rng;
 
 use super::machine::Surroundings;
-use super::{Machine, OPERATOR, SECOND, WAIT_TIMEOUT, World};
+use super::{Machine, SECOND, WAIT_TIMEOUT, World, invent};
 
 impl World {
     pub(super) fn add_keepers(&mut self, keepers: Vec<Member>, seeds: Vec<[u8; 32]>) {
@@ -27,10 +29,55 @@ impl World {
                 surroundings.clone(),
                 self.random.random(),
             );
-            keeper.own_seed = own_seed;
+            (keeper.own_seed, keeper.operator) = (own_seed, self.operator.key);
             self.keepers.push(keeper);
         }
-        self.operator.keepers = keepers;
+        self.operator.keepers.extend(keepers);
+    }
+
+    /// Starts new keepers with empty disks, as the operator prepares them, and gives their places.
+    pub fn prepare_keepers(&mut self, count: usize) -> Range<usize> {
+        let places = self.keepers.len()..self.keepers.len() + count;
+        let (seeds, keepers) = invent("k", places.clone(), &mut self.random);
+        self.add_keepers(keepers, seeds);
+        self.keepers[places.clone()]
+            .iter_mut()
+            .for_each(Machine::start);
+        places
+    }
+
+    /// Prepares three keepers. The operator's command is then the last resort, until one run succeeds.
+    pub fn turn_to_the_last_resort(&mut self) -> Range<usize> {
+        self.operator.takes_the_last_resort = true;
+        self.prepare_keepers(KeeperList::FEWEST)
+    }
+
+    /// Destroys every keeper, and turns to the last resort. Gives the places of the new ones.
+    pub fn lose_keepers(&mut self) -> Range<usize> {
+        self.keepers.iter_mut().for_each(Machine::shelve);
+        self.turn_to_the_last_resort()
+    }
+
+    /// These keepers were taken for lost, and were only off.
+    pub fn bring_back_keepers(&mut self, places: Range<usize>) {
+        for keeper in &mut self.keepers[places] {
+            keeper.is_shelved = false;
+            keeper.start();
+        }
+    }
+
+    pub fn keeper_images(&mut self) -> Vec<Machine<Keeper>> {
+        let keepers = self.keepers.iter_mut();
+        keepers.map(|it| it.image(self.net.clone())).collect()
+    }
+
+    /// Every keeper goes back to an image of its whole machine, which is more than the service survives.
+    pub fn put_keepers_back(&mut self, images: &mut [Machine<Keeper>]) {
+        self.keepers.iter_mut().for_each(Machine::lose_power);
+        for (keeper, image) in self.keepers.iter_mut().zip(images) {
+            *keeper = image.image(self.net.clone());
+            keeper.start();
+        }
     }
 
     pub fn keeper_keys(&self, places: impl IntoIterator<Item = usize>) -> Vec<Fingerprint> {
@@ -42,16 +89,7 @@ impl World {
 
     /// Cuts these keepers off from everyone but each other.
     pub fn isolate_keepers(&self, side: &[usize]) {
-        let mut rest = self.keeper_keys((0..self.keepers.len()).filter(|it| !side.contains(it)));
-        rest.extend(
-            self.machines
-                .iter()
-                .map(|it| it.member.key)
-                .chain([OPERATOR]),
-        );
-        let side = self.keeper_keys(side.iter().copied());
-        self.block(&side, &rest);
-        self.block(&rest, &side);
+        self.cut_off(&[], side.iter().copied());
     }
 
     /// Whether a keeper counts under the newest identity, and is not fenced.
@@ -87,9 +125,6 @@ impl World {
     /// Every listed keeper comes to count, holds the whole ledger, and can lead the first bank here.
     #[track_caller]
     pub fn check_keepers(&mut self, replicas: &[usize]) {
-        if self.keepers.is_empty() {
-            return;
-        }
         let (known, first) = (
             self.banks.record.known_committed(),
             self.first_anchor.clone(),

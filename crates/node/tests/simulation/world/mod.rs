@@ -15,6 +15,7 @@ mod policy;
 mod process;
 mod released;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -25,7 +26,7 @@ use kedge_node::keeper::Keeper;
 use kedge_node::replica;
 use kedge_restore::FirstSegment;
 use kedge_store::{Archive, MemoryDisk};
-use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, OwnKey, ServiceKey, Time};
+use kedge_trust::{Anchor, Epoch, Fingerprint, KeeperList, LedgerId, OwnKey, ServiceKey, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -72,7 +73,7 @@ impl Shape {
         Self {
             replicas,
             spares: 0,
-            keepers: 0,
+            keepers: KeeperList::FEWEST,
             unlisted_keepers: 0,
             snapshot_every: 60,
             has_archive: false,
@@ -114,11 +115,15 @@ impl World {
 
     fn founded(seed: u64, shape: Shape, shelves_spares: bool) -> Self {
         tracing::info!("{shape:?}");
+        assert!(
+            shape.keepers >= KeeperList::FEWEST,
+            "every service has keepers"
+        );
         let mut random = StdRng::seed_from_u64(seed);
         simulate_blocking_work(random.random(), shape.disk_time);
-        let (seeds, members) = invent("r", shape.replicas + shape.spares, &mut random);
+        let (seeds, members) = invent("r", 0..shape.replicas + shape.spares, &mut random);
         let (keeper_seeds, keepers) =
-            invent("k", shape.keepers + shape.unlisted_keepers, &mut random);
+            invent("k", 0..shape.keepers + shape.unlisted_keepers, &mut random);
         let signer = Signer {
             key: Arc::new(ServiceKey::from_seed(random.random())),
             ledger: LedgerId(random.random()),
@@ -348,9 +353,14 @@ impl World {
         }
     }
 
-    /// Cuts `side` off from the other machines and from the operator.
+    /// Cuts `side` off from the other machines, the keepers and the operator.
     pub fn isolate(&self, side: &[usize]) {
-        let side = self.keys(side);
+        self.cut_off(side, []);
+    }
+
+    /// The same, with these keepers on their side.
+    pub fn cut_off(&self, side: &[usize], keepers: impl IntoIterator<Item = usize>) {
+        let side = [self.keys(side), self.keeper_keys(keepers)].concat();
         let everyone = self.machines.iter().map(|machine| machine.member.key);
         let rest: Vec<_> = everyone
             .chain(self.keepers.iter().map(|keeper| keeper.member.key))
@@ -363,7 +373,8 @@ impl World {
 
     /// What each replica says of itself.
     pub fn describe(&self) -> String {
-        let replicas = self.machines.iter().map(|it| (&it.member, it.status()));
+        let replicas = self.machines.iter().filter(|it| !it.is_shelved);
+        let replicas = replicas.map(|it| (&it.member, it.status()));
         let keepers = self.keepers.iter().map(|it| (&it.member, it.status()));
         let line = |(member, status): (&Member, Option<Status>)| match status {
             None => format!("{} is not running\n", member.name),
@@ -390,8 +401,8 @@ impl World {
     }
 }
 
-/// So many nodes, and the secrets of their keys.
-fn invent(prefix: &str, count: usize, random: &mut StdRng) -> (Vec<[u8; 32]>, Vec<Member>) {
+/// A node for each of `places`, and the secrets of their keys.
+fn invent(prefix: &str, places: Range<usize>, random: &mut StdRng) -> (Vec<[u8; 32]>, Vec<Member>) {
     let node = |place| {
         let (seed, name) = (random.random(), format!("{prefix}{place}"));
         let (url, key) = (
@@ -400,7 +411,7 @@ fn invent(prefix: &str, count: usize, random: &mut StdRng) -> (Vec<[u8; 32]>, Ve
         );
         (seed, Member { name, url, key })
     };
-    (0..count).map(node).unzip()
+    places.map(node).unzip()
 }
 
 fn simulate_blocking_work(seed: u64, usual: Duration) {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_recovery::{self as recovery, Choices, Milestone, Plan, Refused};
+use kedge_recovery::{self as recovery, Choices, Milestone, Plan, Publication, Refused};
 use kedge_restore::Report;
-use kedge_trust::{Anchor, Code, Fingerprint, Lineage};
+use kedge_trust::{Anchor, Code, Fingerprint};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -26,16 +26,16 @@ pub struct Operator {
     contacts: Vec<Member>,
     /// The keepers in its file.
     pub keepers: Vec<Member>,
-    /// The keepers' word for each identity that was published to it.
-    successions: Arc<Mutex<BTreeMap<Fingerprint, Lineage>>>,
+    /// Whether it passes `--without-keepers`. It stops once a command has succeeded.
+    pub takes_the_last_resort: bool,
+    /// What its folder keeps of each identity that was published to it.
+    notes: Arc<Mutex<BTreeMap<Fingerprint, Publication>>>,
     has_archive: bool,
     net: Net,
     random: StdRng,
     commands: Vec<Command>,
     /// Whether a command may have fenced an identity that no command has replaced since.
     is_unfinished: bool,
-    /// The identities that a command with `--disks-intact` has adopted.
-    attested: Arc<Mutex<Vec<Fingerprint>>>,
 }
 
 /// Names one run of the recover command.
@@ -68,52 +68,58 @@ impl Operator {
             gathers_approvals: false,
             contacts,
             keepers: Vec::new(),
-            successions: Arc::default(),
+            takes_the_last_resort: false,
+            notes: Arc::default(),
             net,
             random: StdRng::seed_from_u64(seed),
             commands: Vec::new(),
             is_unfinished: false,
-            attested: Arc::default(),
         }
     }
 
-    /// The plain recover command, with the newest certificate.
+    /// The plain recover command, with the newest certificate. Only the last resort must be repeated
+    /// from the same folder, so no other is told what a killed run has left to report.
     pub fn plan(&mut self) -> Plan {
         let choices = Choices {
             from_files: [false, true][self.random.random_range(0..2)],
             ..Choices::default()
         };
         let (anchor, contacts) = (self.certificate.get(), self.contacts.clone());
-        let successions = self.successions.clone();
-        Plan {
+        let (notes, succession) = (self.notes.clone(), self.note_on(&anchor).succession);
+        let mut plan = Plan {
             choices,
             keep: Arc::new(move |identity, note| {
-                successions
-                    .lock()
-                    .extend(note.succession.clone().map(|it| (identity, it)));
+                notes.lock().insert(identity, note.clone());
                 Ok(())
             }),
             keepers: self.keepers.clone(),
+            without_keepers: self.takes_the_last_resort,
             without_archive: !self.has_archive,
-            succession: self.successions.lock().get(&anchor.fingerprint()).cloned(),
+            succession,
             ..Plan::new(anchor, contacts, self.random.random())
+        };
+        if self.takes_the_last_resort {
+            self.recall(&mut plan);
         }
+        plan
+    }
+
+    /// Tells `plan` what a killed run has left in the folder.
+    pub fn recall(&self, plan: &mut Plan) {
+        let note = self.note_on(&plan.anchor);
+        (plan.unreported, plan.opening) = (note.unreported, note.opening);
+    }
+
+    fn note_on(&self, anchor: &Anchor) -> Publication {
+        let note = self.notes.lock().get(&anchor.fingerprint()).cloned();
+        note.unwrap_or_default()
     }
 
     /// Starts a recover command, to be killed once it has passed `dies_after`.
     pub fn begin(&mut self, mut plan: Plan, dies_after: Option<Milestone>) -> Run {
         let passed = Arc::new(Mutex::new(Vec::new()));
         let log = passed.clone();
-        let (attested, file) = (self.attested.clone(), self.certificate.clone());
-        let says_disks_intact = plan.attestation.disks_intact;
-        plan.passed = Arc::new(move |milestone| {
-            let mut log = log.lock();
-            let is_minted = log.ends_with(&[Milestone::Mint, Milestone::Record]);
-            if milestone == Milestone::Publish && says_disks_intact && !is_minted {
-                attested.lock().push(file.get().fingerprint());
-            }
-            log.push(milestone);
-        });
+        plan.passed = Arc::new(move |milestone| log.lock().push(milestone));
         let (network, certificate) = (self.net.port(self.key), self.certificate.clone());
         let process = Process::new(self.random.random());
         let task =
@@ -175,27 +181,24 @@ impl Operator {
         self.commands.iter().filter(opened).count()
     }
 
-    /// Whether `identity` was adopted on the operator's word, which no replica signs for.
-    pub fn adopted_on_its_word(&self, identity: Fingerprint) -> bool {
-        self.attested.lock().contains(&identity)
-    }
-
     pub fn step(&mut self) {
         for (number, command) in self.commands.iter_mut().enumerate() {
             let _span = tracing::info_span!("", "recover{number}").entered();
-            if command.step() {
-                self.is_unfinished = false;
+            if let Some(outcome) = command.step() {
+                (self.is_unfinished, self.takes_the_last_resort) = (false, false);
+                self.keepers.retain(|it| !outcome.lost.contains(&it.name));
+                for note in self.notes.lock().values_mut() {
+                    (note.unreported, note.opening) = (None, None);
+                }
             }
         }
     }
 }
 
 impl Command {
-    /// Returns whether the command has just opened a service that no rival can have fenced.
-    fn step(&mut self) -> bool {
-        let Some((task, process)) = &mut self.running else {
-            return false;
-        };
+    /// Gives the outcome if the command has just opened a service that no rival can have fenced.
+    fn step(&mut self) -> Option<&recovery::Outcome> {
+        let (task, process) = self.running.as_mut()?;
         process.run_for(TICK);
         if let Outcome::Done(result) = task.outcome() {
             tracing::info!("ends: {:?}", result.as_ref().map(|it| it.report.seqno));
@@ -206,9 +209,9 @@ impl Command {
                 )
             };
             assert!(!result.as_ref().is_err_and(is_denied), "P1: {result:?}");
-            let is_settled = result.is_ok() && !self.has_rival;
-            (self.running, self.ending) = (None, Some(result));
-            return is_settled;
+            self.running = None;
+            let outcome = self.ending.insert(result).as_ref().ok();
+            return outcome.filter(|_| !self.has_rival);
         }
         if self
             .dies_after
@@ -217,6 +220,6 @@ impl Command {
             tracing::info!("is killed");
             self.running = None;
         }
-        false
+        None
     }
 }

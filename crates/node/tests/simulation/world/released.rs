@@ -13,7 +13,8 @@ use rand::rngs::StdRng;
 use super::{Shape, World};
 
 impl World {
-    /// No machine is running yet. The banks remember all that the released program told them.
+    /// No replica is running yet, and only the last resort can open them. The banks remember all that
+    /// the released program told them.
     pub fn released(seed: u64) -> Self {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released");
         let read = |name: &str| fs::read(folder.join(name)).unwrap();
@@ -37,6 +38,7 @@ impl World {
         let told = read("transactions.jsonl");
         let told = serde_json::Deserializer::from_slice(&told).into_iter();
         told.for_each(|transaction| world.banks.remember(transaction.unwrap()));
+        world.turn_to_the_last_resort();
         world
     }
 }

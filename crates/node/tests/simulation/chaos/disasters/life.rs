@@ -42,7 +42,6 @@ impl Disasters {
                     .machines()
                     .flat_map(|one| self.siting(&one.name)),
             );
-            changes.push(Change::SitesNeeded(2));
         }
         if self.random.random_ratio(1, 3) {
             self.note("a mirror");
@@ -66,13 +65,14 @@ impl Disasters {
         self.until_archived();
         self.take_image();
         for _ in 0..self.random.random_range(0..8) {
-            match self.random.random_range(0..10) {
+            match self.random.random_range(0..11) {
                 0 | 1 => self.rotate_key(),
                 2 => self.change_approvals(),
                 3 | 4 => self.replace_replica(),
                 5 | 6 => _ = self.lose_replica(),
                 7 => self.take_image(),
                 8 => self.world.mirror.iter_mut().for_each(|it| it.kill()),
+                9 => self.lose_keeper(),
                 _ => self.old_office = self.office.clone(),
             }
             let requests = self.random.random_range(1..15);
@@ -86,6 +86,14 @@ impl Disasters {
         let listing = &self.listing;
         let running = self.running(listing.replicas.iter().chain(&listing.spares));
         self.world.until_open(running);
+        let keepers = self.running_keepers(&self.listing.keepers);
+        self.world
+            .expect("the keepers count and hold all history", |world| {
+                keepers.iter().all(|place| {
+                    let status = world.keepers[*place].status();
+                    world.keeper_counts(*place) && status.is_some_and(|it| it.history_complete)
+                })
+            });
     }
 
     pub(super) fn start_mirror(&mut self) {
@@ -218,12 +226,7 @@ impl Disasters {
     fn can_do_without(&self, place: usize) -> bool {
         let mut rest = self.running(&self.listing.replicas);
         rest.retain(|other| *other != place);
-        let site = |place: &usize| {
-            let name = self.member(*place).name;
-            self.listing.sites.get(&name).cloned().unwrap_or(name)
-        };
         rest.len() > self.listing.replicas.len() / 2
-            && BTreeSet::from_iter(rest.iter().map(site)).len() as u32 >= self.listing.sites_needed
     }
 
     /// It stays down until the disaster.
@@ -232,6 +235,15 @@ impl Disasters {
         self.observe();
         (self.can_do_without(place)).then(|| self.world.machines[place].lose_power())?;
         Some(place)
+    }
+
+    /// One at most, which stays down until the disaster.
+    fn lose_keeper(&mut self) {
+        let running = self.running_keepers(&self.listing.keepers);
+        if running.len() == self.listing.keepers.len() {
+            let place = *running.choose(&mut self.random).unwrap();
+            self.world.keepers[place].lose_power();
+        }
     }
 
     /// The old one is down, so it keeps its keys and knows nothing of it.

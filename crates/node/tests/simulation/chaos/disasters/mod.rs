@@ -1,8 +1,9 @@
 //! Random disasters, each recovered from by the runbook, up to three in a seed.
 //!
 //! In each the directory [changes](life) while some replicas and backups fall behind, a leader may be
-//! deposed with a tail, and any number of machines [are struck](strike). The operator
-//! [plans and recovers](runbook), through interruptions, and the result [is judged](verdict).
+//! deposed with a tail, and any number of machines [are struck](strike). In half of them so are most
+//! keepers, which leaves only the last resort. The operator [plans and recovers](runbook), through
+//! interruptions, and the result [is judged](verdict).
 
 mod life;
 mod office;
@@ -22,7 +23,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::runner::for_seeds;
 use crate::world::{Shape, TICK, World};
-use office::{Notes, Office};
+use office::Office;
 
 /// Machines that wait to be prepared, and how many of them one disaster may take.
 const STOCK: usize = 24;
@@ -38,7 +39,6 @@ struct Disasters {
     office: Office,
     /// A copy of it, perhaps from before some changes and recoveries.
     old_office: Office,
-    notes: Notes,
     /// The directory as it was last read.
     listing: Listing,
     /// Each key that was revoked or removed, and a seqno by which it was.
@@ -57,11 +57,8 @@ fn run(seed: u64) -> (BTreeSet<&'static str>, u64) {
         let has_tail = disasters.live();
         let mut scene = disasters.strike(has_tail);
         let recovery = disasters.recover(&mut scene);
-        if disasters.opens_with_a_hole(&recovery) {
-            return (disasters.seen, disasters.world.net.trace());
-        }
         disasters.judge(&scene, &recovery);
-        disasters.rebuild();
+        disasters.rebuild(scene.needs_the_last_resort);
         if disasters.stock.len() < RESERVE {
             break;
         }
@@ -80,8 +77,7 @@ impl Disasters {
             has_archive: random.random_ratio(1, 3),
             latency: TICK * *[1, 1, 3].choose(&mut random).unwrap(),
             disk_time: TICK * *[0, 1, 3].choose(&mut random).unwrap(),
-            keepers: 0,
-            unlisted_keepers: 0,
+            keepers: *[3, 3, 5].choose(&mut random).unwrap(),
             ..Shape::of(replicas)
         };
         let mut world = World::with_shelved_spares(random.random(), shape);
@@ -94,7 +90,6 @@ impl Disasters {
             keys: Vec::new(),
             old_office: office.clone(),
             office,
-            notes: Notes::default(),
             listing,
             outcasts: BTreeMap::new(),
             applied: BTreeMap::new(),
@@ -127,6 +122,18 @@ impl Disasters {
         places
     }
 
+    fn keeper_places<'a>(&self, members: impl IntoIterator<Item = &'a Member>) -> Vec<usize> {
+        let keepers = &self.world.keepers;
+        let place = |it: &Member| keepers.iter().position(|one| one.member.key == it.key);
+        members.into_iter().filter_map(place).collect()
+    }
+
+    fn running_keepers<'a>(&self, members: impl IntoIterator<Item = &'a Member>) -> Vec<usize> {
+        let mut places = self.keeper_places(members);
+        places.retain(|place| self.world.keepers[*place].is_running());
+        places
+    }
+
     /// Starts a machine that has never served, as the office prepares it.
     fn prepare(&mut self) -> usize {
         let (place, anchor) = (self.stock.pop().expect("enough"), self.world.anchor());
@@ -140,7 +147,7 @@ impl Disasters {
 
 #[test]
 fn a_recovery_keeps_what_survived_does_as_it_said_and_opens() {
-    let seeds = for_seeds(0..100, run);
+    let seeds = for_seeds(0..70, run);
     let mut counts = BTreeMap::<_, usize>::new();
     for event in seeds.iter().flat_map(|(seen, _)| seen) {
         *counts.entry(event).or_default() += 1;

@@ -1,13 +1,11 @@
 //! The operator's folder, as the commands read it and keep it up to date.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_recovery::{Outcome, Plan, Publication};
+use kedge_recovery::{Outcome, Plan};
 use kedge_trust::Fingerprint;
 use kedge_wire::Listing;
-use parking_lot::Mutex;
 
 /// `operator.toml`, and the key beside it.
 #[derive(Clone, PartialEq)]
@@ -15,14 +13,11 @@ pub struct Office {
     pub key: Fingerprint,
     pub replicas: Vec<Member>,
     pub spares: Vec<Member>,
+    pub keepers: Vec<Member>,
     pub mirrors: Vec<Member>,
     pub removed: Vec<Member>,
     pub sites: BTreeMap<String, String>,
 }
-
-/// What recoveries keep beside the certificate.
-#[derive(Clone, Default)]
-pub struct Notes(Arc<Mutex<BTreeMap<Fingerprint, Publication>>>);
 
 impl Office {
     pub fn of(listing: &Listing) -> Self {
@@ -30,6 +25,7 @@ impl Office {
             key: listing.operator[0],
             replicas: listing.replicas.clone(),
             spares: Vec::new(),
+            keepers: listing.keepers.clone(),
             mirrors: Vec::new(),
             removed: Vec::new(),
             sites: BTreeMap::new(),
@@ -64,25 +60,10 @@ impl Office {
     }
 
     /// Puts into `plan` what the command takes from the folder.
-    pub fn fill_in(&self, plan: &mut Plan, notes: &Notes) {
+    pub fn fill_in(&self, plan: &mut Plan) {
         (plan.contacts, plan.spares) = (self.replicas.clone(), self.spares.clone());
         (plan.removed, plan.sites) = (self.removed.clone(), self.sites.clone());
         (plan.operator, plan.mirrors) = (Some(self.key), self.mirrors.clone());
-        let note = notes.0.lock().get(&plan.anchor.fingerprint()).cloned();
-        let note = note.unwrap_or_default();
-        (plan.unreported, plan.opening) = (note.unreported, note.opening);
-        let notes = notes.clone();
-        plan.keep = Arc::new(move |identity, note| {
-            notes.0.lock().insert(identity, note.clone());
-            Ok(())
-        });
-    }
-}
-
-impl Notes {
-    pub fn mark_reported(&self) {
-        for note in self.0.lock().values_mut() {
-            (note.unreported, note.opening) = (None, None);
-        }
+        plan.keepers = self.keepers.clone();
     }
 }

@@ -13,12 +13,13 @@ use rand::seq::IndexedRandom;
 use super::Disasters;
 use super::office::Office;
 use super::strike::Scene;
-use crate::world::{Ending, SECOND, TICK, WAIT_TIMEOUT};
+use crate::world::{Ending, Machine, Node, SECOND, TICK, WAIT_TIMEOUT};
 
 /// A command line, and the folder in which it is typed.
 #[derive(Clone)]
 pub struct Command {
     pub office: Office,
+    pub is_last_resort: bool,
     attestation: Attestation,
     onto: Option<Vec<Member>>,
     pub approved: Option<Proposal>,
@@ -38,10 +39,33 @@ pub enum Upset {
     Nothing,
     /// The command was killed.
     Kills,
-    /// Machines were paused or cut off, too.
+    /// Machines or keepers were paused or cut off, too.
     Silences,
     /// Or restarted.
     Restarts,
+}
+
+/// What befalls one node while the command runs.
+#[derive(Clone, Copy, Debug)]
+enum Way {
+    Paused,
+    CutOff,
+    Killed,
+    Unplugged,
+}
+
+impl Way {
+    /// Strikes `machine`, and says whether that is left to the network.
+    fn cuts_off(self, machine: &mut Machine<impl Node>) -> bool {
+        tracing::info!("{}: {self:?}", machine.member.name);
+        match self {
+            Way::Paused => machine.pause(),
+            Way::Killed => machine.kill(),
+            Way::Unplugged => machine.lose_power(),
+            Way::CutOff => return true,
+        }
+        false
+    }
 }
 
 pub struct Recovery {
@@ -85,7 +109,9 @@ impl Disasters {
 
     fn typed(&mut self, command: &Command) -> Plan {
         let mut plan = self.world.operator.plan();
-        command.office.fill_in(&mut plan, &self.notes);
+        self.world.operator.recall(&mut plan);
+        command.office.fill_in(&mut plan);
+        plan.without_keepers = command.is_last_resort;
         (plan.attestation, plan.replicas) = (command.attestation, command.onto.clone());
         if let Some(approved) = command.approved.clone() {
             plan.adopt(approved);
@@ -98,6 +124,7 @@ impl Disasters {
     fn plan(&mut self, scene: &mut Scene, office: Office) -> (Command, Preview) {
         let mut command = Command {
             office,
+            is_last_resort: false,
             attestation: Attestation::default(),
             onto: None,
             approved: None,
@@ -107,12 +134,13 @@ impl Disasters {
         let mut keys = Vec::from_iter(self.keys.iter().map(|key| key.fingerprint()));
         let mut refusals = Vec::new();
         let (plan, preview) = loop {
-            self.give_key(&scene.clean, command.office.key);
+            self.give_key(scene, command.office.key);
             let mut plan = self.typed(&command);
             plan.proposes = wants_plan;
-            plan.proposes_loss = wants_plan && command.attestation == Attestation::default();
+            plan.proposes_loss = wants_plan
+                && command.is_last_resort
+                && command.attestation == Attestation::default();
             let refused = match self.world.dry_run(&plan) {
-                Ok(preview) if self.heed_mirror(scene, &preview, &mut command) => continue,
                 Ok(preview) => break (plan, preview),
                 Err(refused) => refused,
             };
@@ -147,8 +175,11 @@ impl Disasters {
     ) -> bool {
         let (refusal, attestation) = (&refused.refusal, &mut command.attestation);
         let may_attest = refusal.message.contains("--disks-intact")
-            && !scene.has_rollback
+            && !command.is_last_resort
             && !attestation.disks_intact;
+        let may_resort = refusal.message.contains("--without-keepers")
+            && scene.needs_the_last_resort
+            && !command.is_last_resort;
         let offer = refused.loss.as_ref().map(|loss| loss.last);
         let key = command.office.key;
         let current = Office {
@@ -159,9 +190,14 @@ impl Disasters {
         let mut named = self.running(self.office.machines());
         let words = Vec::from_iter(refusal.message.split([' ', ',', ':']));
         named.retain(|place| words.contains(&self.member(*place).name.as_str()));
-        if may_attest && (offer.is_none() || self.random.random()) {
+        if may_attest {
             attestation.disks_intact = true;
-        } else if offer.is_some() && offer != attestation.accept_loss_after {
+        } else if may_resort {
+            command.is_last_resort = true;
+        } else if command.is_last_resort
+            && offer.is_some()
+            && offer != attestation.accept_loss_after
+        {
             attestation.accept_loss_after = offer;
         } else if refusal.is(Code::NotAdmitted) && keys.len() > 1 {
             keys.retain(|other| *other != key);
@@ -199,26 +235,18 @@ impl Disasters {
         true
     }
 
-    /// A mirror that knows the command's key to be revoked tells it nothing, and the dry run warns of
-    /// that. Says whether there is another key to try, which the other sources know too.
-    fn heed_mirror(&self, scene: &mut Scene, preview: &Preview, command: &mut Command) -> bool {
-        let is_current = |key: &Fingerprint| self.listing.operator.contains(key);
-        let is_warned = (preview.warnings.iter())
-            .any(|it| it.code == Code::NotAdmitted && it.message.starts_with("mirror"));
-        if !is_warned || is_current(&command.office.key) || scene.mirrored == Seqno(0) {
-            return false;
+    /// Copies `key` to the `operator.pem` of those machines that have never served, and of the empty keepers.
+    fn give_key(&mut self, scene: &Scene, key: Fingerprint) {
+        for &place in &scene.empty_keepers {
+            let keeper = &mut self.world.keepers[place];
+            if keeper.operator != key {
+                keeper.empty_disk();
+                keeper.operator = key;
+                keeper.start();
+                self.world.run_for(SECOND / 5);
+            }
         }
-        let other = preview.settings.operators.iter().copied().find(is_current);
-        match other {
-            Some(key) => (command.office.key, command.attestation) = (key, Attestation::default()),
-            None => scene.mirrored = Seqno(0),
-        }
-        other.is_some()
-    }
-
-    /// Copies `key` to the `operator.pem` of those machines that have never served.
-    fn give_key(&mut self, clean: &[usize], key: Fingerprint) {
-        for &place in clean {
+        for &place in &scene.clean {
             let machine = &mut self.world.machines[place];
             let has_served = kedge_node::host::Vault::operators(&*machine.vault).unwrap();
             if machine.operator != key && has_served.is_none() {
@@ -260,7 +288,7 @@ impl Disasters {
                 }
             }
             self.world.net.heal();
-            self.world.start(0..self.world.machines.len());
+            self.start_everyone();
             self.world.run_for(6 * SECOND);
         }
         let ending = ending.unwrap_or_else(|| {
@@ -286,13 +314,13 @@ impl Disasters {
                 let is_open = |place| self.world.is_open(place);
                 let has_opened = self.world.anchor().fingerprint() != preview.identity
                     && (0..self.world.machines.len()).any(is_open);
-                // Disks that were enough only while they kept running are so no more.
+                // Keepers that were enough only while they kept running are so no more.
                 let has_lost_grounds = upset == Upset::Restarts
                     && matches!(
                         preview.grounds.completeness,
                         Completeness::MajorityRunning { .. }
                     )
-                    && [Code::TooFewLedgers, Code::TooFewReplicas].contains(&why.refusal.code);
+                    && why.refusal.is(Code::TooFewKeepers);
                 // The refusal says to start those on hold again.
                 let objectors = why.refusal.message.split_once(" missed changes");
                 let was_held = |name: &str| command.held.iter().any(|held| held == name);
@@ -323,32 +351,30 @@ impl Disasters {
     /// Runs the command into faults. Gives how it ended, if it did, and whether it sent its fence.
     fn run_upset(&mut self, command: &Command, upset: Upset) -> (Option<Ending>, bool) {
         use Milestone::*;
-        let steps = [Look, Fence, Choose, Mint, Record, Publish];
+        let steps = [Look, Fence, Choose, Mint, Record, Publish, Open];
         let step = steps.choose(&mut self.random).copied();
         let dies_after = step.filter(|_| self.random.random_ratio(2, 3));
         let plan = self.typed(command);
         let run = self.world.operator.begin(plan, dies_after);
         let running = self.running(command.office.machines());
+        let keepers = self.running_keepers(&command.office.keepers);
         let longest = *[30, 150, 600].choose(&mut self.random).unwrap();
         let span = TICK * self.random.random_range(0..longest);
         self.world.run_until(span, |it| !it.operator.is_busy());
         if upset > Upset::Kills {
-            let count = self
-                .random
-                .random_range(1..=running.len().div_ceil(2).max(1));
-            let victims = running.choose_multiple(&mut self.random, count);
-            for &place in BTreeSet::from_iter(victims) {
-                let ways = if upset == Upset::Restarts { 4 } else { 2 };
-                let way = self.random.random_range(0..ways);
-                tracing::info!(
-                    "r{place} is {}",
-                    ["paused", "cut off", "killed", "cut off from power"][way]
-                );
-                match way {
-                    0 => self.world.machines[place].pause(),
-                    1 => self.world.isolate(&[place]),
-                    2 => self.world.machines[place].kill(),
-                    _ => self.world.machines[place].lose_power(),
+            let ways = [Way::Paused, Way::CutOff, Way::Killed, Way::Unplugged];
+            let ways = &ways[..if upset == Upset::Restarts { 4 } else { 2 }];
+            let (world, random) = (&mut self.world, &mut self.random);
+            let count = random.random_range(1..=running.len().div_ceil(2).max(1));
+            for &place in BTreeSet::from_iter(running.choose_multiple(random, count)) {
+                if (ways.choose(random).unwrap()).cuts_off(&mut world.machines[place]) {
+                    world.isolate(&[place]);
+                }
+            }
+            let count = random.random_range(0..=2);
+            for &place in BTreeSet::from_iter(keepers.choose_multiple(random, count)) {
+                if (ways.choose(random).unwrap()).cuts_off(&mut world.keepers[place]) {
+                    world.isolate_keepers(&[place]);
                 }
             }
         }
@@ -360,6 +386,7 @@ impl Disasters {
         if self.random.random() {
             self.world.net.heal();
             self.world.start(running);
+            (keepers.iter()).for_each(|place| self.world.keepers[*place].start());
         }
         let operator = &self.world.operator;
         (operator.ending(run).cloned(), operator.has_fenced(run))

@@ -1,7 +1,7 @@
 //! The disaster itself, and what survives it.
 //!
-//! Any number of machines are destroyed, emptied or restarted, and one disk at most is rolled back.
-//! So a recovery that records no loss must have none.
+//! Any number of machines are destroyed, emptied, restarted or rolled back. So are a minority of the
+//! keepers, after which nothing may be lost; or else most of them are destroyed or emptied.
 
 use kedge_node::host::Vault;
 use kedge_restore::{Progress, back_up, own_log};
@@ -11,18 +11,21 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Disasters;
-use crate::world::SECOND;
+use crate::world::{Machine, SECOND};
 
 /// What the operator finds.
 pub struct Scene {
     /// The certificate that the banks hold.
     pub anchor: Anchor,
-    pub has_rollback: bool,
+    /// Whether most keepers have lost their ledgers.
+    pub needs_the_last_resort: bool,
     /// The machines that were prepared for this recovery.
     pub clean: Vec<usize>,
     pub survivors: Vec<Survivor>,
-    /// How much a mirror that kept running had executed.
-    pub mirrored: Seqno,
+    /// For the last resort: the keepers that have their ledgers, and how much each knew to be released.
+    pub surviving_keepers: Vec<(usize, Seqno)>,
+    /// And those that start with empty disks.
+    pub empty_keepers: Vec<usize>,
 }
 
 pub struct Survivor {
@@ -65,11 +68,11 @@ impl Disasters {
         );
         let mut scene = Scene {
             anchor: self.world.anchor(),
-            has_rollback: false,
+            needs_the_last_resort: self.random.random(),
             clean: Vec::new(),
             survivors: Vec::new(),
-            mirrored: (self.world.mirror.as_ref().and_then(|it| it.status()))
-                .map_or(Seqno(0), |status| status.commit),
+            surviving_keepers: Vec::new(),
+            empty_keepers: Vec::new(),
         };
         let are_dark = self.random.random();
         for place in 0..self.world.machines.len() {
@@ -87,12 +90,11 @@ impl Disasters {
             }
             tracing::info!("r{place}: {fate:?}");
             let image = self.images.iter().find(|(of, ..)| *of == place);
-            match (fate, image.filter(|_| !scene.has_rollback)) {
+            match (fate, image) {
                 (Spared, _) => {}
                 (RolledBack, Some((_, image, applied))) => {
                     machine.swap_disk(image.backup());
                     self.applied.insert(place, *applied);
-                    scene.has_rollback = true;
                 }
                 (Restarted | RolledBack, _) => machine.lose_power(),
                 (Emptied, _) => machine.empty_disk(),
@@ -106,11 +108,59 @@ impl Disasters {
             }
             scene.survivors.push(self.survivor(place));
         }
+        self.strike_keepers(&mut scene, are_dark);
         self.bring_clean_machines(&mut scene);
-        self.world.start(0..self.world.machines.len());
+        self.start_everyone();
         self.start_mirror();
         self.world.run_for(6 * SECOND);
         scene
+    }
+
+    pub(super) fn start_everyone(&mut self) {
+        self.world.start(0..self.world.machines.len());
+        self.world.keepers.iter_mut().for_each(Machine::start);
+    }
+
+    fn strike_keepers(&mut self, scene: &mut Scene, are_dark: bool) {
+        let mut places = self.keeper_places(&self.listing.keepers);
+        places.shuffle(&mut self.random);
+        let lost = match scene.needs_the_last_resort {
+            true => self.random.random_range(places.len() / 2 + 1..=places.len()),
+            false => self.random.random_range(0..=(places.len() - 1) / 2),
+        };
+        let lose_power = self.random.random_ratio(1, 4);
+        for (turn, place) in places.into_iter().enumerate() {
+            let keeper = &mut self.world.keepers[place];
+            if turn >= lost {
+                let released = keeper.status().map_or(Seqno(0), |it| it.commit);
+                scene.surviving_keepers.push((place, released));
+                if lose_power {
+                    keeper.lose_power();
+                }
+            } else if self.random.random_ratio(1, 3) {
+                tracing::info!("k{place}: Emptied");
+                keeper.empty_disk();
+                scene.empty_keepers.push(place);
+            } else {
+                tracing::info!("k{place}: Destroyed");
+                keeper.shelve();
+                if are_dark {
+                    self.world.net.darken(keeper.member.key);
+                }
+            }
+        }
+        if !scene.needs_the_last_resort {
+            return scene.empty_keepers.clear();
+        }
+        let wanted = *[3_usize, 3, 4, 5].choose(&mut self.random).unwrap();
+        self.world.operator.key = self.office.key;
+        for place in (self.world).prepare_keepers(wanted.saturating_sub(scene.empty_keepers.len()))
+        {
+            let keeper = self.world.keepers[place].member.clone();
+            self.office.keepers.push(keeper.clone());
+            self.old_office.keepers.push(keeper);
+            scene.empty_keepers.push(place);
+        }
     }
 
     /// Every copy of the office gets its table.
@@ -161,7 +211,9 @@ impl Disasters {
                 .iter()
                 .filter(|it| listed.contains(&it.place))
         };
-        let has_ledger = self.world.archive.is_some() || left().any(|it| it.holds > Seqno(0));
+        let has_ledger = self.world.archive.is_some()
+            || !scene.surviving_keepers.is_empty()
+            || left().any(|it| it.holds > Seqno(0));
         let needs_backup = !has_ledger || self.random.random_ratio(1, 4);
         let count = (3_usize.saturating_sub(left().count()) + self.random.random_range(0..3))
             .max(needs_backup.into());

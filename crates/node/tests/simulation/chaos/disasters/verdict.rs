@@ -6,7 +6,7 @@ use kedge_api::service::Service;
 use kedge_books::{Detail, Member, Transaction};
 use kedge_node::host::Vault;
 use kedge_recovery::{Following, Preview};
-use kedge_trust::{Code, Endorsement, Fingerprint, Link, Pins, Seqno};
+use kedge_trust::{Endorsement, Fingerprint, Link, Pins, Seqno};
 
 use super::Disasters;
 use super::runbook::{Recovery, Upset};
@@ -29,10 +29,16 @@ fn names<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<&'a str>
 impl Disasters {
     pub(super) fn judge(&mut self, scene: &Scene, recovery: &Recovery) {
         self.world.banks.halt();
+        self.check_new_keepers_hold_the_history(recovery);
         let found = self.read_result(scene);
         let after = found.steps.iter().filter_map(Endorsement::lost_after).min();
         self.check_kept(scene, recovery, &found, after);
         self.check_planned(recovery, &found, after);
+        assert_eq!(
+            after.is_some(),
+            scene.needs_the_last_resort,
+            "a loss after {after:?}"
+        );
         self.check_outcasts(scene, recovery);
         if let Some(outcome) = &recovery.outcome {
             assert_eq!(
@@ -40,10 +46,8 @@ impl Disasters {
                 names(&self.listing.replicas),
                 "the report's seats"
             );
-            // The word of a replica that was cut off may reach the others only after the report.
-            let may_be_late = recovery.upset > Upset::Kills && found.is_followed;
-            assert!(
-                may_be_late || outcome.followed == found.is_followed,
+            assert_eq!(
+                outcome.followed, found.is_followed,
                 "the report on who follows"
             );
         }
@@ -52,32 +56,38 @@ impl Disasters {
         }
 
         self.note(match (after, recovery.upset) {
-            (None, Upset::Nothing) => "no loss",
-            (None, _) => "no loss, interrupted",
-            (Some(_), Upset::Nothing) => "a loss",
-            (Some(_), _) => "a loss, interrupted",
+            (None, Upset::Nothing) => "through the keepers",
+            (None, _) => "through the keepers, interrupted",
+            (Some(_), Upset::Nothing) => "the last resort",
+            (Some(_), _) => "the last resort, interrupted",
         });
         self.office = recovery.command.office.clone();
         if let Some(outcome) = &recovery.outcome {
             self.office.refile(outcome);
-            self.notes.mark_reported();
         }
     }
 
-    /// A mirror that fell behind went on from a snapshot, and may hold the end of a history whose
-    /// middle is gone. If the dry run said so, the service must open, but its ledger cannot be read.
-    pub(super) fn opens_with_a_hole(&mut self, recovery: &Recovery) -> bool {
-        let mut warnings = recovery.preview.warnings.iter();
-        if self.world.mirror.is_none() || warnings.all(|it| it.code != Code::HistoryIncomplete) {
-            return false;
-        }
-        self.note("a hole in the history");
-        self.world.banks.halt();
-        let everyone = 0..self.world.machines.len();
-        (self.world).expect("the service opens", |world| {
-            everyone.clone().any(|it| world.is_open(it))
-        });
-        true
+    /// By the time that the last resort reports, the operator may give up the old disks.
+    fn check_new_keepers_hold_the_history(&self, recovery: &Recovery) {
+        let Some(outcome) = (recovery.outcome.as_ref()).filter(|it| !it.new_keepers.is_empty())
+        else {
+            return;
+        };
+        let identity = self.world.anchor().fingerprint();
+        let holds_it = |place: &usize| {
+            let status = self.world.keepers[*place].status();
+            // One that was struck after its answer cannot be asked.
+            status.is_none_or(|it| it.fingerprint == identity && it.history_complete)
+        };
+        let holders = self
+            .keeper_places(&outcome.new_keepers)
+            .into_iter()
+            .filter(holds_it);
+        assert!(
+            recovery.upset == Upset::Restarts || holders.count() > outcome.new_keepers.len() / 2,
+            "the new keepers lack history\n{}",
+            self.world.describe()
+        );
     }
 
     /// Waits for the new service to open, and reads it.
@@ -107,12 +117,20 @@ impl Disasters {
     /// Up to where the survivors that the command is sure to have heard knew the history, and the
     /// operators.
     fn known(&self, scene: &Scene, recovery: &Recovery) -> (Seqno, Seqno) {
+        if !scene.needs_the_last_resort {
+            return (Seqno(u64::MAX), Seqno(u64::MAX));
+        }
         if recovery.upset > Upset::Kills || recovery.is_second {
             return Default::default();
         }
         let listed = self.running(recovery.command.office.machines());
         let heard = || (scene.survivors.iter()).filter(|it| listed.contains(&it.place));
-        let held = heard().map(|it| it.holds).fold(scene.mirrored, Seqno::max);
+        let filed = self.keeper_places(&recovery.command.office.keepers);
+        let keepers = (scene.surviving_keepers.iter()).filter(|(place, _)| filed.contains(place));
+        let held = heard()
+            .map(|it| it.holds)
+            .chain(keepers.map(|(_, held)| *held));
+        let held = held.max().unwrap_or_default();
         (held, heard().map(|it| it.noted).fold(held, Seqno::max))
     }
 
@@ -235,12 +253,14 @@ impl Disasters {
             listing.operators_needed, preview.operators_needed,
             "their number: {preview}"
         );
-        let sites = preview.sites_needed.unwrap_or(settings.sites_needed);
-        assert_eq!(listing.sites_needed, sites, "sites_needed: {preview}");
+        if !preview.new_keepers.is_empty() {
+            let planned = names(&preview.new_keepers);
+            assert_eq!(names(&listing.keepers), planned, "the keepers: {preview}");
+        }
     }
 
-    /// Seats that are dead get an empty disk, machines without a place go off, and the banks go on.
-    pub(super) fn rebuild(&mut self) {
+    /// Seats and keepers that are dead get an empty disk, machines without a place go off, and the banks go on.
+    pub(super) fn rebuild(&mut self, was_last_resort: bool) {
         let listing = self.listing.clone();
         let listed = self.places(listing.replicas.iter().chain(&listing.spares));
         let anchor = self.world.anchor();
@@ -262,10 +282,25 @@ impl Disasters {
             self.outcasts.insert(machine.member.key, Seqno(0));
             self.office.remove(&machine.member);
         }
+        for keeper in &mut self.world.keepers {
+            if !listing.keepers.contains(&keeper.member) {
+                keeper.shelve();
+                continue;
+            }
+            if std::mem::take(&mut keeper.is_shelved) {
+                keeper.empty_disk();
+            }
+            // The report says to do so for a new one that the last resort did not reach.
+            if was_last_resort {
+                keeper.certificate.set(anchor.clone());
+            }
+            keeper.start();
+        }
         listing
             .replicas
             .iter()
             .for_each(|one| self.office.seat(one));
+        self.office.keepers = listing.keepers;
         self.office.spares = listing.spares;
         (self.office.removed).retain(|one| !self.office.spares.contains(one));
         (self.applied, self.images) = Default::default();
