@@ -146,7 +146,9 @@ fn upgrade(victims: Victims, writes: u64) -> bool {
     let plan = world.operator.plan();
     world.operator.begin(plan, None);
     let is_upgraded = |status: &Option<Status>| {
-        (status.iter()).any(|it| it.storage_format == Some(Format::V4.into()) && it.snapshot_seqno > Some(next))
+        (status.iter()).any(|it| {
+            it.storage_format == Some(Format::V4.into()) && it.snapshot_seqno > Some(next)
+        })
     };
     let has_failed = |world: &World| victims.statuses(world).iter().any(Option::is_none);
     world.expect("the upgrade ends or is cut short", |world| {

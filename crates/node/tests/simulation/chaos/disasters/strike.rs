@@ -125,7 +125,9 @@ impl Disasters {
         let mut places = self.keeper_places(&self.listing.keepers);
         places.shuffle(&mut self.random);
         let lost = match scene.needs_the_last_resort {
-            true => self.random.random_range(places.len() / 2 + 1..=places.len()),
+            true => self
+                .random
+                .random_range(places.len() / 2 + 1..=places.len()),
             false => self.random.random_range(0..=(places.len() - 1) / 2),
         };
         let lose_power = self.random.random_ratio(1, 4);
