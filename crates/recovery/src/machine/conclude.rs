@@ -449,8 +449,10 @@ impl Machine {
             let installed = &self.rounds.installs.answered() | &opened;
             self.ask_under(identity, Topic::Archived, installed, AwaitArchive);
         }
-        // Banks follow a loss by its plan, whoever has signed for it.
-        let needs_plan = concluding.signed.is_none() || concluding.fenced.choice.is_lossy();
+        // Banks follow a loss or an attestation by its plan, whoever has signed for it.
+        let link = (concluding.minted.as_ref()).and_then(|it| it.lineage.links.last());
+        let needs_plan =
+            concluding.signed.is_none() || link.is_some_and(|it| !it.claims().may_be_followed());
         if needs_plan || self.origin() != self.plan.anchor.fingerprint() {
             let step = AwaitLineage(self.origin());
             self.ask_under(identity, Topic::Lineage, opened, step);

@@ -308,6 +308,35 @@ fn a_change_that_no_keeper_got_refuses_no_approved_recovery() {
     });
 }
 
+/// In odd seeds a first run is killed once it has published.
+#[test]
+fn an_attested_recovery_reports_that_banks_follow_it_by_its_plan() {
+    for_seeds(0..2, |seed| {
+        let mut world = with_approvals(kept(seed, 3, 0));
+        world.keepers[1..].iter_mut().for_each(Machine::lose_power);
+        world.keepers[1].start();
+        world.run_for(SECOND);
+        let mut plan = world.operator.plan();
+        plan.attestation.disks_intact = true;
+        let preview = world.dry_run(&plan).unwrap();
+        let approval = signed(plan.proposal(&preview));
+        let mut run = |dies_after| {
+            let mut plan = world.operator.plan();
+            world.operator.recall(&mut plan);
+            plan.adopt(approval.clone());
+            let run = world.operator.begin(plan, dies_after);
+            world.expect("the command ends", |world| !world.operator.is_busy());
+            world.operator.ending(run).cloned()
+        };
+        if seed % 2 == 1 {
+            run(Some(Milestone::Publish));
+        }
+        let outcome = run(None).unwrap().unwrap();
+        assert!(outcome.followed, "{:?}", outcome.report.warnings);
+        world.audit();
+    });
+}
+
 #[test]
 fn no_roll_call_makes_a_plan_lapse_where_the_service_recovers_by_itself() {
     for_seeds(0..2, |seed| {
