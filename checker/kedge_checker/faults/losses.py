@@ -55,9 +55,8 @@ def _lose_payments(stage: Stage, tellers: list[Teller]) -> None:
     loss.exactly_the_told_must_halt()
     for holder in replicas:
         _must_list(stage, holder, loss.paid)
-    for node in cluster.nodes:
-        if node not in side:
-            _must_give(stage, f"kedge lost on {node.name}", _listed(stage, node), [])
+    for node in cluster.replicas + cluster.spares:
+        _must_give(stage, f"kedge lost on {node.name}", _listed(stage, node), [])
 
 
 class RealLoss:

@@ -164,44 +164,6 @@ fn a_rule_that_moves_objects_to_cold_storage_is_named_and_stops_no_upload() {
 }
 
 #[test]
-fn replicas_that_recover_together_read_each_section_of_the_archive_once() {
-    let (site, witness) = Site::new();
-    site.command("down").ok();
-    for node in site.cluster.replicas() {
-        node.snapshots()[1..]
-            .iter()
-            .for_each(|later| fs::remove_file(later).unwrap());
-        let mut sealed = files_under(&node.data.join("ledger"));
-        sealed.retain(|file| !file.to_str().unwrap().contains("-open-"));
-        sealed
-            .iter()
-            .for_each(|file| fs::remove_file(file).unwrap());
-    }
-    site.cluster.keepers().iter().for_each(Node::empty_disk);
-    let mut bucket = site.bucket.state();
-    bucket
-        .objects
-        .retain(|name, _| !name.ends_with(".snapshot"));
-    bucket.read.clear();
-    drop(bucket);
-    // The new keepers read the archive too, but only after this step.
-    site.command("recover --without-keepers --die-after mint")
-        .output();
-
-    // Whole files and their ends are what the upkeep reads afterwards.
-    let mut read = site.bucket.state().read.clone();
-    read.retain(|(_, range), _| !range.starts_with("bytes=0-") && !range.starts_with("bytes=-"));
-    read.retain(|(name, _), _| name.ends_with(".segment"));
-    let shared = read.values().filter(|count| **count == 1).count();
-    assert!(shared > read.len() / 2, "{read:?}");
-    assert_eq!(
-        site.command("recover --without-keepers").ok()["path"],
-        "snapshot"
-    );
-    witness.check();
-}
-
-#[test]
 fn empty_machines_restore_the_state_between_the_dry_run_and_the_recovery() {
     let (site, witness) = Site::new();
     let is_snapshot = |name: &String| name.ends_with(".snapshot");

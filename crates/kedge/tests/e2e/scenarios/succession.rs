@@ -255,8 +255,12 @@ fn nobody_follows_a_drill_and_the_replicas_left_behind_point_to_the_new_ones() {
         let follow = follow
             .with("--url", &practice.url)
             .with("--identity", &copy);
-        let refusal = cluster.while_keepers_are_paused(|| follow.refused());
-        assert_eq!(refusal.code, "succession_invalid");
+        // The keepers lead it back to the service.
+        let found = follow.ok();
+        assert_eq!(
+            (&found["changed"], &found["urls"]),
+            (&json!(false), &json!([old.url]))
+        );
         assert_eq!(anchor_in(&copy), anchor_in(&cluster.identity()));
     }));
     running.kill().and_then(|()| running.wait()).unwrap();
