@@ -42,6 +42,8 @@ pub enum Safeguard {
     DamagedKeepersWakeNobody,
     /// Nor is a new one, once the log shows that keepers have released anything.
     NewKeepersVouchOnlyAsFounders,
+    /// A disk is not taken for new if another keeper knows of an earlier start.
+    NewDisksAskForTheirPast,
     /// A damaged keeper needs a majority that counts, or one more, or else hears all the others.
     DamagedKeepersAllowForARollback,
     /// A waking keeper syncs the ends that the others show.
@@ -88,6 +90,8 @@ pub enum Safeguard {
     WakingCopiesSuspensions,
     /// A withdrawal ends no later suspension.
     WithdrawalsHaveBallots,
+    /// A keeper that counts takes a withdrawal from another.
+    WithdrawalsSpread,
     /// No automatic run goes by an attestation.
     OnlyOperatorsAttest,
 }

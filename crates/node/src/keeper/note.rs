@@ -144,10 +144,11 @@ impl NoteFile {
                 note.is_whole() && !note.earlier.contains(&held) && !note.ended.contains(&held)
             }
         };
-        if pledger.identity().is_some_and(has_forgotten) {
+        // A whole disk has a pledge. Without one, it may be any backup on a machine that was set up again.
+        if pledger.identity().map_or(note.is_whole(), has_forgotten) {
             waking.note_loss(&mut note.standing);
         }
-        pledger.note_disk(note.is_whole());
+        pledger.note_disk(note.is_whole())?;
         let file = Self {
             disk,
             pledger: pledger.clone(),
@@ -170,10 +171,7 @@ impl NoteFile {
     }
 
     /// Blocks.
-    fn update<T>(
-        &self,
-        change: impl FnOnce(&mut Note, &mut Waking) -> T,
-    ) -> kedge_store::Result<T> {
+    fn update<T>(&self, change: impl FnOnce(&mut Note, &mut Waking) -> T) -> Result<T, Refusal> {
         let mut stored = self.stored.lock();
         let before = self.current.load_full();
         let mut stance = Stance::clone(&before);
@@ -181,7 +179,7 @@ impl NoteFile {
         let (note, was_whole) = (&mut stance.note, before.note.is_whole());
         let (identity, is_whole) = (note.standing.identity, note.is_whole());
         if is_whole != was_whole {
-            self.pledger.note_disk(is_whole);
+            self.pledger.note_disk(is_whole)?;
         }
         if is_whole && (!was_whole || note.standing.ending != before.note.standing.ending) {
             note.revision = note.revision.max(self.pledger.revision(&identity)) + 1;
@@ -194,7 +192,7 @@ impl NoteFile {
             *stored = Some(stance.note.clone());
         }
         if is_whole {
-            self.pledger.note_revision(identity, stance.note.revision);
+            self.pledger.note_revision(identity, stance.note.revision)?;
         }
         self.current.store(Arc::new(stance));
         Ok(result)
@@ -224,7 +222,7 @@ impl Keeper {
         let note = self.note.clone();
         let changed = offload(move || note.update(change)).await;
         self.changed.notify_waiters();
-        (changed.map_err(Refusal::from)).inspect_err(|cause| self.host.fail(cause.clone()))
+        changed.inspect_err(|cause| self.host.fail(cause.clone()))
     }
 }
 

@@ -3,7 +3,8 @@
 //!
 //! Invariant: the pledge is written after the disk's sync, so it never shows more than was held. It moves
 //! only while the disk is whole, and is synced before the keeper answers. A keeper that lacks it
-//! wakes from the others all the same, as one that may have been rolled back.
+//! wakes as one that was emptied. One that cannot write it
+//! stops: two such could be put back from backups, and neither would know.
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use kedge_books::Directory;
 use kedge_local::Owner;
 use kedge_protocol::Refusal;
 use kedge_store::EntryId;
-use kedge_trust::{Chain, Fingerprint, Seqno, Term};
+use kedge_trust::{Chain, Code, Fingerprint, Seqno, Term};
 use parking_lot::Mutex;
 
 use crate::host::{Host, Pledged};
@@ -33,6 +34,15 @@ struct Pending {
 impl Pledger {
     pub fn read(host: Arc<Host>) -> Result<Self, Refusal> {
         let pledged = Pledged::read(host.setup.vault.clone(), |_| true)?;
+        if pledged.identity().is_none() {
+            host.setup.vault.check_changeable().map_err(|why| {
+                let message = format!(
+                    "a keeper must be able to write the file `pledge` beside its key, or it could not \
+                     tell that its data directory was put back: {why}. Make that folder writable"
+                );
+                Refusal::new(Code::StorageFailed, message)
+            })?;
+        }
         Ok(Self {
             host,
             pledged,
@@ -60,11 +70,11 @@ impl Pledger {
     ///
     /// Three keepers record a successor. Two are restored from backups, which have the same log and no
     /// fence. They would wake each other with the other two, and confirm a payment that the successor lacks.
-    pub fn note_revision(&self, identity: Fingerprint, revision: u64) {
+    pub fn note_revision(&self, identity: Fingerprint, revision: u64) -> Result<(), Refusal> {
         if self.identity() == Some(identity) && self.revision(&identity) < revision {
-            let raised = (self.pledged).change(identity, |pledge| pledge.term = Term(revision));
-            raised.unwrap_or_else(|why| tracing::debug!("cannot note its fence: {why}"));
+            (self.pledged).change(identity, |pledge| pledge.term = Term(revision))?;
         }
+        Ok(())
     }
 
     /// Takes in that the synced log ends at `last`. Blocks.
@@ -78,24 +88,17 @@ impl Pledger {
     ///
     /// A keeper is emptied, copies a short log, and is then restored from a backup. Had it pledged the
     /// copy's end, nothing would be left to show that it once held more.
-    pub fn note_disk(&self, is_whole: bool) {
+    pub fn note_disk(&self, is_whole: bool) -> Result<(), Refusal> {
         let mut pending = self.pending.lock();
         pending.is_whole = is_whole;
-        (self.pledge(&mut pending)).unwrap_or_else(|why| self.host.fail(why));
+        self.pledge(&mut pending)
     }
 
     fn pledge(&self, Pending { is_whole, end }: &mut Pending) -> Result<(), Refusal> {
         let Some((identity, last)) = end.take_if(|_| *is_whole) else {
             return Ok(());
         };
-        match self.pledged.change(identity, |pledge| pledge.last = last) {
-            Err(why) if self.identity().is_none() => {
-                tracing::debug!("cannot note how far the log reaches: {why}");
-                Ok(())
-            }
-            // A pledge that stayed behind would say that the keeper never held what it now confirms.
-            written => written,
-        }
+        self.pledged.change(identity, |pledge| pledge.last = last)
     }
 }
 

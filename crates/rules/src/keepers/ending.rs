@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::fence::{Ballot, Fence, Outbid};
 use crate::safeguards::Safeguard::{
     OperatorsOutrankAutomaticRuns, RecordsAreCopiedWithTheirLogs, WakingCopiesRecords,
-    WakingCopiesSuspensions, WithdrawalsHaveBallots,
+    WakingCopiesSuspensions, WithdrawalsHaveBallots, WithdrawalsSpread,
 };
 
 /// The most rounds by which one request raises a fence. Rounds saturate, so a single request for the
@@ -125,6 +125,17 @@ impl<S: Clone, A: Authority> Ending<S, A> {
             withdraws: true,
         });
         Ok(())
+    }
+
+    /// Takes the withdrawal that `other` holds, if that is the operators' latest word.
+    ///
+    /// A withdrawal reaches three keepers, and one of them fails. The other two would turn every
+    /// automatic run away until they were restarted.
+    pub(super) fn take_withdrawal(&mut self, other: &Self) {
+        let order = (other.order).filter(|it| it.withdraws && WithdrawalsSpread.is_kept());
+        if let Some(order) = order.filter(|order| self.note(*order)) {
+            self.fence.ballot = self.fence.ballot.max(order.ballot);
+        }
     }
 
     /// Refuses a step under a `ballot` that was outbid, or that is an automatic run's and suspended.

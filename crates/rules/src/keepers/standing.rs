@@ -21,7 +21,8 @@ pub enum Disk {
     Emptied,
     /// It set its log aside for the history with this checkpoint, and has not woken since.
     Owes(Checkpoint),
-    /// It has never woken, for all it knows. A machine that was installed afresh believes that too.
+    /// It has never woken, for all it knows. A machine that was installed afresh believes that too, until
+    /// another keeper shows it an earlier start.
     New,
 }
 

@@ -19,8 +19,8 @@ use super::standing::{Disk, Standing};
 use crate::quorum::Quorum;
 use crate::safeguards::Safeguard::{
     AttestedKeepersCount, DamagedKeepersAllowForARollback, DamagedKeepersWakeNobody,
-    OnlyAMajorityDisplacesABranch, OnlyAttestedKeepersSkipWaking, WakingCopiesFences,
-    WakingCopiesLogs, WakingFollowsSuccessors, WakingHearsAMajorityOfOthers,
+    NewDisksAskForTheirPast, OnlyAMajorityDisplacesABranch, OnlyAttestedKeepersSkipWaking,
+    WakingCopiesFences, WakingCopiesLogs, WakingFollowsSuccessors, WakingHearsAMajorityOfOthers,
 };
 
 /// What a keeper does about another's answer to its greeting.
@@ -56,8 +56,22 @@ pub struct Waking {
 
 impl Waking {
     /// Begins a new start. `random` differs from one process to the next.
+    ///
+    /// A disk that takes itself for new stays in round 0 until a majority of the others has been heard.
+    /// So it overwrites none of the starts by which they would know that it has run before.
     pub fn start<S, A>(standing: &mut Standing<S, A>, random: u64) -> Self {
-        let start = Start::above([standing.starts.of(&standing.keeper)], random);
+        let last = standing.starts.of(&standing.keeper);
+        let start = match standing.disk == Disk::New && last.round == 0 {
+            true if NewDisksAskForTheirPast.is_kept() => Start {
+                round: 0,
+                attempt: random,
+            },
+            _ => Start::above([last], random),
+        };
+        Self::under(standing, start)
+    }
+
+    fn under<S, A>(standing: &mut Standing<S, A>, start: Start) -> Self {
         standing.starts.note(standing.keeper, start);
         Self {
             counts: false,
@@ -94,8 +108,9 @@ impl Waking {
 
     /// Takes in another keeper's reply to a greeting: its answer and its fence at one moment.
     ///
-    /// A keeper that counts greets too, now and then. It copies no fence, but may learn of a successor,
-    /// or of a start of its own that a rollback made it forget. It must then wake under a later one.
+    /// A keeper that counts greets too, now and then. It copies no fence, but may learn of a withdrawal,
+    /// of a successor, or of a start of its own that a rollback made it forget. It must then wake under a
+    /// later one.
     pub fn hear<S: Clone + PartialEq, A: Authority>(
         &mut self,
         standing: &mut Standing<S, A>,
@@ -105,6 +120,11 @@ impl Waking {
     ) -> Heard {
         let (start, stored) = (standing.start(), answer.starts.of(&standing.keeper));
         standing.starts.merge(&answer.starts);
+        // Three keepers hold a payment, and the other two only the opening. Two of the three are installed
+        // afresh, and copy that opening. As founders they would wake, and found the ledger again.
+        if standing.disk == Disk::New && start.round == 0 && stored.round > 0 {
+            standing.disk = Disk::Emptied;
+        }
         if stored > start {
             *self = Self::start(standing, start.attempt);
         }
@@ -118,6 +138,9 @@ impl Waking {
             return Heard::GreetAgain;
         }
         if self.counts {
+            if let Some((own, theirs)) = standing.ending.as_mut().zip(ending.filter(|_| is_here)) {
+                own.take_withdrawal(theirs);
+            }
             return Heard::Noted;
         }
         // A recovery fences three keepers and takes their log. One is rolled back, and wakes without
@@ -179,7 +202,7 @@ impl Waking {
     /// Counts from now on if it may, and says whether it does. `keepers` are the lists
     /// [in force](super::in_force) in its log as that now is, and `holds` asks that synced log.
     /// They `are_founders` while that log shows nothing that keepers have released, and then new ones
-    /// wake each other.
+    /// wake each other. One that none of them knew takes its first round here, and greets again.
     ///
     /// Three keepers hold a payment. One is rolled back, hears the others, and counts without fetching
     /// it. With the two that never had it, it lets a recovery end the ledger before the payment.
@@ -216,7 +239,14 @@ impl Waking {
             || others.voters().iter().all(|id| synced(id).is_some())
             || !DamagedKeepersAllowForARollback.is_kept();
         let owes = matches!(standing.disk, Disk::Owes(rival) if !holds(&rival));
-        if keepers.contains(&me) && has_heard_enough && outlasts_a_rollback && !owes {
+        let may_count = keepers.contains(&me) && has_heard_enough && outlasts_a_rollback && !owes;
+        let start = standing.starts.of(&me);
+        if standing.disk == Disk::New && start.round == 0 {
+            // It matters only to a founder whether it is as new as it believes.
+            if may_count || !are_founders {
+                *self = Self::under(standing, Start::above([start], start.attempt));
+            }
+        } else if may_count {
             standing.disk = Disk::Whole;
             self.count();
         }

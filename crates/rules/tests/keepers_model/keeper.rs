@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kedge_rules::keepers::{Disk, Standing, Starts, Tally, Waking};
+use kedge_rules::keepers::{Disk, Fenced, Standing, Starts, Tally, Waking};
 use kedge_rules::quorum::Quorum;
 
 use crate::log::Log;
@@ -40,10 +40,11 @@ pub fn awake(at: usize) -> Keeper {
     let Keeper {
         standing, waking, ..
     } = &mut keeper;
-    other.greet(standing.keeper, standing.start());
-    waking.hear(standing, &waking.answer(&other, None), None, |_| true);
     let both = Quorum::new([[standing.keeper, other.keeper].into()]);
-    assert!(waking.wake(standing, (&both, true), |_| true));
+    while !waking.wake(standing, (&both, true), |_| true) {
+        other.greet(standing.keeper, standing.start());
+        waking.hear(standing, &waking.answer(&other, None), None, |_| true);
+    }
     standing.starts = Starts::default();
     keeper
 }
@@ -148,7 +149,10 @@ impl Scenario {
             steps.push(Step::Follow { keeper });
         }
         for other in up.filter(|other| *other != keeper) {
-            if !it.waking.counts() {
+            if !it.waking.counts()
+                || it.standing.fenced() == Fenced::ByOperators
+                    && self.runs.contains(&Run::Withdrawal)
+            {
                 steps.push(Step::Greet {
                     keeper,
                     other,
@@ -201,7 +205,11 @@ impl Scenario {
             released_before,
             ..
         } = world.keeper(at);
-        if fetches && answer.identity == standing.identity && other.log.holds(*log) {
+        if fetches
+            && !waking.counts()
+            && answer.identity == standing.identity
+            && other.log.holds(*log)
+        {
             *log = other.log;
         }
         let log = *log;

@@ -293,6 +293,16 @@ fn new_keepers_wake_each_other_only_while_their_logs_show_nothing_released() {
 }
 
 #[test]
+fn keepers_that_are_installed_afresh_do_not_found_the_ledger_again() {
+    let scenario = Scenario {
+        is_founding: true,
+        reinstalls: true,
+        ..damage(3, &[0, 1])
+    };
+    check(&scenario, &[(NewDisksAskForTheirPast, STILL_KEPT)]);
+}
+
+#[test]
 fn a_keeper_may_be_damaged_while_another_is_rolled_back() {
     let scenario = Scenario {
         rollbacks: 1,

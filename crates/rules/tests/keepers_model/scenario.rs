@@ -212,6 +212,7 @@ impl Model for Scenario {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
+        self.left_out.into_iter().for_each(Safeguard::leave_out);
         let count = Quorum::new(self.lists.clone()).voters().len();
         let is_in_all = |at: &usize| self.lists.iter().all(|list| list.contains(&id(*at)));
         let leader = |log| Leader {

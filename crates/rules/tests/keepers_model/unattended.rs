@@ -136,8 +136,12 @@ impl Scenario {
             }
         }
         let is_closed = world.fenced(Fenced::No) <= all.len() / 2;
-        for at in all.clone() {
-            world.withdraw(last - 1, at);
+        // The withdrawal reaches one of the keepers that need it, and the others hear of it there.
+        let is_suspended = |at: &usize| world.keepers[*at].standing.fenced() == Fenced::ByOperators;
+        let told = all.clone().find(is_suspended).unwrap_or(0);
+        world.withdraw(last - 1, told);
+        for at in all.clone().filter(|at| *at != told) {
+            (0..2).for_each(|_| self.greet(&mut world, at, told, true));
         }
         if !is_closed && world.fenced(Fenced::Automatically) == 0 {
             return true;

@@ -109,7 +109,8 @@ fn a_late_withdrawal_ends_no_later_suspension() {
 
 #[test]
 fn operators_withdraw_beside_a_rollback_and_any_node_finishes() {
-    check(&dying(&[First, Withdrawal, Automatic]), &[]);
+    let needed = [(WithdrawalsSpread, CAN_BE_FINISHED)];
+    check(&dying(&[First, Withdrawal, Automatic]), &needed);
 }
 
 /// Replicas that a roll call reopens go on as the leader does, or from older disks as its clone.

@@ -19,6 +19,8 @@ pub struct MemoryVault {
     chosen: Mutex<ChosenNote>,
     marks: Mutex<MarksNote>,
     pledge: Mutex<Option<PledgeNote>>,
+    /// What an image from early in its life holds. A keeper with none knows that it was put back.
+    first_pledge: Mutex<Option<PledgeNote>>,
     planned_stop: Mutex<Option<u64>>,
     contacts: Mutex<Vec<Member>>,
 }
@@ -32,6 +34,7 @@ impl MemoryVault {
             chosen: Mutex::default(),
             marks: Mutex::default(),
             pledge: Mutex::default(),
+            first_pledge: Mutex::default(),
             planned_stop: Mutex::default(),
             contacts: Mutex::default(),
         }
@@ -50,7 +53,8 @@ impl MemoryVault {
     }
 
     pub fn forget_marks(&self) {
-        (*self.marks.lock(), *self.pledge.lock()) = Default::default();
+        *self.marks.lock() = Default::default();
+        *self.pledge.lock() = *self.first_pledge.lock();
     }
 
     /// How many service keys it holds.
@@ -107,6 +111,7 @@ impl Vault for MemoryVault {
 
     fn put_pledge(&self, note: &PledgeNote) -> Result<(), Refusal> {
         *self.pledge.lock() = Some(*note);
+        self.first_pledge.lock().get_or_insert(*note);
         Ok(())
     }
 
