@@ -231,3 +231,25 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 32m
         exp_samples: []
+
+  - name: a service that pays is not ready for a disaster
+    interval: 1m
+    input_series:
+      - series: kedge_can_commit{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_history_complete{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_keepers_needed{job="kedge", role="replica", instance="r1"}
+        values: 3+0x60
+      - series: kedge_keepers_complete{job="kedge", role="replica", instance="r1"}
+        values: 2+0x60
+      - series: kedge_cannot_recover{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - labels: '{alertname="KedgeKeepersLackHistory"}'
+            value: 1
+          - labels: '{alertname="KedgeCannotRecoverByItself"}'
+            value: 1

@@ -43,6 +43,27 @@ groups:
           summary: Only {{ $value }} keepers work, so payments stop if one more fails or restarts.
           action: Run `kedge status`, and call whoever administers the others. Restart none that works.
 
+      - alert: KedgeKeepersLackHistory
+        # Nobody can have what is gone for good, so this needs a leader that has it all.
+        expr: >
+          kedge_keepers_complete{job="kedge"} < kedge_keepers_needed{job="kedge"}
+          and kedge_history_complete{job="kedge"} == 1
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: Only {{ $value }} keepers work and hold the whole ledger, so a disaster could take part of it.
+          action: Run `kedge status`. Empty or remove no keeper, and keep every other copy.
+
+      - alert: KedgeCannotRecoverByItself
+        expr: max(kedge_cannot_recover{job="kedge"}) == 1
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: The service is set to recover by itself, and could not if its replicas were lost now.
+          action: Run `kedge status`, which says what a recovery would lack.
+
       - alert: KedgeKeeperIsFenced
         expr: kedge_keeper_fenced{job="kedge"} == 1
         for: 5m

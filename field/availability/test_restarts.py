@@ -13,7 +13,7 @@ from rigs.outages import (
     lose,
     replicas,
 )
-from rigs.service import LONG, expect, known_issue, require, within
+from rigs.service import LONG, expect, require, within
 
 
 def says(service, name, words):
@@ -36,10 +36,7 @@ def test_a_replica_that_is_cut_off_does_not_say_that_the_service_is_closed(isola
     expect(within(LONG, says_why), "the links to be named", service.status(last).get("message"))
 
 
-COUNTS_DISKS = known_issue("a closed replica counts disks, although the keepers prove a recovery")
-
-
-@pytest.mark.parametrize("down", [2, pytest.param(3, marks=COUNTS_DISKS)])
+@pytest.mark.parametrize("down", [2, 3])
 def test_a_closed_replica_promises_the_lossless_recovery_that_the_keepers_allow(site, down):
     service = site.service(names=replicas(7))
     lose(service, *replicas(7)[-down:])

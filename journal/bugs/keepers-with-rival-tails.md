@@ -19,6 +19,10 @@ This is no proof, since disks could hold more. Noting that a keeper held y while
 without y, and confirmed x. The others would also have to remember which of its starts it has forgotten. That changes the rule of waking, and needs a model whose images
 can lie on a branch. It was reasoned through, and not built.
 
+A second look found a way that may hold, from [how a new disk asks for its past](keepers-that-could-not-know.md). A keeper would restart under its last start that
+counted, and take a new one only once no other keeper shows a later. If all five are heard, and three held y under such a start, none of the three ever confirmed x.
+That needs the end at that start in the note and in the greeting's reply, whose layouts 0.5.0 fixes. It was not built either. Keepers that wait now raise an alarm.
+
 **Cost.** Waking now trusts the service's signature on a release, in a log from before the start. To abuse that takes the service key,
 an image of a keeper's machine, and a further restart of that keeper.
 

@@ -160,6 +160,11 @@ fn status_registry(status: &Status, request_bytes: usize) -> Registry {
             status.below_strength.is_some().into(),
         ),
         (
+            "cannot_recover",
+            "1 if the service is set to recover by itself, and could not without its replicas",
+            status.cannot_recover.is_some().into(),
+        ),
+        (
             "alarms",
             "Faults found in this node's memory or disk",
             status.alarms.len() as u64,
@@ -252,6 +257,11 @@ fn keeper_gauges(status: &Status) -> Vec<(&'static str, &'static str, u64)> {
                 it.needed.into(),
             ),
             ("keepers_working", "Keepers that work", count(&it.working)),
+            (
+                "keepers_complete",
+                "Keepers that work, and hold all the history and its ids",
+                count(&it.working) - count(&it.incomplete),
+            ),
             (
                 "keepers_ahead",
                 "Keepers with transactions that the leader lacks",

@@ -105,11 +105,20 @@ impl Ids {
 
     /// Whether this node needs no other for any id, or has asked them in vain.
     pub fn has_all_there_is(&self) -> bool {
+        self.is_whole() || self.has_a_problem()
+    }
+
+    pub fn has_a_problem(&self) -> bool {
+        self.0.problem.lock().is_some()
+    }
+
+    /// Whether it holds every run. That ends for a moment with each seal.
+    pub fn is_whole(&self) -> bool {
         let is_whole = |view: Arc<View>| {
             let mut parts = view.cover.runs().flat_map(|run| &run.parts);
             view.cover.is_ready() && !parts.any(|part| part.is_at(&Place::Elsewhere))
         };
-        self.view().is_some_and(is_whole) || self.0.problem.lock().is_some()
+        self.view().is_some_and(is_whole)
     }
 
     /// Adds how the ids stand to a node's status.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -48,6 +49,20 @@ pub async fn recover_unattended(
     is_due: &(dyn Fn() -> bool + Sync),
 ) -> Result<Outcome, Refused> {
     opened(drive(plan, network, Run::Unattended(connections, is_due)).await)
+}
+
+/// Refuses as [`recover_unattended`] would before its fence, and changes nothing.
+pub async fn foresee_unattended(plan: Plan, network: Arc<dyn Network>) -> Result<(), Refusal> {
+    let would_fence = AtomicBool::new(false);
+    let is_due = || {
+        would_fence.store(true, Relaxed);
+        false
+    };
+    let connections = Arc::new(Connections::new(network.clone()));
+    match recover_unattended(plan, network, connections, &is_due).await {
+        Err(refused) if !would_fence.load(Relaxed) => Err(refused.refusal),
+        _ => Ok(()),
+    }
 }
 
 fn opened(ending: Ending) -> Result<Outcome, Refused> {

@@ -29,7 +29,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, Lineage, Link, OwnKey, RecoveryPlan};
 
 pub use detector::Health;
-pub use driver::{dry_run, end_drill, hand_in, recover, recover_unattended};
+pub use driver::{dry_run, end_drill, foresee_unattended, hand_in, recover, recover_unattended};
 pub use grounds::Grounds;
 pub use kedge_protocol::Choices;
 pub use kedge_rules::disks::Attestation;

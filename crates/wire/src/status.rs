@@ -52,6 +52,10 @@ pub struct KeepersHeard {
     pub needed: u32,
     /// Those that count, are not fenced, and take this leader's entries.
     pub working: Vec<String>,
+    /// Those of them that are not known to hold all the history and its ids. They help payments,
+    /// and do not count towards surviving a disaster.
+    #[serde(default)]
+    pub incomplete: Vec<String>,
     pub fenced: Vec<String>,
     /// Those that hold transactions which this leader's log lacks.
     pub ahead: Vec<String>,
@@ -157,6 +161,10 @@ pub struct Status {
     /// What the service still lacks after it has recovered by itself. It is among the alarms too.
     #[serde(default)]
     pub below_strength: Option<String>,
+    /// On the leader, with `recover_after`: why the service could not recover by itself if its
+    /// replicas were lost now. It is among the alarms too.
+    #[serde(default)]
+    pub cannot_recover: Option<String>,
     /// Faults in this node's memory or disk that it has found since it started, newest last.
     pub alarms: Vec<String>,
 }
@@ -214,6 +222,7 @@ impl Status {
             scrub: None,
             recovery_due: None,
             below_strength: None,
+            cannot_recover: None,
             alarms: Vec::new(),
         }
     }

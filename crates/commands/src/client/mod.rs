@@ -11,6 +11,7 @@ mod gateway;
 mod keeper_health;
 mod keepers;
 mod keys;
+mod machines;
 mod messages;
 mod nodes;
 mod pay;

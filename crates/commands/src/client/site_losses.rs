@@ -8,6 +8,8 @@ use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use serde::Serialize;
 
+use super::machines::Machines;
+
 /// Pairs are listed only for this many sites or fewer.
 const MOST_FOR_PAIRS: usize = 5;
 /// In one sentence.
@@ -44,7 +46,7 @@ pub struct Foresight {
 /// neighbour commits what the south has not seen. So every voter counts, and one whose site the
 /// directory has forgotten is taken to be lost with any.
 pub fn foresee(
-    listing: &Listing,
+    (listing, machines): (&Listing, &Machines),
     voters: &[String],
     works: impl Fn(&str) -> bool,
     has_history: impl Fn(&str) -> bool,
@@ -67,10 +69,18 @@ pub fn foresee(
         losses.extend(pairs.filter(|pair| pair[0] < pair[1]));
     }
     let judge = |lost: Vec<&String>| {
-        let is_spared =
+        let is_elsewhere =
             |name: &String| listing.sites.get(name).is_none_or(|it| !lost.contains(&it));
-        let remains =
-            |id: &ReplicaId| is_listed(id) && works(nodes[id]) && !lost.contains(&site_of(id));
+        // A node that was given no site is still in that of its machine.
+        let is_spared =
+            |name: &String| is_elsewhere(name) && machines.beside(name).all(is_elsewhere);
+        let remains = |id: &ReplicaId| {
+            is_listed(id)
+                && works(nodes[id])
+                && is_spared(nodes[id])
+                && !lost.contains(&site_of(id))
+        };
+        // A keeper that is silent, or does not count, may have lost its disk.
         let keepers_suffice = listing.listed_keepers.is_empty()
             || are_most_keepers(listing, |name| is_spared(name) && works(name));
         let outcome = if !placed().any(|name| is_spared(name) && has_history(name)) {
@@ -78,7 +88,7 @@ pub fn foresee(
         } else if quorum.may_commit(remains) && sites.suffice(remains) && keepers_suffice {
             Outcome::RiddenOut
         } else if !listing.listed_keepers.is_empty() {
-            match are_most_keepers(listing, is_spared) {
+            match keepers_suffice {
                 true => Outcome::Recovered,
                 false => Outcome::MayLose,
             }

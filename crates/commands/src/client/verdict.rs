@@ -6,6 +6,7 @@ use kedge_trust::Completeness;
 use serde::Serialize;
 
 use super::keeper_health;
+use super::machines::Machines;
 use super::site_losses::{self, SiteLoss};
 
 /// A node that was asked.
@@ -20,7 +21,7 @@ pub struct StatusSummary {
     #[serde(rename = "verdict")]
     pub words: String,
     pub can_commit: bool,
-    /// How many more nodes may fail, whichever they are. `None` unless all voters were asked, and
+    /// How many more machines may fail, whichever they are. `None` unless all voters were asked, and
     /// the sites are known.
     pub failures_survived: Option<usize>,
     /// What the loss of each named site, and of each pair, would do now.
@@ -47,13 +48,18 @@ impl StatusSummary {
         };
         let is_whole = has_all_history(nodes.iter().filter_map(|node| node.status));
         let has_history = |name: &str| {
-            (nodes.iter()).any(|node| node.name == name && node.status.is_some_and(is_whole))
+            (nodes.iter().filter(|node| node.name == name)).any(|node| match node.role {
+                Role::Keeper => keeper_health::is_complete(nodes, name),
+                _ => node.status.is_some_and(is_whole),
+            })
         };
-        let foresee =
-            |listing| site_losses::foresee(listing, voters(&replicas), works, has_history);
+        let machines = &listing.map(Machines::of).unwrap_or_default();
+        let foresee = |listing| {
+            site_losses::foresee((listing, machines), voters(&replicas), works, has_history)
+        };
         let sites = listing.map(foresee).unwrap_or_default();
         let by_others = match heard {
-            Some(heard) => Some(Some(keeper_health::margin(heard))),
+            Some(heard) => Some(Some(keeper_health::margin(heard, machines))),
             None => listing.map(|_| sites.failures_survived),
         };
         // A mirror confirms only that it is current, which it also is while the leader's blocks wait.
@@ -61,7 +67,7 @@ impl StatusSummary {
             |it: &Status| it.role == Role::Mirror && !with(&[Role::Leader]).is_empty();
         let can_commit = (nodes.iter().filter_map(Witness::confirming)).any(|it| !is_overruled(it));
         let (words, failures_survived) = match can_commit {
-            true => margin(&replicas, by_others),
+            true => margin(&replicas, machines, by_others),
             false => (stopped(&replicas), None),
         };
         // While nothing commits, no spare can confirm that it is current, and none falls behind.
@@ -70,7 +76,7 @@ impl StatusSummary {
         };
         let spares = with(&[Role::Spare]).into_iter();
         let mirrors = with(&[Role::Mirror]).into_iter();
-        let first = std::iter::once(words).chain(keeper_health::in_words(nodes, listing));
+        let first = std::iter::once(words).chain(keeper_health::in_words(nodes, listing, machines));
         let sentences = [
             site_losses::in_words(&sites.losses),
             count_of(spares.map(|it| (it.name, is_warm(it))), "spares are warm"),
@@ -79,6 +85,7 @@ impl StatusSummary {
                 "mirrors are current",
             ),
             of_strength(nodes),
+            of_readiness(nodes),
             listing.and_then(of_stops),
             of_faults(nodes),
             of_departures(nodes),
@@ -126,14 +133,17 @@ fn voters<'a>(replicas: &[&'a Witness]) -> &'a [String] {
 
 /// `by_others` is how many failures the keepers or the sites survive, if they set a limit. It is
 /// `None` for a caller who could not read the directory, as no bank may.
-fn margin(replicas: &[&Witness], by_others: Option<Option<usize>>) -> (String, Option<usize>) {
+fn margin(
+    replicas: &[&Witness],
+    machines: &Machines,
+    by_others: Option<Option<usize>>,
+) -> (String, Option<usize>) {
     let confirming = || replicas.iter().filter_map(|node| node.confirming());
     let voters = voters(replicas);
     let works = |voter: &&String| confirming().any(|status| status.name == **voter);
     let (working, failed): (Vec<_>, Vec<_>) = voters.iter().partition(works);
-    let spare = working
-        .len()
-        .checked_sub(kedge_trust::majority(voters.len()));
+    let needed = kedge_trust::majority(voters.len());
+    let spare = machines.margin(working.iter().copied(), needed);
     // Only the leader knows which keepers work.
     let has_leader = replicas.iter().any(|node| node.role == Role::Leader);
     let (Some(spare), true) = (spare, has_leader && replicas.len() >= voters.len()) else {
@@ -167,7 +177,7 @@ fn margin(replicas: &[&Witness], by_others: Option<Option<usize>>) -> (String, O
     if !failed.is_empty() {
         words += &format!(" (not {})", names(failed.iter().map(|name| name.as_str())));
     }
-    if spare == 0 && !failed.is_empty() {
+    if working.len() == needed && !failed.is_empty() {
         words += ". If another crashes, restarting it is not enough: the service stays closed \
             until the others return, or until a recovery";
     }
@@ -221,6 +231,12 @@ fn of_strength(nodes: &[Witness]) -> Option<String> {
     let best =
         confirming.max_by_key(|it| (it.role == Role::Leader, it.below_strength.is_some()))?;
     Some(format!("ALARM: {}.", best.below_strength.as_ref()?))
+}
+
+fn of_readiness(nodes: &[Witness]) -> Option<String> {
+    let mut confirming = nodes.iter().filter_map(Witness::confirming);
+    let why = confirming.find_map(|status| status.cannot_recover.as_ref())?;
+    Some(format!("ALARM: {}.", why.replace('\n', " ")))
 }
 
 fn of_stops(listing: &Listing) -> Option<String> {

@@ -61,7 +61,7 @@ impl Keeper {
         if identity != self.identity() {
             self.check_vacant(caller)?;
             self.check_enlistment_is_approved(approval.as_ref())?;
-            self.go_on(lineage, None).await?;
+            self.go_on(lineage).await?;
         } else if !self.obeys(&caller) {
             return Err(self.stranger(&caller));
         }

@@ -12,7 +12,7 @@ use kedge_books::Member;
 use kedge_protocol::keeper::{Ending, Greet, Greeted};
 use kedge_protocol::steps::{Authority, KeptSuccessor};
 use kedge_protocol::{Refusal, Request};
-use kedge_rules::keepers::{Disk, End, Heard};
+use kedge_rules::keepers::{Disk, End, Fenced, Heard};
 use kedge_store::ReplicaId;
 use kedge_tasks::gather;
 use kedge_trust::{Checkpoint, Fingerprint};
@@ -72,10 +72,9 @@ impl Keeper {
             // A keeper on a branch makes a quick majority useless, so every other round waits for all.
             may_hurry = !may_hurry || self.stance().waking.counts();
             let round = self.greet_all(held, end.checkpoint(), may_hurry).await;
+            self.hear_of_lull(held, end, &round).await;
             let elsewhere = self.hear(held, round.clone()).await;
             self.follow(elsewhere).await;
-            let saw = Vec::from_iter(round.values().filter_map(|(_, it)| it.lull));
-            self.hear_of_lull(&saw).await;
             // What was released a round ago and is not here yet, the leader is not bringing.
             let is_waking = !self.stance().waking.counts() && held.lists().contains(&self.host.id);
             self.catch_up(held, if is_waking { &round } else { &before })
@@ -112,7 +111,7 @@ impl Keeper {
     }
 
     /// Takes in the replies, and gives the keepers that have gone on under another identity.
-    async fn hear(&self, held: &Held, round: Round) -> Vec<Member> {
+    pub(super) async fn hear(&self, held: &Held, round: Round) -> Vec<Member> {
         let round = self.without_revoked_fences(held, round).await;
         let parent_end = |successor: &KeptSuccessor| Checkpoint::of(&successor.opening.head.start);
         let mut held_ends = BTreeSet::new();
@@ -125,13 +124,17 @@ impl Keeper {
             }
         }
         let hearing = self.change_note(move |note, waking| {
+            let was_suspended = note.standing.fenced() == Fenced::ByOperators;
             let is_elsewhere = |(_, it): &(Member, Greeted)| {
                 let (standing, ending) = (&mut note.standing, it.ending.as_ref());
                 let holds_log_of = |successor: &_| held_ends.contains(&parent_end(successor));
                 waking.hear(standing, &it.answer, ending, holds_log_of) == Heard::Elsewhere
             };
             let elsewhere = round.into_values().filter(is_elsewhere);
-            elsewhere.map(|(fellow, _)| fellow).collect()
+            let elsewhere = elsewhere.map(|(fellow, _)| fellow).collect();
+            // Whoever withdraws a recovery wants the nodes to finish it.
+            note.is_stopped &= !was_suspended || note.standing.fenced() == Fenced::ByOperators;
+            elsewhere
         });
         hearing.await.unwrap_or_default()
     }

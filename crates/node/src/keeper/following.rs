@@ -10,7 +10,7 @@ use kedge_books::Member;
 use kedge_node_follow::Search;
 use kedge_protocol::keeper::{AskLineage, Introduce};
 use kedge_protocol::{Connection, Refusal, Request};
-use kedge_rules::keepers::Disk;
+use kedge_rules::keepers::{Disk, Fenced};
 use kedge_tasks::gather;
 use kedge_trust::{Anchor, Code, Fingerprint, Lineage, Link, Pins};
 use tokio::time::sleep;
@@ -28,8 +28,16 @@ pub fn is_automatic(lineage: &Lineage, link: &Link) -> bool {
 
 impl Keeper {
     /// Looks for a successor while the keeper has no rounds: it is loading, or a recovery has it rest.
+    /// Operators may also withdraw that recovery on other keepers.
     pub(super) async fn await_successor(&self) -> Infallible {
         loop {
+            if let Ok(held) = self.held(&self.identity())
+                && self.stance().note.standing.fenced() == Fenced::ByOperators
+                && self.stance().waking.counts()
+            {
+                let round = self.greet_all(&held, held.log.end().checkpoint(), true);
+                self.hear(&held, round.await).await;
+            }
             let fellows = Some(self.fellows()).filter(|known| !known.is_empty());
             self.follow(fellows.unwrap_or_else(|| self.contacts()))
                 .await;
@@ -58,7 +66,7 @@ impl Keeper {
                 let search = Search::new(setup.network.clone(), Anchor::clone(&anchor), &setup.key);
                 let found = search.canvass(&self.contacts(), &Pins::default()).await;
                 if let Some(successor) = found.filter(|_| is_unlisted()) {
-                    let _found_again = self.go_on(successor.lineage, None).await;
+                    let _found_again = self.go_on(successor.lineage).await;
                 }
                 halt = search.halt();
             }
@@ -89,7 +97,7 @@ impl Keeper {
         if let Some(list) = newest.ok().filter(|list| list.keys().contains(&caller)) {
             self.life.lock().later_list = Some(list);
             if !lineage.links.is_empty() {
-                let _shown_again = self.go_on(lineage, None).await;
+                let _shown_again = self.go_on(lineage).await;
             }
         }
         self.identity()
@@ -130,7 +138,7 @@ impl Keeper {
             .find(|why| why.is(Code::NotApproved));
         self.life.lock().not_following = refused.map(|why| why.message);
         if let Some(lineage) = got.answers.into_values().next() {
-            let _asked_again = self.go_on(lineage, None).await;
+            let _asked_again = self.go_on(lineage).await;
         }
     }
 }

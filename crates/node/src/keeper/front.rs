@@ -19,7 +19,7 @@ use kedge_trust::{Fingerprint, Lineage, Seqno, links_between};
 use kedge_wire::KeeperStanding;
 use tokio::time::{Instant, sleep};
 
-use super::{HUNG_DISK, Held, Keeper};
+use super::{HUNG_DISK, Held, Keeper, LONG_WAIT};
 
 /// Room and time for an introduction, or for the first steps of a recovery.
 const STRANGERS: peer::Limits = peer::Limits {
@@ -115,7 +115,9 @@ impl Service for Keeper {
             fenced: answer.is_fenced,
         };
         let paused = (held.as_ref()).and_then(|held| self.why_it_reports_nothing(held));
-        let life = self.life.lock();
+        let alarming = paused.iter().filter(|(_, is_alarming)| *is_alarming);
+        status.alarms.extend(alarming.map(|(why, _)| why.clone()));
+        let (paused, life) = (paused.map(|(why, _)| why), self.life.lock());
         status.alarms.extend(life.unloadable.iter().map(|why| {
             format!(
                 "this keeper cannot load its ledger, and does not count: {why}. Mend its disk, or \
@@ -146,6 +148,8 @@ impl Service for Keeper {
             status.message = (!standing.listed).then(|| removed.into()).or(paused);
         } else {
             status.message = life.waiting.clone();
+            let is_late = standing.listed && held.iter().any(|it| it.loaded.elapsed() > LONG_WAIT);
+            (status.alarms).extend(life.waiting.clone().filter(|_| is_late));
         }
         status.message = (life.not_following.clone().or(life.halted.clone())).or(status.message);
         drop(life);

@@ -84,7 +84,8 @@ impl Held {
 }
 
 impl Keeper {
-    /// Says whether the keeper has the history, which a leader asks just before it lists a keeper.
+    /// Says whether the keeper has the history, which a leader asks just before it lists a keeper, and
+    /// then for its status. A newcomer needs only what the others have, or it might never be listed.
     ///
     /// Before a first list, that leader has found no list on any of its keepers. So none has vouched for
     /// anything, whatever it has lost. If they did not take that in, too few might ever wake.
@@ -98,7 +99,10 @@ impl Keeper {
             });
             renewing.await?;
         }
-        Ok(held.has_history.load(Relaxed))
+        Ok(match held.lists().contains(&self.host.id) {
+            true => held.is_complete.load(Relaxed),
+            false => held.has_history.load(Relaxed),
+        })
     }
 
     pub(super) fn sign_list(

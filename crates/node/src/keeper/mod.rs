@@ -53,6 +53,8 @@ use crate::host::{Host, Setup};
 
 /// A disk that keeps a write waiting for this long is of no help to a payment or a recovery.
 const HUNG_DISK: Duration = Duration::from_secs(5);
+/// A wait that has lasted this long is no restart's or election's, and raises an alarm.
+pub(crate) const LONG_WAIT: Duration = Duration::from_secs(10);
 const AT_HAND: Duration = Duration::from_secs(1);
 
 pub struct Keeper {
@@ -115,6 +117,8 @@ struct Held {
     released_before: Option<Checkpoint>,
     /// Whether it has verified all the sealed history and its ids, or all that the others have.
     has_history: AtomicBool,
+    /// The same, whatever the others have: it alone could give a recovery all of it.
+    is_complete: AtomicBool,
     /// For the other keepers.
     reader: tokio::sync::Mutex<LogReader>,
 }

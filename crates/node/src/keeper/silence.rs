@@ -12,15 +12,18 @@ use std::time::Duration;
 use kedge_protocol::Refusal;
 use kedge_protocol::keeper::{AwaitSilence, Awaited, Plea, Pulse, Silent};
 use kedge_protocol::steps::Authority;
+use kedge_rules::keepers::End;
 use kedge_rules::keepers::unattended::{
-    Challenges, Fenced, Lull, Recurrences, Vigil, is_planned_stop, refutes_planned_stop,
+    Challenges, Fenced, Lull, REOPENING, Recurrences, Vigil, is_planned_stop, refutes_planned_stop,
 };
+use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Fingerprint, Signed, Silence};
 use parking_lot::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Held, Keeper};
+use super::fellows::Round;
+use super::{Held, Keeper, LONG_WAIT};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A keeper that has not looked at the time for this long was paused.
@@ -32,6 +35,8 @@ const IN_DOUBT_AFTER: Duration = Duration::from_millis(400);
 /// How long these pleas hold, unless they are repeated.
 const REOPENING_HOLDS: Duration = Duration::from_secs(1);
 const HOLD_HOLDS: Duration = Duration::from_secs(5);
+/// How long a keeper that stops waits to hear whether the others carry on.
+const FAREWELL: Duration = Duration::from_millis(500);
 /// More than any two lists have keepers.
 const MOST_CHALLENGES: usize = 256;
 
@@ -44,7 +49,10 @@ pub struct Signs {
     /// When a replica or spare last called.
     called: Duration,
     pulse: Option<Pulse>,
-    /// The nodes that were stopped on purpose, and have not run since.
+    /// When that came.
+    pulsed: Duration,
+    /// The replicas that were at work then, were stopped on purpose, and have not run since. Any other
+    /// node's stop is no part of the service's, and that node may never return.
     stopped: BTreeSet<ReplicaId>,
     reopening_until: Duration,
     /// The nodes that have heard a leader during this silence, and how long their word holds.
@@ -63,6 +71,7 @@ impl Signs {
             silent_since,
             called,
             pulse: None,
+            pulsed: now,
             stopped: BTreeSet::new(),
             reopening_until,
             led_until: BTreeMap::new(),
@@ -107,6 +116,10 @@ impl Signs {
         };
     }
 
+    fn reopen_for(&mut self, span: Duration) {
+        self.reopening_until = self.reopening_until.max(self.now + span);
+    }
+
     fn is_reopening(&self) -> bool {
         (self.led_until.values().chain([&self.reopening_until])).any(|until| self.now < *until)
     }
@@ -115,22 +128,24 @@ impl Signs {
         self.now < self.held_until
     }
 
-    /// Whether the replicas that were stopped on purpose leave no majority of those that were at work.
-    fn is_planned_stop(&self, held: &Held) -> bool {
+    /// The voters, and those of them that were last at work.
+    fn at_work(&self, held: &Held) -> (Quorum, BTreeSet<ReplicaId>) {
         match &self.pulse {
-            Some(Pulse {
-                voters, present, ..
-            }) => {
-                !present.is_disjoint(&self.stopped)
-                    && is_planned_stop(voters, |id| {
-                        self.stopped.contains(id) || !present.contains(id)
-                    })
-            }
+            Some(pulse) => (pulse.voters.clone(), pulse.present.clone()),
             None => {
                 let voters = held.log.ledger.window.read().quorum();
-                is_planned_stop(&voters, |id| self.stopped.contains(id))
+                (voters.clone(), voters.voters())
             }
         }
+    }
+
+    /// Whether the replicas that were stopped on purpose leave no majority of those that were at work.
+    fn is_planned_stop(&self, held: &Held) -> bool {
+        let (voters, present) = self.at_work(held);
+        !self.stopped.is_empty()
+            && is_planned_stop(&voters, |id| {
+                self.stopped.contains(id) || !present.contains(id)
+            })
     }
 }
 
@@ -167,7 +182,9 @@ impl Keeper {
             signs.note_call();
             let Some(pulse) = pulse else { return Ok(()) };
             signs.silent_since = (signs.silent_since).max(signs.now.saturating_sub(pulse.age));
-            (signs.pulse, signs.reopening_until) = (Some(pulse), Duration::ZERO);
+            signs.stopped.retain(|id| pulse.present.contains(id));
+            (signs.pulse, signs.pulsed) = (Some(pulse), signs.now);
+            signs.reopening_until = Duration::ZERO;
             self.stance().note.is_stopped && !signs.is_planned_stop(held)
         };
         if is_back && !self.stopping.is_cancelled() {
@@ -188,11 +205,19 @@ impl Keeper {
             let was_stopped = signs.stopped.remove(&id);
             match plea {
                 Plea::Running => {}
-                Plea::Reopening => signs.reopening_until = signs.now + REOPENING_HOLDS,
+                Plea::Reopening => signs.reopen_for(REOPENING_HOLDS),
                 Plea::Held => signs.held_until = signs.now + HOLD_HOLDS,
-                Plea::Stopping => _ = signs.stopped.insert(id),
+                Plea::Stopping if signs.at_work(held).1.contains(&id) => {
+                    _ = signs.stopped.insert(id)
+                }
+                Plea::Stopping => {}
             }
-            was_stopped && signs.stopped.is_empty() && signs.pulse.is_some()
+            let is_last_back = was_stopped && signs.stopped.is_empty() && signs.pulse.is_some();
+            // Replicas that were stopped before these may be the next to start.
+            if is_last_back && self.stance().note.is_stopped {
+                signs.reopen_for(REOPENING);
+            }
+            is_last_back
         };
         // With three of seven down, two more are restarted cleanly, and cannot rejoin. Nobody means the
         // service to be stopped any longer, and yet it would never be recovered.
@@ -216,12 +241,24 @@ impl Keeper {
 
     /// The whole service is stopped, the keepers first, so they hear no replica say so. Keepers and spares
     /// are started first, and would take the missing replicas for a disaster.
+    ///
+    /// A keeper whose stop leaves a majority at work is only being patched. One that has begun to stop
+    /// answers nobody, so of all that stop together, no more than a minority can find that.
     pub(super) async fn note_own_stop(&self) {
-        let vigil = (self.held(&self.identity()).ok()).map(|held| self.vigil(&held));
-        let is_alive = |vigil: Vigil| {
-            vigil.fenced == Fenced::No && Some(vigil.silent_for) < vigil.recover_after
+        let Ok(held) = self.held(&self.identity()) else {
+            return;
         };
-        if vigil.is_some_and(is_alive) && self.signs().pulse.is_some() && !self.host.has_failed() {
+        let vigil = self.vigil(&held);
+        let is_alive = vigil.fenced == Fenced::No && Some(vigil.silent_for) < vigil.recover_after;
+        if !is_alive || self.signs().pulse.is_none() || self.host.has_failed() {
+            return;
+        }
+        let greeting = self.greet_all(&held, held.log.end().checkpoint(), true);
+        let round = timeout(FAREWELL, greeting).await.unwrap_or_default();
+        let carries_on = |id: &ReplicaId| {
+            (round.get(id)).is_some_and(|(_, it)| it.answer.counts && it.holds == Some(true))
+        };
+        if !held.lists().may_commit(carries_on) {
             let _as_after_a_crash = self.change_note(|note, _| note.is_stopped = true).await;
         }
     }
@@ -235,10 +272,27 @@ impl Keeper {
         }
     }
 
-    /// Takes the word of the keepers that `saw` the service fall silent, if this one did not.
-    pub(super) async fn hear_of_lull(&self, saw: &[Lull]) {
-        let has_missed_it = self.stance().note.is_stopped && self.signs().pulse.is_none();
-        if has_missed_it && refutes_planned_stop(saw) && self.signs().stopped.is_empty() {
+    /// Ends a planned stop that the others have seen end. This keeper's log had that `end` as it asked.
+    ///
+    /// A keeper notes a planned stop, and is away while the service reopens and pays. After a power cut
+    /// nobody remembers how the service fell silent, but the others' logs show that it went on.
+    pub(super) async fn hear_of_lull(&self, held: &Held, end: End, round: &Round) {
+        let identity = held.log.ledger.identity;
+        let others = round.values().map(|(_, it)| it);
+        let others = others.filter(|it| it.answer.identity == identity);
+        let saw = Vec::from_iter(others.clone().filter_map(|it| it.lull));
+        let has_gone_on = (others.filter_map(|it| it.released)).any(|it| it.seqno > end.seqno);
+        let is_over = self.stance().note.is_stopped && {
+            let signs = &mut *self.signs();
+            let is_cut_off = signs.pulse.is_none() || signs.now > signs.pulsed + OUT_OF_TOUCH;
+            let has_missed_it = signs.pulse.is_none() && signs.stopped.is_empty();
+            let is_over = has_gone_on && is_cut_off || has_missed_it && refutes_planned_stop(&saw);
+            if is_over {
+                (signs.pulse, signs.stopped) = Default::default();
+            }
+            is_over
+        };
+        if is_over {
             let _failure_stops_the_node = self.change_note(|note, _| note.is_stopped = false).await;
         }
     }
@@ -258,15 +312,18 @@ impl Keeper {
         }
     }
 
-    /// Why no recovery would start by itself, although the directory asks for that.
-    pub(super) fn why_it_reports_nothing(&self, held: &Held) -> Option<String> {
+    /// Why no recovery would start by itself, although the directory asks for that, and whether that is
+    /// cause for an alarm.
+    pub(super) fn why_it_reports_nothing(&self, held: &Held) -> Option<(String, bool)> {
         let vigil = self.vigil(held);
         let why = match (vigil.is_held, vigil.is_stopped) {
             (true, _) => "while a replica or spare runs with --hold",
             (_, true) => "until the service has opened again, since it was stopped on purpose",
             _ => return None,
         };
-        (vigil.recover_after).map(|_| format!("no recovery starts by itself {why}"))
+        let signs = self.signs();
+        let is_alarming = vigil.is_held || signs.now > signs.pulsed + LONG_WAIT;
+        (vigil.recover_after).map(|_| (format!("no recovery starts by itself {why}"), is_alarming))
     }
 
     /// Answers at the instant that a report is due.

@@ -111,16 +111,13 @@ impl Keeper {
         self.order(Task::Reload)?.await
     }
 
-    /// Leaves the anchor for good, for the successor to which the verified `lineage` leads. Without
-    /// its ledger, the keeper loads that from its own disk or from the others'.
-    pub(super) async fn go_on(
+    /// The last step of [`Self::go_on`]. Without the successor's ledger, the keeper loads that from
+    /// its own disk or from the others'.
+    pub(super) async fn order_onward(
         &self,
         lineage: Lineage,
         loaded: Option<Loaded>,
     ) -> Result<(), Refusal> {
-        if Anchor::from_pem(lineage.certificate.as_bytes())?.fingerprint() == self.identity() {
-            return Ok(());
-        }
         self.order(Task::GoOn(Box::new((lineage, loaded))))?.await
     }
 
@@ -270,6 +267,7 @@ impl Keeper {
             upkeep: self.upkeep_of(&ledger),
             loaded: Instant::now(),
             has_history: false.into(),
+            is_complete: false.into(),
             reader: ledger.reader().into(),
             log: offload(move || {
                 let log = AppendOnly::new(ledger);

@@ -46,6 +46,7 @@ impl Keeper {
         let reading = CancellationToken::new();
         let mut holders = Holders::new(&self.host, held.log.ledger.identity, &reading);
         let _reads_end_with_this = reading.drop_guard();
+        let (ids, mut had_ids) = (&held.log.ledger.ids, false);
         loop {
             let mut sources = self.contacts();
             if held.upkeep.status().coverage == Coverage::Complete {
@@ -64,8 +65,9 @@ impl Keeper {
                 || own.arrival.is_some()
                     && held.lists().may_elect(|id| said().any(|(by, _)| by == *id))
                     && !said().any(|(_, theirs)| theirs.has_any(&own.missing));
-            let has_ids = held.log.ledger.ids.has_all_there_is();
-            held.has_history.store(has_all && has_ids, Relaxed);
+            (held.has_history).store(has_all && ids.has_all_there_is(), Relaxed);
+            had_ids = ids.is_whole() || had_ids && !ids.has_a_problem();
+            (held.is_complete).store(own.coverage == Coverage::Complete && had_ids, Relaxed);
             (held.upkeep.hear(heard, None, (self.host.setup.clock)())).await;
         }
     }

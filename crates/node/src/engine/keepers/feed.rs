@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use kedge_books::Member;
 use kedge_local::{LogReader, end_of};
-use kedge_protocol::keeper::{Delivery, Keep, Pulse};
+use kedge_protocol::keeper::{Delivery, HasHistory, Keep, Pulse};
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_rules::keepers::{Answer, End};
 use kedge_store::{Entry, EntryId};
@@ -33,19 +33,39 @@ const HEARTBEAT: Duration = Duration::from_millis(100);
 const WAKING_HEARTBEAT: Duration = Duration::from_millis(10);
 /// Signs of life are at least this far apart, however many messages there are.
 const PULSE_INTERVAL: Duration = Duration::from_millis(20);
+const HISTORY_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(50);
 /// Long enough for a keeper to sync a full pipeline on a slow disk.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn run(engine: Arc<Engine>, term: Term, keeper: Member) {
+    let connection = Connection::new(engine.core.host.setup.network.clone(), keeper);
+    tokio::join!(biased; keep_feeding(&engine, term, &connection), watch_history(&engine.core, &connection));
+}
+
+/// Learns whether a keeper that works could also give a recovery all the history.
+async fn watch_history(core: &Core, connection: &Connection) {
+    let (release, call) = (&core.log.release, HasHistory.under(core.identity));
+    loop {
+        let mut pause = HEARTBEAT;
+        if let Some(start) = release.working_start(&connection.id())
+            && let Ok(is_complete) = connection.ask(&call, CALL_TIMEOUT).await
+        {
+            release.note_history(connection.id(), start, is_complete);
+            pause = if is_complete { HISTORY_INTERVAL } else { pause };
+        }
+        sleep(pause).await;
+    }
+}
+
+async fn keep_feeding(engine: &Engine, term: Term, connection: &Connection) {
     let core = &*engine.core;
-    let connection = Connection::new(core.host.setup.network.clone(), keeper);
     loop {
         let feed = Feed {
-            engine: &engine,
+            engine,
             core,
             term,
-            connection: &connection,
+            connection,
             reader: core.ledger.reader(),
             sent: None,
             told_released: Seqno(0),

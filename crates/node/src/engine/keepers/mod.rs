@@ -21,7 +21,7 @@ use kedge_protocol::Request;
 use kedge_protocol::keeper::{Probe, Pulse};
 use kedge_store::EntryId;
 use kedge_trust::Term;
-use kedge_wire::KeepersHeard;
+use kedge_wire::{KeepersHeard, Status};
 use openraft::async_runtime::watch::WatchReceiver;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -135,6 +135,14 @@ impl Engine {
             answered.extend(answers.next().await?);
         }
         Some(began.elapsed())
+    }
+
+    /// Adds a leader's alarms about its keepers to an otherwise finished `status`.
+    pub fn add_keeper_alarms(&self, status: &mut Status) {
+        if status.keepers.is_some() {
+            let alarms = (self.core.log.release).keeper_alarms(status.history_complete);
+            status.alarms.extend(alarms);
+        }
     }
 
     /// What this replica has heard from the keepers, if it leads and has any.

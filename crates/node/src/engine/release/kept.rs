@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kedge_books::{Directory, Member};
 use kedge_rules::keepers::unattended::REOPENING;
-use kedge_rules::keepers::{Answer, End, Kept, Lead, Tally};
+use kedge_rules::keepers::{Answer, End, Kept, Lead, Start, Tally};
 use kedge_rules::quorum::Quorum;
 use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
@@ -18,8 +18,8 @@ use kedge_wire::KeepersHeard;
 use tokio::time::Instant;
 
 use super::{Led, Release, Turn};
-use crate::keeper::keepers_in;
 use crate::keeper::listing::ids;
+use crate::keeper::{LONG_WAIT, keepers_in};
 
 /// A keeper that has not answered for this long is not at work. A leader with too few at work for
 /// this long again stops taking payments.
@@ -60,6 +60,9 @@ pub struct Keepers {
     /// The sites as the last block without a list left them.
     sites_before: Option<Sites>,
     replies: BTreeMap<ReplicaId, Reply>,
+    /// The last word on its history of each keeper, under one of its starts: since when it has lacked
+    /// some, if it does.
+    histories: BTreeMap<ReplicaId, (Start, Option<Instant>)>,
     /// No entry goes to any keeper until a majority's ends are seen to lie in this log.
     is_unchecked: bool,
     /// When a majority was last at work, or the leader began to need one.
@@ -104,6 +107,13 @@ impl Led {
         let confirms = |kept: &Kept| kept.tally().confirming(keeper).is_some();
         matches!(self.lately(keeper), Some((_, Lies::Within(_))))
             && self.copies.kept().is_some_and(confirms)
+    }
+
+    /// The word on its history of a keeper that works, unless that is from before its restart.
+    fn history_of(&self, keeper: &ReplicaId) -> Option<Option<Instant>> {
+        let (start, lacking_since) = *self.keepers.histories.get(keeper)?;
+        (self.is_working(keeper) && self.lately(keeper)?.0.start() == start)
+            .then_some(lacking_since)
     }
 
     /// Whether some keeper has shown `end`, and it lies in this log.
@@ -314,6 +324,39 @@ impl Release {
                 && (led.keepers.last_enough).is_some_and(|it| it.elapsed() < REOPENING)
     }
 
+    /// The start of `keeper`, if that works.
+    pub fn working_start(&self, keeper: &ReplicaId) -> Option<Start> {
+        let led = self.led.lock();
+        let (answer, _) = led.lately(keeper).filter(|_| led.is_working(keeper))?;
+        Some(answer.start())
+    }
+
+    /// Notes whether `keeper` has all the history and its ids, as asked after its `start` was heard.
+    pub fn note_history(&self, keeper: ReplicaId, start: Start, is_complete: bool) {
+        let mut led = self.led.lock();
+        let since = (led.history_of(&keeper).flatten()).unwrap_or_else(Instant::now);
+        (led.keepers.histories).insert(keeper, (start, (!is_complete).then_some(since)));
+    }
+
+    /// Keepers lack only what can be had, so that is judged only if this leader `has_history`.
+    pub fn keeper_alarms(&self, has_history: bool) -> Vec<String> {
+        let led = self.led.lock();
+        let (lists, _) = led.lists().unzip();
+        let lacks = |id: &ReplicaId| {
+            has_history && (led.history_of(id).flatten()).is_some_and(|it| it.elapsed() > LONG_WAIT)
+        };
+        let lacking = led.names(&lists.unwrap_or_default(), lacks).join(", ");
+        let lacking = (!lacking.is_empty()).then(|| {
+            format!(
+                "these keepers lack part of the history or its ids, and so do not count towards \
+                 surviving a disaster: {lacking}. Empty or remove no other until they have caught up"
+            )
+        });
+        let has_waited = (led.keepers.last_enough).is_some_and(|it| it.elapsed() > LONG_WAIT);
+        let too_few = led.lack_of_keepers().filter(|_| has_waited);
+        too_few.into_iter().chain(lacking).collect()
+    }
+
     pub fn keepers_heard(&self) -> Option<KeepersHeard> {
         let led = self.led.lock();
         let list = led.lists()?.0.after_change();
@@ -321,6 +364,9 @@ impl Release {
             listed: led.names(&list, |_| true),
             needed: kedge_trust::majority(list.voters().len()) as u32,
             working: led.names(&list, |id| led.is_working(id)),
+            incomplete: led.names(&list, |id| {
+                led.is_working(id) && led.history_of(id) != Some(None)
+            }),
             fenced: led.names(&list, |id| {
                 led.lately(id).is_some_and(|(it, _)| it.is_fenced)
             }),

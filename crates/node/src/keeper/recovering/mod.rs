@@ -7,6 +7,7 @@
 //! Invariant: a keeper takes nothing on the command's word. It judges the approvals by its own
 //! directory, and the choice by what the other keepers have signed.
 
+mod carrying;
 mod fencing;
 mod judging;
 mod recording;

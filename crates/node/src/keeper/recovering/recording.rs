@@ -15,6 +15,7 @@ use kedge_protocol::Refusal;
 use kedge_protocol::steps::{KeeperGrounds, KeeperRecord, KeeperRecorded};
 use kedge_restore::{Finished, FirstSegment, Options};
 use kedge_rules::keepers::{Choice, End};
+use kedge_store::Tail;
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Chain, Code, Fingerprint, Lineage, Pins, Route};
 use tokio::time::sleep;
@@ -33,6 +34,23 @@ pub struct EndedEpoch {
     directory: Arc<Directory>,
     /// The opening that was last stored after it, and its identity's chain.
     stored: Option<(FirstSegment, Chain)>,
+}
+
+impl EndedEpoch {
+    pub(super) fn ends_at(&self, end: End) -> bool {
+        self.end == end
+    }
+
+    pub(super) fn has_stored(&self, successor: &Anchor) -> bool {
+        (self.stored.iter()).any(|(opening, _)| opening.head.key == successor.key())
+    }
+
+    /// The ledger of the identity whose opening was stored.
+    pub(super) fn enter(self) -> Option<Loaded> {
+        let (opening, chain) = self.stored?;
+        let installed = self.finished.enter(chain, &opening);
+        Some(Loaded::installed(installed, opening.tail()))
+    }
 }
 
 impl Keeper {
@@ -97,16 +115,8 @@ impl Keeper {
             false => self.approved_plan((&held, &directory), (first.end, true), approval)?,
         };
         judging::check_successor(&directory, &first, plan, &successor)?;
-        let mut ended = slot.take().expect("the chosen log was reached");
-        let (disk, opening) = (self.host.setup.disk.clone(), successor.opening.clone());
-        let storing = offload(move || {
-            let chain = ended.finished.store(&*disk, &anchor, &opening);
-            (
-                chain.map(|chain| ended.stored = Some((opening, chain))),
-                ended,
-            )
-        });
-        let (stored, ended) = storing.await;
+        let ended = slot.take().expect("the chosen log was reached");
+        let (stored, ended) = self.store(ended, &anchor, successor.opening.clone()).await;
         *slot = Some(ended);
         stored?;
         let recording = self.change_note(move |note, waking| {
@@ -126,25 +136,29 @@ impl Keeper {
 
     /// Goes on under the identity to which `lineage` leads, if the keepers have signed each step.
     pub(super) async fn take_succession(&self, lineage: Lineage) -> Result<(), Refusal> {
-        let mut slot = self.recovering.ended.lock().await;
+        drop(self.recovering.ended.lock().await);
         let successor = Anchor::from_pem(lineage.certificate.as_bytes())?;
         if successor.fingerprint() == self.identity() {
             return Ok(());
         }
         self.check_succession(&lineage, &successor).await?;
-        let loaded = slot.take().and_then(
-            |EndedEpoch {
-                 finished, stored, ..
-             }| {
-                let (opening, chain) =
-                    stored.filter(|(opening, _)| opening.head.key == successor.key())?;
-                Some(Loaded::installed(
-                    finished.enter(chain, &opening),
-                    opening.tail(),
-                ))
-            },
-        );
-        self.go_on(lineage, loaded).await
+        self.go_on(lineage).await
+    }
+
+    /// Checks that `opening` follows from the `ended` epoch, and makes both durable.
+    pub(super) async fn store(
+        &self,
+        mut ended: EndedEpoch,
+        successor: &Anchor,
+        opening: FirstSegment,
+    ) -> (Result<(), kedge_restore::Error>, EndedEpoch) {
+        let (disk, successor) = (self.host.setup.disk.clone(), successor.clone());
+        offload(move || {
+            let chain = ended.finished.store(&*disk, &successor, &opening);
+            let stored = chain.map(|chain| ended.stored = Some((opening, chain)));
+            (stored, ended)
+        })
+        .await
     }
 
     async fn check_succession(&self, lineage: &Lineage, successor: &Anchor) -> Result<(), Refusal> {
@@ -238,7 +252,10 @@ impl Keeper {
             );
             return Err(Refusal::new(Code::LogUnavailable, message));
         }
-        let ended = self.end_epoch((choice, is_own), grounds).await?;
+        let (goal, log) = ((choice.identity, choice.end), |own: Option<_>| {
+            own.filter(|_| is_own)
+        });
+        let ended = self.end_epoch(goal, log, &grounds.sources).await?;
         Ok(slot.insert(ended).directory.clone())
     }
 
@@ -255,16 +272,19 @@ impl Keeper {
         while fetches.next().await.is_some() && held.log.end().seqno < end.seqno {}
     }
 
-    async fn end_epoch(
+    /// Ends the epoch of `identity` at `end`, with the `log` that is made of the keeper's own, or else
+    /// with one of the `sources`.
+    pub(super) async fn end_epoch(
         &self,
-        (choice, is_own): (&Choice, bool),
-        grounds: &KeeperGrounds,
+        (identity, end): (Fingerprint, End),
+        log: impl FnOnce(Option<Tail>) -> Option<Tail>,
+        sources: &[Member],
     ) -> Result<EndedEpoch, Refusal> {
-        self.begin_rest(choice.identity).await?;
+        self.begin_rest(identity).await?;
         let goal = Goal {
             anchor: Anchor::clone(&self.anchor.load()),
-            end: choice.end.into(),
-            root: Some(choice.end.root),
+            end: end.into(),
+            root: Some(end.root),
             holder: self.host.setup.name.clone(),
             shared: None,
             floor: None,
@@ -272,12 +292,11 @@ impl Keeper {
             compares_logs: false,
             options: Options::default(),
         };
-        let own = self.held(&choice.identity)?.log.ledger.tail();
-        let own = own.filter(|_| is_own);
+        let own = log(self.held(&identity)?.log.ledger.tail());
         let drafting = own
             .as_ref()
             .and_then(|own| self.ledger.begin_draft(own, goal.end));
-        let others = self.files_of(self.others_among(&grounds.sources), &self.stopping);
+        let others = self.files_of(self.others_among(sources), &self.stopping);
         let mut finished = self
             .ledger
             .end_epoch(goal, own, async |_| None, self.supply(others, true))
@@ -287,7 +306,7 @@ impl Keeper {
             .and_then(Result::ok)
             .flatten();
         Ok(EndedEpoch {
-            end: choice.end,
+            end,
             directory: finished.executor.committed().directory(),
             finished,
             stored: None,

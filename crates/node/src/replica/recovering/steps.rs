@@ -81,9 +81,14 @@ impl Replica {
         let replica = self.clone();
         let parse = |pem: String| Anchor::from_pem(pem.as_bytes());
         match step {
-            RecoveryStep::Look(Look { anchor }) => {
-                offload(move || Look::reply(Ok(replica.look(&parse(anchor)?)))).boxed()
-            }
+            RecoveryStep::Look(Look { anchor }) => offload(move || {
+                let mut report = replica.look(&parse(anchor)?);
+                if let (Runner::Node, Some(details)) = (runner, &mut report.details) {
+                    details.links = replica.links();
+                }
+                Look::reply(Ok(report))
+            })
+            .boxed(),
             RecoveryStep::Search(step) => {
                 let merged = self.sources_of(&step);
                 replica.read_flushed(identity, |it| Search::reply(it.search(step, merged)))

@@ -485,17 +485,12 @@ impl Clearing<'_> {
         }
         let mut suspect = quorum.voters();
         suspect.retain(|id| answer(id).is_some_and(|roll| !roll.is_cleared()));
-        let counts = |roll: &Roll| (roll.presence.log_summary.as_ref()).is_some_and(|it| it.counts);
-        let recovery = match quorum.outlasts_a_rollback(|id| answer(id).is_some_and(counts)) {
-            true => "which loses nothing but changes the certificate",
-            false => "though too few disks answer for it to prove that it loses nothing",
-        };
         Refusal::catching_up(format!(
             "the replicas that answer take no payments by themselves. They are a majority, but {} \
              restarted without a planned stop under the present leader, and a disk may be rolled back \
              in a crash, so no such replica votes until the others commit without it. This one waits \
              for: {silent}. Start them, or mend the links to them; if they are gone, run a recovery, \
-             {recovery}",
+             which loses nothing that the keepers hold, but changes the certificate",
             self.names_of(&suspect)
         ))
     }

@@ -249,7 +249,10 @@ impl Service for Replica {
             *message = format!("{why}. Otherwise, {message}");
         }
         match self.running() {
-            Some(running) => running.maintenance.describe(&mut status),
+            Some(running) => {
+                running.maintenance.describe(&mut status);
+                running.engine.add_keeper_alarms(&mut status);
+            }
             None => describe_archive(self.last_maintenance.lock().clone(), &mut status),
         }
         status

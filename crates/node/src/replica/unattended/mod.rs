@@ -4,11 +4,13 @@
 //! vigil    asks the keepers for reports of silence, and the other nodes for signs of life
 //! running  waits for this node's turn, and runs the machine of `kedge recover` under its key
 //! mandate  takes another node's steps, on the keepers' word
+//! forecast has the leader try the first step without the replicas, to warn beforehand
 //! ```
 //!
 //! Invariant: nothing here is trusted. The keepers decide whether a run may fence, and record only a
 //! successor that has lost nothing and seats listed nodes. All the waits only keep rivals apart.
 
+mod forecast;
 mod mandate;
 mod running;
 mod strength;
@@ -45,8 +47,10 @@ pub(super) struct Unattended {
     mandate: Mutex<Option<Mandate>>,
     /// When another node's run last looked at this one.
     looked_at: Mutex<Option<Instant>>,
-    /// Why a recovery is due, and has not happened.
+    /// What the service waits for, while it has no leader.
     trouble: Mutex<Option<String>>,
+    /// What would keep it from recovering if its replicas were lost now.
+    obstacle: Mutex<Option<String>>,
 }
 
 impl Replica {
@@ -57,7 +61,8 @@ impl Replica {
         tokio::select! {
             biased;
             never = self.keep_vigil(&connections) => never,
-            never = self.take_turns(network, &connections) => never,
+            never = self.take_turns(network.clone(), &connections) => never,
+            never = self.keep_forecasting(network) => never,
         }
     }
 
@@ -88,24 +93,30 @@ impl Replica {
             let directory = self.known_directory()?;
             (directory.recover_after()).map(|_| directory.log_holders().cloned().collect())
         };
-        let reported = self.signs().reported.as_ref().map(|it| it.nodes.clone());
+        let reported = self.signs().reported.clone();
         reported.or_else(own).unwrap_or_default()
     }
 
     fn note_trouble(&self, trouble: Option<String>) {
         let before = std::mem::replace(&mut *self.unattended.trouble.lock(), trouble.clone());
         if let Some(why) = trouble.filter(|why| Some(why) != before.as_ref()) {
-            tracing::warn!("the recovery that is due has not happened yet: {why}");
+            tracing::warn!("{why}");
         }
     }
 
     /// They end by themselves, with their cause.
     pub(super) fn add_unattended_alarms(&self, status: &mut kedge_wire::Status) {
-        let trouble = (self.unattended.trouble.lock().clone()).map(|why| {
-            format!("the keepers call for a recovery, which this node keeps trying: {why}")
+        let trouble = self.unattended.trouble.lock().clone();
+        status.cannot_recover = (self.unattended.obstacle.lock().as_ref()).map(|why| {
+            format!("the service could not recover by itself if its replicas were lost now: {why}")
         });
         status.below_strength = self.open().ok().and_then(|it| strength::alarm(&it.engine));
-        (status.alarms).extend(trouble.into_iter().chain(status.below_strength.clone()));
+        let alarms = [
+            trouble,
+            status.cannot_recover.clone(),
+            status.below_strength.clone(),
+        ];
+        status.alarms.extend(alarms.into_iter().flatten());
     }
 }
 

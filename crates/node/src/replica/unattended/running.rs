@@ -18,6 +18,7 @@ use kedge_trust::Anchor;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::vigil::furthest;
+use crate::keeper::LONG_WAIT;
 use crate::replica::Replica;
 
 /// How long each node gives the one before it to raise its fence.
@@ -31,14 +32,14 @@ impl Replica {
         network: Arc<dyn Network>,
         connections: &Arc<Connections>,
     ) -> Infallible {
-        let (mut failures, mut due_since) = (0, None);
+        let (mut failures, mut due_since, mut waits_since) = (0, None, Instant::now());
         loop {
             let _either_way = timeout(IDLE, self.unattended.news.notified()).await;
             let anchor = self.anchor.load_full();
             let is_due = || **self.anchor.load() == *anchor && self.signs().due().is_some();
             if !is_due() {
                 (failures, due_since) = (0, None);
-                self.note_calm();
+                self.note_calm(&mut waits_since);
                 continue;
             }
             let Some(plan) = self.plan_if_own_turn(&anchor, &mut due_since) else {
@@ -51,7 +52,7 @@ impl Replica {
             }
             let mut looks = plan.unattended.iter().flat_map(|it| &it.looks);
             if let Err(why) = self.check_not_ended(&identity, looks.any(|it| it.record.is_some())) {
-                self.note_trouble(Some(why.message));
+                self.note_failure(&why.message);
                 continue;
             }
             tracing::warn!("the keepers hear no leader of identity {identity}; recovering it");
@@ -62,9 +63,10 @@ impl Replica {
                     let steps = Vec::from_iter(steps).join(", ");
                     tracing::info!("recovered identity {identity} unattended; seconds: {steps}");
                     self.note_trouble(None);
+                    waits_since = Instant::now();
                 }
                 Err(refused) => {
-                    self.note_trouble(Some(refused.refusal.message));
+                    self.note_failure(&refused.refusal.message);
                     failures += 1;
                     let pause = backoff(failures, self.random());
                     let _either_way = timeout(pause, async {
@@ -78,11 +80,32 @@ impl Replica {
         }
     }
 
-    fn note_calm(&self) {
-        self.note_trouble(None);
-        if self.open().is_ok_and(|open| open.engine.is_at_work()) {
-            self.signs().reported = None;
+    fn note_failure(&self, why: &str) {
+        self.note_trouble(Some(format!(
+            "the keepers call for a recovery, which this node keeps trying: {why}"
+        )));
+    }
+
+    /// No recovery is due. `waits_since` is when the service was last seen to need none.
+    fn note_calm(&self, waits_since: &mut Instant) {
+        let is_led = (self.running()).is_some_and(|it| it.engine.is_at_work());
+        if is_led && self.open().is_ok() {
+            self.signs().forget_reports();
         }
+        let silence = self.known_directory().and_then(|it| it.recover_after());
+        let expects_one = silence.is_some() || self.signs().is_unattended;
+        let keepers = self.known_keepers().filter(|_| expects_one && !is_led);
+        if keepers.is_none() {
+            *waits_since = Instant::now();
+        }
+        let is_late = waits_since.elapsed() > silence.unwrap_or_default() + LONG_WAIT;
+        self.note_trouble(keepers.filter(|_| is_late).map(|keepers| {
+            format!(
+                "this node hears no leader, and no recovery can start until a majority of the \
+                 keepers reports that too. These do not: {}. Their status says why",
+                self.signs().unreporting(&keepers).join(", ")
+            )
+        }));
     }
 
     /// `due_since` is since when a recovery has been due with no run at work.
@@ -105,10 +128,10 @@ impl Replica {
         let live = Vec::from_iter(listed.filter(|node| !dark.contains(&ReplicaId::of(&node.key))));
         if live.len() < FEWEST_SEATS {
             let names = Vec::from_iter(live.iter().map(|node| &*node.name)).join(" and ");
-            self.note_trouble(Some(format!(
+            self.note_failure(&format!(
                 "it needs three listed replicas or spares, and hears only {names}. Bring more back, or \
                  run a recovery by hand"
-            )));
+            ));
             return None;
         }
         // A rival that has begun is only slow. One that keeps looking in vain delays this node once.
@@ -136,7 +159,7 @@ impl Replica {
         })
     }
 
-    fn random(&self) -> u64 {
+    pub(super) fn random(&self) -> u64 {
         u64::from_le_bytes((self.host.setup.entropy)().as_chunks().0[0])
     }
 }

@@ -39,16 +39,13 @@ pub struct Signs {
     identity: Option<Fingerprint>,
     began: Instant,
     hearing: Hearing<Silent>,
-    /// The lists in force, by the report with the furthest log.
-    in_force: (Option<kedge_rules::keepers::End>, Quorum),
+    /// Every keeper that a report has listed. One may have joined in a block that was never released.
+    keepers: BTreeMap<Fingerprint, Member>,
+    /// By the last keeper to answer, the service is to recover by itself.
+    pub is_unattended: bool,
     /// Who was listed when a recovery was last due.
-    pub reported: Option<Listed>,
+    pub reported: Option<BTreeSet<Member>>,
     links: BTreeMap<ReplicaId, Link>,
-}
-
-pub struct Listed {
-    pub nodes: BTreeSet<Member>,
-    keepers: Vec<Member>,
 }
 
 #[derive(Default)]
@@ -72,7 +69,8 @@ impl Default for Signs {
             identity: None,
             began: Instant::now(),
             hearing: Hearing::default(),
-            in_force: Default::default(),
+            keepers: BTreeMap::new(),
+            is_unattended: false,
             reported: None,
             links: BTreeMap::new(),
         }
@@ -80,9 +78,21 @@ impl Default for Signs {
 }
 
 impl Signs {
-    /// The reports with which to fence, if a recovery is due.
+    /// The reports with which to fence, if a recovery is due. The furthest log among them says which
+    /// lists are in force: a list that only a lost keeper held binds no recovery.
     pub fn due(&self) -> Option<Vec<&Silent>> {
-        self.hearing.due(self.began.elapsed(), &self.in_force.1)
+        let now = self.began.elapsed();
+        let look = furthest(&self.hearing.reports(now))?;
+        self.hearing.due(now, &look.word.statement.report.keepers)
+    }
+
+    /// The names of those of the `known` keepers, and of any that reports list, that report nothing.
+    pub fn unreporting(&self, known: &KeeperList) -> Vec<String> {
+        let all = (known.keepers.iter().map(Member::from)).chain(self.keepers.values().cloned());
+        let report =
+            |it: &Member| (self.hearing).report(self.began.elapsed(), &ReplicaId::of(&it.key));
+        let names = all.filter(|it| report(it).is_none()).map(|it| it.name);
+        BTreeSet::from_iter(names).into_iter().collect()
     }
 
     /// Whether each node and keeper answers, as far as that is known yet.
@@ -96,14 +106,12 @@ impl Signs {
         &mut self,
         keeper: ReplicaId,
         Awaited {
-            challenge, silent, ..
+            challenge,
+            silent,
+            is_unattended,
         }: Awaited,
     ) {
-        if let Some(Silent { look, .. }) = &silent
-            && look.end() >= self.in_force.0
-        {
-            self.in_force = (look.end(), look.word.statement.report.keepers.clone());
-        }
+        self.is_unattended = is_unattended;
         let has_begun = silent.as_ref().map(|it| !it.fenced_by.is_empty());
         (self.hearing).note(
             self.began.elapsed(),
@@ -111,13 +119,18 @@ impl Signs {
             challenge,
             silent.zip(has_begun),
         );
+        if let Some(look) = furthest(&self.hearing.reports(self.began.elapsed())) {
+            (self.keepers).extend(look.keepers.iter().rev().map(|it| (it.key, it.clone())));
+        }
         if let Some(look) = self.due().and_then(|reports| furthest(&reports)) {
             let nodes = look.replicas.iter().chain(&look.outlook.spares);
-            self.reported = Some(Listed {
-                nodes: nodes.cloned().collect(),
-                keepers: look.keepers.clone(),
-            });
+            self.reported = Some(nodes.cloned().collect());
         }
+    }
+
+    /// A leader is at work, so the directory says again who is listed.
+    pub fn forget_reports(&mut self) {
+        (self.reported, self.keepers) = Default::default();
     }
 }
 
@@ -140,8 +153,12 @@ impl Replica {
         signs
     }
 
-    /// What this node knows of its links, if the service has stopped. That may be a moment old, so
-    /// whoever would stop a service that pays must try them afresh.
+    /// What this node knows of its links, which may be a moment old.
+    pub(crate) fn links(&self) -> BTreeMap<ReplicaId, Contact> {
+        self.signs().links()
+    }
+
+    /// The same, if the service has stopped. An operator who would stop one that pays tries them afresh.
     pub(crate) fn known_links(&self) -> BTreeMap<ReplicaId, Contact> {
         let (is_led, signs) = (self.was_led_within(LED_WITHIN), self.signs());
         match is_led && signs.due().is_none() {
@@ -178,8 +195,8 @@ impl Replica {
         let Some(list) = self.known_keepers().filter(|_| is_needed) else {
             return BTreeMap::new();
         };
-        let reported = self.signs().reported.as_ref().map(|it| it.keepers.clone());
-        let keepers = (list.keepers.iter().map(Member::from)).chain(reported.unwrap_or_default());
+        let reported = self.signs().keepers.clone().into_values();
+        let keepers = (list.keepers.iter().map(Member::from)).chain(reported);
         let directory = self.known_directory().unwrap_or_default();
         let nodes = (directory.log_holders().cloned()).chain(self.listed());
         let nodes = BTreeMap::from_iter(nodes.map(|node| (node.key, (node, false)))).into_values();

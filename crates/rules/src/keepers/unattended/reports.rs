@@ -136,15 +136,27 @@ impl<W> Hearing<W> {
         self.0.values().map(|heard| heard.challenge).collect()
     }
 
+    /// The keeper's report, if that is recent.
+    pub fn report(&self, now: Duration, keeper: &ReplicaId) -> Option<&W> {
+        self.recent(now, keeper).map(|(word, _)| word)
+    }
+
+    /// All the recent ones.
+    pub fn reports(&self, now: Duration) -> Vec<&W> {
+        (self.0.keys().filter_map(|id| self.report(now, id))).collect()
+    }
+
+    fn recent(&self, now: Duration, keeper: &ReplicaId) -> Option<&(W, bool)> {
+        let heard = self.0.get(keeper).filter(|it| now <= it.at + OVERLAP)?;
+        heard.report.as_ref()
+    }
+
     /// The reports with which to fence, if a recovery is due.
     ///
     /// The leader's links to three keepers fail one after another, and each mends before the next. It
     /// can always release, yet a node that added up those reports would end its identity.
     pub fn due(&self, now: Duration, keepers: &Quorum) -> Option<Vec<&W>> {
-        let recent = |id: &ReplicaId| {
-            let heard = self.0.get(id).filter(|heard| now <= heard.at + OVERLAP)?;
-            heard.report.as_ref()
-        };
+        let recent = |id: &ReplicaId| self.recent(now, id);
         let reports = Vec::from_iter(keepers.voters().iter().filter_map(recent));
         let has_begun = reports.iter().any(|(_, is_fenced)| *is_fenced);
         (has_begun || keepers.may_elect(|id| recent(id).is_some()))

@@ -1,0 +1,78 @@
+//! Tells beforehand that the service could not recover by itself if its replicas died now.
+//!
+//! The leader takes a recovery's first step with the replicas left out, and stops where the fence
+//! would come. So the alarm has the recovery's own judgement, in its own words.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_peer::Network;
+use kedge_recovery::{Plan, Unattended, foresee_unattended};
+use kedge_rules::keepers::unattended::FEWEST_SEATS;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::replica::Replica;
+
+const INTERVAL: Duration = Duration::from_secs(5);
+/// The same after a failure, or while this node has nothing to try.
+const RETRY: Duration = Duration::from_secs(1);
+/// A spare or keeper that restarts raises no alarm within this time.
+const GRACE: Duration = Duration::from_secs(3);
+/// Longer than a recovery waits for a silent machine.
+const LONGEST: Duration = Duration::from_secs(20);
+
+impl Replica {
+    pub(super) async fn keep_forecasting(&self, network: Arc<dyn Network>) -> Infallible {
+        let (mut failing_since, mut pause) = (None, RETRY);
+        loop {
+            sleep(std::mem::replace(&mut pause, RETRY)).await;
+            let obstacle = match self.plan_without_replicas() {
+                Some(plan) => {
+                    let obstacle = obstacle_to(plan, network.clone()).await;
+                    pause = obstacle.as_ref().map_or(INTERVAL, |_| RETRY);
+                    obstacle
+                }
+                None => None,
+            };
+            failing_since = (obstacle.as_ref()).map(|_| failing_since.unwrap_or_else(Instant::now));
+            let has_lasted = failing_since.is_some_and(|since| since.elapsed() >= GRACE);
+            *self.unattended.obstacle.lock() = obstacle.filter(|_| has_lasted);
+        }
+    }
+
+    /// `None` unless this replica leads a service that takes payments, and is to recover by itself.
+    fn plan_without_replicas(&self) -> Option<Plan> {
+        let engine = self.open().ok()?.engine.clone();
+        let directory = engine.core.directory.load();
+        directory.recover_after()?;
+        (!engine.keepers_heard()?.too_few && engine.is_at_work()).then_some(())?;
+        let keepers = &directory.keeper_list(&engine.core.identity)?.keepers;
+        Some(Plan {
+            spares: directory.spares().cloned().collect(),
+            keepers: keepers.iter().map(Member::from).collect(),
+            unattended: Some(Unattended {
+                runner: self.host.id,
+                silences: Vec::new(),
+                looks: Vec::new(),
+                dark: Default::default(),
+            }),
+            ..Plan::new((**self.anchor.load()).clone(), Vec::new(), self.random())
+        })
+    }
+}
+
+async fn obstacle_to(plan: Plan, network: Arc<dyn Network>) -> Option<String> {
+    let spares = plan.spares.len();
+    if spares < FEWEST_SEATS {
+        return Some(format!(
+            "it needs three spares, and has {spares}. Add more, or give replicas their seats back \
+             with `kedge apply`"
+        ));
+    }
+    match timeout(LONGEST, foresee_unattended(plan, network)).await {
+        Ok(judged) => judged.err().map(|why| why.message),
+        Err(_) => Some("its spares or keepers do not finish a recovery's first step".into()),
+    }
+}
