@@ -4,6 +4,8 @@
 //! images all at once. Keepers suffer any fault of a process or a link, and their list changes. A
 //! minority of them may forget at once. In the end a recovery with no flag must be enough.
 
+mod progress;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
