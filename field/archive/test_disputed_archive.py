@@ -143,9 +143,9 @@ def test_a_clones_own_recovery_is_disowned_with_it(isolated_site):
     require(within(LONG, (store / "kedge-archive-conflict").exists), "no note")
     disown(service, store)
     service.pay(100)
-    service.lose_keepers()
-    recovery = service.recover_as_advised()
-    expect(recovery.ok and loss_after(recovery) >= service.seqno, "no earlier loss", recovery)
+    settle(service)
+    await_archive(service)
+    expect_nothing_lost(service, service.recover())
 
 
 def test_the_archive_is_still_heard_after_a_clone_was_disowned(isolated_site):

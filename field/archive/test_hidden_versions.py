@@ -37,7 +37,7 @@ def test_the_runbook_brings_back_all_that_was_archived(site, monkeypatch, method
     bucket = LockedBucket(site, monkeypatch)
     service = site.service(archive=PLACE)
     pay_into_archive(service, 3400)
-    service.kill()
+    service.stop()  # No upload is then left on its way.
     service.lose_keepers()
     for name in service.names:
         empty(service.data(name))

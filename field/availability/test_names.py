@@ -32,7 +32,7 @@ def test_a_service_whose_names_have_only_ipv6_addresses_opens_and_pays(site):
         f'[[{service.role(name)}s]]\nname = "{name}"\nurl = "https://{NAME}:{port}"'
         for name, port in service.ports.items()
     ]
-    config.write_text("\n".join(['banks = ["bank"]', *tables]))
+    config.write_text("\n".join(['banks = ["bank"]', "own_keepers = true", *tables]))
 
     with patch.dict(os.environ, LD_PRELOAD=str(library)):
         require(kedge("init", "--config", config, "--dir", service.office).ok, "init failed")

@@ -2,14 +2,30 @@
 
 import pytest
 
-from rigs.gaps import refill_slowly
+from rigs.gaps import hide_first_segment, refill_slowly
 from rigs.operators import settle
 from rigs.outages import WATCH
-from rigs.service import LONG, THREE, expect, kedge, within
+from rigs.service import LONG, THREE, expect, kedge, require, within
 
 
 def status(service):
     return kedge("status", "--dir", service.office).json
+
+
+def test_a_site_with_the_only_history_may_lose_payments(site):
+    def outcome():
+        losses = status(service).get("site_losses", [])
+        return next((it["outcome"] for it in losses if it["lost"] == ["north"]), None)
+
+    service = site.service(names={"replica1": "north"}, snapshot_every=250)
+    service.pay(1000)
+    require(within(LONG, lambda: outcome() == "recovered"), "north is not safe to lose")
+    hide_first_segment(service, "replica1")
+    service.stop(*service.keepers)
+    service.start()
+    service.await_keepers()
+    service.pay(1)
+    expect(within(LONG, outcome) == "may_lose", "a possible loss", status(service)["verdict"])
 
 
 def test_a_spare_that_lacks_the_history_is_not_called_ready(site):
