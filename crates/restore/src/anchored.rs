@@ -9,7 +9,7 @@ use std::thread;
 
 use kedge_books::State;
 use kedge_reader::{ProvenSegment, Reader, Tree, Walk};
-use kedge_store::{Manifest, Prefix, SegmentName, Tail};
+use kedge_store::{Head, Manifest, Prefix, SegmentName, Tail};
 use kedge_trust::{
     Anchor, Chain, Epoch, Evidence, Format, LedgerId, Link, ProvenEvidence, Seqno, Sidecar, merkle,
 };
@@ -96,6 +96,20 @@ impl AnchoredLedger {
     /// Offers the links that a verified state holds, for the chain.
     pub fn learn_links(&self, state: &State) {
         *self.known_links.lock() = state.links().to_vec();
+    }
+
+    /// The chain from `head`, with all the links that the verified `state` holds.
+    ///
+    /// An old snapshot has the chain collected before any state is known, and the only source of the
+    /// first epochs is silent just then. The node would deny its ancestors and their losses until it restarts.
+    pub fn whole_chain(&self, head: &Head, state: &State) -> Chain {
+        self.learn_links(state);
+        let collected = self.chain.links();
+        let is_short = (collected.first()).is_some_and(|it| it.claims().previous_link.is_some());
+        let known = || [state.links(), collected].concat();
+        let completed =
+            is_short.then(|| Reader::new(Vec::new()).chain(&self.anchor, head, &known()));
+        (completed.and_then(Result::ok)).unwrap_or_else(|| self.chain.clone())
     }
 
     /// The sidecar for `leaf`, which claims to be at `seqno`. It is `None` if the ledger holds

@@ -108,7 +108,7 @@ impl StateOrigin {
             .chain(tail.entries().map(Entry::encoded_len))
             .sum::<usize>() as u64;
         meter.add(tail.segments.len() as u64, tail_bytes);
-        ledger.learn_links(replayed.executor.state());
+        let chain = ledger.whole_chain(tail.head(), replayed.executor.state());
         let own = self
             .sources
             .sources
@@ -137,7 +137,7 @@ impl StateOrigin {
             reads: meter.reads(),
             deltas_applied: self.jump.deltas + replayed.crossed.deltas_applied,
             segments_executed: replayed.crossed.segments_executed,
-            losses: Loss::all_in(&ledger.chain),
+            losses: Loss::all_in(&chain),
             warnings,
             seconds: self.started.elapsed().as_secs_f64(),
         };
@@ -162,7 +162,7 @@ impl StateOrigin {
         Restored {
             executor: replayed.executor,
             sealer,
-            chain: ledger.chain.clone(),
+            chain,
             report,
             origin: StateOrigin { snapshot, ..self },
         }

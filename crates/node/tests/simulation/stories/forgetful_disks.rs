@@ -1,11 +1,14 @@
 //! Disks that hold less than they did, or more than their snapshots show.
 
-use kedge_store::{Disk, SegmentFile, SegmentName, snapshot};
+use std::sync::Arc;
+
+use kedge_restore::{Options, Sources, own_log, restore};
+use kedge_store::{Disk, SNAPSHOTS, SegmentFile, SegmentName, snapshot};
 use kedge_trust::Code;
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::tampering::open_segments;
+use crate::tampering::{files, open_segments};
 use crate::world::{Machine, SECOND, WAIT_TIMEOUT, World};
 
 /// Leaves the newest payments on exactly four of seven replicas. Returns those and the others.
@@ -131,5 +134,41 @@ fn a_recovery_does_without_a_segment_that_only_one_replica_had_sealed() {
         world.start(0..3);
         world.recover(|_| {}).unwrap();
         world.finish();
+    });
+}
+
+/// A new keeper restores from a snapshot of the parent, while nobody gives it any older segment.
+#[test]
+fn a_restore_knows_every_ancestor_without_the_first_epochs_segments() {
+    for_seeds(0..2, |seed| {
+        let mut world = busy(seed, 3);
+        for _ in 0..2 {
+            world.recover(|_| {}).unwrap();
+            world.until_acknowledged(80);
+        }
+        world.come_to_rest();
+        let kept = world.status(0).snapshot_seqno.unwrap();
+        world.recover(|_| {}).unwrap();
+        world.run_for(SECOND);
+
+        let (disk, anchor) = (world.machines[0].disk.backup(), world.anchor());
+        let mut snapshots = snapshot::list(&disk).unwrap().into_iter();
+        let snapshot = snapshots.find(|it| it.seqno == kept).unwrap();
+        for name in files(&disk, SNAPSHOTS) {
+            if name != snapshot.name {
+                disk.remove(&name).unwrap();
+            }
+        }
+        for SegmentFile { name, .. } in SegmentFile::list(&disk).unwrap() {
+            if matches!(name, SegmentName::Sealed { last, .. } if last < kept) {
+                disk.remove(&name.to_string()).unwrap();
+            }
+        }
+        let tail = own_log(&disk, &anchor).unwrap();
+        let sources = Sources {
+            sources: vec![Arc::new(disk)],
+        };
+        let restored = restore(&sources, &anchor, &tail, &Options::default()).unwrap();
+        assert_eq!(restored.chain.links().len(), 3);
     });
 }
