@@ -18,6 +18,7 @@ from rigs.operators import (
     printed,
     put_office_back,
     settle,
+    warnings,
 )
 from rigs.service import KEEPERS, LONG, SAMPLE, THREE, empty, expect, kedge, require, within
 
@@ -212,3 +213,28 @@ def test_a_removed_keeper_stays_out_although_an_old_office_lists_it(site):
     service.start(*NEW)
     recovery = service.recover("--without-keepers")
     expect(new_keepers(recovery) == NEW, "the removed keeper to stay out", recovery.text)
+
+
+def test_a_keeper_that_takes_long_over_one_segment_is_waited_for(isolated_site):
+    service = isolated_site.service(names=[*THREE, *KEEPERS[:3]], snapshot_every=20_000)
+    for _ in range(81):
+        service.pay(250, os.urandom(64).hex())
+    require(service.opens(), "a node lags")
+    require(within(LONG, lambda: service.snapshot_seqno("keeper3") >= 20_000), "no snapshot")
+    lose_everything(service)
+    destroy(service, *KEEPERS[:2])
+    service.prepare(*NEW)
+    service.start(*NEW)
+    network = isolated_site.network
+    slow = "meta length > 4000 limit rate over 100 kbytes/second drop"
+    network.rules.append(f"tcp sport {service.ports['keeper3']} {slow}")
+    network.block([])
+    before = service.identity.read_text()
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(service.recover_as_advised, "--without-keepers")
+        require(within(LONG, lambda: service.identity.read_text() != before), "no successor")
+        # The command gives replicas 30 s to gain a segment, once they have sought it in vain.
+        within(35, running.done)
+        network.heal()
+    recovery = running.result()
+    expect(recovery.ok and "history_incomplete" not in warnings(recovery), "a wait", recovery.text)

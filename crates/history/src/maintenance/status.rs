@@ -30,6 +30,8 @@ pub struct MaintenanceStatus {
     /// The sealed transactions, and those of them that have no verified copy here.
     pub sealed: u64,
     pub missing: Seqnos,
+    /// Whether it has sought all of those, and found none.
+    pub has_sought_in_vain: bool,
     /// The fewest verified copies of any sealed segment, on members' disks and in the archive.
     pub copies: u64,
     /// The committed transactions that are not known to be in the archive, if there is one.
@@ -60,6 +62,7 @@ impl State {
             arrival: Some(self.inventory.arrival)
                 .filter(|arrival| self.disk.has_been_listed || *arrival != Arrival::Whole),
             coverage: self.coverage(&missing),
+            has_sought_in_vain: self.untried().is_empty(),
             sealed: self.inventory.tree.0.0,
             copies: self.copies(),
             unarchived: archive.map_or(0, |_| {

@@ -84,6 +84,7 @@ impl Keeper {
             let has_looked = status.coverage != Coverage::Partial || !status.missing.is_empty();
             return Enlisted::Holds(Lacking {
                 seqnos: status.missing,
+                is_in_vain: status.has_sought_in_vain,
                 is_settled: has_looked && held.log.ledger.ids.has_all_there_is(),
             });
         }

@@ -52,4 +52,6 @@ pub struct Lacking {
     pub seqnos: Seqnos,
     /// A replica has sought them everywhere. A keeper has counted them, and has the ids of the rest.
     pub is_settled: bool,
+    /// None of them is on its way: each has been asked for, and has not come.
+    pub is_in_vain: bool,
 }

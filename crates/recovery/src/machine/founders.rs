@@ -149,9 +149,10 @@ impl Machine {
     /// Whether `keeper` lacks nothing that the replicas have or can get. If they `may_be_sure`, that is
     /// once they have sought the rest in vain. Otherwise, or with one silent, it is once they have `stalled`.
     fn has_the_history(&self, keeper: &ReplicaId, (may_be_sure, stalled): (bool, bool)) -> bool {
-        let replicas = || self.rounds.lackings.answers.values();
+        let live = (self.rounds.lackings.answers.iter()).filter(|(id, _)| self.is_live(id));
+        let replicas = || live.clone().map(|(_, it)| it);
         let is_unobtainable = |own: &Lacking| {
-            replicas().all(|it| (own.seqnos.clone() - &it.seqnos).is_empty())
+            replicas().all(|it| it.is_in_vain && (own.seqnos.clone() - &it.seqnos).is_empty())
                 && replicas().any(|it| it.is_settled && may_be_sure || stalled)
         };
         (self.lacking(keeper))

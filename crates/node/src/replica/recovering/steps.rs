@@ -229,6 +229,7 @@ impl Replica {
             .ok_or_else(|| Refusal::catching_up("it has yet to read its history"))?;
         Ok(Lacking {
             seqnos: status.missing,
+            is_in_vain: status.has_sought_in_vain,
             is_settled: status.coverage != Coverage::Partial,
         })
     }
