@@ -119,11 +119,13 @@ def test_approvers_see_the_new_keepers_and_nobody_changes_them(site):
     forged["plan"]["recovery"]["sites"][f"keeper {late['key']} keeper9"] = late["url"]
     (altered := plan.with_suffix(".altered")).write_text(json.dumps(forged))
     refused = service.recover("--approved", altered)
-    expect(not refused.ok, "no keeper that was not approved", refused)
+    expect(code(refused) == "not_approved", "no keeper that was not approved", refused)
 
     recovery = service.recover("--approved", plan)
     expect(new_keepers(recovery) == NEW, "the approved keepers", recovery)
     expect(recovery.json["following"] == "approved", "banks to follow", recovery.text)
+    again = service.recover("--approved", plan)
+    expect(code(again) == "not_approved", "the plan to be used up", again)
     expect_keepers(service, NEW)
 
 

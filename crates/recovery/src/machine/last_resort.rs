@@ -9,6 +9,7 @@ use kedge_books::{Member, Principal};
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{AskLacking, AskVacancy};
 use kedge_restore::Warning;
+use kedge_rules::approvals;
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, KeeperList, Term};
 
@@ -37,7 +38,14 @@ impl Machine {
             return Ok(());
         }
         if !self.follows_a_last_resort() {
-            return Err(refusal.into());
+            return Err(match &self.plan.approval {
+                Some(it) if it.identity != self.plan.anchor.fingerprint() => {
+                    Refusal::new(Code::NotApproved, approvals::used(it))
+                }
+                Some(_) => Refusal::new(refusal.code, format!("{refusal} from a new plan")),
+                None => refusal,
+            }
+            .into());
         }
         (
             Arc::make_mut(&mut self.plan).without_keepers,
@@ -141,7 +149,9 @@ impl Machine {
         }
         // New keepers wake each other, which takes one more than a majority.
         if keepers.len() < KeeperList::FEWEST || !are_enough(&keepers, |id| self.is_vacant(id)) {
-            return Err(self.too_few_new_keepers());
+            let mut refusals = self.rounds.vacancies.refusals.values();
+            let unapproved = refusals.find(|why| why.is(Code::NotApproved)).cloned();
+            return Err(unapproved.unwrap_or_else(|| self.too_few_new_keepers()));
         }
         self.check_keepers_are_free(&keepers, members)?;
         self.new_keepers = keepers;

@@ -157,11 +157,11 @@ impl Machine {
         if let Some(opening) = self.resume_opening(&choice)? {
             return Ok(opening);
         }
-        self.choose_new_keepers(&members)?;
-        self.check_seats_are_upgraded(&members)?;
         if !self.is_dry_run || self.plan.approval.is_some() {
             self.check_approved(&choice)?;
         }
+        self.choose_new_keepers(&members)?;
+        self.check_seats_are_upgraded(&members)?;
         self.abandons = self.to_fence(&choice)?;
         self.check_approvers(&choice, &members)?;
 
