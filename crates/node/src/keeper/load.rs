@@ -10,10 +10,11 @@ use kedge_books::Member;
 use kedge_local::{AppendOnly, Loaded, Supply};
 use kedge_protocol::Refusal;
 use kedge_reader::Error::Storage;
+use kedge_reader::read_all;
 use kedge_restore::{Error, Options, intact_log, verify_blocks};
 use kedge_rules::discard;
 use kedge_rules::keepers::{Disk, End};
-use kedge_store::{FileSource, Log, Tail};
+use kedge_store::{FileSource, LEDGER, Log, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code, Seqno};
 use tokio::time::Instant;
@@ -130,7 +131,11 @@ impl Keeper {
             ..Options::default()
         };
         offload(move || {
-            let restored = supply.restore(&*pledger, &anchor, &tail, &options)?;
+            let restore = |supply: &Supply| supply.restore(&*pledger, &anchor, &tail, &options);
+            let restored = restore(&supply).or_else(|why| match without_silent(supply) {
+                Some(fewer) => restore(&fewer).or(Err(why)),
+                None => Err(why),
+            })?;
             Ok(Loaded::restored(restored, tail, &host.own_sources()))
         })
         .await
@@ -204,6 +209,19 @@ impl Keeper {
     async fn note_loss(&self) -> Result<(), Refusal> {
         (self.change_note(|note, waking| waking.note_loss(&mut note.standing))).await
     }
+}
+
+/// `supply` without the peers that give no files, if it has any. A hole in the history is crossed only
+/// once every source is known to lack it, and the state that comes of that is verified all the same.
+///
+/// The last resort restores a backup with a hole. Each new keeper waits for the others' copies, and for
+/// those of the keepers that were destroyed, so the service never opens. Blocks.
+fn without_silent(mut supply: Supply) -> Option<Supply> {
+    let mut answers =
+        read_all(&supply.peers, |peer| peer.list_after(LEDGER, "", 1).is_ok()).into_iter();
+    let before = supply.peers.len();
+    supply.peers.retain(|_| answers.next() == Some(true));
+    (supply.peers.len() < before).then_some(supply)
 }
 
 fn is_damage(why: &Refusal) -> bool {
