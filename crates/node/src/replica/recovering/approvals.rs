@@ -344,7 +344,10 @@ fn is_planned(proposal: &Proposal, minted: &Minted) -> bool {
     };
     let replicas = Vec::from_iter(membership.members.into_values());
     let is_named = |(_, change): &(_, Change)| match change {
-        Change::AddKeeper(keeper) => plan.new_keepers().contains(&keeper.into()),
+        // An import's plan names none: they are those of the new service's own file.
+        Change::AddKeeper(keeper) if plan.is_without_keepers() => {
+            plan.new_keepers().contains(&keeper.into())
+        }
         _ => true,
     };
     approvals::is_as_planned(plan, &replicas, link.claims().completeness)
