@@ -9,7 +9,7 @@ use kedge_books::Member;
 use kedge_protocol::steps::Prepared;
 use kedge_restore::Warning;
 use kedge_rules::notice::Served;
-use kedge_trust::{Completeness, Fingerprint, Lineage, Link, Seqno};
+use kedge_trust::{Checkpoint, Completeness, Fingerprint, Lineage, Link, Seqno};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -69,6 +69,9 @@ pub struct Unreported {
     /// The hashes of the plans so far, and all that they superseded. A new plan supersedes these.
     #[serde(default)]
     pub plans: BTreeSet<Fingerprint>,
+    /// Where the first step ended it.
+    #[serde(default)]
+    pub end: Option<Checkpoint>,
     pub loss: Option<Completeness>,
     /// The grounds of a step that had only a bare majority of the disks.
     #[serde(default)]

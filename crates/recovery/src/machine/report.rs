@@ -415,6 +415,9 @@ impl Machine {
         let (subject, version) = self
             .unfinished_subject()
             .unwrap_or((identity, threshold.version));
+        // Banks hold the floor against the end of the identity that the plan is for.
+        let end = (self.unreported.as_ref()).and_then(|it| it.end.filter(|_| subject != identity));
+        let within_subject = |floor: Checkpoint| end.map_or(floor, |end| floor.min(end));
         Preview {
             identity,
             subject,
@@ -437,7 +440,8 @@ impl Machine {
                 true => floor.max(self.plan.floor).max(branch),
                 false => choice.signed.map(|signed| signed.end),
             }
-            .map(within_adopted),
+            .map(within_adopted)
+            .map(within_subject),
             abandons: choice.abandons.clone(),
             findings: self.findings(choice, completeness, false),
             stops: self.names_of(&self.rounds.looks.answered()),
@@ -516,6 +520,10 @@ impl Machine {
         let mut done = self.unreported.clone().unwrap_or_else(|| Unreported {
             origin: self.held.pem().into(),
             version: self.plan.approval.as_ref().map(|it| it.version),
+            end: link.map(|it| Checkpoint {
+                seqno: it.claims().last,
+                root: it.claims().root,
+            }),
             loss: None,
             bare_majority: None,
             is_unsigned: false,
