@@ -4,7 +4,7 @@
 //! the old ones return, with last month's copy of the operator's folder. Every disk counts, and only
 //! the archive knows that to reopen them loses all that came since.
 
-use kedge_protocol::steps::{Found, Searched};
+use kedge_protocol::steps::{DiskDetails, Found, Searched};
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::Warning;
 use kedge_rules::disks::LogSummary;
@@ -46,7 +46,10 @@ impl Machine {
     pub(super) fn check_archive_is_known(&self) -> Result<(), Refusal> {
         let would_know = |report: &DiskReport| {
             // That note lies beside its settings, and does not come with a copy of a disk.
-            report.archive.is_some() || report.details().is_none_or(|it| it.operators.is_some())
+            let has_served = |it: &DiskDetails| {
+                it.operators.is_some() || (it.is_own && report.named_by_root.is_some())
+            };
+            report.archive.is_some() || report.details().is_none_or(has_served)
         };
         if !self.heeds_archives() || self.rounds.looks.answers.values().any(would_know) {
             return Ok(());
