@@ -9,7 +9,7 @@ from rigs.archives import pay_into_archive
 from rigs.bucket_gateways import no_fault, two_gateways
 from rigs.identities import NEW, answering, bring_back, expect_to_hear_of_the_end
 from rigs.operators import APPROVALS, planned
-from rigs.service import LONG, THREE, expect, known_issue, require, within
+from rigs.service import LONG, THREE, expect, require, within
 
 
 def recovered_elsewhere(site, objects):
@@ -52,7 +52,6 @@ def test_a_gateway_that_lags_hides_the_notice_only_while_the_other_is_down(site)
     expect_to_hear_of_the_end(service)
 
 
-@known_issue("an old keeper's word ends the search for the archive's later epoch", always=False)
 def test_a_lost_notice_does_not_hide_the_new_replicas(site):
     gateways = two_gateways(site)
     service, _ = recovered_elsewhere(site, gateways[0].objects)

@@ -35,7 +35,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// While the service commits, only one look in this many is made. Operators may have taken these
 /// replicas for dead when they were only cut off.
 const WHILE_COMMITTING: u64 = 5;
-/// How long the archive is waited for where keepers hold the fence.
+/// How long the archive is waited for where keepers hold the fence, unless the caller allows more.
 const WITH_KEEPERS: Duration = Duration::from_secs(1);
 /// Mirrors asked at a time. They tell each other.
 const MIRRORS_ASKED: usize = 8;
@@ -135,7 +135,8 @@ impl Replica {
         let (pins, search) = (self.pins(&anchor).await, self.search_for_successor(&anchor));
         let in_archive = async {
             let look = self.heed_archive(&anchor);
-            match self.has_keepers().then_some(WITH_KEEPERS).or(patience) {
+            let least = self.has_keepers().then_some(WITH_KEEPERS);
+            match patience.max(least) {
                 Some(limit) => (timeout(limit, look).await).unwrap_or(Err("no answer".into())),
                 None => match look.await {
                     Err(_)
@@ -172,9 +173,13 @@ impl Replica {
                 let epoch = running.engine.core.ledger.head.epoch;
                 let unlisted = whereabouts::of_later_epoch(&self.host, epoch).await?;
                 let (pins, search) = (self.pins(anchor).await, self.search_for_successor(anchor));
-                let found = search
+                let mut found = search
                     .look(&unlisted, (&self.outsiders(0), AFTER_SLEEP), &pins)
                     .await;
+                // An old keeper's "no successor" ends that look, and it knows of no last resort.
+                if found.is_none() && !unlisted.is_empty() {
+                    found = search.canvass(&unlisted, &pins).await;
+                }
                 self.heed_successor(anchor, found).await;
             }
             Ok(())
