@@ -1,6 +1,7 @@
 """The old keepers were only off, and return. What the last resort ended stays ended."""
 
 import copy
+import shutil
 
 import pytest
 
@@ -13,12 +14,12 @@ from rigs.operators import (
     put_office_back,
     settle,
 )
-from rigs.service import KEEPERS, LONG, THREE, expect, require, within
+from rigs.service import KEEPERS, LONG, THREE, empty, expect, require, within
 
 OLD, NEW = KEEPERS[:3], ("keeper6", "keeper7", "keeper8")
 
 
-def left_behind(site, away, **settings):
+def left_behind(site, away, do_they_return=True, **settings):
     """The service after its last resort, the old replicas, and a copy of the office from before."""
     service = site.service(names=[*THREE, *OLD], archive=site.dir / "archive", **settings)
     service.pay(10)
@@ -33,7 +34,8 @@ def left_behind(site, away, **settings):
     old.names, old.identity = THREE, office / "service.pem"
     service.pay(1)
     await_archive(service)
-    service.start(*away)
+    if do_they_return:
+        service.start(*away)
     return service, old, office
 
 
@@ -63,3 +65,43 @@ def test_an_old_office_does_not_recover_it_through_the_old_keepers(site, is_in_s
     require(within(LONG, lambda: all(map(counts, OLD))), "the old keepers do not wake")
     refused = service.recover("--onto", ",".join(THREE))
     expect(code(refused) == "stale_identity", "a refusal", refused)
+
+
+def test_an_old_office_does_not_reopen_replicas_that_the_notice_has_stopped(site):
+    service, old, office = left_behind(site, (*OLD, *THREE))
+
+    def has_heard():
+        return "an operator's notice in the archive" in "".join(map(service.log, THREE))
+
+    require(within(LONG, has_heard), "the notice stops nobody")
+    put_office_back(service, office)
+
+    def counts(name):
+        return service.status(name).get("keeper", {}).get("counts")
+
+    require(within(LONG, lambda: all(map(counts, OLD))), "the old keepers do not wake")
+    refused = service.recover("--onto", ",".join(THREE))
+    expect(code(refused) == "stale_identity", "a refusal", refused)
+    expect(not old.try_to_pay(seconds=1), "the old service to stay stopped", refused)
+
+
+def test_the_notice_stops_an_unattended_successor_of_the_lost_replicas(site):
+    lost, archive = (*OLD, *THREE), site.dir / "archive"
+    service, old, _ = left_behind(site, lost, do_they_return=False, recover_after="1s")
+    service.stop(*service.names)
+    archive.rename(site.dir / "away")
+    old.identity = service.node(OLD[0]) / "service.pem"
+    before = old.identity.read_text()
+    service.start(*lost)
+    require(old.try_to_pay(), "they do not reopen")
+    service.kill(*THREE)
+    for name in THREE[1:]:
+        empty(service.data(name))
+    service.start(*THREE)
+    require(within(LONG, lambda: old.identity.read_text() != before), "no unattended recovery")
+    require(old.try_to_pay(), "its successor takes no payment")
+
+    shutil.rmtree(archive, ignore_errors=True)
+    (site.dir / "away").rename(archive)
+    stops = within(LONG, lambda: not old.try_to_pay(seconds=3))
+    expect(stops, "the old service to stop", "it pays")

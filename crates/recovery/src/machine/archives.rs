@@ -201,6 +201,20 @@ impl Machine {
         open.any(|it| it.found.as_ref().is_ok_and(|found| !found.forks.is_empty()))
     }
 
+    /// Hears the archive if a replica has stopped for word of a successor that no keeper has signed.
+    ///
+    /// The replicas and keepers that a last resort took for lost return, and stop on its notice. With an
+    /// old copy of the operator's folder, the keepers would reopen them beside the service.
+    pub(super) fn heed_hearsay(&mut self) -> Step<()> {
+        let mut fences = (self.rounds.looks.answers.values()).filter_map(|it| it.fence.as_ref());
+        if !self.heeds_archives() || !fences.any(|it| *it == Default::default()) {
+            return Ok(());
+        }
+        self.ask_archives();
+        require((self.sources.archive_readers).is_disjoint(&self.rounds.searches.pending))?;
+        Ok(self.check_no_successor_is_archived()?)
+    }
+
     pub(super) fn check_no_successor_is_archived(&self) -> Result<(), Refusal> {
         self.archived_successor().map_or(Ok(()), |why| {
             let message = format!("{}{}", self.way_past_the_archive(), why.message);

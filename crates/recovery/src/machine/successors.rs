@@ -339,6 +339,9 @@ impl Machine {
                 Ok(Fate::Lost(successor)) => self.check_few_have_recorded(&successor, chosen)?,
                 fate => _ = fate?,
             }
+            if chosen.adopts.is_none() {
+                self.heed_hearsay()?;
+            }
         }
         self.ask_unfinished(is_fenced)?;
         let fate = (chosen.adopts.clone()).map_or(Fate::NoneRecorded, Fate::Unopened);

@@ -76,7 +76,44 @@ async fn watch(replica: &Replica, engine: &Engine) {
             && engine.catch_up().await.is_ok()
         {
             let _the_upkeep_reports_it = replica.heed_notice(&anchor).await;
+            heed_notices_of_ancestors(replica, engine, &anchor).await;
         }
+    }
+}
+
+/// An unattended recovery does not outlive the notice that ended the identity it continues.
+///
+/// The replicas and keepers that a last resort took for lost return while the archive is out of reach,
+/// and recover on their own. The notice names only their old identity.
+async fn heed_notices_of_ancestors(replica: &Replica, engine: &Engine, anchor: &Anchor) {
+    let (core, host) = (&engine.core, replica.host.clone());
+    let ancestors = core.directory.load().automatic_ancestors(core.identity);
+    let (Some(archive), Some(view), false) = (
+        host.setup.archive.clone(),
+        replica.known_operators(),
+        ancestors.is_empty(),
+    ) else {
+        return;
+    };
+    let (identity, ledger) = (core.identity, core.ledger.head.ledger);
+    let turn = Arc::clone(&host.notice_reader).lock_owned().await;
+    let ending = offload(move || {
+        let (_turn, archive) = (turn, archive.for_verdict());
+        let threshold = before_reopenings(view.threshold, noted_version(&host, identity));
+        // An operator may have finished the very recovery that led here.
+        let leads_elsewhere = |it: &Served| {
+            let successor = it.notice.statement.successor;
+            successor != identity && !ancestors.contains(&successor)
+        };
+        ancestors.iter().take(MOST_READ).find_map(|ancestor| {
+            let all = read(&host, &archive, (ledger, *ancestor)).ok()??;
+            (all.into_iter().take(MOST_READ).filter(leads_elsewhere))
+                .find(|it| it.ends(ancestor, (&view.keys, &threshold)))
+        })
+    });
+    if let Some(served) = (ending.await).filter(|_| Safeguard::NoticesAreHeeded.is_kept()) {
+        let successor = served.notice.statement.successor;
+        (replica.heed(anchor, "an operator's notice in the archive", successor)).await;
     }
 }
 
