@@ -20,9 +20,12 @@ def test_ids_wait_for_the_last_replica_and_then_stop_no_earlier_reader_of_paymen
         require(service.opens(LONG), f"{name} did not come back")
     assert "repeated" not in send(service, ["a"])[0]
     service.pay(1)
+    keys = service.office / "banks"
+    bank = "--identity", service.identity, "--cert", keys / "bank.pem", "--key", keys / "bank.key"
+    bank += "--url", f"https://127.0.0.1:{service.ports['replica1']}"
     with release("0.4.0"):
         receipt = site.dir / "receipt"
-        assert service.as_bank("receipt", service.seqno, "--out", receipt).ok
+        assert kedge("receipt", service.seqno, "--out", receipt, *bank).ok
         assert kedge("verify", receipt, "--identity", service.identity).ok
-        listed = service.as_bank("transactions")
+        listed = kedge("transactions", *bank)
     assert listed.ok and len(listed.json["transactions"]) == 2

@@ -105,6 +105,8 @@ pub struct Plan {
     pub without_keepers: bool,
     /// Those new ones. `None` takes all of the operator's file that answer and are empty.
     pub new_keepers: Option<Vec<Member>>,
+    /// Only the simulation and the model set this, for their stories of the way that 0.5.0 had.
+    pub opens_without_keepers: bool,
     /// Earlier successors of the identity that are abandoned.
     pub supersedes: BTreeSet<Fingerprint>,
     /// The plans that were made from the operator's folder, by their hashes. Those may be superseded too.
@@ -153,6 +155,7 @@ impl Plan {
             succession: None,
             without_keepers: false,
             new_keepers: None,
+            opens_without_keepers: false,
             operator: None,
             own_key: None,
             notices: Vec::new(),

@@ -39,7 +39,7 @@ pub struct ClusterConfig {
     pub banks_follow: Option<BanksFollow>,
     /// How many sites must have a payment before it is acknowledged.
     pub sites_needed: Option<NonZeroU32>,
-    /// The operator accepts that the loss of his own machines can take acknowledged payments.
+    /// A file from 0.5.0 may have it. It no longer allows anything.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub without_keepers: bool,
     /// The operator runs keepers on his replicas' or spares' machines, and knows that one fault takes both.
@@ -141,11 +141,6 @@ impl ClusterConfig {
             );
         }
         self.check_keepers()?;
-        if self.keepers.is_empty() && self.recover_after.is_some_and(|it| it.0.is_some()) {
-            return Err(
-                "recover_after needs keepers, which alone prove a recovery lossless".into(),
-            );
-        }
         let sites = self
             .log_holders()
             .map(|node| node.site.as_ref().unwrap_or(&node.name));
@@ -155,14 +150,12 @@ impl ClusterConfig {
     }
 
     fn check_keepers(&self) -> Result<(), String> {
-        let is_local = self.machines().all(|(_, node)| node.is_on_loopback());
         let fewest = KeeperList::FEWEST;
         match self.keepers.len() {
-            0 if self.without_keepers || is_local => Ok(()),
             0 => Err(format!(
-                "it lists no keeper, so losing the replicas and spares would lose acknowledged \
-                 payments. Add five [[keepers]] tables ({fewest} at least), each with a name and a \
-                 url. To accept that risk, put `without_keepers = true` at the top of the file"
+                "it lists no keeper, and every service has some. Add five [[keepers]] tables \
+                 ({fewest} at least), each with a name and a url. If no outside party can run them, \
+                 run them beside the replicas, and put `own_keepers = true` at the top of the file"
             )),
             _ if self.without_keepers => {
                 Err("it lists keepers, and says `without_keepers = true`; drop that line".into())

@@ -92,7 +92,7 @@ fn what_is_no_configuration_is_refused_with_the_cause() {
 }
 
 #[test]
-fn a_service_goes_without_keepers_only_on_loopback_or_by_the_operators_word() {
+fn no_new_service_goes_without_keepers() {
     let check = |top: &str, keepers: usize| {
         let table = |n| format!("[[keepers]]\nname = 'k{n}'\nurl = 'https://k{n}.example:7400'\n");
         let text = format!(
@@ -102,9 +102,9 @@ fn a_service_goes_without_keepers_only_on_loopback_or_by_the_operators_word() {
         read::<ClusterConfig>(text).unwrap().check_whole()
     };
     check("", 3).unwrap();
-    check("without_keepers = true", 0).unwrap();
     for (top, keepers, cause) in [
         ("", 0, "lists no keeper"),
+        ("without_keepers = true", 0, "own_keepers"),
         ("", 2, "at least 3"),
         ("without_keepers = true", 3, "drop that line"),
         ("sites_needed = 2", 3, "drop that setting"),
@@ -114,6 +114,6 @@ fn a_service_goes_without_keepers_only_on_loopback_or_by_the_operators_word() {
     }
     for host in ["localhost", "127.0.0.2", "[::1]"] {
         let local = read::<ClusterConfig>(CLUSTER.replace("one.example", host));
-        local.unwrap().check_whole().unwrap();
+        local.unwrap().check_whole().unwrap_err();
     }
 }

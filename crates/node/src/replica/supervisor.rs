@@ -237,6 +237,13 @@ impl Replica {
                 .0?
             }
         };
+        let anchor = self.anchor.load_full();
+        let is_kept = job
+            .cancelled
+            .run_until_cancelled(self.until_kept(&anchor, &loaded));
+        if is_kept.await.is_none() {
+            return Ok(None);
+        }
         let ledger = self.ledger.open(loaded).await?;
         let started = Engine::start(self.host.clone(), ledger.clone(), key.map(Arc::new)).await;
         if started.is_err() {
@@ -264,6 +271,7 @@ impl Replica {
             () = notice::run(self, &engine) => None,
             () = introduction::offer(self, &engine) => None,
             () = self.follow_operators(&engine) => None,
+            () = self.until_unkept(&anchor, &engine) => None,
         };
         self.note_operators(&engine).await;
         self.directory.store(self.known_directory());

@@ -208,6 +208,7 @@ impl Machine {
         let reports = &self.reports(is_fenced).answers;
         let logs = log_summaries(reports);
         if plan.import.is_some() {
+            self.check_opens_with_keepers()?;
             // An imported history has one member, which is no machine, and all offer the same.
             let best = disks::best(&logs).ok_or_else(|| self.no_ledger(is_fenced))?;
             reports[&best.0].trouble.clone().map_or(Ok(()), Err)?;
@@ -241,6 +242,7 @@ impl Machine {
         self.learn_directory(&chosen, is_fenced)?;
         self.name_replicas(&mut chosen)?;
         self.check_no_keeper_is_unfiled()?;
+        self.check_opens_with_keepers()?;
         if let Some(hole) = self.take_hole(&mut chosen) {
             // The command then hands in the opening, and tries again.
             if plan.has_opening && !is_fenced {

@@ -26,6 +26,34 @@ impl Machine {
         self.plan.without_keepers && self.heeds_keepers()
     }
 
+    /// Refuses a recovery that is not through keepers, unless it brings in new ones or is a drill.
+    pub(super) fn check_opens_with_keepers(&self) -> Result<(), Refusal> {
+        let plan = &self.plan;
+        let mut roles = self.outlook().into_iter().flat_map(|it| it.roles.values());
+        let message = match plan.import {
+            _ if plan.drill || plan.opens_without_keepers || self.is_last_resort() => return Ok(()),
+            Some(_) if self.founders().len() >= KeeperList::FEWEST => return Ok(()),
+            Some(_) => {
+                "an import opens with three keepers or more, and operator.toml has fewer. Add their \
+                 [[keepers]] tables to cluster.toml, run `kedge init --add`, and start them"
+            }
+            None if roles.any(|role| matches!(role, Principal::Keeper(_))) => {
+                "the ledger names keepers, and none of them answers with it. Nothing was changed.\n\
+                 Put their disks back, and nothing is lost. Otherwise take the last resort: start \
+                 three keepers or more on empty disks, and add --without-keepers, which records a \
+                 possible loss"
+            }
+            None => {
+                "the service has no keepers, and this release opens none without. Nothing was changed.\n\
+                 If its replicas still have their disks, run them and this command with release 0.5.0, \
+                 and add keepers there: that loses nothing, and halts no bank. Otherwise take the last \
+                 resort: start three keepers or more on empty disks, and add --without-keepers, which \
+                 records a possible loss"
+            }
+        };
+        Err(Refusal::new(Code::TooFewKeepers, message))
+    }
+
     /// Whether a last resort that did not live to report has published the identity.
     pub(super) fn follows_a_last_resort(&self) -> bool {
         self.unreported.iter().any(|it| it.is_last_resort)

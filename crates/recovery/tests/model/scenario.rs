@@ -92,6 +92,7 @@ impl Scenario {
                 disks_intact: false,
                 accept_loss_after: self.accepts_loss_after.map(Seqno),
             },
+            opens_without_keepers: true,
             ..Plan::new(
                 KEYS[world.newest].1.clone(),
                 (0..world.replicas)

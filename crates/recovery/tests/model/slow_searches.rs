@@ -21,6 +21,13 @@ fn has_disks(call: &Call) -> Option<bool> {
     }
 }
 
+pub fn plain_plan() -> Plan {
+    Plan {
+        opens_without_keepers: true,
+        ..Plan::new(KEYS[0].1.clone(), (0..3).map(member).collect(), 1)
+    }
+}
+
 pub fn sound_answer(world: &mut World, at: usize, call: &Call) -> Reply {
     let mut nodes = Nodes {
         world,
@@ -49,7 +56,7 @@ fn a_doubt_from_before_the_last_disk_reported_refuses_nothing() {
     let logs = ["abc"; 3].map(|text| Some(log(1, text, 3)));
     let mut world = World::of(&logs, &[]);
     world.archive = Some((log(1, "abc", 3), true));
-    let plan = Plan::new(KEYS[0].1.clone(), (0..3).map(member).collect(), 1);
+    let plan = plain_plan();
     let mut machine = Machine::new(plan, true);
     let (mut prompt, mut timers, mut slow) = (VecDeque::new(), VecDeque::new(), VecDeque::new());
     let mut searches = Vec::new();
@@ -84,7 +91,7 @@ fn a_doubt_from_before_the_last_disk_reported_refuses_nothing() {
 fn a_run_begins_again_if_the_archives_reader_does_not_answer_its_fence() {
     let mut world = World::of(&[None, None, None], &[]);
     world.archive = Some((log(1, "abc", 3), true));
-    let mut plan = Plan::new(KEYS[0].1.clone(), (0..3).map(member).collect(), 1);
+    let mut plan = plain_plan();
     plan.attestation.accept_loss_after = Some(Seqno(3));
     let (mut machine, mut readers) = (Machine::new(plan, false), Vec::new());
     let (mut prompt, mut timers) = (VecDeque::new(), VecDeque::new());

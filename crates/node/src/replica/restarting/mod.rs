@@ -13,5 +13,6 @@ pub(super) mod mend;
 pub(super) mod notice;
 pub(super) mod planned_stop;
 pub(super) mod roll;
+mod unkept;
 pub(super) mod waking;
 pub(super) mod whereabouts;
