@@ -1,23 +1,14 @@
-"""Ids beside release 0.4.0, which knows none."""
+"""Ids beside the programs of release 0.4.0, which know none."""
 
-from rigs.ids import request, send
-from rigs.service import LONG, kedge, release, require, within
+from rigs.ids import send
+from rigs.service import kedge, release
+from rigs.upgrading import upgrade
 
 
-def test_ids_wait_for_the_last_replica_and_then_stop_no_earlier_reader_of_payments(site):
+def test_ids_stop_no_earlier_reader_of_payments(site):
     with release("0.4.0"):
         service = site.service()
-    for name in service.names:
-        if name == "replica3":
-
-            def refusal():
-                status, reply = service.call("replica1", "/v1/payments", request(["a"]))
-                return status == 503 and "need format 4" in reply["error"]["message"]
-
-            assert within(LONG, refusal)
-        service.stop(name)
-        service.start(name)
-        require(service.opens(LONG), f"{name} did not come back")
+    upgrade(service)
     assert "repeated" not in send(service, ["a"])[0]
     service.pay(1)
     keys = service.office / "banks"

@@ -24,7 +24,14 @@ def add_first_keepers(service, names=KEEPERS[:3]):
         words = "keeper", "add", *names, "--timeout", LONG
         if service.settings.get("operators_needed", 1) > 1:
             return change(service, *words)
-        return service.operate(*words)
+        added = kedge(*words, "--dir", service.office)
+        if added.names("a certificate from release 0.1.0"):
+            require((recovery := service.recover()).ok, recovery)
+            service.operate("follow", "--once", "--accept", recovery.json["fingerprint"])
+            for name in names:
+                shutil.copy(service.identity, service.node(name) / "service.pem")
+            added = kedge(*words, "--dir", service.office)
+        return require(added.ok, added)
 
 
 def restart_in_this_release(service):

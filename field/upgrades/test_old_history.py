@@ -4,6 +4,7 @@ import pytest
 
 from rigs.operators import await_evidence
 from rigs.service import release, sealed_ends, within
+from rigs.upgrading import upgrade
 
 
 @pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
@@ -17,8 +18,7 @@ def test_a_lost_old_segment_hides_only_its_own_transactions(site, version):
         assert service.opens(60)
         # 0.1.0 leaves no marker, so an archive that is still empty would rightly be refused.
         assert within(60, lambda: sealed_ends(archive))
-        service.stop()
-    service.start()
+    upgrade(service)
     service.pay(1000)
 
     def seqnos(name):

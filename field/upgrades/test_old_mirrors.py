@@ -1,4 +1,7 @@
-"""All that a mirror of 0.4.0 stored is still there for a recovery, and for `kedge lost`."""
+"""All that a mirror of 0.4.0 stored is still there for a recovery, and for `kedge lost`.
+
+The service has no keepers yet, so its replicas run 0.5.0 at the latest.
+"""
 
 import shutil
 
@@ -32,12 +35,14 @@ def test_an_upgraded_mirror_alone_brings_back_all_that_it_held(site, upgraded):
         await_mirror(service)
         if upgraded == "with them":
             service.stop(*THREE)
-            service.start(*THREE)
+            with release("0.5.0"):
+                service.start(*THREE)
             service.pay(1500)
             await_whole(service)
             is_clear = within(LONG, lambda: not any(data.glob("set-aside/*")) and lost(data)[0].ok)
             expect(is_clear, "sealed segments in the old log's place", list(data.glob("*/*")))
         lose_replicas(service)
+    service.lose_keepers()
     expect_all_readable(service)
 
 
@@ -57,7 +62,9 @@ def test_an_upgraded_mirror_still_lists_what_a_recovery_lost(site):
         give_the_certificate(service, "mirror1")
         require(within(LONG, lambda: lost(data)[1] == 1500), "it set nothing aside")
     service.stop()
-    service.start()
+    with release("0.5.0"):
+        service.start(*THREE)
+    service.start("mirror1")
     service.paid = 100
     service.pay(3000)
     await_whole(service)
@@ -71,7 +78,8 @@ def test_an_upgraded_mirror_keeps_what_a_rollback_took_while_it_was_down(site):
         data, before = service.data("mirror1"), service.seqno
         roll_back = pay_what_is_rolled_back(site, service, archive, 510)
         service.stop("mirror1")
-    roll_back()
+    with release("0.5.0"):
+        roll_back()
     service.pay(3000)
     service.start("mirror1")
     await_whole(service)

@@ -4,6 +4,7 @@ import pytest
 
 from rigs.alterations import expect_unspoilt, in_second_segment, lose_disks, newest_run
 from rigs.service import LONG, release, require
+from rigs.upgrading import upgrade
 
 
 @pytest.mark.parametrize("field", ["term", "format"])
@@ -21,5 +22,5 @@ def test_what_the_last_release_sealed_from_an_altered_archive_is_whole(site, fie
         service.pay(1100)
         service.stop()
     log.file.unlink(missing_ok=True)
-    service.start()
+    upgrade(service)
     expect_unspoilt(service)

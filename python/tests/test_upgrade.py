@@ -11,10 +11,11 @@ import pytest
 
 from kedge import Outcome, Payment, Unavailable
 from kedge.verifier import Anchor, verify_receipt
-from real_cluster import Cluster, check_with_public_libraries
+from real_cluster import LONG, Cluster, check_with_public_libraries
 
 RELEASES = os.environ.get("KEDGE_RELEASES")
 RELEASED = f"{RELEASES}/0.1.0"
+KEEPERS = "keeper1", "keeper2", "keeper3"
 pytestmark = pytest.mark.skipif(not RELEASES, reason="needs release 0.1.0 in KEDGE_RELEASES")
 
 # What a bank wrote against that release's documents.
@@ -54,6 +55,17 @@ def as_released_bank(cluster, script):
     return json.loads(subprocess.check_output(command, env=environment))
 
 
+def add_keepers(cluster):
+    """Under 0.5.0. A certificate from 0.1.0 names no replicas, so that takes a recovery first."""
+    cluster.do("up")
+    cluster.do("recover")
+    for _ in KEEPERS:
+        cluster.do("add", "--keeper")
+    command = [cluster.program, "keeper", "add", *KEEPERS, "--timeout", str(LONG)]
+    subprocess.run([*command, "--dir", cluster.home], check=True)
+    cluster.do("down")
+
+
 @pytest.fixture(scope="module")
 def upgraded(program, tmp_path_factory):
     """The cluster, and the outcomes of one payment in each format."""
@@ -67,6 +79,7 @@ def upgraded(program, tmp_path_factory):
         with old.client("banks/bank01", patience=0) as bank, refusal:
             bank.account("A")
         old.do("down")
+        add_keepers(Cluster(Path(RELEASES) / "0.5.0/target/release/kedge", home))
         new.do("up")
         with new.client("banks/bank01") as bank:
             deadline = time.monotonic() + 180

@@ -1,21 +1,35 @@
-//! A service that release 0.1.0 made goes on under this program.
+//! A service that release 0.1.0 made goes on under this program, once 0.5.0 has given it keepers.
 //!
-//! `KEDGE_RELEASES` names a folder in which `0.1.0/` is unpacked and built, as `.ci/run` does.
+//! `KEDGE_RELEASES` names a folder in which each release is unpacked and built, as `.ci/run` does.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use crate::harness::{Backup, Cluster, Kedge, Node, Witness, eventually, kedge, state_in};
+use crate::harness::{Backup, Cluster, Kedge, Witness, eventually, kedge, state_in};
 
-/// `kedge WORDS`, by the released program.
-fn released(words: &str) -> Kedge {
+/// `kedge WORDS`, by the program of that release.
+fn by_release(version: &str, words: &str) -> Kedge {
     let folder = std::env::var_os("KEDGE_RELEASES").expect("KEDGE_RELEASES is set");
-    Kedge(Command::new(
-        Path::new(&folder).join("0.1.0/target/release/kedge"),
-    ))
-    .words(words)
+    let program = Path::new(&folder).join(version);
+    Kedge(Command::new(program.join("target/release/kedge"))).words(words)
+}
+
+fn released(words: &str) -> Kedge {
+    by_release("0.1.0", words)
+}
+
+/// Starts the stopped cluster under 0.5.0, gives it keepers, and starts it under this program.
+fn upgrade(cluster: &Cluster) {
+    let run = |words| by_release("0.5.0", words).with("--dir", cluster.dir()).ok();
+    run("cluster up");
+    // A certificate from 0.1.0 names no replicas who could sign the first list.
+    run("cluster recover");
+    (0..3).for_each(|_| _ = run("cluster add --keeper"));
+    run("keeper add keeper1 keeper2 keeper3 --timeout 90");
+    run("cluster down");
+    cluster.command("up").ok();
 }
 
 fn released_on(cluster: &Cluster, words: &str) -> Value {
@@ -119,7 +133,7 @@ fn fill_segments(witness: &Witness) {
 }
 
 #[test]
-#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
+#[ignore = "needs the releases in KEDGE_RELEASES"]
 fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format_1_snapshot() {
     let cluster = Cluster::empty();
     let archive = cluster.dir().join("archive");
@@ -153,7 +167,7 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
     // The old program dies in mid-write, and the banks go on trying until the new one answers.
     witness.under_load(|| {
         cluster.crash();
-        cluster.command("up").ok();
+        upgrade(&cluster);
         wait_for_format_2(&cluster);
         witness.wait_for_more();
     });
@@ -198,6 +212,10 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
         .replicas()
         .iter()
         .for_each(|node| _ = node.keep_oldest_snapshot());
+    // Theirs are all later.
+    for keeper in cluster.keepers() {
+        (keeper.snapshots().iter()).for_each(|path| std::fs::remove_file(path).unwrap());
+    }
     let is_sidecar_or_newer =
         |path: &PathBuf| path.file_name() != cluster.replicas()[0].snapshots()[0].file_name();
     let copies = crate::harness::files_under(&archive.join("snapshots"));
@@ -244,39 +262,7 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
 }
 
 #[test]
-#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
-fn no_payment_is_taken_in_format_1_although_a_voter_still_runs_the_released_program() {
-    let cluster = Cluster::empty();
-    released_on(&cluster, "up --replicas 5 --banks 1 --snapshot-every 50");
-    let witness = Witness::of(&cluster);
-    fill_segments(&witness);
-    let refusal = cluster.command("recover").refused();
-    assert!(
-        refusal.message.contains("run the same release"),
-        "{refusal:?}"
-    );
-    released_on(&cluster, "down");
-
-    let replicas = cluster.replicas();
-    let (old, new): (&Node, _) = replicas.split_last().unwrap();
-    released_on(&cluster, &format!("start {}", old.name));
-    cluster.start(new);
-    assert!(witness.send(&witness.request(1))[0]["time"].is_string());
-    fill_segments(&witness);
-    assert!(
-        new.iter()
-            .all(|node| cluster.wait_open(node)["format"] == json!(2))
-    );
-
-    cluster.node(&old.name).kill();
-    cluster.start(std::slice::from_ref(old));
-    wait_for_format_2(&cluster);
-    assert!(witness.send(&witness.request(1))[0]["time"].is_string());
-    witness.check();
-}
-
-#[test]
-#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
+#[ignore = "needs the releases in KEDGE_RELEASES"]
 fn the_first_thing_that_this_program_does_to_a_released_service_may_be_to_recover_it() {
     let cluster = Cluster::empty();
     released_on(&cluster, "up --replicas 3 --banks 1 --snapshot-every 50");
@@ -288,7 +274,15 @@ fn the_first_thing_that_this_program_does_to_a_released_service_may_be_to_recove
         .output();
     cluster.crash();
 
-    cluster.command("recover").ok();
+    let refusal = cluster.command("recover").refused();
+    assert!(refusal.message.contains("--without-keepers"), "{refusal:?}");
+    (0..3).for_each(|_| _ = cluster.command("add --keeper").ok());
+    cluster.command("recover --without-keepers").ok();
+    let recoveries = witness.read("/v1/recoveries").json();
+    for loss in &recoveries["recoveries"].as_array().unwrap()[1..] {
+        let acknowledge = kedge(&format!("acknowledge {} --as bank01", loss["epoch"]));
+        acknowledge.with("--dir", cluster.dir()).ok();
+    }
     wait_for_format_2(&cluster);
     fill_segments(&witness);
     kept.check(&cluster, &witness);
@@ -301,7 +295,7 @@ fn the_first_thing_that_this_program_does_to_a_released_service_may_be_to_recove
 }
 
 #[test]
-#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
+#[ignore = "needs the releases in KEDGE_RELEASES"]
 fn the_status_in_the_middle_of_an_upgrade_advises_no_recovery() {
     let cluster = Cluster::empty();
     released_on(&cluster, "up --replicas 3 --banks 1");
@@ -315,19 +309,4 @@ fn the_status_in_the_middle_of_an_upgrade_advises_no_recovery() {
         said.contains("replica1, replica2 still run") && !said.contains("run a recovery"),
         "{said}"
     );
-}
-
-#[test]
-#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
-fn the_status_says_that_the_first_recovery_will_halt_every_bank_until_it_is_done() {
-    let cluster = Cluster::empty();
-    released_on(&cluster, "up --replicas 3 --banks 1");
-    released_on(&cluster, "down");
-    cluster.command("up").ok();
-    let verdict = || cluster.change("status").ok()["verdict"].to_string();
-    let said = verdict();
-    assert!(said.contains("halts every bank"), "{said}");
-    cluster.command("recover").ok();
-    let said = verdict();
-    assert!(!said.contains("is due"), "{said}");
 }
