@@ -11,15 +11,7 @@ import pytest
 from rigs.bucket import bucket as bucket
 from rigs.desk import Desk
 from rigs.network import private_network
-from rigs.service import KEEPERS, Site, default_keepers, program, release_ports
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_runtest_setup(item):
-    """A folder lists those of its files that still run without keepers."""
-    listed = item.path.with_name("WITHOUT_KEEPERS")
-    is_listed = listed.exists() and item.path.name in listed.read_text().split()
-    default_keepers[:] = () if is_listed else KEEPERS[:3]
+from rigs.service import Site, program, release_ports
 
 
 @pytest.fixture
