@@ -3,7 +3,7 @@
 import shutil
 
 from rigs.operators import change
-from rigs.service import KEEPERS, LONG, release, require, within
+from rigs.service import KEEPERS, LONG, kedge, release, require, within
 
 
 def service_without_keepers(site, **settings):
