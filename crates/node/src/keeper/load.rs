@@ -133,7 +133,7 @@ impl Keeper {
         offload(move || {
             let restore = |supply: &Supply| supply.restore(&*pledger, &anchor, &tail, &options);
             let restored = restore(&supply).or_else(|why| match without_silent(supply) {
-                Some(fewer) => restore(&fewer).or(Err(why)),
+                Some(fewer) => restore(&fewer),
                 None => Err(why),
             })?;
             Ok(Loaded::restored(restored, tail, &host.own_sources()))
