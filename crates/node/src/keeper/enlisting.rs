@@ -95,13 +95,19 @@ impl Keeper {
 
     /// The last resort may replace the operators, and nothing is released until its keepers count.
     fn obeys(&self, key: &Fingerprint) -> bool {
-        let setup = &self.host.setup;
-        let is_configured = setup.operator == *key || setup.other_operators.contains(key);
-        self.is_operator(key) || (is_configured && self.held(&self.identity()).is_err())
+        self.is_operator(key) || (self.is_configured(key) && self.held(&self.identity()).is_err())
     }
 
+    fn is_configured(&self, key: &Fingerprint) -> bool {
+        let setup = &self.host.setup;
+        setup.operator == *key || setup.other_operators.contains(key)
+    }
+
+    /// A keeper that vouches for nothing still obeys its folder's operator. It may have copied its
+    /// ledger from the very backup that is being recovered, which lists only a revoked key.
     fn check_vacant(&self, caller: Fingerprint) -> Result<(), Refusal> {
-        if !self.is_operator(&caller) {
+        let is_whole = self.stance().note.standing.disk == Disk::Whole;
+        if !self.is_operator(&caller) && (is_whole || !self.is_configured(&caller)) {
             let message = format!(
                 "it does not take key {caller} for an operator's. Put that operator's certificate in \
                  its folder, as operator.pem, and restart it on an empty disk"
