@@ -91,8 +91,8 @@ known issue, shown by `rollbacks/unread_notices`: `lost_replicas_stay_closed_unt
 
 | test | states its promise now |
 | --- | --- |
-| `rollbacks/ended_identities`: `lost_replicas_stay_shut_although_they_cannot_read_the_archive` | `keepers/old_machines`: `lost_replicas_that_start_again_do_not_reopen` |
-| `rollbacks/damaged_notices`, both | the same |
+| `rollbacks/ended_identities`: `lost_replicas_stay_shut_although_they_cannot_read_the_archive` | none. It is that known issue, as is `rollbacks/damaged_notices`: `a_rotted_notice_keeps_lost_replicas_closed` |
+| `rollbacks/damaged_notices`: `junk_in_a_notices_place_holds_a_restart_up_until_it_is_deleted` | `junk_in_a_notices_place_holds_no_restart_up` |
 | `rollbacks/unread_notices`: `a_restart_without_the_archive_says_what_ends_its_wait` | `a_restart_does_not_wait_for_an_archive_that_is_away` |
 | `rollbacks/notices_behind_gateways`: the failing listing of `a_failed_listing_does_not_hide_the_new_replicas` | its second half is `a_lost_notice_does_not_hide_the_new_replicas` |
 
