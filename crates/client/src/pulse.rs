@@ -68,6 +68,10 @@ impl Pulse {
         }
     }
 
+    pub(crate) fn was_heard_within(&self, time: Duration) -> bool {
+        (self.0.lock().heard_at).is_some_and(|at| at.elapsed() < time)
+    }
+
     pub(crate) fn is_streaming(&self) -> bool {
         let streamed_at = self.0.lock().streamed_at;
         streamed_at.is_some_and(|at| at.elapsed() < LONGEST_SILENCE)

@@ -29,6 +29,8 @@ pub(crate) const PROBE_GAP: Duration = Duration::from_millis(40);
 const LONGEST_PROBE: Duration = Duration::from_secs(60);
 /// How long a leader is believed while nothing goes wrong.
 const SURVEY_LIFETIME: Duration = Duration::from_secs(5);
+/// A node that is at work on a call answers questions about its status more often than this.
+const PULSE: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Route {
@@ -95,8 +97,16 @@ impl Route {
         needs_replica: bool,
         unable: &[Node],
     ) {
+        let pulse = self.transport.pulse(&self.address(node));
         loop {
             sleep(POLL_INTERVAL).await;
+            // A new leader refuses a read just before it opens. The call turns to a dark replica, and
+            // would wait there until that had failed.
+            let unable = if pulse.was_heard_within(PULSE) {
+                unable
+            } else {
+                &[]
+            };
             let preferred = self.survey_if_older_than(PROBE_GAP, needs_replica);
             if (self.nodes.lock()).is_worth_leaving(node, preferred, unable, Instant::now()) {
                 return;
