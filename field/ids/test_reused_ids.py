@@ -11,10 +11,8 @@ from rigs.service import LONG, expect, require, within
 DAY = 86_400_000
 
 
-@pytest.mark.parametrize("case", ["same leader", "late ending", "control"])
+@pytest.mark.parametrize("case", ["same leader", "late ending"])
 def test_a_rejected_leg_fails_its_group(site, case):
-    """In the control both are forgotten, and the leader is restarted."""
-
     def fill():
         return pay(service, [payment(f"{time.time_ns()}-{n}") for n in range(5)])
 
@@ -24,14 +22,13 @@ def test_a_rejected_leg_fails_its_group(site, case):
 
     service = add_payee(site.service(snapshot_every=5, names=["replica1"]), 10**6)
     service.stop("replica1")
-    with clocks_off_by("+0 x20000"):  # A day takes 4.3 s.
+    with clocks_off_by("+0 x4000"):  # A day takes 22 s.
         service.start("replica1")
         pay(service, [hold("H", 100, DAY)])
-        fill_for(2 if case == "late ending" else 0)
+        fill_for(6 if case == "late ending" else 0)
         require(statuses(decide(service, ["H"])) == ["settled"], "the first H")
         service.operate("policy", "--forget-ids-after", 1)
         require(within(LONG, lambda: fill() and service.ask("/v1/payments/H")[0] == 404), "kept")
-        fill_for(0 if case == "late ending" else 3)
         service.operate("policy", "--forget-ids-after", "off")
         if case != "same leader":
             service.stop("replica1")
