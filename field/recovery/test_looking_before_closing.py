@@ -9,7 +9,8 @@ from rigs.service import LONG, expect, require, sealed_ends, within
 @pytest.mark.parametrize("flag", ["--snapshot", "--full-replay"])
 def test_a_way_to_the_state_that_the_replicas_lack_closes_nothing(site, flag):
     def has_dropped(name):
-        return min(sealed_ends(service.data(name)), default=0) > 500
+        """Until the fourth segment has gone, the slices give the state without a snapshot."""
+        return min(sealed_ends(service.data(name)), default=0) > 1500
 
     settings = {"snapshot_every": 250, "disk_budget": "1kB"}
     service, archive = archived_service(site, **settings)
