@@ -11,6 +11,8 @@ from rigs.unattended import RECOVER_AFTER, SPARES, pay_as_bank, standing_by
 
 # Seconds in which a recovery would have started.
 AMPLE = 1.5 * int(RECOVER_AFTER.rstrip("s"))
+# Seconds for which a leader with too few keepers still gives signs of life.
+LACKING_KEEPERS = 15
 
 
 def has_begun(service):
@@ -43,6 +45,19 @@ def test_a_planned_stop_starts_no_recovery_and_excuses_no_later_disaster(site, f
     assert within(LONG, lambda: not any(service.status(one).get("message") for one in KEEPERS))
     service.kill(*THREE)
     expect_a_recovery(service)
+
+
+def test_keepers_whose_hosts_stop_them_one_after_another_start_no_recovery(site):
+    service = standing_by(site)
+    for name in KEEPERS[:3]:
+        service.stop(name)
+    assert not service.try_to_pay(seconds=LACKING_KEEPERS + AMPLE)
+    service.stop(*KEEPERS[3:])
+    service.stop(*THREE, *SPARES)
+    service.start(*KEEPERS, *SPARES)
+    assert not within(2 * AMPLE, lambda: has_begun(service))
+    service.start(*THREE)
+    assert service.try_to_pay()
 
 
 def test_no_recovery_starts_while_a_node_is_on_hold(site):

@@ -48,6 +48,8 @@ pub struct Signs {
     silent_since: Duration,
     /// When a replica or spare last called.
     called: Duration,
+    /// When a leader last did. One that has lacked keepers for long calls without a pulse.
+    fed: Duration,
     pulse: Option<Pulse>,
     /// When that came.
     pulsed: Duration,
@@ -72,6 +74,7 @@ impl Signs {
             called,
             pulse: None,
             pulsed: now,
+            fed: now,
             stopped: BTreeSet::new(),
             reopening_until,
             led_until: BTreeMap::new(),
@@ -180,6 +183,7 @@ impl Keeper {
         let is_back = {
             let mut signs = self.signs();
             signs.note_call();
+            signs.fed = signs.now;
             let Some(pulse) = pulse else { return Ok(()) };
             signs.silent_since = (signs.silent_since).max(signs.now.saturating_sub(pulse.age));
             signs.stopped.retain(|id| pulse.present.contains(id));
@@ -249,8 +253,12 @@ impl Keeper {
             return;
         };
         let vigil = self.vigil(&held);
-        let is_alive = vigil.fenced == Fenced::No && Some(vigil.silent_for) < vigil.recover_after;
-        if !is_alive || self.signs().pulse.is_none() || self.host.has_failed() {
+        let unheard_for = {
+            let signs = self.signs();
+            (signs.pulse.as_ref()).map(|_| vigil.silent_for.min(signs.now - signs.fed))
+        };
+        let is_alive = unheard_for.is_some() && unheard_for < vigil.recover_after;
+        if !is_alive || vigil.fenced != Fenced::No || self.host.has_failed() {
             return;
         }
         let greeting = self.greet_all(&held, held.log.end().checkpoint(), true);
