@@ -204,6 +204,10 @@ impl Progress {
         stopped.keepers = patched[..count].to_vec();
         tracing::info!("{:?}: {stopped:?} are stopped cleanly", world.now);
         world.stop_all_of(&stopped);
+        // Until the leader has missed a replica, its stop may be the first of the whole service's.
+        if stopped.nodes.iter().any(|it| voters.contains(it)) {
+            world.run_for(2 * SECOND);
+        }
         world.until_paying();
     }
 
