@@ -9,7 +9,7 @@ from rigs.bucket import Bucket
 from rigs.disks import library
 from rigs.operators import FIVE, await_evidence, settle
 from rigs.outages import leader_first, lose_every_disk, pay_while_pausing
-from rigs.service import LONG, THREE, expect, known_issue, open_segment, require, within
+from rigs.service import LONG, THREE, expect, open_segment, require, within
 
 
 @pytest.mark.parametrize("flags", [(), ("--hold",)])
@@ -53,7 +53,6 @@ int rename(const char *from, const char *to) {
 """
 
 
-@known_issue("a drill takes a segment that is archived only as a run for a lost one")
 def test_the_archive_of_a_replica_that_crashed_in_a_seal_passes_the_drill(site):
     service, archive = archived_service(site, names=["replica1"])
     service.stop()

@@ -5,6 +5,6 @@ uploaded both as runs, and reported nothing unarchived. `kedge rehearse` refused
 
 **Cause.** The newest run names a sealed segment as its predecessor, and the drill asks for that file. A replica on hold seals nothing. This was read from the files, and not traced in the code.
 
-**Open.** No fix has been tried.
+**Fix.** The drill already tried what a recovery would take before the gap, and that lets the runs stand in for the segment. It now passes if that history ends at the same root.
 
-**Test.** `field/archive/test_closed_replicas.py`, marked as a known issue.
+**Test.** `field/archive/test_closed_replicas.py`.

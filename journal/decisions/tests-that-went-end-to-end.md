@@ -10,7 +10,7 @@ takes the last resort. A scene in which every disk goes back unnoticed puts the 
 | `sites::four_sites_need_three…`, `a_service_whose_first_payment_needs_the_spares_sites…`; the parts about `sites_needed` in `disasters::a_plan_spreads…`, `lost_spares_leave…` and `office::sites_that_were_named_later…` | `sites_needed` | none; what the status says of lost sites is in `field/membership` |
 | `from_mirrors::what_only_a_restarted_mirror_holds…`, `disasters::empty_machines_get_what_the_archive_lacks…`, `a_backup_from_before_a_recovery_is_led_to…`; `kedge lost` on a mirror, in `left_behind::mirrors_follow_an_approved_loss…` | mirrors' ledgers, which a service with keepers never had | following through a mirror: `nodes::those_that_slept…`. An unread archive: `disasters::no_loss_is_named…`. The kept opening: `every_disk_lost::with_no_archive…` |
 | "A recovery is due" after a replica is replaced, in `succession::the_first_certificate_leads_through_a_move…` | successions signed by replicas | none; replicas' keys lead nobody away: `succession::a_thief_of_every_retired_key…` |
-| `s3::replicas_that_recover_together_read_each_section_of_the_archive_once` | replicas whose disks counted divided the archive among them. Through keepers each reads for itself: a section was read up to three times, and up to four in the last resort | none. Empty machines still share reads while they stage, and **no test counts those** |
+| `s3::replicas_that_recover_together_read_each_section_of_the_archive_once` | replicas whose disks counted divided the archive among them. Through keepers each reads for itself: a section was read up to three times, and up to four in the last resort | empty machines still share reads while they stage, which the last test of `s3.rs` counts |
 | the checker's "only mirrors are left, and one lies" | mirrors' ledgers | none |
 | the checker's timetable for separate machines | It began under 0.1.0 with no keepers, and its disasters rested on `sites_needed`, on disks that count and on mirrors' ledgers | `--sites` has its disasters on one machine. **A timetable with keepers has yet to be written.** |
 

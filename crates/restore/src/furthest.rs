@@ -283,11 +283,10 @@ pub fn drill(
     let restored = restore(sources, anchor, &end.tail, options);
     // With a choice of path, it may be only that path which the gap bars.
     let is_chosen = options.full_replay || options.snapshot.is_some();
-    let restored = restored.map_err(|why| match is_chosen {
-        true => why,
-        false => before_gap(why, &end.tail, sources, anchor, options),
-    })?;
-    let mut finished = restored.finish(&end.tail)?;
+    let mut finished = match restored {
+        Err(why) if !is_chosen => before_gap(why, &end, sources, anchor, options)?,
+        restored => restored?.finish(&end.tail)?,
+    };
     // The restore has counted the tail's bytes, and a read for each of its segments.
     finished.report.reads += meter.reads().saturating_sub(end.tail.segments.len() as u64);
     finished.report.warnings.splice(..0, end.warnings);
@@ -312,40 +311,42 @@ pub fn drill(
     Ok(finished)
 }
 
-/// Adds what a recovery would take in its place, if it was for a gap that `tail` could not be restored.
+/// Restores what a recovery would take in its place, if it was for a gap that the `whole` could not be
+/// restored. It refuses unless that ends at the same root: runs may stand in for a sealed segment.
 fn before_gap(
     cause: Error,
-    tail: &Tail,
+    whole: &Furthest,
     sources: &Sources,
     anchor: &Anchor,
     options: &Options,
-) -> Error {
+) -> Result<Finished, Error> {
     let gap_before = |error: &Error, tail: &Tail| last_gap_after(error, sources, tail.head());
     let options = Options {
         progress: options.progress.clone(),
         ..Options::default()
     };
-    let mut gap = gap_before(&cause, tail);
+    let mut gap = gap_before(&cause, &whole.tail);
     while let Some((first, last)) = gap {
         let search = Search {
             gap: Some(first),
             ..Search::default()
         };
-        let Ok(Furthest { tail, .. }) = furthest_with(sources, anchor, &search) else {
+        let Ok(Furthest { tail, signed, .. }) = furthest_with(sources, anchor, &search) else {
             break;
         };
         match restore(sources, anchor, &tail, &options).and_then(|it| it.finish(&tail)) {
+            Ok(finished) if signed.end == whole.signed.end => return Ok(finished),
             Ok(finished) => {
-                return Error::BeyondGap {
+                return Err(Error::BeyondGap {
                     cause: cause.into(),
                     gap: (first, last),
                     kept: finished.report.seqno,
-                };
+                });
             }
             Err(error) => gap = gap_before(&error, &tail).filter(|next| next.0 < first),
         }
     }
-    cause
+    Err(cause)
 }
 
 /// Archives come last: a node's own disk is the better witness, and an object store need list

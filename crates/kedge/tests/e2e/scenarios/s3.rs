@@ -175,6 +175,7 @@ fn empty_machines_restore_the_state_between_the_dry_run_and_the_recovery() {
     logs.iter().for_each(|log| fs::write(log, "").unwrap());
     site.cluster.replicas().iter().for_each(Node::empty_disk);
     site.cluster.keepers().iter().for_each(Node::empty_disk);
+    site.bucket.state().read.clear();
     site.command("start replica1 replica2 replica3 keeper1 keeper2 keeper3")
         .ok();
     let restores = |node: &Node| {
@@ -189,6 +190,11 @@ fn empty_machines_restore_the_state_between_the_dry_run_and_the_recovery() {
         (replicas.iter().all(|node| restores(node) == 1)).then_some(refusal)
     });
     assert!(files_under(&replicas[0].data.join("ledger")).is_empty());
+    // Only a restore reads the state's pieces, and one machine reads each for all three.
+    let mut read = site.bucket.state().read.clone();
+    read.retain(|(name, _), _| name.contains("pieces/"));
+    let shared = read.values().filter(|count| **count == 1).count();
+    assert!(shared > read.len() / 2, "{read:?}");
 
     let (_, last) = refusal.message.rsplit_once("--accept-loss-after ").unwrap();
     let recover = site.cluster.last_resort().with("--accept-loss-after", last);
