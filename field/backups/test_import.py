@@ -20,7 +20,7 @@ def test_the_new_operators_approve_an_import(site):
     require(made.ok, f"synth: {made}")
     service = site.machines(site.dir / "office", THREE)
     service.init(banks=["bank"], archive=archive, operators=3, operators_needed=2)
-    for name in service.names:
+    for name in service.keepers:
         empty(service.data(name))
     service.start(flags=["--hold", "--from", history / "data"])
     flags = ["--import", site.dir / "office.toml", "--identity", history / "service.pem"]
