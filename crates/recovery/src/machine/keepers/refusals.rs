@@ -60,8 +60,9 @@ impl Machine {
     pub(super) fn too_few_keepers(&self, why: PossibleLoss, is_fenced: bool) -> Refusal {
         let (round, anchor) = (self.keeper_reports(is_fenced), &self.plan.anchor);
         let words = self.keepers_words(is_fenced);
+        let empty = (round.refusals.values()).filter(|why| !Obstacle::Silent.is(why));
         let has_no_list = anchor.keepers().is_none()
-            && 2 * words.len() > self.plan.keepers.len()
+            && 2 * (words.len() + empty.count()) > self.plan.keepers.len()
             && words.values().all(|it| it.keepers.voters().is_empty());
         let unsure = words
             .iter()
