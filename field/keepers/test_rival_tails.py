@@ -188,6 +188,20 @@ def test_operators_accept_a_loss_from_where_the_branches_part(isolated_site, kil
     expect_all_to_follow(service, 1)
 
 
+def test_the_same_command_finishes_its_branch_although_the_other_has_gained_witnesses(
+    isolated_site,
+):
+    service = lose_two_of_the_majority(isolated_site, pay_unreleased)
+    after, end = offered_loss(service)
+    flags = "--accept-loss-after", after, "--floor", end
+    killed_recovery(service, "record", *flags)
+    service.kill(*KEEPERS[:2], KEEPERS[4])
+    service.start(*KEEPERS)
+    recovery = service.recover(*flags)
+    expect(loss_after(recovery) == after, f"a loss after seqno {after}", recovery)
+    assert has_paid(service, "clone") and not has_paid(service, "branch")
+
+
 def test_banks_follow_an_approved_choice_of_the_branch_that_most_keepers_hold(isolated_site):
     # Without `recover_after`, each restart would release a transaction of its own.
     settings = APPROVALS | {"recover_after": "10m"}

@@ -23,6 +23,7 @@ use kedge_trust::{Checkpoint, Code, Fingerprint, Lineage, Pins, Route};
 
 use super::choose::Choice;
 use super::mirrors::Tip;
+use super::successors::link_of;
 use super::{Machine, Step, Stop, Topic, require};
 use crate::round::{Obstacle, Round};
 use crate::survey::Survey;
@@ -49,6 +50,16 @@ impl Kept {
             .flat_map(|it| &it.word.statement.fence);
         let adopted = kedge_rules::fence::adopted(fences)?;
         (self.reports.values()).find(|it| it.record.iter().any(|one| one.hash() == *adopted))
+    }
+
+    /// Where that successor has ended the identity.
+    fn recorded_end(&self) -> Option<Checkpoint> {
+        let successor = Successor::from(self.adopted()?.record.as_ref()?);
+        let link = link_of(&successor)?.claims();
+        Some(Checkpoint {
+            seqno: link.last,
+            root: link.root,
+        })
     }
 }
 

@@ -33,9 +33,7 @@ impl Machine {
         if is_found || (failures.is_empty() && !is_pending) {
             return Ok(is_found);
         }
-        for round in self.rounds.probes.values() {
-            self.look_again_if_quiet(round, "reach the others")?;
-        }
+        self.look_again_if_a_prober_is_quiet()?;
         require(!failures.is_empty() && !has_hub(true))?;
         let message = format!(
             "the new identity could not open, since its replicas do not reach enough other nodes.\n\
@@ -49,6 +47,11 @@ impl Machine {
                 false => why.into(),
             },
         )
+    }
+
+    pub(super) fn look_again_if_a_prober_is_quiet(&self) -> Step<()> {
+        (self.rounds.probes.values())
+            .try_for_each(|round| self.look_again_if_quiet(round, "reach the others"))
     }
 
     /// Has the next attempt do without the keepers that hold `choice`, if too few of `members` reach any

@@ -81,8 +81,24 @@ impl Machine {
                 None => break found.map(drop)?,
             }
         }
+        self.await_links_to_keepers(&choice)?;
         self.emit(Action::CheckCertificate);
         Ok(Phase::Check)
+    }
+
+    /// Waits to know whether each seat reaches the keepers, if another node could take its place.
+    ///
+    /// One seat reaches them, so the identity could open at once. The two beside it have yet to find that
+    /// they are cut off, and would outvote it.
+    fn await_links_to_keepers(&self, choice: &Choice) -> Step<()> {
+        let is_trying = |seat| {
+            self.could_release(choice, seat, true) != self.could_release(choice, seat, false)
+        };
+        if self.seating.ready.len() <= FEWEST_SEATS || !self.seating.planned.iter().any(is_trying) {
+            return Ok(());
+        }
+        self.look_again_if_a_prober_is_quiet()?;
+        Err(Stop::Wait)
     }
 
     fn seats(&self, choice: &Choice) -> Result<Vec<Member>, Refusal> {

@@ -211,8 +211,17 @@ impl Machine {
 
     pub(super) fn check_floor_is_kept(&self, kept: &Kept, is_fenced: bool) -> Result<(), Refusal> {
         let (end, words) = (kept.choice.end, self.keepers_words(is_fenced));
-        let is_held =
-            |it: &_| *it == end.checkpoint() || words[&kept.choice.holder].holds.contains(it);
+        // An earlier attempt may have recorded another branch than this one would take.
+        let recorded = kept.recorded_end();
+        let is_held = |it: &_| {
+            *it == end.checkpoint()
+                || words[&kept.choice.holder].holds.contains(it)
+                || recorded.is_some_and(|end| {
+                    *it == end
+                        || (it.seqno < end.seqno
+                            && words.values().any(|word| word.has(&end) && word.has(it)))
+                })
+        };
         self.plan.floor.filter(|it| !is_held(it)).map_or(Ok(()), |floor| {
             let message = format!(
                 "the keepers' ledger, which ends at seqno {}, does not hold seqno {} with the root {}. \
