@@ -39,7 +39,7 @@ def test_cloned_replicas_on_the_same_archive(site):
 
     service.start()
     service.pay(300, "real")
-    if within(20, service.alarms):
+    if within(20, lambda: "another history" in str(service.alarms())):
         return
     service.stop()
     service.lose_keepers()
