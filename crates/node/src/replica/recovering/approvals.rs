@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kedge_books::{Change, Member, Plan, Proposal, Threshold};
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::{LogEnd, Mint};
+use kedge_protocol::steps::{LogEnd, Mint, Open};
 use kedge_protocol::{CallRoll, Request as _, Roll};
 use kedge_protocol::{Minted, RecoveryStep, Successor};
 use kedge_restore::Finished;
@@ -15,7 +15,7 @@ use kedge_rules::approvals::{self, Subject};
 use kedge_tasks::gather;
 use kedge_trust::{
     Anchor, ApprovedPlan, BanksFollow, Code, Fingerprint, Format, Lineage, Link, RecoveryPlan,
-    Statement, Term,
+    Route, Statement, Term,
 };
 use tokio::time::timeout;
 
@@ -60,7 +60,9 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let needs_approval = match step {
             // A restart forgets the approval, but not the record that was made under it.
-            RecoveryStep::Open(open) => !self.has_recorded(&identity, &open.certificate),
+            RecoveryStep::Open(open) => {
+                !self.has_recorded(&identity, &open.certificate) && !self.is_signed_for(open).await
+            }
             step => step.ballot().is_some(),
         };
         self.check_drill(&identity, step)?;
@@ -284,6 +286,18 @@ impl Replica {
         let state = self.host.durable_state.get();
         let recorded = (state.fences.get(identity)).and_then(|fence| fence.record.as_ref());
         recorded.is_some_and(|(_, successor)| successor.certificate == certificate)
+    }
+
+    /// Whether the keepers have signed for the successor, which they do only as it was approved.
+    ///
+    /// A seat restarts before its record, and the command dies once it has published. A rerun only opens,
+    /// and this seat would refuse every one.
+    async fn is_signed_for(&self, open: &Open) -> bool {
+        let (anchor, Some(lineage)) = (self.anchor.load_full(), &open.lineage) else {
+            return false;
+        };
+        let route = lineage.verify(&anchor, &self.pins(&anchor).await);
+        matches!(route, Ok(Route::Signed(it)) if it.anchor().pem() == open.certificate)
     }
 
     pub(crate) fn approved(&self, identity: &Fingerprint) -> Option<Proposal> {

@@ -308,6 +308,31 @@ fn a_change_that_no_keeper_got_refuses_no_approved_recovery() {
     });
 }
 
+#[test]
+fn a_rerun_opens_a_published_identity_on_a_seat_that_restarted_before_its_record() {
+    for_seeds(0..3, |seed| {
+        let (mut world, seat) = (two_of_three(seed, 3), seed as usize % 3);
+        let approval = world.approved_recovery(0);
+        let mut plan = world.operator.plan();
+        plan.adopt(approval.clone());
+        let run = world.operator.begin(plan, Some(Milestone::Publish));
+        while !world.operator.has_passed(run, Milestone::Mint) {
+            assert!(world.operator.is_busy(), "{}", world.describe());
+            world.step();
+        }
+        world.machines[seat].lose_power();
+        world.expect("the command dies", |world| !world.operator.is_busy());
+        world.start([seat]);
+        world.run_for(SECOND);
+
+        let mut rerun = world.operator.plan();
+        world.operator.recall(&mut rerun);
+        rerun.adopt(approval);
+        world.recover(|plan| *plan = rerun).unwrap();
+        world.audit();
+    });
+}
+
 /// In odd seeds a first run is killed once it has published.
 #[test]
 fn an_attested_recovery_reports_that_banks_follow_it_by_its_plan() {

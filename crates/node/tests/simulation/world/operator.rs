@@ -175,6 +175,10 @@ impl Operator {
         !self.commands[run.0].passed.lock().is_empty()
     }
 
+    pub fn has_passed(&self, run: Run, milestone: Milestone) -> bool {
+        self.commands[run.0].passed.lock().contains(&milestone)
+    }
+
     /// How many commands ran to their end and opened a service.
     pub fn recoveries(&self) -> usize {
         let opened = |command: &&Command| matches!(command.ending, Some(Ok(_)));
