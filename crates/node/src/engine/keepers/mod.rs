@@ -102,12 +102,15 @@ impl Engine {
     /// This replica's sign of life, if it leads `term` and can commit, and may hope to release.
     fn pulse(&self, term: Term) -> Option<Pulse> {
         let (release, voters) = (&self.core.log.release, self.core.log.window.read().quorum());
-        let is_able =
-            self.can_commit(term) && !release.lacks_disks(&voters) && release.may_yet_be_kept();
         let acked = self.raft.metrics().borrow_watched().last_quorum_acked;
         let acked = acked.filter(|_| !voters.may_commit(|id| *id == self.core.host.id));
         let mut present = voters.voters();
-        present.retain(|id| release.is_answering(id));
+        // A bare majority is left, and the leader's own disk hangs. It has nobody to hand over to.
+        let is_hung = |id: &_| *id == self.core.host.id && self.hung_for().is_some();
+        present.retain(|id| release.is_answering(id) && !is_hung(id));
+        let is_able = self.can_commit(term)
+            && voters.may_commit(|id| present.contains(id))
+            && release.may_yet_be_kept();
         is_able.then(|| Pulse {
             age: acked.map_or(Duration::ZERO, |when| openraft::Instant::elapsed(&*when)),
             voters,
