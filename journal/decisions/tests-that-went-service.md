@@ -43,3 +43,21 @@ certificate from 0.1.0, so 0.5.0 recovers such a service first, and this release
 | the same file: `one_request_replaces_the_only_replica_of_a_site_that_is_needed` | `sites_needed` | the same file: `a_spare_replaces_the_only_replica` |
 | `membership/test_site_names`: `three_sites_keep_each_payment_in_two_by_default` | the default of `sites_needed` | `keepers/test_absent_keepers`: `without_a_majority_nothing_is_acknowledged_or_read` |
 | `membership/test_status_claims`: `a_site_that_commits_alone_with_a_leaving_voter_may_lose_payments` | which sites hold an acknowledged payment | none. The keepers hold it |
+
+## Ported under another name, or with another fault
+
+| was | is now | what changed |
+| --- | --- | --- |
+| `archive/test_after_a_hole`: `a_receipt_from_the_hole_does_not_condemn_the_mirrors_history` | `a_receipt_from_the_hole_does_not_condemn_the_history` | the hole is in a backup, as in all three files about holes |
+| `following/test_banks_in_a_hole`: `a_bank_pays_after_an_approved_recovery_from_a_mirrors_snapshot` | `..._from_a_disk_with_a_hole` | the same |
+| `archive/test_disputed_archive`: `disks_that_all_count_lose_nothing_once_the_clone_is_disowned` | `a_clone_in_the_archive_costs_a_recovery_through_keepers_nothing`, and `a_last_resort_with_every_disk_keeps_the_real_history_once_the_clone_is_disowned` | disks prove nothing any more |
+| the same file: `a_clones_own_recovery_is_disowned_with_it` | the same name | it recovers through the keepers, and shows that uploads go on. The last resort kept every payment, but dated its loss from where the disowned successor parts |
+| `availability/test_restarts`: `a_closed_replica_promises_a_lossless_recovery_only_if_there_is_one` | `a_closed_replica_promises_the_lossless_recovery_that_the_keepers_allow` | there always is one |
+| `availability/test_leaders`: `a_roll_calls_winner_that_reaches_too_few_sites_gives_way` | `..._too_few_keepers_gives_way` | keepers for sites |
+| `availability/test_lowering_sites`: `every_replica_names_the_want_of_sites`, `a_leader_that_may_have_been_replaced_refuses_no_change_for_good` | in `test_too_few_keepers` | the same |
+| `following/test_client_doubts`: `a_change_of_sites_that_gets_no_answer_is_not_said_to_have_applied_nothing` | `a_change_that_gets_no_answer_...` | the same, with `recover_after` as the change |
+| `keys/test_late_changes`: `a_late_attempt_does_not_lower_the_sites_needed_again` | `a_late_attempt_does_not_lower_a_setting_again` | `recover_after` is the setting |
+| `keys/test_approved_revocations`: `one_operator_forces_no_removal` | the same name | too few disks would be left, not too few sites |
+| `membership/test_removals`: `a_removal_is_checked_during_an_upgrade` | the same name | the other release is 0.5.0 |
+| `keepers/test_latecomers`: `keepers_that_are_named_but_not_listed_follow_a_recovery` | the same name | they join three that are listed |
+| `keepers/test_first_listing`: `the_last_releases_sample_is_upgraded_and_given_keepers_while_a_bank_pays` | `a_sample_without_keepers_is_given_them_and_upgraded_while_a_bank_pays` | 0.5.0 adds them, and the upgrade follows |
