@@ -177,3 +177,18 @@ One failed: 1000270 of `with_keepers_nothing`, on 20965b4.
 
 A plain recovery refuses. With `--disks-intact` the seed reopens, and passes its audit. No mend was tried: it would change the rule for
 waking, which must first go through the model.
+
+## Keepers in every seed
+
+Every simulated service got keepers, and half of the random disasters the last resort. [The tests that went, and the new counts of seeds](tests-that-went-simulation.md), have a page of their own.
+Three keepers made a seed cost 1.3 to 1.9 times as much. A profile of the random faults showed no hot spot, so the counts fell instead.
+
+The ported stories found no new fault of the product. The random disasters found three in about 130 seeds. None lost a payment, and none lay in the last resort's choice of a history:
+
+| seeds | what | needed |
+| --- | --- | --- |
+| 10, 54, 89 | [a report said that banks could not follow](../bugs/attested-recovery-said-that-banks-halt.md) | an attestation under an approved plan |
+| 86 | [a keeper denied its ancestors](../bugs/a-chain-that-stayed-short.md) | a fourth recovery, from a backup, and one call refused at the wrong moment |
+| 118 | [a seat refused every rerun](../bugs/a-seat-that-refused-to-open.md) | a restart within the 20 ms between an install and a record, and a command killed after publishing |
+
+At that rate more seeds will find more. No long run has been made with keepers yet.
