@@ -35,3 +35,9 @@ would never have woken. They now go by whether the opening adds each of them.
 
 The count of disks still decides whether one operator must repeat the seqno with `--accept-loss-after`. Nothing that is recorded rests on it.
 A rerun after a kill between the record and the publication records a second possible loss, of nothing.
+
+The test for the "rolled back" disks passes on 0.5.0 too, in 14 runs of 14, so it does not show that fault.
+
+A tester found two ways for the old service to pay beside the new one, when its replicas had been off. A plain recovery from an old `office/`
+reopened replicas that the notice had stopped: it now hears the archive first. And an unattended recovery, made while the archive was out of
+reach, outlived the notice, which names only its parent: a replica now also reads the notices about the identities that it continues.
