@@ -131,6 +131,17 @@ fn a_leader_that_only_the_keepers_cannot_hear_lives_on_and_acknowledges_nothing_
     });
 }
 
+#[test]
+fn replicas_that_are_cut_off_from_most_keepers_all_lose_their_seats() {
+    for_seeds(0..4, |seed| {
+        let mut world = unattended(seed, 3);
+        world.block(&world.keys(&[0, 1, 2]), &world.keeper_keys(0..3));
+        world.go_dark(0..seed as usize % 2);
+        world.until_succeeded(1);
+        assert!((3..6).all(|it| world.status(it).role != Role::Spare));
+    });
+}
+
 /// Each death comes a random number of ticks after the first fence, so at any step of the run.
 #[test]
 fn rivals_that_die_anywhere_beside_a_roll_call_and_an_operator_leave_one_open_successor() {
