@@ -9,7 +9,16 @@ from rigs.disasters import lose_everything
 from rigs.keepers import clone_of, counts, holders, payment
 from rigs.operators import APPROVALS, code, kept, killed_recovery, loss_after, planned, settle
 from rigs.outages import WATCH
-from rigs.service import KEEPERS, LONG, UNLIKELY_ANSWER, expect, known_issue, require, within
+from rigs.service import (
+    KEEPERS,
+    LONG,
+    UNLIKELY_ANSWER,
+    expect,
+    known_issue,
+    release,
+    require,
+    within,
+)
 
 
 def pay_twice(_, clone):
@@ -121,7 +130,7 @@ def test_a_recovery_names_the_rival_histories_that_only_an_attestation_tells_apa
     assert kept(service) == 1
 
 
-def lose_two_of_the_majority(site, pay, **settings):
+def lose_two_of_the_majority(site, pay, lose=lose_everything, **settings):
     """Leaves running two keepers with the dead branch, and one with what a clone paid."""
     service, clone = branch_on_two_keepers(site, **settings)
     service.kill("replica1")
@@ -131,7 +140,7 @@ def lose_two_of_the_majority(site, pay, **settings):
     clone.kill()
     service.kill(*KEEPERS[2:4])
     service.signal(SIGCONT, *KEEPERS[:2])
-    lose_everything(service)
+    lose(service)
     return service
 
 
@@ -200,6 +209,20 @@ def test_the_same_command_finishes_its_branch_although_the_other_has_gained_witn
     recovery = service.recover(*flags)
     expect(loss_after(recovery) == after, f"a loss after seqno {after}", recovery)
     assert has_paid(service, "clone") and not has_paid(service, "branch")
+
+
+def test_keepers_of_0_5_0_are_upgraded_before_a_branch_is_taken(isolated_site):
+    with release("0.5.0"):
+        service = lose_two_of_the_majority(isolated_site, pay_twice, lose=lambda _: None)
+    lose_everything(service)
+    refusal = service.recover("--dry-run")
+    expect(refusal.names("upgrade the keepers"), "advice to upgrade", refusal)
+    assert not refusal.names("--accept-loss-after")
+    for name in (*KEEPERS[:2], KEEPERS[4]):
+        service.stop(name)
+        service.start(name)
+    require((recovery := service.recover("--disks-intact")).ok, recovery)
+    assert kept(service) == 2
 
 
 def test_banks_follow_an_approved_choice_of_the_branch_that_most_keepers_hold(isolated_site):

@@ -249,6 +249,7 @@ impl Machine {
             Ok(kept) => kept,
             Err(why) => {
                 self.await_all_keepers(is_fenced)?;
+                self.check_rivals_are_upgraded(is_fenced)?;
                 let branch = self.choose_branch(is_fenced, is_attested);
                 branch.ok_or_else(|| self.too_few_keepers(why, is_fenced))?
             }

@@ -45,6 +45,10 @@ impl Report {
         self.holds.insert(mark(LACKED, point));
     }
 
+    pub fn has_noted_lack(&self, point: Checkpoint) -> bool {
+        self.holds.contains(&mark(LACKED, point))
+    }
+
     /// The points that its log is known to hold, in order.
     pub fn points(&self) -> impl DoubleEndedIterator<Item = Checkpoint> {
         let is_mark = |it: &Checkpoint| {
@@ -71,7 +75,7 @@ impl Report {
     fn is_overtaken_by(&self, other: &Self) -> bool {
         let parts_from = |release: Checkpoint| {
             self.answer.is_within(|end| end.seqno <= release.seqno)
-                || self.holds.contains(&mark(LACKED, release))
+                || self.has_noted_lack(release)
                 || !DeadBranchesPartFromARelease.is_kept()
         };
         other.released().is_some_and(parts_from) && self.released().iter().all(|it| other.has(it))

@@ -34,6 +34,28 @@ impl Machine {
             .collect()
     }
 
+    /// A keeper of 0.5.0 shows neither its releases nor where its log parts, and records no branch.
+    pub(super) fn check_rivals_are_upgraded(&self, is_fenced: bool) -> Result<(), Refusal> {
+        let rounds = [
+            self.keeper_reports(is_fenced),
+            &self.rounds.keeper_comparisons,
+        ];
+        let old = rounds.iter().flat_map(|it| &it.answers).find(|(_, it)| {
+            let report = &it.word.statement.report;
+            !it.lacks.iter().all(|point| report.has_noted_lack(*point))
+        });
+        let Some((old, _)) = old.filter(|_| self.is_conflict(is_fenced)) else {
+            return Ok(());
+        };
+        let message = format!(
+            "the keepers hold rival histories, and {} runs an earlier release, which cannot show \
+             which was acknowledged.\nBring back any keeper that is away. Or upgrade the keepers, \
+             and run this again",
+            self.plan.name(old)
+        );
+        Err(Refusal::new(Code::TooFewKeepers, message))
+    }
+
     /// The branch to take, if it is rival branches that keep the reports from proving a log whole. With a
     /// loss, that is the one with the operator's floor, or else with the last release that a machine shows.
     pub(super) fn choose_branch(&self, is_fenced: bool, is_attested: bool) -> Option<Kept> {
