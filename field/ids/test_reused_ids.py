@@ -6,7 +6,7 @@ import pytest
 
 from rigs.clocks import clocks_off_by
 from rigs.holds import HOUR, add_payee, answer, decide, hold, pay, payment, statuses
-from rigs.service import LONG, expect, require, within
+from rigs.service import LONG, expect, known_issue, require, within
 
 DAY = 86_400_000
 
@@ -44,14 +44,11 @@ def refund(id, amount, **more):
     return payment(id, amount) | back | more
 
 
-def test_an_id_is_free_only_once_no_held_return_names_it(site):
+def forgotten_beside_its_held_return(site):
+    """A service that has forgotten the id X, while the return R1 of that payment is held."""
+
     def fill():
         return pay(service, [payment(f"{time.time_ns()}-{n}") for n in range(5)])
-
-    def confirm():
-        decision = {"decisions": [{"bank": "other", "id": "R1", "confirm": True}]}
-        done = answer(service, "/v1/decisions", decision, "bank")["results"]
-        require(statuses(done) == ["settled"], done)
 
     service = add_payee(site.service(snapshot_every=5, names=["replica1"]), 10**6)
     pay(service, [payment("X", 100)])
@@ -68,9 +65,26 @@ def test_an_id_is_free_only_once_no_held_return_names_it(site):
     )
     service.operate("policy", "--forget-ids-after", 1)
     require(within(LONG, lambda: fill() and service.ask("/v1/payments/X")[0] == 404), "X is kept")
+    return service
+
+
+def test_an_id_is_free_only_once_no_held_return_names_it(site):
+    service = forgotten_beside_its_held_return(site)
     assert statuses(pay(service, [payment("X", 777)])) == ["id_conflict"]
-    confirm()
+    decision = {"decisions": [{"bank": "other", "id": "R1", "confirm": True}]}
+    done = answer(service, "/v1/decisions", decision, "bank")["results"]
+    require(statuses(done) == ["settled"], done)
     (new,) = pay(service, [payment("X", 777)])
     require(new["status"] == "settled" and not new.get("repeated"), new)
     told = statuses(pay(service, [refund("R2", 777)], "other"))
     expect(told == ["settled"], "the first return of the new payment to settle", told)
+
+
+@known_issue("a channel's resend does not know that a held return had barred an id")
+def test_a_resend_beside_a_held_return_gets_its_first_results(site):
+    service = forgotten_beside_its_held_return(site)
+    request = {"channel": "one", "sequence": 1, "payments": [payment("X", 7), payment("Y", 7)]}
+    status, first = service.ask("/v1/payments", request)
+    require(status == 200 and statuses(first["results"]) == ["id_conflict", "settled"], first)
+    status, again = service.ask("/v1/payments", request, seconds=3)
+    expect(status == 200 and statuses(again["results"]) == statuses(first["results"]), first, again)

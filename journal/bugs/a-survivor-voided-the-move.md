@@ -14,6 +14,9 @@
 
 **Weighed and dropped.** The note could say how far the movers had come, but they would have to rewrite it for ever.
 
+A survivor could renew the note while its peers use the new place. But it uploads the new epoch before it hears them, and to wait for them would leave a note that sends a recovery to an abandoned place.
+Either window loses payments, so the archive's place should be in the ledger. This was reasoned, and not built.
+
 **Cost.** A clone that is given an archive of its own leaves the note in the real one. Drills and a recovery from that archive then refuse until the note is deleted, as their message says.
 
 **Tests.** `test_a_replica_that_missed_the_move_does_not_hide_it`, and `test_a_replica_that_missed_a_second_move_does_not_hide_it`, whose move back is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Only an approved plan or a reopening moves the version that a plan names.
 
-**Not tried.** The version could move when `operators_needed` rises, and when format 4 begins. Signed policies and the nodes' notes carry it too, and earlier formats must replay as before, so that needs more testing than there was time for.
+**Not tried.** The version could move when `operators_needed` rises, and when format 4 begins. Signed policies and the nodes' notes carry it too, and earlier formats must replay as before, so that belongs in the next format. The leader could add a `reopened` today, but that leaf is to go: an intruder can make every plan lapse with it.
 
 **Test.** `test_a_plan_from_before_approvals_lists_no_revoked_key_again`, in `field/keys/test_approved_revocations.py`, as expected to fail.
