@@ -179,7 +179,7 @@ fn forge_a_sidecar_after_a_gap(history: &History) -> std::path::PathBuf {
 
 #[test]
 fn when_nothing_verifies_the_refusal_names_the_file_and_the_seqno() {
-    let history = History::small();
+    let history = History::small_without_slices();
     let (snapshot, first) = (history.keep_only_snapshot(0), history.segments().remove(0));
     flip(&snapshot, 100);
     flip(&history.file_of(&first), first.body().start + 100);

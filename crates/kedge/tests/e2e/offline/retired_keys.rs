@@ -47,7 +47,10 @@ fn a_false_snapshot_is_rejected_with_no_chain_the_true_one_or_a_false_one() {
     }
     assert_eq!(rejections(&history.run("sidecars").ok()), ["not_endorsed"]);
     remove(history.file_of(&history.segments()[0]));
-    assert_eq!(history.run("rehearse").refused().code, "ledger_damaged");
+    // With no way to replay, the true state comes from the slices, and still not from the forgery.
+    let refusal = history.run("rehearse --full-replay").refused();
+    assert_eq!(refusal.code, "ledger_damaged");
+    assert_eq!(history.rehearse()["path"], "slices");
 }
 
 #[test]

@@ -123,13 +123,8 @@ fn an_emptied_replica_under_a_budget_is_complete_only_with_copies_that_it_has_re
 
 /// Has `swap` put something else in the archive's place while the replicas are stopped, and requires
 /// that they leave it alone and drop nothing. `swap` gets a copy from before the newest segments.
-/// Only a service with `keepers` reopens while its own archive is away.
-fn is_left_alone(
-    keepers: usize,
-    swap: impl Fn(&Path, &Backup),
-) -> (Cluster, Witness, Scratch, Backup) {
-    let flags = format!("--disk-budget 1KB --keepers {keepers}");
-    let (cluster, witness, archive) = archiving_cluster(&flags);
+fn is_left_alone(swap: impl Fn(&Path, &Backup)) -> (Cluster, Witness, Scratch, Backup) {
+    let (cluster, witness, archive) = archiving_cluster("--disk-budget 1KB");
     until_archived(&cluster);
     cluster.command("down").ok();
     let older = Backup::of(archive.path());
@@ -156,7 +151,7 @@ fn is_left_alone(
 
 #[test]
 fn a_missing_mount_point_is_not_made_afresh() {
-    let (cluster, witness, archive, real) = is_left_alone(3, |_, _| {});
+    let (cluster, witness, archive, real) = is_left_alone(|_, _| {});
     assert!(!archive.path().exists());
     real.restore(archive.path());
     until_archived(&cluster);
@@ -165,7 +160,7 @@ fn a_missing_mount_point_is_not_made_afresh() {
 
 #[test]
 fn an_archive_that_has_gone_backwards_is_used_only_on_the_operators_word() {
-    let (cluster, _, archive, _) = is_left_alone(0, |path, older| older.restore(path));
+    let (cluster, _, archive, _) = is_left_alone(|path, older| older.restore(path));
     let newest = sealed(&cluster.node("replica1").data).pop().unwrap();
     kedge("archive init")
         .with("--archive", archive.path())
@@ -188,7 +183,7 @@ fn another_ledgers_archive_is_not_taken_over() {
         cluster.command("down").ok();
         Backup::of(archive.path())
     };
-    let (cluster, _, archive, _) = is_left_alone(3, |path, _| foreign.restore(path));
+    let (cluster, _, archive, _) = is_left_alone(|path, _| foreign.restore(path));
     let init = kedge("archive init")
         .with("--archive", archive.path())
         .with("--identity", cluster.identity());
