@@ -2,21 +2,33 @@
 
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from signal import SIGCONT, SIGSTOP
 
 import pytest
 
 from rigs.disasters import destroy
-from rigs.gaps import await_segments, pay_a_segment, sealed, snapshots
+from rigs.gaps import (
+    LOST_RECEIPT,
+    await_segments,
+    lacks_a_receipt,
+    pay_a_segment,
+    sealed,
+    snapshots,
+)
 from rigs.images import flip
 from rigs.mirrors import await_whole, rot
 from rigs.operators import CLEAN, await_evidence, await_signed, kept
+from rigs.outages import begin_recovery
 from rigs.service import (
+    LONG,
     THREE,
     expect,
     kedge,
     open_segment,
     require,
     sealed_ends,
+    within,
 )
 
 HARMS = {
@@ -94,3 +106,45 @@ def test_rot_that_the_restore_gets_past_does_not_stop_it_behind_the_fence(site):
     service.prepare(*CLEAN[:2])
     expect_a_recovery_to(service.seqno, site, service, has_backup=False)
     assert kept(service) == service.paid
+
+
+def pay_two_segments_at_once(service):
+    """Gives their ends, if the first one's evidence follows both."""
+    data, paying = service.data(service.leader()), []
+    service.signal(SIGSTOP, *service.keepers)
+    with ThreadPoolExecutor() as pool:
+        for count in (2, 3):
+            paying.append(pool.submit(service.pay, 250))
+            within(2, lambda count=count: len(list(data.glob("ledger/*-open-*"))) >= count)
+        service.signal(SIGCONT, *service.keepers)
+    for payments in paying:
+        payments.result()
+    await_evidence(service, *THREE)
+    require(within(LONG, lambda: len(list(data.glob("ledger/*-open-*"))) == 1), "not sealed")
+    *_, first, second = sorted(sealed_ends(data))
+    has_snapshot = first in snapshots(service.data("replica1"))
+    return second - first == 250 and has_snapshot and (first, second)
+
+
+@LOST_RECEIPT
+def test_a_snapshot_that_crosses_a_gap_serves_although_its_receipt_was_lost(site):
+    service = site.service(snapshot_every=250)
+    pay_a_segment(service)
+    await_evidence(service, *THREE)
+    require(ends := within(LONG, lambda: pay_two_segments_at_once(service)), "no two came at once")
+    backup = service.back_up(site.dir / "backup")
+    for file in open_segment(backup), sealed(backup)[ends[0]]:
+        file.unlink()
+    service.restore(backup)
+    last = service.recover("--dry-run").json["error"]["last"]
+
+    command = begin_recovery(site, service, "--without-archive", "--accept-loss-after", str(last))
+    require(
+        within(LONG, lambda: lacks_a_receipt(service) or command.poll() is not None), "it hangs"
+    )
+    expect(
+        not lacks_a_receipt(service),
+        "the keepers to restore",
+        service.log(service.keepers[0])[-600:],
+    )
+    assert command.wait() == 0

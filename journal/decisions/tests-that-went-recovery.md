@@ -105,3 +105,4 @@ known issue, shown by `rollbacks/unread_notices`: `lost_replicas_stay_closed_unt
 | `recovery/before_the_fence`: `a_recovery_that_was_practised_on_a_copy…`; `recovery/unread_archives`: `a_recovery_through_the_keepers_needs_no_archive` | a warning about the archive | a recovery through keepers searches none |
 | `recovery/recorded_losses`: `abandoned_attempt_is_not_finished_over_later_payments` | `stale_identity`, and `--supersede` | the last resort is refused, and the keepers lose nothing |
 | `mirrors/full_mirror`; `mirrors/mirror_histories` | anything of the mirror's ledger | it has none |
+| `backups/backup_storm` | that the last resort opens, if a race has lost the receipt of the snapshot that crosses a gap | it is a known issue, which `recovery/damaged_ends` shows every time |
