@@ -7,7 +7,7 @@ import pytest
 
 from rigs.disasters import kept_service, lose_everything
 from rigs.operators import APPROVALS, CLEAN, await_archive, planned, printed, settle, warnings
-from rigs.service import KEEPERS, LONG, THREE, expect, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, known_issue, require, within
 
 
 def on_a_budget(site, **settings):
@@ -77,3 +77,13 @@ def test_approvers_see_the_verdict_the_last_seqno_and_the_nodes_that_go(site):
         expect(words in said, words, said)
     recovery = service.recover("--approved", plan)
     assert dry_run.json["removed"] == recovery.json["removed"] == list(THREE), recovery
+
+
+@known_issue("a recovery finds the sealed history by the segments' names")
+def test_an_emptied_segment_is_not_called_whole(site):
+    service, archive = on_a_budget(site)
+    first = min(archive.glob("ledger/*.segment"))
+    first.unlink()
+    first.touch()
+    require((recovery := service.recover()).ok, recovery)
+    expect(recovery.json["history"] != "whole", "word of the hole", recovery)

@@ -42,6 +42,13 @@ pub async fn withdraw(plan: Plan, network: Arc<dyn Network>) -> Result<Withdrawa
     let mut refusals = Vec::new();
     let looks = answers(join_all(looks).await, &mut refusals);
     let words = || looks.iter().map(|(_, word)| word);
+    let furthest = words().max_by_key(|it| it.report.answer.end);
+    let are_enough =
+        |ids: Ids| furthest.is_some_and(|it| it.report.keepers.may_elect(|id| ids.contains(id)));
+    // Keepers copy a withdrawal from each other, so it is not sent to a minority.
+    if !are_enough(looks.iter().map(|(keeper, _)| keeper.id()).collect()) {
+        return Err(too_few(&refusals));
+    }
     let ballots = words().flat_map(|it| &it.fence).map(|it| it.ballot);
     let step = &KeeperWithdraw {
         ballot: Ballot::above(ballots, plan.attempt),
@@ -52,9 +59,7 @@ pub async fn withdraw(plan: Plan, network: Arc<dyn Network>) -> Result<Withdrawa
         (looks.iter()).map(async |(keeper, _)| Ok((keeper, keeper.ask(step, GONE_AFTER).await?)));
     let told = answers(join_all(told).await, &mut refusals);
 
-    let ids = Ids::from_iter(told.iter().map(|(keeper, _)| keeper.id()));
-    let furthest = words().max_by_key(|it| it.report.answer.end);
-    if !furthest.is_some_and(|it| it.report.keepers.may_elect(|id| ids.contains(id))) {
+    if !are_enough(told.iter().map(|(keeper, _)| keeper.id()).collect()) {
         return Err(too_few(&refusals));
     }
     let withdrawn = told.iter().filter(|(_, had_any)| *had_any);
