@@ -237,8 +237,9 @@ class Check:
         first = newest if is_first and self.link.offers_checkpoints else None
         if first and not held.checkpoints:
             earlier = follower.before(self._ask, _anchor(identity), first[0])
-            with suppress(OSError):
-                past.note_before_first(trust.folder.files.past, earlier)
+            with suppress(OSError), trust.folder.lock:
+                if not trust.folder.is_closed:
+                    past.note_before_first(trust.folder.files.past, earlier)
         with suppress(Withheld):
             trust.folder.deliver(trust.folder.ticket(era), first, self.link.is_replica)
             return True

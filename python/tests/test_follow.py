@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from kedge import Client, Halted, OutcomeUnknown, Payment
+from kedge import Client, Halted, OutcomeUnknown, Payment, follower
 from kedge.trust import Trust
 from kedge.verifier import Anchor
 from real_cluster import LONG, PAYEE, PAYER
@@ -214,3 +214,26 @@ def test_a_closed_client_makes_no_more_files(cluster, held):
         thread.join()
     del client
     assert list(held.parent.iterdir()) == [held]
+
+
+def test_nor_does_a_first_check_that_ends_after_the_close(cluster, held, monkeypatch):
+    before, fetch = set(threading.enumerate()), follower.before
+    is_held_up, is_closed = threading.Lock(), threading.Event()
+
+    def fetch_slowly(*arguments):
+        earlier = fetch(*arguments)
+        if threading.current_thread() not in before and is_held_up.acquire(blocking=False):
+            is_closed.wait()
+        return earlier
+
+    monkeypatch.setattr(follower, "before", fetch_slowly)
+    try:
+        with bank(cluster, held) as client:
+            client.channel("closed late").pay(ONE)
+        for made in held.parent.glob("*.state*"):
+            made.unlink()
+    finally:
+        is_closed.set()
+    for thread in set(threading.enumerate()) - before:
+        thread.join()
+    assert is_held_up.locked() and list(held.parent.iterdir()) == [held]
