@@ -13,6 +13,8 @@ def test_a_node_that_was_once_stopped_bars_no_recovery(site, retired):
     service = standing_by(site)
     service.stop(retired)
     lose(service, "replica3")
+    # The leader misses a replica after a second. Until then its stop may be the first of all.
+    require(not within(3, lambda: not service.try_to_pay()), "payments stopped")
     service.stop(*THREE[:2])
     service.start(*THREE[:2])
     pay_as_bank(service)
