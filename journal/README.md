@@ -5,6 +5,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 
 ## Decisions
 
+- [What keepers must check to survive a break-in](decisions/a-break-in.md)
 - [A mirror's ledger](decisions/a-mirrors-ledger.md)
 - [Finding a node that has moved](decisions/addresses.md)
 - [Each bank keeps its share](decisions/admission.md)
@@ -16,6 +17,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Dividing a full replay among the replicas](decisions/divided-replay.md)
 - [A pass for a drill's machines](decisions/drill-pass.md)
 - [Drills as guests](decisions/drills-as-guests.md)
+- [The gateway honours or refuses each element that decides a payment](decisions/elements-that-move-money.md)
 - [Consecutive statements left settled payments out](decisions/final-times.md)
 - [How callers follow the keepers](decisions/following-the-keepers.md)
 - [Following a recovery under load](decisions/following-under-load.md)
@@ -30,9 +32,11 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [After an accepted loss, only its decider says how a hold had ended](decisions/holds-after-a-loss.md)
 - [Holds: open ones are state, and endings are found like ids](decisions/holds.md)
 - [A gateway with no state](decisions/iso20022-gateway.md)
+- [A keeper's host makes its own key](decisions/keepers-make-their-own-keys.md)
 - [The keepers' rules, and their model](decisions/keepers-model.md)
 - [Keepers that only append](decisions/keepers-only-append.md)
 - [Two files, or two desks, taken for one](decisions/labelled-runs.md)
+- [The last resort opens with new keepers](decisions/last-resort.md)
 - [A review of the layout](decisions/layout-review.md)
 - [A setting for replicas that are far apart](decisions/leader-timeout.md)
 - [What a revocation cannot reach](decisions/limits-of-revocation.md)
@@ -49,6 +53,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [One judgement for a recovery](decisions/one-judgement.md)
 - [One ledger in each node](decisions/one-ledger.md)
 - [One reader of sealed segments](decisions/one-reader.md)
+- [One restore for a named snapshot](decisions/one-restore.md)
 - [Who may recover a replica that is not open](decisions/operator-keys.md)
 - [What an operator meant is in the ledger](decisions/operators-intent.md)
 - [Operators' keys in tokens](decisions/operators-keys-in-tokens.md)
@@ -62,6 +67,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Where a peer's rights come from](decisions/peer-rights.md)
 - [Coming back from a planned stop](decisions/planned-stops.md)
 - [Two rolled-back disks still lost payments in a roll call](decisions/pledges.md)
+- [Payments must resume while the faults stay](decisions/progress.md)
 - [Checking the recovery that starts by itself](decisions/proving-unattended-recovery.md)
 - [Where a Python bank lost time after a recovery](decisions/python-after-a-recovery.md)
 - [CI took 45 minutes, and mostly waited](decisions/quicker-ci.md)
@@ -76,6 +82,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The restore's side of the slices](decisions/reopening-by-slices.md)
 - [Rolled-back disks reopened the voters that they remembered](decisions/replaced-voters.md)
 - [How keepers tell a disaster from a pause](decisions/reporting-silence.md)
+- [Rival branches on the keepers](decisions/rival-branches.md)
 - [The roll call is an election with one more vote](decisions/roll-call.md)
 - [The round trips of a recovery](decisions/round-trips-of-a-recovery.md)
 - [Following the runbook](decisions/runbook.md)
@@ -94,11 +101,17 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Tests that failed now and then](decisions/steady-tests.md)
 - [A bank's stop, and caps on credit](decisions/stops-and-caps.md)
 - [Replicas sign the record step, and believe nothing that the command says](decisions/succession.md)
+- [End-to-end tests and checks that went with the second way](decisions/tests-that-went-end-to-end.md)
+- [Process tests of recovery that went with their mechanisms](decisions/tests-that-went-recovery.md)
+- [Tests that went when every service got keepers: the running service](decisions/tests-that-went-service.md)
+- [Tests that left the simulation](decisions/tests-that-went-simulation.md)
+- [Tests that went when every service got keepers: upgrades](decisions/tests-that-went-upgrades.md)
 - [Telling a torn end from damage](decisions/torn-or-damaged.md)
 - [Who runs a recovery that nobody attends](decisions/unattended-runner.md)
 - [What a failed read shows](decisions/what-a-failed-read-shows.md)
 - [What no service without keepers can get right](decisions/what-needs-keepers.md)
 - [Limits in the banks' pages that no client can remove](decisions/what-no-client-can-know.md)
+- [Workers that return together](decisions/workers-that-return-together.md)
 
 ## Measurements
 
@@ -126,6 +139,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 
 ## Bugs
 
+- [A node denied its ancestors until it restarted](bugs/a-chain-that-stayed-short.md)
 - [A copy that was cut between two open segments passed for whole](bugs/a-copy-cut-between-open-segments.md)
 - [A keeper that could not load its ledger gave a recovery nothing](bugs/a-damaged-keeper-gave-nothing.md)
 - [A damaged list of ids stopped payments](bugs/a-damaged-list-of-ids.md)
@@ -144,6 +158,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A test's keeper looked at the archive before it was marked](bugs/a-keeper-before-the-marker.md)
 - [A keeper that could get no ledger held up each command for 100 s](bugs/a-keeper-with-no-ledger-was-waited-for.md)
 - [One keeper's log stopped a recovery, although the other four agreed](bugs/a-keepers-log-that-no-other-could-get.md)
+- [A recovery through keepers passed over a loss that had stopped the service](bugs/a-known-loss-was-passed-over.md)
 - [A good disk that returned after a recovery did not stop the service](bugs/a-loss-across-a-recovery.md)
 - [Tests dated a loss before the crash that made it](bugs/a-loss-dated-before-the-crash.md)
 - [A damaged open segment hid the sealed ones before it](bugs/a-lost-end-hid-sealed-segments.md)
@@ -159,6 +174,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The rerun of an older plan raced with the identity that it had published](bugs/a-rerun-raced-with-the-opening.md)
 - [A rerun claimed a quorum that the first run lacked](bugs/a-reruns-grounds.md)
 - [A cursor was told of a loss that began too late](bugs/a-rollback-before-a-loss.md)
+- [A seat refused every rerun of an approved recovery](bugs/a-seat-that-refused-to-open.md)
 - [A silent archive held up a recovery through keepers](bugs/a-silent-archive-held-up-the-keepers-recovery.md)
 - [A healthy recovery gave up a site that had only spares](bugs/a-site-of-spares.md)
 - [A mirror that lies can hold a recovery up](bugs/a-slow-mirror-that-lies.md)
@@ -176,12 +192,14 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [An upload made the archive's folder afresh](bugs/an-upload-remade-the-archive.md)
 - [One call with another key halted the operator in a copy of his folder](bugs/another-key-halts-a-copied-folder.md)
 - [`apply` never revoked a mirror whose URL another had taken](bugs/apply-kept-a-replaced-mirror.md)
+- [`apply` returned before the spares were warm](bugs/apply-returned-before-spares-were-warm.md)
 - [`apply` could not do without a site that was down](bugs/apply-with-a-site-down.md)
 - [`apply` succeeded while only a removed replica had some history](bugs/apply-without-hand-over.md)
 - [One `archive init` with a fast clock disabled the later ones](bugs/archive-init-and-clocks.md)
 - [What an archive's upkeep took on trust](bugs/archive-mishaps.md)
 - [An edit of the archive gave an outsider a seat](bugs/archive-seated-an-outsider.md)
 - [One attachment made a page of an inbox unreadable](bugs/attachment-spoiled-an-inbox.md)
+- [An attested recovery said that banks could not follow it](bugs/attested-recovery-said-that-banks-halt.md)
 - [An audit advised removing sound snapshots that it could not read](bugs/audit-advised-removing-unread-snapshots.md)
 - [A backup of undone elections could not be refreshed](bugs/backup-of-undone-elections.md)
 - [Refreshing a backup erased the only copy of payments](bugs/backup-refresh.md)
@@ -266,21 +284,26 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A leader took a forgotten id for used](bugs/half-forgotten-id.md)
 - [Old replicas left on the strength of an archive that was known to be lost](bugs/hand-over-counted-a-lost-archive.md)
 - [A removal succeeded with no history handed over](bugs/hand-overs-that-nobody-watched.md)
+- [Banks halted for good after a recovery was killed as it published](bugs/handed-certificate-halted-banks.md)
 - [A flooded replica was taken for lost](bugs/handshakes-in-a-flood.md)
 - [The answer to a held return decided another hold](bugs/held-return-named-another-hold.md)
 - [A locked bucket's successor stayed hidden from an outdated certificate](bugs/hidden-successor.md)
+- [A forgotten id's hold or return was taken for that of its next use](bugs/holds-of-a-reused-id.md)
 - [A recovery left a hole, or was refused, although a mirror held everything](bugs/holes-that-a-mirror-could-fill.md)
 - [A replica whose disk hung left reads of history unanswered](bugs/hung-disk-left-reads-unanswered.md)
 - [An unattended recovery waits 15 s for keepers whose disks hang](bugs/hung-keepers-are-awaited.md)
 - [Elections that a rollback undid hid later payments in the archive](bugs/idle-branch-hid-payments.md)
 - [A replica showed a payment that was never made, after images had used a term again](bugs/images-used-a-term-again.md)
 - [An import kept the other service's spares, mirrors and settings](bugs/import-kept-old-nodes.md)
+- [An import ended before its keepers had the history](bugs/imported-history-was-not-on-the-keepers.md)
 - [An inbox showed a hold that paid another bank](bugs/inbox-showed-decided-holds.md)
 - [An inbox skipped payments between a bank's own accounts](bugs/inbox-skipped-own-accounts.md)
 - [`init` aborted if its folder's name was not UTF-8](bugs/init-aborted-on-a-folders-name.md)
 - [`inspect` said nothing of a backup that was not whole](bugs/inspect-passed-a-cut-copy.md)
+- [The status counted keepers that could not have helped](bugs/keepers-counted-without-history.md)
 - [A recovery never heard of keepers that had just been added](bugs/keepers-known-only-to-a-mirror.md)
 - [A dry run without keepers let machines read from them for good](bugs/keepers-readers-from-a-dry-run.md)
+- [Keepers that had lost payments passed for sound](bugs/keepers-that-could-not-know.md)
 - [Sound keepers that started with the newest certificate called themselves damaged](bugs/keepers-that-were-handed-a-certificate.md)
 - [Keepers took one keeper's word for a record or a fence](bugs/keepers-took-each-others-word.md)
 - [Under a certificate from 0.1.0, keepers were never listed](bugs/keepers-under-the-oldest-certificate.md)
@@ -346,11 +369,13 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A checkpoint that is known to be the newest](bugs/newest-checkpoint.md)
 - [A node that cannot start a thread exits](bugs/no-thread-ends-the-node.md)
 - [A rejected file slows every later payment in its folder](bugs/notes-burden-later-payments.md)
+- [A recovery said "nothing is lost" with most of the history on no disk](bugs/nothing-lost-but-the-history.md)
 - ["Nothing was applied", after it was](bugs/nothing-was-applied.md)
 - [Notices that ended nothing](bugs/notices-that-ended-nothing.md)
 - [A lost payment's number went to a new one](bugs/numbers-after-a-loss.md)
 - [An old file paid its last rows again, after another old one that began alike](bugs/old-files-alike.md)
 - [An old file, whose rows had been sent since](bugs/old-files-and-their-rows.md)
+- [Keepers that were only off revived an identity that the last resort had ended](bugs/old-keepers-revived-an-ended-identity.md)
 - [The place that an archive had left passed a drill](bugs/old-place-passed-a-drill.md)
 - [Two old runs that were not looked for](bugs/old-runs-not-looked-for.md)
 - [A recovery refused the sound archive of 0.1.0](bugs/oldest-archive-called-unread.md)
@@ -391,6 +416,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [With 2,000 dead mirrors, a recovery took sound replicas for dead](bugs/recovery-spun-on-many-mirrors.md)
 - [A refresh went ahead where it could not compare](bugs/refresh-without-a-comparison.md)
 - [A stale leader refused a change for good](bugs/refused-by-a-stale-leader.md)
+- [`kedge pay` reported a rejection, and the payment then settled](bugs/refused-for-its-date-then-paid.md)
 - [A failed freeze looked done](bugs/rejected-accounts.md)
 - [One large rejected file displaced a folder's other rejections](bugs/rejected-file-displaced-the-notes.md)
 - [Rejected rows were said to have settled](bugs/rejected-rows-said-to-be-settled.md)
@@ -429,6 +455,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A group's running balances wrapped around](bugs/running-balances-wrapped.md)
 - [A search went on across a rollback of every disk](bugs/search-across-a-rollback.md)
 - [A search that read the payer's five days](bugs/search-for-a-file.md)
+- [An unattended recovery seated replicas that were cut off from the keepers](bugs/seated-before-its-links-were-known.md)
 - [The seats of a withdrawn recovery waited for its command](bugs/seats-waited-for-a-dead-command.md)
 - [A halt at a second loss hid the first](bugs/second-loss-hid-the-first.md)
 - [An entry in one keeper's log stopped a recovery](bugs/seeded-alterations.md)
@@ -464,6 +491,8 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Tests that raced with the service](bugs/tests-that-raced-with-the-service.md)
 - [Going back behind a recovery called a sound archive unread](bugs/the-archives-reader-refused-the-fence.md)
 - [The checker's timetable lost its sleeping bank](bugs/the-checkers-sleeper.md)
+- [The demo ignored "0 identities"](bugs/the-demo-showed-no-dangling-branch.md)
+- [A recovery seated three of seven clean machines, and ended the alarm](bugs/three-seats-after-the-spares.md)
 - [With three sites, a payment could be in only one](bugs/three-sites-needed-one.md)
 - [A lost segment failed searches for a time far from it](bugs/times-beside-a-lost-segment.md)
 - [The checker's timetable blamed the service for three things that were right](bugs/timetable-blamed-the-service.md)
