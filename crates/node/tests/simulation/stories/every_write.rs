@@ -159,10 +159,13 @@ fn upgrade(victims: Victims, writes: u64) -> bool {
     if world.anchor() == world.first_anchor {
         world.machines.iter_mut().for_each(Machine::start_on_hold);
     }
-    world.finish();
+    world.reopen();
+    // A snapshot that was cut short gives way to the next, so the banks pay on meanwhile.
+    world.mend();
     world.expect("every replica has a snapshot in format 4", |world| {
         (world.machines.iter()).all(|it| is_upgraded(&it.status()))
     });
+    world.audit();
     was_reached
 }
 
