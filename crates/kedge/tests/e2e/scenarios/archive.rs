@@ -47,7 +47,7 @@ pub(super) fn oldest(folder: &Path) -> Option<PathBuf> {
 #[test]
 fn under_a_budget_old_history_is_served_and_replayed_from_the_archive() {
     let (cluster, witness, archive) = archiving_cluster("--disk-budget 1KB");
-    for node in cluster.replicas() {
+    for node in cluster.nodes() {
         eventually("the oldest segment is dropped", || {
             oldest(&node.data).is_none().then_some(())
         });
