@@ -17,7 +17,7 @@ BOTH = ("command", "python")
 @pytest.mark.parametrize("has_slept", [False, True])
 def test_a_bank_that_reaches_the_living_replicas_follows_no_fork(isolated_site, has_slept):
     site = isolated_site
-    service = site.service(names=THREE + SPARES, proxied=True, **APPROVALS)
+    service = site.service(names=THREE + SPARES, proxied=THREE, **APPROVALS)
     desks = {by: Desk(service, site.dir / by) for by in BOTH}
     for by, desk in desks.items():
         require(desk.pay(by) == "settled", "no payment")

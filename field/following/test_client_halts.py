@@ -223,12 +223,16 @@ def test_a_halt_dates_the_loss_before_a_deposed_leaders_tail(site):
     service.pay(100)
     settle(service)
     shared, leader = service.seqno, service.leader()
+    # A halt goes by the checkpoints that the bank has, so each gets one of the shared history.
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    require(desks["command"].run("balance", "B").ok, "no answer")
+    with desks["python"].client() as bank:
+        bank.account("B")
     others = [name for name in FIVE if name != leader]
     payments = [{"from": "A", "to": "B", "amount": 7, "currency": "EUR"}] * 300
     pay_while_pausing(service, leader, others, payments)
     service.kill()
     service.start(*others, *service.keepers)
-    desks = {by: Desk(service, site.dir / by) for by in BOTH}
     lost = desks["command"].run(*PAY).json["results"][0]["seqno"]
     require(desks["python"].pay("python") == "settled", "no payment")
     service.kill(*others)

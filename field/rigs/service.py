@@ -208,6 +208,7 @@ class Service:
         """Nodes whose names begin with `mirror`, `spare` or `keeper` are such.
 
         A new service that names no keeper gets three, unless it is one of 0.5.0 `without_keepers`.
+        All nodes are `proxied`, or those that it names. One process carries all of their traffic.
         """
         self.settings = settings
         is_new = "--add" not in flags and not settings.get("without_keepers")
@@ -219,8 +220,9 @@ class Service:
         if settings.get("operators_needed", 1) > 1 and has_keepers():
             lines += ["[[credit_caps]]", 'currency = "EUR"', f"amount = {NO_LIMIT}"]
         for name, port in self.ports.items():
-            listen = free_port() if proxied else port
-            if proxied:
+            listen = port
+            if proxied is True or name in (proxied or ()):
+                listen = free_port()
                 self.links[name] = Link(port, listen)
             lines += [f"[[{self.role(name)}s]]", f'name = "{name}"']
             lines += [f'url = "https://127.0.0.1:{port}"', f'listen = "127.0.0.1:{listen}"']
