@@ -9,7 +9,7 @@ from kedge import Payment
 from kedge.route import Route
 from rigs.bank_programs import Desk
 from rigs.desk import payment_file
-from rigs.link import Link
+from rigs.link import open_link
 from rigs.service import free_port
 
 MEGABIT, REFERENCE = 125_000, "x" * 1000
@@ -55,7 +55,7 @@ def test_a_distant_bank_gets_a_read_that_takes_seconds(site):
         {free_port(): it for it in service.ports.values()},
     )
     for ends in ports.items():
-        site.enter_context(closing(Link(*ends))).delay = 0.2
+        site.enter_context(closing(open_link(*ends))).delay = 0.2
     with desk.client(urls=[f"https://127.0.0.1:{port}" for port in ports]) as bank:
         bank.account("B")
         # The replicas' own URLs would take it round the long links.

@@ -7,7 +7,7 @@ import pytest
 
 from kedge import Unavailable
 from rigs.bank_programs import APPROVALS, Desk, checkpoint_of, recover_approved
-from rigs.link import Link
+from rigs.link import open_link
 from rigs.service import LONG, THREE, free_port, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
@@ -78,14 +78,7 @@ def test_a_bank_behind_a_balancer_leaves_a_replica_that_keeps_refusing(site, by)
     service.kill()
     service.start("replica1")
     require(within(LONG, lambda: service.status("replica1")), "it did not start")
-    connections = []
-
-    class Balancer(Link):
-        def _serve(self, caller):
-            connections.append(caller)
-            super()._serve(caller)
-
-    with closing(Balancer(port := free_port(), service.ports["replica1"])):
+    with closing(open_link(port := free_port(), service.ports["replica1"])) as balancer:
         desk.urls = [f"https://127.0.0.1:{port}"]
         # A node ends such a connection by itself only after 30 s.
         if by == "command":
@@ -93,4 +86,4 @@ def test_a_bank_behind_a_balancer_leaves_a_replica_that_keeps_refusing(site, by)
         else:
             with desk.client(patience=15) as bank, suppress(Unavailable):
                 bank.account("B")
-    assert len(connections) > 1
+    assert balancer.connections > 1

@@ -11,7 +11,7 @@ from rigs.bank_programs import Desk, checkpoint_of, running
 from rigs.disasters import approval_of, kept_service
 from rigs.forgeries import made_up, own_operators, true_plan
 from rigs.liars import lying
-from rigs.link import Link
+from rigs.link import open_link
 from rigs.operators import APPROVALS, approve, rotate_operator, settle
 from rigs.service import KEEPERS, LONG, THREE, expect, require, within
 from rigs.upgrading import add_first_keepers, restart_in_this_release, service_without_keepers
@@ -44,7 +44,7 @@ def test_the_replicas_keys_lead_no_bank_away(site, follows, operators, client):
         return 200, account if "/accounts/" in (path or "") else reply
 
     with lying(shown, files[0], answer) as url:
-        site.callback(Link(service.ports["replica1"], int(url.rsplit(":", 1)[1])).close)
+        site.callback(open_link(service.ports["replica1"], int(url.rsplit(":", 1)[1])).close)
         if bank:
             told = None
             with suppress(KedgeError):

@@ -6,7 +6,7 @@ from signal import SIGCONT, SIGSTOP
 
 from rigs.holds import add_payee, funds
 from rigs.iso20022 import Gateway, new_uetr, pacs008, text, told, transfer
-from rigs.link import Link
+from rigs.link import open_link
 from rigs.service import LONG, expect, free_port, require
 
 MEGABIT = 125_000
@@ -35,7 +35,7 @@ def test_a_large_message_is_answered_over_a_slow_link_to_the_service(site):
 
 def test_a_message_may_take_long_to_arrive(site):
     gateway = Gateway(site, one_replica(site), "bank")
-    link = Link(port := free_port(), gateway.port)
+    link = open_link(port := free_port(), gateway.port)
     site.callback(link.close)
     link.rate, gateway.port = 10_000, port
     status, report = gateway.post(large(95))

@@ -1,24 +1,43 @@
 """A change whose reply is lost is sent again. If it was made, nobody hears that it was refused."""
 
+import socket
+import threading
 from contextlib import contextmanager, suppress
 
 import pytest
 
 from kedge import Client, OutcomeUnknown, Refused
-from rigs.link import Link
+from rigs.link import hang_up, listen, spawn
 from rigs.operators import APPROVALS, approve, request_of
 from rigs.service import HUNG, LONG, expect, kedge, require, within
 
 
-class Forgetful(Link):
+class Forgetful:
     """Asks `loses` before it passes on any of a reply, and breaks every connection if so.
 
     A client whose reply is late checks the node on a second one, which may be the first to ask.
     """
 
-    def __init__(self, *ports):
-        self.loses, self.ends = None, []
-        super().__init__(*ports)
+    def __init__(self, port, node_port):
+        self.loses, self.ends, self.node_port = None, [], node_port
+        self.listener, self.inward, self.outward = listen(port), threading.Lock(), threading.Lock()
+        spawn(self._accept)
+
+    def close(self):
+        hang_up(self.listener)
+        self.listener.close()
+
+    def _accept(self):
+        with suppress(OSError):
+            while caller := self.listener.accept()[0]:
+                spawn(self._serve, caller)
+
+    def _serve(self, caller):
+        address = "127.0.0.1", self.node_port
+        with caller, suppress(OSError), socket.create_connection(address) as node:
+            back = spawn(self._carry, node, caller, self.outward)
+            self._carry(caller, node, self.inward)
+            back.join()
 
     def _carry(self, source, sink, wire):
         self.ends.append(sink)
@@ -27,16 +46,16 @@ class Forgetful(Link):
                 with wire:
                     if wire is self.outward and self.loses and self.loses():
                         self.loses = None
-                        self.hang_up(*self.ends)
+                        hang_up(*self.ends)
                         break
                 sink.sendall(chunk)
-        self.hang_up(source, sink)
+        hang_up(source, sink)
 
 
 @pytest.fixture
 def service(site, monkeypatch):
     """Clients know its one replica only through the link. The rig's own calls go around that."""
-    monkeypatch.setattr("rigs.service.Link", Forgetful)
+    monkeypatch.setattr("rigs.service.open_link", Forgetful)
     service = site.service(names=["replica1"], operators=3, proxied=True)
     service.url = f"https://127.0.0.1:{service.ports['replica1']}"
     service.ports["replica1"] = service.links["replica1"].node_port
@@ -92,7 +111,7 @@ def test_a_refused_repeat_leaves_the_first_attempt_in_doubt(service, add):
 
 
 def test_an_approved_change_that_was_made_just_before_a_power_cut_succeeds(site, monkeypatch):
-    monkeypatch.setattr("rigs.service.Link", Forgetful)
+    monkeypatch.setattr("rigs.service.open_link", Forgetful)
     service = site.service(names=["replica1"], proxied=True, **APPROVALS)
     link, plan = service.links["replica1"], site.dir / "plan.json"
     service.ports["replica1"] = link.node_port

@@ -3,16 +3,16 @@
 import os
 import subprocess
 import threading
-from contextlib import ExitStack, closing, contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from itertools import count
-from pathlib import Path
 from unittest.mock import patch
 
 import pytest
 
 from rigs.desk import ONE, Desk, code, invoices, ledger, payment_file
-from rigs.link import Link, spawn
-from rigs.network import CLONE_NEWNET, call, private_network
+from rigs.link import Link, listen, spawn
+from rigs.network import private_network
 from rigs.service import LONG, expect, kedge, require
 
 
@@ -28,26 +28,16 @@ def test_a_machine_that_is_read_only_pays_once_its_state_has_a_place(site, servi
     expect(done.ok and service.balance() == 1, "one payment", done)
 
 
-class Bridge(Link):
-    """Listens in this thread's network, and calls the same port in the network `outer`."""
-
-    def __init__(self, port, outer):
-        self.outer = outer
-        super().__init__(port, port)
-
-    def _accept(self):
-        call("setns", self.outer.fileno(), CLONE_NEWNET)
-        super()._accept()
-
-
 @contextmanager
-def distant(service, round_trip, rate=None):
+def distant(service, round_trip, rate=0):
     """Commands that this thread starts meanwhile are that far from every node."""
     with ExitStack() as stack:
-        outer = stack.enter_context(Path("/proc/thread-self/ns/net").open())
+        outside = stack.enter_context(ThreadPoolExecutor(1))
+        outside.submit(int).result()  # Its thread starts now, and so stays in the nodes' network.
         stack.enter_context(private_network())
         for port in service.ports.values():
-            link = stack.enter_context(closing(Bridge(port, outer)))
+            link = outside.submit(Link.open, listen(port), port).result()
+            stack.callback(link.close)
             link.delay, link.rate = round_trip / 2, rate
         yield
 

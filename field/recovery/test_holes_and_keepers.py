@@ -185,7 +185,7 @@ def test_a_keeper_supplies_what_the_only_survivor_has_yet_to_fetch(site):
     await_whole(service, LEFT)
     service.lose_keepers(but=[LEFT])
     lose_disks(service, "replica2", "replica3")
-    service.slow_down(rate=None)
+    service.slow_down()
     expect_whole_history(service)
 
 

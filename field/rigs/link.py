@@ -1,7 +1,16 @@
-"""A slow or long network path to one node."""
+"""A slow or long network path to one node.
 
-import queue
+Each link is a process of its own, with one thread. Threads of the test's interpreter would wait for
+each other at every packet, and on a busy machine a link would then be far slower than it was told.
+"""
+
+import asyncio
+import ctypes
+import mmap
+import os
 import socket
+import subprocess
+import sys
 import threading
 import time
 from contextlib import suppress
@@ -21,60 +30,105 @@ def narrow_socket():
     return end
 
 
-class Link:
-    """A proxy. In each direction its connections share `rate` bytes a second, and every byte
-    arrives `delay` seconds late."""
+def listen(port):
+    listener = narrow_socket()
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    listener.bind(("127.0.0.1", port))
+    listener.listen()
+    return listener
 
-    def __init__(self, port, node_port):
-        self.rate, self.delay, self.moved, self.node_port = None, 0, 0, node_port
-        self.listener = narrow_socket()
-        self.listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self.listener.bind(("127.0.0.1", port))
-        self.listener.listen()
-        self.inward, self.outward = threading.Lock(), threading.Lock()
-        spawn(self._accept)
+
+def hang_up(*ends):
+    for end in ends:
+        with suppress(OSError):
+            end.shutdown(socket.SHUT_RDWR)
+
+
+class Link(ctypes.Structure):
+    """A proxy. In each direction its connections share `rate` bytes a second, unless that is 0, and
+    every byte arrives `delay` seconds late. It counts `connections`, and bytes `moved` at a rate.
+
+    The test and the link's process share these four. The node is called in this thread's network.
+    """
+
+    _fields_ = (
+        ("rate", ctypes.c_double),
+        ("delay", ctypes.c_double),
+        ("moved", ctypes.c_uint64),
+        ("connections", ctypes.c_uint64),
+    )
+
+    @classmethod
+    def open(cls, listener, node_port):
+        """Takes the listener over."""
+        with listener, os.fdopen(os.memfd_create("link"), "r+b") as memory:
+            memory.truncate(ctypes.sizeof(cls))
+            link = cls.from_buffer(mmap.mmap(memory.fileno(), 0))
+            files = listener.fileno(), memory.fileno()
+            command = [sys.executable, "-I", "-S", __file__, *map(str, (*files, node_port))]
+            link.process = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=files)
+        link.node_port = node_port
+        return link
 
     def close(self):
-        self.listener.shutdown(socket.SHUT_RDWR)
-        self.listener.close()
+        self.process.kill()
+        self.process.communicate()
 
-    def _accept(self):
-        with suppress(OSError):
-            while caller := self.listener.accept()[0]:
-                spawn(self._serve, caller)
 
-    def _serve(self, caller):
-        with caller, suppress(OSError), narrow_socket() as node:
-            time.sleep(2 * self.delay)  # TCP's own handshake
-            node.connect(("127.0.0.1", self.node_port))
-            back = spawn(self._carry, node, caller, self.outward)
-            self._carry(caller, node, self.inward)
-            back.join()
+def open_link(port, node_port):
+    return Link.open(listen(port), node_port)
 
-    def _carry(self, source, sink, wire):
-        on_the_way = queue.Queue(64)
-        delivery = spawn(self._deliver, on_the_way, sink)
+
+class Wire:
+    """One direction of a link."""
+
+    def __init__(self, link):
+        self.link, self.free_at = link, 0
+
+    async def carry(self, source, sink):
+        on_the_way = asyncio.Queue(64)
+        delivery = asyncio.create_task(self._deliver(on_the_way, sink))
         with suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while chunk := source.recv(8192):
-                if rate := self.rate:
-                    with wire:
-                        self.moved += len(chunk)
-                        time.sleep(len(chunk) / rate)
-                on_the_way.put((time.monotonic() + self.delay, chunk))
-        on_the_way.put(None)
-        delivery.join()
-        self.hang_up(source, sink)
+            while chunk := await asyncio.get_running_loop().sock_recv(source, 8192):
+                sent = time.monotonic()
+                if rate := self.link.rate:
+                    self.link.moved += len(chunk)
+                    sent = self.free_at = max(sent, self.free_at) + len(chunk) / rate
+                await asyncio.sleep(sent - time.monotonic())
+                await on_the_way.put((sent + self.link.delay, chunk))
+        await on_the_way.put(None)
+        await delivery
+        hang_up(source, sink)
 
     @staticmethod
-    def hang_up(*ends):
-        for end in ends:
+    async def _deliver(on_the_way, sink):
+        while packet := await on_the_way.get():
+            await asyncio.sleep(packet[0] - time.monotonic())
             with suppress(OSError):
-                end.shutdown(socket.SHUT_RDWR)
+                await asyncio.get_running_loop().sock_sendall(sink, packet[1])
 
-    @staticmethod
-    def _deliver(on_the_way, sink):
-        for due, chunk in iter(on_the_way.get, None):
-            time.sleep(max(0, due - time.monotonic()))
-            with suppress(OSError):
-                sink.sendall(chunk)
+
+async def serve(listener, link, node_port):
+    loop, inward, outward = asyncio.get_running_loop(), Wire(link), Wire(link)
+
+    async def connect(caller):
+        with caller, suppress(OSError), narrow_socket() as node:
+            await asyncio.sleep(2 * link.delay)  # TCP's own handshake
+            node.setblocking(False)
+            await loop.sock_connect(node, ("127.0.0.1", node_port))
+            await asyncio.gather(inward.carry(caller, node), outward.carry(node, caller))
+
+    loop.add_reader(sys.stdin, os._exit, 0)  # The test's process has gone.
+    listener.setblocking(False)
+    async with asyncio.TaskGroup() as connections:
+        while True:
+            caller, _ = await loop.sock_accept(listener)
+            link.connections += 1
+            connections.create_task(connect(caller))
+
+
+if __name__ == "__main__":
+    listener, memory, node_port = map(int, sys.argv[1:])
+    link = Link.from_buffer(mmap.mmap(memory, 0))
+    asyncio.run(serve(socket.socket(fileno=listener), link, node_port))

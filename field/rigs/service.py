@@ -23,7 +23,7 @@ from unittest.mock import patch
 
 import pytest
 
-from rigs.link import Link
+from rigs.link import open_link
 
 PR_CAPBSET_DROP, CAP_DAC_OVERRIDE = 24, 1
 THREE = ("replica1", "replica2", "replica3")
@@ -208,7 +208,7 @@ class Service:
         """Nodes whose names begin with `mirror`, `spare` or `keeper` are such.
 
         A new service that names no keeper gets three, unless it is one of 0.5.0 `without_keepers`.
-        All nodes are `proxied`, or those that it names. One process carries all of their traffic.
+        All nodes are `proxied`, or those that it names.
         """
         self.settings = settings
         is_new = "--add" not in flags and not settings.get("without_keepers")
@@ -223,7 +223,7 @@ class Service:
             listen = port
             if proxied is True or name in (proxied or ()):
                 listen = free_port()
-                self.links[name] = Link(port, listen)
+                self.links[name] = open_link(port, listen)
             lines += [f"[[{self.role(name)}s]]", f'name = "{name}"']
             lines += [f'url = "https://127.0.0.1:{port}"', f'listen = "127.0.0.1:{listen}"']
             lines += [f'site = "{self.sites[name]}"'] if self.sites.get(name) else []
@@ -346,7 +346,7 @@ class Service:
         for link in self.links.values():
             link.close()
 
-    def slow_down(self, rate=None, round_trip=0):
+    def slow_down(self, rate=0, round_trip=0):
         for link in self.links.values():
             link.rate, link.delay = rate, round_trip / 2
 
