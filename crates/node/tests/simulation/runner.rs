@@ -9,8 +9,12 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::{env, thread};
 
-use parking_lot::Mutex;
+use kedge_tasks::cores;
+use parking_lot::{Condvar, Mutex};
 use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 thread_local! {
     static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
@@ -30,7 +34,7 @@ pub fn for_seeds<T: Send>(usual: Range<u64>, story: impl Fn(u64) -> T + Sync) ->
     let (results, failed) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
     let next = || seeds.lock().next();
     thread::scope(|scope| {
-        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+        for _ in 0..cores() {
             scope.spawn(|| {
                 while let Some(seed) = next() {
                     match alone(seed, || story(seed)) {
@@ -59,7 +63,21 @@ fn alone<T: Send>(seed: u64, work: impl FnOnce() -> T + Send) -> thread::Result<
         .thread_name(move |_| format!("seed {seed}"))
         .build()
         .unwrap();
-    pool.install(|| panic::catch_unwind(AssertUnwindSafe(work)))
+    in_turn(|| pool.install(|| panic::catch_unwind(AssertUnwindSafe(work))))
+}
+
+/// Many stories run at once, and all of them together get one seed to a core.
+fn in_turn<T>(work: impl FnOnce() -> T) -> T {
+    static RUNNING: Mutex<usize> = Mutex::new(0);
+    static FREED: Condvar = Condvar::new();
+    let mut running = RUNNING.lock();
+    FREED.wait_while(&mut running, |running| *running >= cores());
+    *running += 1;
+    drop(running);
+    let done = work();
+    *RUNNING.lock() -= 1;
+    FREED.notify_one();
+    done
 }
 
 fn parse(text: &str) -> Range<u64> {
