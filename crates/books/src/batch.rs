@@ -305,7 +305,7 @@ impl<'a> RequestOrigin<'a> {
     pub fn of_bank(bank: &'a [u8]) -> Self {
         Self {
             bank,
-            channel: &[],
+            channel: wire::NOTHING,
             sequence: 0,
         }
     }

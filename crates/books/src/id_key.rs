@@ -3,9 +3,10 @@
 //! Invariant: each key belongs to one leaf. So an id has three: for its payment, for the ending of
 //! that payment's hold, and for the return that settled against it.
 
-use kedge_trust::Time;
 use kedge_trust::leaf::Kind;
+use kedge_trust::{Seqno, Time};
 
+use crate::block::Block;
 use crate::outcome::Outcome;
 use crate::payment_id::date_of;
 use crate::record::{self, BankId, PaymentRecord};
@@ -96,5 +97,16 @@ impl<'a> IdEntry<'a> {
     #[inline]
     pub fn key_in(&self, scratch: &mut Vec<u8>) -> IdKey {
         self.name.key_in(scratch).to(self.role)
+    }
+}
+
+impl Block {
+    /// The keys that it uses up, in order, each with its id's date and its leaf's seqno.
+    pub fn id_keys(&self) -> impl Iterator<Item = (IdKey, Option<Time>, Seqno)> {
+        let mut scratch = Vec::new();
+        let records = (self.first.0..).map(Seqno).zip(self.records());
+        records
+            .flat_map(|(seqno, record)| IdEntry::in_leaf(record).map(move |id| (id, seqno)))
+            .map(move |(id, seqno)| (id.key_in(&mut scratch), id.name.date(), seqno))
     }
 }

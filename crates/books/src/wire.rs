@@ -11,6 +11,10 @@ use serde::{Serialize, de::DeserializeOwned};
 #[error("malformed bytes: {0}")]
 pub struct Malformed(pub &'static str);
 
+/// No bytes, for a field that is compared. `&[]` points at no memory, and `memcmp` with AVX-512 then
+/// takes 160 ns in place of 2.
+pub(crate) const NOTHING: &[u8] = b" ".split_at(0).0;
+
 const CUT_SHORT: Malformed = Malformed("they end too soon");
 
 /// A cursor over encoded bytes.

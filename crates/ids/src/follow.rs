@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
-use kedge_books::{IdEntry, IdKey, IdRunRoot};
+use kedge_books::{IdKey, IdRunRoot};
 use kedge_history::History;
 use kedge_store::ids::{SealedIds, TOP_LEVEL, lists_in};
 use kedge_trust::Seqno;
@@ -38,15 +38,11 @@ impl View {
             ),
             _ => (Self::at_cut(history, before, shelf), first),
         };
-        let (mut used, mut scratch) = (Vec::new(), Vec::new());
-        for block in view.history.open().blocks_from(from) {
-            for (seqno, record) in (block.first.0..).map(Seqno).zip(block.records()) {
-                used.extend(IdEntry::in_leaf(record).map(|id| (id.key_in(&mut scratch), seqno)));
-                for run in IdRunRoot::in_leaf(record) {
-                    Arc::make_mut(&mut view.sealed).vouch(run);
-                }
+        for (block, ids) in view.history.open().ids_from(from) {
+            for run in block.records().flat_map(IdRunRoot::in_leaf) {
+                Arc::make_mut(&mut view.sealed).vouch(run);
             }
-            view.open.write().extend(used.drain(..));
+            view.open.write().extend(ids.keys.iter().copied());
         }
         view
     }

@@ -218,7 +218,7 @@ impl IndexedState {
                 .directory
                 .bank_name(transfer.payee_bank)
                 .as_bytes(),
-            _ => &[],
+            _ => crate::wire::NOTHING,
         }
     }
 

@@ -1,6 +1,10 @@
 //! Follows a segment's committed entries in memory, and derives from them what sealing appends.
 
-use std::{ops::Range, slice, sync::Arc};
+use std::{
+    ops::Range,
+    slice,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use kedge_books::{Block, Committed, State};
@@ -12,7 +16,7 @@ use kedge_trust::{
 use super::{
     EvidenceLeaf, Head, Manifest, Offsets, Position, SegmentIndex, SegmentName, Stripe, Stripes,
     Summary, TILE,
-    ids::SealedIds,
+    ids::{BlockIds, KeyedBlock, SealedIds},
     manifest::{Draft, Sealing},
     shared_vec::SharedVec,
 };
@@ -34,6 +38,8 @@ pub struct SegmentBuilder {
     /// Where the entries lie in the file.
     body: Range<u64>,
     entries: SharedVec<Entry>,
+    /// One for each entry.
+    ids: SharedVec<Arc<OnceLock<BlockIds>>>,
     stripes: Stripes,
     leaf_hashes: SharedVec<Hash>,
     full_tiles: SharedVec<CompactRange>,
@@ -53,6 +59,7 @@ impl SegmentBuilder {
             position: Position::at(&head),
             body: head_length..head_length,
             entries: SharedVec::new(),
+            ids: SharedVec::new(),
             stripes: Stripes::default(),
             leaf_hashes: SharedVec::new(),
             full_tiles: SharedVec::new(),
@@ -97,6 +104,7 @@ impl SegmentBuilder {
         let banks = committed.into_iter().flat_map(Committed::banks);
         self.stripes.push(stripe, banks);
         self.entries.extend(slice::from_ref(entry));
+        self.ids.extend(&[Arc::default()]);
         if let Some(block) = entry.block() {
             self.signature = block.signature.clone();
             committed
@@ -173,10 +181,21 @@ impl SegmentBuilder {
 
     /// The blocks that hold `from` and later transactions.
     pub fn blocks_from(&self, from: Seqno) -> impl Iterator<Item = &Block> {
+        self.keyed_from(from).map(|(block, _)| block)
+    }
+
+    /// The same blocks, each with the ids that it uses.
+    pub fn ids_from(&self, from: Seqno) -> impl Iterator<Item = (&Block, &BlockIds)> {
+        (self.keyed_from(from)).map(|(block, ids)| (block, ids.get_or_init(|| BlockIds::of(block))))
+    }
+
+    fn keyed_from(&self, from: Seqno) -> impl Iterator<Item = KeyedBlock<'_>> {
         let stripe = self.stripes.from_seqno(from, None).next();
         let first = stripe.map_or(self.position.next_index(), |stripe| stripe.entries.start);
-        let blocks = self.entries_from(first).filter_map(Entry::block);
-        blocks.skip_while(move |block| block.last() < from)
+        let skipped = first.0.saturating_sub(Index::after(self.head.previous).0) as usize;
+        let entries = (self.entries.iter_from(skipped)).zip(self.ids.iter_from(skipped));
+        let blocks = entries.filter_map(|(entry, ids)| Some((entry.block()?, &**ids)));
+        blocks.skip_while(move |(block, _)| block.last() < from)
     }
 
     /// The subtree hashes of each tile, in order.
@@ -264,7 +283,7 @@ impl SegmentBuilder {
             name: self.sealed_name(),
             range: self.range(),
             entry_bytes: end - start,
-            blocks: self.entries.iter_from(0).filter_map(Entry::block).collect(),
+            blocks: self.keyed_from(Seqno(0)).collect(),
             state,
             delta,
         };

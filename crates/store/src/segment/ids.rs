@@ -7,9 +7,10 @@ mod packing;
 
 use std::num::NonZeroU32;
 use std::ops::{Add, Range, RangeInclusive};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
-use kedge_books::{Block, IdEntry, IdKey, IdRunRoot};
+use kedge_books::{Block, IdKey, IdRunRoot};
 use kedge_trust::{Seqno, Time};
 use rayon::prelude::*;
 
@@ -58,6 +59,28 @@ pub struct IdList {
     /// In order.
     pub prints: Vec<IdPrint>,
 }
+
+/// One block's ids. They are hashed once, for look-ups while the segment is open and then for its list.
+#[derive(Debug)]
+pub struct BlockIds {
+    totals: IdTotals,
+    pub keys: Vec<(IdKey, Seqno)>,
+}
+
+impl BlockIds {
+    pub(super) fn of(block: &Block) -> Self {
+        let (mut totals, mut keys) = (IdTotals::default(), Vec::new());
+        for (key, date, seqno) in block.id_keys() {
+            totals = totals + IdTotals::of_one(date);
+            keys.push((key, seqno));
+        }
+        keys.shrink_to_fit();
+        Self { totals, keys }
+    }
+}
+
+/// A block, with its ids once someone has needed them.
+pub(super) type KeyedBlock<'a> = (&'a Block, &'a OnceLock<BlockIds>);
 
 impl IdTotals {
     pub fn of_one(date: Option<Time>) -> Self {
@@ -140,7 +163,8 @@ impl IdMark {
             let sealed = open(*source, name)?;
             let entries = sealed.entries(*source).ok()?;
             let blocks = Vec::from_iter(entries.iter().filter_map(Entry::block));
-            let mut list = IdList::of(&blocks, None, &self.key);
+            let ids = Vec::from_par_iter(blocks.into_par_iter().map(BlockIds::of));
+            let mut list = IdList::of(&Vec::from_iter(&ids), None, &self.key);
             let is_within = |print: &IdPrint| self.seqnos().contains(&print.seqno);
             (!list.prints.is_empty() && list.prints.iter().all(is_within)).then_some(())?;
             let marks = sources.iter().filter_map(|source| {
@@ -162,23 +186,15 @@ impl IdMark {
 
 impl IdList {
     /// The ids that `blocks` use, which follow those of `before`.
-    fn of(blocks: &[&Block], before: Option<IdMark>, key: &[u8; 32]) -> Self {
-        let of_block = |block: &&Block| {
-            let (mut totals, mut prints, mut scratch) =
-                (IdTotals::default(), Vec::new(), Vec::new());
-            for (seqno, record) in (block.first.0..).map(Seqno).zip(block.records()) {
-                for id in IdEntry::in_leaf(record) {
-                    totals = totals + IdTotals::of_one(id.name.date());
-                    let fingerprint = fingerprint(key, &id.key_in(&mut scratch));
-                    prints.push(IdPrint { fingerprint, seqno });
-                }
-            }
-            (totals, prints)
+    fn of(blocks: &[&BlockIds], before: Option<IdMark>, key: &[u8; 32]) -> Self {
+        let print = |(id, seqno): &(IdKey, Seqno)| IdPrint {
+            fingerprint: fingerprint(key, id),
+            seqno: *seqno,
         };
-        let (totals, prints): (Vec<_>, Vec<_>) = blocks.par_iter().map(of_block).unzip();
-        let mut prints = prints.concat();
+        let of_block = |block: &&BlockIds| Vec::from_iter(block.keys.iter().map(print));
+        let mut prints = Vec::from_par_iter(blocks.par_iter().map(of_block)).concat();
         prints.par_sort_unstable();
-        let totals = totals.into_iter().fold(IdTotals::default(), Add::add);
+        let totals = (blocks.iter().map(|it| it.totals)).fold(IdTotals::default(), Add::add);
         Self {
             before,
             totals,
@@ -256,13 +272,19 @@ impl IdList {
 
 impl SealedIds {
     /// Goes on through the segment `name`, which holds `blocks`, and appends its list if it has one.
-    pub(super) fn seal(&mut self, blocks: &[&Block], name: SegmentName, out: (u64, &mut Vec<u8>)) {
-        let has_ids = |block: &&&Block| {
-            block
-                .records()
-                .any(|it| IdEntry::in_leaf(it).next().is_some())
-        };
-        if let Some(stamp) = blocks.iter().find(has_ids).and_then(|block| block.stamp) {
+    pub(super) fn seal(
+        &mut self,
+        blocks: &[KeyedBlock<'_>],
+        name: SegmentName,
+        out: (u64, &mut Vec<u8>),
+    ) {
+        let ids = (blocks.par_iter()).map(|(block, ids)| ids.get_or_init(|| BlockIds::of(block)));
+        let (ids, blocks) = (
+            Vec::from_par_iter(ids),
+            Vec::from_iter(blocks.iter().map(|it| it.0)),
+        );
+        let first = ids.iter().position(|ids| !ids.keys.is_empty());
+        if let Some(stamp) = first.and_then(|first| blocks[first].stamp) {
             let first_key = || blake3::derive_key("kedge id fingerprints 4", &stamp.secret);
             let key = self.last.map_or_else(first_key, |last| last.key);
             let time = blocks
@@ -271,7 +293,7 @@ impl SealedIds {
                 .find_map(|block| block.stamp)
                 .unwrap_or(stamp)
                 .time;
-            self.last = Some(IdList::of(blocks, self.last, &key).put(key, (name, time), out));
+            self.last = Some(IdList::of(&ids, self.last, &key).put(key, (name, time), out));
         }
         if self.last.is_some() {
             let records = blocks.iter().flat_map(|block| block.records());

@@ -8,11 +8,12 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_books::{Block, List, Part, State};
+use kedge_books::{List, Part, State};
 use kedge_trust::merkle::CompactRange;
 use kedge_trust::{Evidence, Format, Hash, Seqno};
 
-use super::{Head, SegmentName, ids::SealedIds};
+use super::ids::{KeyedBlock, SealedIds};
+use super::{Head, SegmentName};
 use crate::{
     Ranges,
     format::v2::{self, Name, Place, Slot},
@@ -141,7 +142,7 @@ pub(super) struct Sealing<'a> {
     pub name: SegmentName,
     pub range: CompactRange,
     pub entry_bytes: u64,
-    pub blocks: Vec<&'a Block>,
+    pub blocks: Vec<KeyedBlock<'a>>,
     pub state: &'a State,
     pub delta: &'a [u8],
 }
