@@ -3,7 +3,7 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from datetime import datetime
 
 import pytest
@@ -15,9 +15,8 @@ from rigs.outages import takes_payments
 from rigs.service import LONG, THREE, expect, require
 
 
-def test_payments_in_flight_are_on_the_statement_of_their_time(site):
-    service = site.service(names=(*THREE, "mirror1"), snapshot_every=200_000, proxied=True)
-    service.slow_down(round_trip=0.04)
+@contextmanager
+def payments_in_flight(service):
     is_over = threading.Event()
 
     def pay(channel):
@@ -26,30 +25,62 @@ def test_payments_in_flight_are_on_the_statement_of_their_time(site):
         while not is_over.is_set():
             request["sequence"] += service.ask("/v1/payments", request)[0] == 200
 
-    def balance(name, moment):
-        return balance_at(service, name, moment)
-
-    def listed(name, moment):
-        page = answer(service, name, f"/v1/transactions?until={moment}&limit=10000")[1]
-        return len(page["transactions"])
-
-    told = []
     with ThreadPoolExecutor() as pool:
         payers = [pool.submit(pay, channel) for channel in "abcd"]
         try:
-            for name in (*THREE, "mirror1") * 2:
-                for read in balance, listed:
-                    # A connection takes a few round trips, so the read arrives about then.
-                    moment = stamp(0.4)
-                    told.append((moment, read(name, moment)))
+            yield
         finally:
             is_over.set()
     for payer in payers:
         payer.result()
+
+
+def listed_until(service, name, moment):
+    page = answer(service, name, f"/v1/transactions?until={moment}&limit=10000")[1]
+    return len(page["transactions"])
+
+
+def expect_final(service, told):
+    """`told` has moments, each with the number of payments that were said to come before it."""
     service.slow_down()
     service.pay(1)
-    later = [(moment, balance("replica1", moment)) for moment, _ in told]
+    later = [(moment, balance_at(service, "replica1", moment)) for moment, _ in told]
     expect(told == later, later, told)
+
+
+def test_payments_in_flight_are_on_the_statement_of_their_time(site):
+    service = site.service(names=(*THREE, "mirror1"), snapshot_every=200_000, proxied=True)
+    service.slow_down(round_trip=0.04)
+    told = []
+    with payments_in_flight(service):
+        for name in (*THREE, "mirror1") * 2:
+            for read in balance_at, listed_until:
+                # A connection takes a few round trips, so the read arrives about then.
+                moment = stamp(0.4)
+                told.append((moment, read(service, name, moment)))
+    expect_final(service, told)
+
+
+@pytest.mark.parametrize("slow_from", [0, 0.7])
+def test_a_page_is_final_although_the_clocks_are_heard_late(site, slow_from):
+    """The followers' answers turn late before the page is asked for, or while it waits."""
+    service, told = site.service(snapshot_every=200_000, proxied=THREE), []
+
+    def slow_down_followers(leader):
+        for name in set(THREE) - {leader}:
+            service.links[name].delay = 0.12
+
+    with payments_in_flight(service):
+        for _ in range(3):
+            service.slow_down()
+            leader = service.leader()
+            slowing = threading.Timer(slow_from, slow_down_followers, [leader])
+            slowing.start()
+            time.sleep(0.1 if slow_from else 0.5)
+            moment = stamp(0.95)
+            told.append((moment, listed_until(service, leader, moment)))
+            slowing.join()
+    expect_final(service, told)
 
 
 def test_a_time_stays_final_when_the_clocks_go_back(site):

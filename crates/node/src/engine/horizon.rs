@@ -15,7 +15,7 @@ use std::time::Duration;
 use kedge_books::{Change, Request};
 use kedge_protocol::{Confirm, Confirmed, Horizon, Refusal};
 use kedge_trust::{Format, Time};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Engine;
 use crate::host::Host;
@@ -24,6 +24,8 @@ use crate::host::Host;
 const SOON: Duration = Duration::from_secs(1);
 /// How long a payment is given to settle the time, which costs nothing.
 const PAYMENT_TIMEOUT: Duration = Duration::from_millis(20);
+/// How long the clocks are given to reach a time that may have passed.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
 const FLOOR_TIMEOUT: Duration = Duration::from_secs(3);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -57,21 +59,44 @@ impl Engine {
         })
     }
 
+    /// Gives a horizon short of `time` only if that is more than [`SOON`] ahead of the clocks.
+    ///
+    /// Without this: the followers' answers come late, so their clocks seem not to have reached 18:00;
+    /// a page until 18:00 is taken for a feed's, and holds what there is so far; and the bank, which
+    /// asked after 18:00, takes it for final.
     async fn settle(&self, time: Time) -> Result<Horizon, Refusal> {
         if self.core.clocks().is_none() {
             // The answers carry readings.
             self.confirm().await?;
         }
-        let horizon = self.horizon(time).await?;
-        let ahead = Duration::from_millis(time.millis().saturating_sub(horizon.now.millis()));
-        if time <= horizon.settled || ahead > SOON {
-            return Ok(horizon);
+        let unknown = || {
+            Refusal::catching_up(format!(
+                "the leader has heard too few clocks that agree to tell whether {time} has passed; \
+                 try again"
+            ))
+        };
+        let ahead_of =
+            |now: Time| Duration::from_millis(time.millis().saturating_sub(now.millis()));
+        let is_to_come = ahead_of(self.core.latest_time().ok_or_else(unknown)?) > SOON;
+        let deadline = Instant::now() + SETTLE_TIMEOUT;
+        loop {
+            let horizon = self.horizon().await.ok_or_else(unknown)?;
+            if time <= horizon.settled || is_to_come {
+                return Ok(horizon);
+            }
+            if ahead_of(horizon.now) >= deadline.saturating_duration_since(Instant::now()) {
+                return Err(unknown());
+            }
+            sleep(ahead_of(horizon.now) + PAYMENT_TIMEOUT).await;
+            let horizon = self.horizon().await.ok_or_else(unknown)?;
+            if horizon.settled < time && time <= horizon.now {
+                self.record_passing(time).await?;
+            }
         }
-        sleep(ahead + PAYMENT_TIMEOUT).await;
-        let horizon = self.horizon(time).await?;
-        if time <= horizon.settled || time > horizon.now {
-            return Ok(horizon);
-        }
+    }
+
+    /// Records that `time` has passed. A late answer may yet have the leaf dated before it.
+    async fn record_passing(&self, time: Time) -> Result<(), Refusal> {
         if self.core.applied.borrow().format >= Format::V4 {
             let leaf = Request::Changes(vec![Change::TimePassed]);
             let _turn = self.core.stamps.settling.lock().await;
@@ -87,7 +112,7 @@ impl Engine {
             self.barrier().await?;
             self.core.stamps.note_settled(time);
         }
-        self.horizon(time).await
+        Ok(())
     }
 
     async fn store_floor(&self, time: Time) {
@@ -98,23 +123,15 @@ impl Engine {
         }
     }
 
-    /// Refuses if the clocks that were heard do not show whether `time` has passed.
+    /// `None` until a majority of the clocks have been heard.
     ///
     /// Without this: a new leader has heard no clock; it takes the last payment's time for now; and
     /// a bank is told, as a final answer, that half an hour ago is still to come.
-    async fn horizon(&self, time: Time) -> Result<Horizon, Refusal> {
+    async fn horizon(&self) -> Option<Horizon> {
         let last = self.view(|view| view.time()).await;
-        let unknown = || {
-            Refusal::catching_up(format!(
-                "the leader has heard too few clocks that agree to tell whether {time} has passed; \
-                 try again"
-            ))
-        };
-        let clocks = self.core.clocks().ok_or_else(unknown)?;
-        let (now, settled) = (clocks.choose(last), last.max(self.core.stamps.settled()));
-        if !clocks.agree() && now.max(settled) < time && time <= clocks.latest() {
-            return Err(unknown());
-        }
-        Ok(Horizon { now, settled })
+        Some(Horizon {
+            now: self.core.clocks()?.choose(last),
+            settled: last.max(self.core.stamps.settled()),
+        })
     }
 }

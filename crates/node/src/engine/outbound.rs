@@ -24,7 +24,7 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Core;
 use super::packer::Packer;
@@ -135,7 +135,7 @@ impl Peer {
         };
         let (log, leader) = (&self.core.log, append.leader);
         let term = leader.candidacy.term;
-        let turn = log.release.next_turn();
+        let (turn, asked) = (log.release.next_turn(), Instant::now());
         // Raft purges no entry that it still plans to send, and only a failure ends a plan.
         let reply = match append.entries.iter().any(types::is_stand_in) {
             true => None,
@@ -150,7 +150,7 @@ impl Peer {
                 || unreachable(Refusal::catching_up("its next entries are unreadable"));
             let (answer, reading) = reply.ok_or_else(unreadable)?.await.map_err(unreachable)?;
             let follower = self.own.id();
-            self.core.note_reading(follower, reading);
+            self.core.note_reading(follower, reading, asked);
             match answer {
                 Appended::Matched(last) => {
                     log.release.note_answer(term, follower, turn);

@@ -30,9 +30,17 @@ const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const FORMAT_TIMEOUT: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+/// A follower's reading, which it took at some moment between `asked` and `came`.
+#[derive(Clone, Copy)]
+struct Heard {
+    reading: Reading,
+    asked: Instant,
+    came: Instant,
+}
+
 pub struct Stamps {
-    /// Each follower's last reading, and when it came.
-    readings: Mutex<BTreeMap<ReplicaId, (Reading, Instant)>>,
+    /// Each follower's last.
+    readings: Mutex<BTreeMap<ReplicaId, Heard>>,
     /// The latest floor that a majority had stored before an entry of this leader's committed.
     settled: Mutex<Time>,
     /// Held while a leaf that makes a time final is on its way, so that other reads share it.
@@ -95,14 +103,18 @@ impl Core {
         }
     }
 
-    pub(super) fn note_reading(&self, follower: ReplicaId, reading: Reading) {
+    pub(super) fn note_reading(&self, follower: ReplicaId, reading: Reading, asked: Instant) {
         let own = &self.host.time_floor;
         if let Some(floor) = reading.floor.filter(|floor| *floor > own.get())
             && self.voters().contains(&follower)
         {
             own.raise(floor);
         }
-        let heard = (reading, Instant::now());
+        let heard = Heard {
+            reading,
+            asked,
+            came: Instant::now(),
+        };
         self.stamps.readings.lock().insert(follower, heard);
     }
 
@@ -168,24 +180,41 @@ impl Core {
         }
     }
 
-    /// The clocks of the voters that have been heard.
+    /// The least that the clocks of the voters that have been heard read now.
     pub(super) fn clocks(&self) -> Option<Clocks> {
-        let voters = self.voters();
-        let readings = voters.iter().filter_map(|id| self.reading_of(*id));
-        Clocks::of(voters.len(), readings.map(|reading| reading.time))
+        self.clocks_if_read_at(|heard| heard.came)
     }
 
-    /// What a replica would read now: what it last read, and the time that has passed here since.
+    /// The latest that it can be by the voters' clocks, however late their answers came.
+    pub(super) fn latest_time(&self) -> Option<Time> {
+        Some(self.clocks_if_read_at(|heard| heard.asked)?.latest())
+    }
+
+    /// What each voter last read, and the time that has passed here since `moment`.
+    fn clocks_if_read_at(&self, moment: fn(&Heard) -> Instant) -> Option<Clocks> {
+        let voters = self.voters();
+        let times = (voters.iter().filter_map(|id| self.heard_from(*id))).map(|heard| {
+            let age = moment(&heard).elapsed().as_millis() as u64;
+            Time::from_millis(heard.reading.time.millis() + age)
+        });
+        Clocks::of(voters.len(), times)
+    }
+
     fn reading_of(&self, replica: ReplicaId) -> Option<Reading> {
+        Some(self.heard_from(replica)?.reading)
+    }
+
+    fn heard_from(&self, replica: ReplicaId) -> Option<Heard> {
         if replica == self.host.id {
-            return Some(self.reading());
+            let (asked, reading, came) = (Instant::now(), self.reading(), Instant::now());
+            return Some(Heard {
+                reading,
+                asked,
+                came,
+            });
         }
-        let (reading, heard) = *self.stamps.readings.lock().get(&replica)?;
-        let age = Some(heard.elapsed()).filter(|age| *age < READING_LIFE)?;
-        Some(Reading {
-            time: Time::from_millis(reading.time.millis() + age.as_millis() as u64),
-            ..reading
-        })
+        let heard = self.stamps.readings.lock().get(&replica).copied();
+        heard.filter(|heard| heard.came.elapsed() < READING_LIFE)
     }
 
     fn log_holders(&self) -> BTreeSet<ReplicaId> {
