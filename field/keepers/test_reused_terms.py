@@ -1,5 +1,7 @@
 """Images of the replicas use a term again, while other nodes hold unreleased entries of it."""
 
+from functools import partial
+
 import pytest
 
 from rigs.disasters import expect_nothing_lost, kept_service, machine_images
@@ -7,6 +9,16 @@ from rigs.keepers import holders, payment
 from rigs.operators import FIVE, await_signed
 from rigs.service import KEEPERS, LONG, THREE, expect, require, within
 from rigs.unattended import SPARES
+
+
+def term_of(service, name):
+    return within(LONG, lambda: service.status(name).get("term"))
+
+
+def restart(service, names):
+    service.kill(*names)
+    service.start(*names)
+    require(within(LONG, lambda: all(map(service.is_current, names))), "they did not reopen")
 
 
 def pay_in_place_of_a_ghost(site, imaged, sound, *, restarts=0, more=0):
@@ -29,15 +41,22 @@ def pay_in_place_of_a_ghost(site, imaged, sound, *, restarts=0, more=0):
     service.start(*sound)
     require(service.opens(), "some node is behind")
     for _ in range(restarts):
-        service.kill(*imaged)
-        service.start(*imaged)
+        restart(service, imaged)
         require(service.opens(), "some node is behind after a restart")
 
+    before = term_of(service, sound[0]), service.leader()
     service.kill(*KEEPERS)
     within(5, has_ghost)
-    site.network.cut(service.ports_of(*sound), service.ports_of(*imaged))
+    site.network.cut(service.ports_of(*sound), service.ports_of(*imaged, *KEEPERS))
     put_back()
     service.start(*imaged, *KEEPERS)
+    # An election on a busy machine has the effect of a restart, so the images make up for those.
+    while not restarts:
+        leader, sound_term = service.leader(), term_of(service, sound[0])
+        term = term_of(service, leader)
+        if term > sound_term or (term, leader) == before == (sound_term, leader):
+            break
+        restart(service, imaged)
     for id in ["real", *(f"later{n}" for n in range(more))]:
         status, reply = service.ask("/v1/payments", payment(id))
         require(status == 200, reply)
@@ -46,20 +65,35 @@ def pay_in_place_of_a_ghost(site, imaged, sound, *, restarts=0, more=0):
     return service
 
 
+def shown(service, id):
+    status, _ = service.call(FIVE[4], f"/v1/payments/{id}")
+    return status in (200, 404) and status
+
+
+def expect_only_the_real_payment(service):
+    answers = [within(LONG, partial(shown, service, id)) for id in ("ghost", "real")]
+    expect(answers == [404, 200], "the second payment alone", answers)
+
+
 @pytest.mark.parametrize("more", [0, 5])
 def test_a_replica_shows_only_the_payment_that_was_released(isolated_site, more):
-    def shown(id):
-        def answer():
-            status, _ = service.call(FIVE[4], f"/v1/payments/{id}")
-            return status in (200, 404) and status
-
-        return within(LONG, answer)
-
     service = pay_in_place_of_a_ghost(isolated_site, FIVE[:4], FIVE[4:], more=more)
-    answers = shown("ghost"), shown("real")
-    expect(answers == (404, 200), "the second payment alone", answers)
+    expect_only_the_real_payment(service)
     service.pay(1)
     expect(service.opens(), "five current replicas", service.status(FIVE[4]))
+
+
+def test_a_ghost_of_a_later_term_may_stop_payments_but_is_never_shown(isolated_site):
+    """Its replica's log outranks the images', so it can win an election. The others stop it."""
+    service = pay_in_place_of_a_ghost(isolated_site, FIVE[:4], FIVE[4:], restarts=1)
+
+    def is_stopped():
+        return any("all that the keepers hold" in alarm for alarm in service.alarms())
+
+    seen = within(LONG, lambda: shown(service, "ghost") or is_stopped())
+    expect(seen in (404, True), "no such payment, or an alarm", seen)
+    expect_nothing_lost(service, service.recover())
+    expect_only_the_real_payment(service)
 
 
 @pytest.mark.parametrize("restarts", [0, 1])

@@ -16,3 +16,15 @@ Four of five replicas were put back from images of a quiet ledger. They reopened
 **Cost.** None.
 
 **Tests.** `field/keepers/test_later_terms.py`.
+
+## The same without a restart
+
+CI failed `test_a_replica_shows_only_the_payment_that_was_released` once, and left no message. Twelve starved runs passed, but either of two aimed changes fails it.
+
+| an election on a busy machine | what follows |
+| --- | --- |
+| leaves the fifth replica's log in a later term than the images reach | It returns while it runs, deposes their leader, and can win. The alarm above stops payments until a recovery, which loses nothing. |
+| makes the fifth replica the leader | It was cut off from the replicas but not from the keepers, so it releases the "ghost" after all, and the images rightly take no payment. |
+
+Both are right answers to another scene. The test now cuts that replica off from the keepers too, and restarts the images until they have the same leader in the same term,
+or a later term. The first scene has a test of its own, `a_ghost_of_a_later_term_may_stop_payments_but_is_never_shown`.
