@@ -47,7 +47,7 @@ def test_an_old_mirror_that_once_began_from_a_snapshot_lists_its_later_payments(
         service.pay(40, "early")
         await_mirror(service)
         if has_gap:
-            without_the_mirror(service, 3000, budget=None)
+            without_the_mirror(service, 3000)
         service.pay(10)
         after = service.seqno
         service.pay(40)

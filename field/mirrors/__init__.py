@@ -1,1 +1,1 @@
-"""A mirror answers only from the true history, and its copy serves a recovery."""
+"""A mirror answers only from the true history."""

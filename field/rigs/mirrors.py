@@ -1,9 +1,7 @@
-"""Services with mirrors, and the disasters that leave only those."""
+"""Services with mirrors."""
 
 from rigs.operators import await_evidence
-from rigs.service import LONG, THREE, empty, expect, require, within
-
-NO_ROOM = "1B"
+from rigs.service import LONG, THREE, empty, require, within
 
 
 def mirrored(site, **settings):
@@ -15,7 +13,7 @@ def shown(service):
 
 
 def await_mirror(service):
-    """Until it shows every payment, and has synced them: it answers ahead of a slow disk."""
+    """Until it shows every payment, and has synced them if it is of an earlier release."""
     require(within(LONG, lambda: shown(service) == service.paid), "the mirror lags")
     require(within(LONG, lambda: not service.status("mirror1").get("unsynced")), "its disk lags")
 
@@ -27,7 +25,7 @@ def await_saved(service, seqno):
     require(within(LONG, has_saved), "the mirror saved no snapshot")
 
 
-def await_whole(service, name="mirror1"):
+def await_whole(service, name):
     """Until its disk has a state, and all the history that it is meant to keep."""
 
     def is_whole():
@@ -36,16 +34,9 @@ def await_whole(service, name="mirror1"):
     require(within(LONG, is_whole), service.status(name))
 
 
-def set_budget(service, name, budget):
-    settings = service.node(name) / "node.toml"
-    settings.write_text(f'disk_budget = "{budget}"\n{settings.read_text()}')
-
-
-def without_the_mirror(service, payments, budget=NO_ROOM):
-    """It comes back from a snapshot after these payments. It fills the gap if it has room."""
+def without_the_mirror(service, payments):
+    """It comes back from a snapshot after these payments."""
     service.stop("mirror1")
-    if budget:
-        set_budget(service, "mirror1", budget)
     before = service.seqno
     service.pay(payments)
     await_evidence(service, *THREE)
@@ -53,35 +44,11 @@ def without_the_mirror(service, payments, budget=NO_ROOM):
     await_mirror(service)
     await_saved(service, before + 1)
 
-    def has_gap():
-        """A replica may offer an older snapshot. The gap then opens only as the mirror trims."""
-        names = (it.name.split("-") for it in service.data("mirror1").glob("ledger/*.segment"))
-        sealed = (map(int, name[:2]) for name in names if name[1] != "open")
-        return not any(first <= before + 1 <= last for first, last in sealed)
-
-    require(budget != NO_ROOM or within(LONG, has_gap), "the mirror has no gap")
-
 
 def lose_replicas(service):
     service.kill(*THREE)
     for name in THREE:
         empty(service.data(name))
-
-
-def expect_all_kept(service):
-    service.start(*THREE)
-    recovery = service.recover_as_advised()
-    expect(recovery.ok, "a recovery", recovery)
-    kept = service.ask("/v1/accounts/B", seconds=LONG)[1].get("balance")
-    expect(kept == service.paid, f"{service.paid} payments", kept)
-    return recovery
-
-
-def expect_all_readable(service):
-    recovery = expect_all_kept(service)
-    expect("history_incomplete" not in str(recovery.json), "no hole", recovery.json["warnings"])
-    readable = service.payments_from(1, LONG)
-    expect(readable == (service.paid, 200), "all of the history", readable)
 
 
 def rot(segment):

@@ -1,49 +1,64 @@
-"""All that a mirror of 0.4.0 stored is still there for a recovery, and for `kedge lost`.
-
-The service has no keepers yet, so its replicas run 0.5.0 at the latest.
-"""
+"""The ledger of an earlier release's mirror stays, for a last resort and for `kedge lost`."""
 
 import shutil
 
 import pytest
 
-from rigs.images import copies
-from rigs.losses import give_the_certificate, lost, lost_after
-from rigs.mirror_rollbacks import pay_what_is_rolled_back, with_an_archive
-from rigs.mirrors import await_mirror, await_whole, expect_all_readable, lose_replicas, mirrored
+from rigs.losses import give_the_certificate, lost
+from rigs.mirrors import await_mirror, lose_replicas, mirrored
 from rigs.operators import await_evidence
-from rigs.service import LONG, THREE, expect, release, require, within
+from rigs.service import LONG, THREE, empty, expect, release, require, within
 
 
-@pytest.mark.parametrize("upgraded", ["in the disaster", "before the replicas", "with them"])
-def test_an_upgraded_mirror_alone_brings_back_all_that_it_held(site, upgraded):
-    with release("0.4.0"):
-        service = mirrored(site)
+def ledger_on(data):
+    folders = "ledger", "snapshots", "set-aside"
+    files = (path for folder in folders for path in (data / folder).rglob("*") if path.is_file())
+    return {path: path.read_bytes() for path in files}
+
+
+def has_alarm(service):
+    return "earlier release" in str(service.status("mirror1").get("alarms"))
+
+
+@pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+def test_an_old_mirrors_disk_alone_brings_back_all_that_it_held(site, version):
+    with release(version):
+        service = mirrored(site, **({"without_keepers": True} if version == "0.5.0" else {}))
+        service.settings.pop("without_keepers", None)
         for _ in range(7):
             service.pay(500)
             await_mirror(service)
         await_evidence(service, *THREE)
-    data = service.data("mirror1")
-    require(within(LONG, (data / "known").exists), "it has noted nothing")
-    service.stop("mirror1")
-    if upgraded == "in the disaster":
-        lose_replicas(service)
-        service.start("mirror1")
-    else:
-        service.start("mirror1")
-        service.pay(1500)
+        # The loss is dated before the last block, and no page may begin beyond it.
+        service.pay(1)
         await_mirror(service)
-        if upgraded == "with them":
-            service.stop(*THREE)
-            with release("0.5.0"):
-                service.start(*THREE)
-            service.pay(1500)
-            await_whole(service)
-            is_clear = within(LONG, lambda: not any(data.glob("set-aside/*")) and lost(data)[0].ok)
-            expect(is_clear, "sealed segments in the old log's place", list(data.glob("*/*")))
-        lose_replicas(service)
+    data = service.data("mirror1")
+    service.stop("mirror1")
+    lose_replicas(service)
+    before = ledger_on(data)
+    service.start("mirror1")
+    expect(within(LONG, lambda: has_alarm(service)), "an alarm", service.status("mirror1"))
+    service.stop("mirror1")
+
+    shutil.copytree(data, service.data("replica1"), dirs_exist_ok=True)
     service.lose_keepers()
-    expect_all_readable(service)
+    service.start(*THREE)
+    expect((recovery := service.recover_as_advised()).ok, "a recovery", recovery)
+    kept = service.ask("/v1/accounts/B", seconds=LONG)[1].get("balance")
+    expect(kept == service.paid, f"{service.paid} payments", kept)
+    expect("history_incomplete" not in str(recovery.json), "no hole", recovery.json["warnings"])
+    readable = service.payments_from(1, LONG)
+    expect(readable == (service.paid, 200), "all of the history", readable)
+
+    give_the_certificate(service, "mirror1")
+    service.pay(1500)
+    await_mirror(service)
+    service.stop("mirror1")
+    assert ledger_on(data) == before
+    empty(data)
+    service.start("mirror1")
+    await_mirror(service)
+    assert not has_alarm(service)
 
 
 def test_an_upgraded_mirror_still_lists_what_a_recovery_lost(site):
@@ -67,24 +82,7 @@ def test_an_upgraded_mirror_still_lists_what_a_recovery_lost(site):
     service.start("mirror1")
     service.paid = 100
     service.pay(3000)
-    await_whole(service)
-    is_listed = within(LONG, lambda: lost(data)[0].ok and lost(data)[1] == 1500)
-    expect(is_listed, "the 1,500 payments", lost(data)[0])
-
-
-def test_an_upgraded_mirror_keeps_what_a_rollback_took_while_it_was_down(site):
-    with release("0.4.0"):
-        service, archive = with_an_archive(site)
-        data, before = service.data("mirror1"), service.seqno
-        roll_back = pay_what_is_rolled_back(site, service, archive, 510)
-        service.stop("mirror1")
-    with release("0.5.0"):
-        roll_back()
-    service.pay(3000)
-    service.start("mirror1")
-    await_whole(service)
-    expect(within(LONG, lambda: lost(data)[0].names("forked")), "a fork", lost(data)[0])
-    service.stop("mirror1")
-    assert copies(data, "only-here") >= 510
-    rows = lost_after(data, before)[0].json["transactions"]
-    assert sum(row.get("reference") == "only-here" for row in rows) == 510
+    await_mirror(service)
+    done, listed = lost(data)
+    expect(listed == 1500, "the 1,500 payments", done)
+    expect(not done.ok and done.names("--after"), "no claim that they are all", done)

@@ -1,24 +1,20 @@
 //! The stream of commits that a replica gives out. Consensus does not know who follows it.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kedge_books::{Directory, FullTerms, Past, Principal, Signer, State};
+use kedge_books::{Block, Directory, FullTerms, Past, Principal, Signer, State};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
-use kedge_store::{Entry, FileSource, Head, Manifest};
-use kedge_trust::{Checkpoint, Evidence, Fingerprint, Receipt, Seqno};
+use kedge_store::Entry;
+use kedge_trust::{Checkpoint, Fingerprint, Receipt, Seqno};
 
 use crate::query::{Answer, Query};
 
 /// Follows one engine's commits, and serves them to mirrors. No method may hold consensus up.
 #[async_trait]
 pub trait Subscriber: Send + Sync {
-    /// Takes the head of the segment with whose first entry the commits begin.
-    fn begins(&self, head: &Head);
-
     /// Takes each committed entry, in order.
     fn committed(&self, entry: &Entry);
 
@@ -59,19 +55,9 @@ pub trait Source: Send + Sync {
     /// A piece of balances of one of this replica's snapshots.
     async fn balances_at(&self, past: Arc<Past>, chunk: u32) -> Option<Bytes>;
 
-    /// Some entries of the segment that holds `seqno`, from those that lead up to its block, with
-    /// that segment's head. May block. Called only for entries from before the replica started.
-    fn entries_from(&self, seqno: Seqno) -> Option<(Head, Vec<Entry>)>;
-
-    /// The manifest that `evidence` names, once its segment is sealed here. May block.
-    fn manifest(&self, evidence: &Evidence) -> Option<Manifest>;
-
-    /// The replica's disk, for its sealed segments.
-    fn files(&self) -> Arc<dyn FileSource>;
-
-    /// The newest stretch of the ledger that the archive holds without a gap, which may be empty.
-    /// `None` if there is no archive.
-    fn archived(&self) -> Option<RangeInclusive<Seqno>>;
+    /// Some blocks of transactions, from the one that holds `seqno`. May block. Called only for those
+    /// from before the replica started.
+    fn blocks_from(&self, seqno: Seqno) -> Option<Vec<Block>>;
 
     /// A commit point that covers every transaction acknowledged before this call.
     async fn confirm(&self) -> Result<Checkpoint, Refusal>;

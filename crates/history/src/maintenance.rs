@@ -143,7 +143,7 @@ impl Maintenance {
 
     /// The workers, each of which must be stepped on its own.
     pub fn workers(&self, history: &History) -> Vec<Box<dyn Worker>> {
-        let mut workers = vec![self.disk_worker()];
+        let mut workers: Vec<Box<dyn Worker>> = vec![Box::new(disk::DiskWorker::new(self))];
         if let Some(archive) = history.archive() {
             let guarded = recognise::GuardedArchive::new(self, archive);
             if !history.chain().is_drill() {
@@ -159,20 +159,6 @@ impl Maintenance {
             workers.push(Box::new(forwarding::Forwarder::new(self, archive)));
         }
         workers
-    }
-
-    /// The one of those that keeps the disk's segments.
-    pub fn disk_worker(&self) -> Box<dyn Worker> {
-        Box::new(disk::DiskWorker::new(self))
-    }
-
-    /// For a node that holds only part of the history: `seqnos` are neither fetched, scrubbed nor
-    /// missed, so it may delete their files.
-    pub fn forgo(&self, seqnos: Seqnos) {
-        let mut state = self.state.lock();
-        seqnos.runs().for_each(|run| state.remove_local(run, 0));
-        state.disk.damaged -= &seqnos;
-        state.forgone = seqnos;
     }
 
     /// The worker that makes `index`. It lets go of the disk with the others.

@@ -170,12 +170,6 @@ impl History {
         }
     }
 
-    /// Whether `name` is proved to be one of this history's sealed segments.
-    pub fn has_sealed(&self, name: kedge_store::SegmentName) -> bool {
-        let own = self.reader().segment(&self.sealed_top(), name.first());
-        own.is_ok_and(|own| own.name() == name)
-    }
-
     /// The last transaction in this view.
     pub fn seqno(&self) -> Seqno {
         self.open.seqno()

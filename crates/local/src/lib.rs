@@ -64,9 +64,4 @@ pub trait Owner: Send + Sync {
 
     /// Refuses a chain that omits an identity which this node saw open.
     fn check_descent(&self, chain: &Chain) -> Result<(), Refusal>;
-
-    /// Whether it wants a copy of the state with each snapshot, if the ledger lists mirrors.
-    fn seeds_mirrors(&self) -> bool {
-        true
-    }
 }

@@ -18,7 +18,7 @@ use kedge_store::{
 use kedge_trust::{Checkpoint, Epoch, Fingerprint, Link, Seqno};
 
 pub use self::alarms::Alarms;
-pub use self::awaiting::{await_comparison, is_compared, note_all_compared, note_uncompared};
+pub use self::awaiting::{await_comparison, note_uncompared};
 pub use self::listing::{Kept, Listing, Log, goes_on_from};
 use self::listing::{known_on, line_from};
 

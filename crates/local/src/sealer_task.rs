@@ -154,12 +154,6 @@ pub struct Surroundings {
     pub divergence: watch::Sender<Option<String>>,
 }
 
-impl Surroundings {
-    fn keep(&self, sealer: &mut Sealer) -> Option<Arc<Past>> {
-        self.owner.seeds_mirrors().then(|| sealer.keep())?
-    }
-}
-
 pub struct SealerTask {
     around: Surroundings,
     sealer: Sealer,
@@ -189,7 +183,7 @@ impl SealerTask {
             unattested: Vec::new(),
             unpublished: None,
             snapshot,
-            past: snapshot.and_then(|_| around.keep(&mut sealer)),
+            past: snapshot.and_then(|_| sealer.keep()),
             vetted: Vetted::default(),
             wanted: watch::Sender::default(),
         });
@@ -426,7 +420,7 @@ impl SealerTask {
             evidence: cut.evidence,
             recorded: None,
             staged,
-            past: self.around.keep(&mut self.sealer),
+            past: self.sealer.keep(),
         });
         if self.waiting.len() > WAITING_CUTS {
             self.waiting.pop_front();

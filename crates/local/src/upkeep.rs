@@ -117,12 +117,6 @@ impl Upkeep {
         tokio::join!(biased; working, ids, self.watch_the_log());
     }
 
-    /// [`Self::run`] for a node that holds only the ledger's newest part, and so makes nothing from it.
-    pub async fn run_on_segments(&self) {
-        let working = self.work(self.maintenance.disk_worker());
-        tokio::join!(biased; working, self.watch_the_log());
-    }
-
     /// Takes in who the peers are and what they hold, and returns when that is next due.
     pub async fn hear(&self, peers: Vec<Peer>, leader: Option<ReplicaId>, clock: Time) {
         self.maintenance.note_time(clock);

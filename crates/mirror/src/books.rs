@@ -19,9 +19,8 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::Mirror;
 use super::known::{NOTED_STEPS, is_whole};
-use super::ledger::Keeping;
 use super::pieces::{HeldSnapshot, Stock, proven_evidence};
-use super::relay::{Logged, RUN_BYTES, Run, Span};
+use super::relay::{RUN_BYTES, Run, Span};
 use super::roots::Roots;
 use super::rounds::Setback;
 
@@ -116,7 +115,6 @@ impl Mirror {
     pub(super) async fn keep_books(
         self: &Arc<Self>,
         executor: Arc<RwLock<Executor>>,
-        keeping: &Arc<Keeping>,
         mut epoch: Option<Epoch>,
     ) -> Result<Infallible, Setback> {
         let mut relay = self.follower.relay.subscribe();
@@ -148,14 +146,9 @@ impl Mirror {
             // A snapshot can wait until the mirror has caught up.
             let live = Span::last(last) == end
                 || self.swarm.stock.oldest().is_none() && self.is_rejoining();
-            let (mirror, books, kept) = (self.clone(), executor.clone(), keeping.clone());
-            let execute = move || mirror.execute((&books, &kept), &runs, live, own);
+            let (mirror, books) = (self.clone(), executor.clone());
+            let execute = move || mirror.execute(&books, &runs, live, own);
             let executed = offload(execute).await?;
-            let (tip, directory) = {
-                let books = executor.read();
-                (books.tip(), books.state().directory().clone())
-            };
-            keeping.until_kept(tip, &directory).await;
             cuts.extend(executed.cuts);
             cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
             if own.is_none() && executed.own.is_some() {
@@ -168,7 +161,7 @@ impl Mirror {
     /// Executes the blocks of `runs` that are new. Takes no cuts unless `is_live`.
     fn execute(
         &self,
-        (executor, keeping): (&RwLock<Executor>, &Keeping),
+        executor: &RwLock<Executor>,
         runs: &[Run],
         is_live: bool,
         own: Option<OwnDirectory>,
@@ -193,18 +186,14 @@ impl Mirror {
             }
             self.mirror_status.lock().checkpoint = Some(opened.checkpoint);
             let stock = is_live.then_some(&self.swarm.stock);
-            for Logged { place, block } in new {
-                let start = (place.head.as_ref())
-                    .and_then(|head| keeping.start_at(head, executor.read().state()));
+            for block in new {
                 replay(executor, block, stock, &mut executed.cuts)?;
                 self.note_root(&executor.read());
-                // Only now is it known that the run is of the books' own history.
-                keeping.pass(start, opened.archived.clone());
             }
             if executed.own.is_none() {
                 executed.own = new
                     .last()
-                    .and_then(|last| OwnDirectory::after(&last.block, anchor));
+                    .and_then(|last| OwnDirectory::after(last, anchor));
             }
         }
         Ok(executed)

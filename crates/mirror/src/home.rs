@@ -2,9 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use kedge_api::Claims;
 use kedge_books::{Executor, Member};
+use kedge_local::lost;
+use kedge_store::{Disk, InFile, LEDGER, SET_ASIDE, remove_partial_files};
 use kedge_tasks::{offload, watch};
 use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;
@@ -12,7 +15,6 @@ use tokio_util::sync::CancellationToken;
 use super::Setup;
 use super::contacts::Contacts;
 use super::known::Known;
-use super::ledger::Store;
 use super::wire::Meter;
 
 /// Machines remembered from recoveries' calls.
@@ -26,7 +28,10 @@ pub(super) struct Home {
     pub books: Mutex<Option<Arc<RwLock<Executor>>>>,
     /// Held while a run is executed, so that an identity ends between two runs.
     pub executing: Mutex<()>,
-    pub store: Store,
+    /// The alarm, if the disk holds a ledger that an earlier release kept. No snapshot is saved beside it.
+    pub old_ledger: Option<String>,
+    /// Whether the service's history has ever lacked what this process executed.
+    pub was_contradicted: AtomicBool,
     /// Cancelled when the process stops.
     pub stopping: CancellationToken,
     pub claims: Claims,
@@ -48,7 +53,8 @@ impl Home {
             known: watch::Sender::new(Known::read(&**disk)),
             books: Mutex::default(),
             executing: Mutex::default(),
-            store: Store::new(disk.clone()),
+            old_ledger: old_ledger_on(&**disk),
+            was_contradicted: false.into(),
             stopping: CancellationToken::new(),
             claims: Claims::default(),
             named: Mutex::default(),
@@ -74,4 +80,31 @@ impl Home {
             offload(move || now.write(&*home.setup.disk)).await;
         }
     }
+}
+
+/// Such a ledger may be the only copy of some payments, so it stays until a person deletes it. Blocks.
+fn old_ledger_on(disk: &dyn Disk) -> Option<String> {
+    let look = || {
+        for folder in [LEDGER, SET_ASIDE] {
+            if !disk.list_after(folder, "", 1).in_file(folder)?.is_empty() {
+                // Nothing compares it with the service's history from now on.
+                return lost::note_uncompared(disk).map(|()| true);
+            }
+        }
+        Ok(false)
+    };
+    let alarm = match look() {
+        Ok(false) => {
+            let _ = remove_partial_files(disk).inspect_err(|error| tracing::warn!("{error}"));
+            return None;
+        }
+        Ok(true) => "this mirror's disk holds a ledger that an earlier release kept. The mirror \
+            neither uses nor deletes it, and saves no snapshot beside it. Once the service has \
+            keepers, and no bank needs `kedge lost` of this disk, stop the mirror and empty its data \
+            directory"
+            .into(),
+        Err(error) => format!("this mirror saves no snapshot until it is restarted: {error}"),
+    };
+    tracing::error!("alarm: {alarm}");
+    Some(alarm)
 }

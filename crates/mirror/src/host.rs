@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Directory, Member, Principal};
+use kedge_books::{Directory, Member};
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::Refusal;
 use kedge_trust::{Fingerprint, Seqno};
@@ -150,15 +150,6 @@ impl Mirror {
         peer.ok_or(io::ErrorKind::PermissionDenied.into())
     }
 
-    /// The disk may have what follows a revocation sooner than the books, so that is awaited too.
-    fn still_admits(&self, key: &Fingerprint) -> bool {
-        let revocation = self.follower.relay.borrow().revocation;
-        self.books
-            .applied()
-            .is_some_and(|it| it.seqno >= revocation)
-            && matches!(self.holder(key), Ok(Some(Principal::Mirror(_))))
-    }
-
     /// Serves a stream from the holder of `key` for as long as that is an admitted mirror.
     pub(super) async fn host(
         self: &Arc<Self>,
@@ -199,12 +190,6 @@ impl Mirror {
                 let (reader, writer) = wire::split(stream, self.home.meter.clone());
                 let serving = pieces::serve(reader, writer, &self.swarm.stock, &Ungated);
                 self.piece_slots.serve(peer, PIECE_SLOTS, serving).await
-            }
-            StreamPurpose::Segments { .. } => {
-                let (mirror, key) = (self.clone(), peer.key);
-                let is_admitted = move || mirror.still_admits(&key);
-                let files = (self.home.setup.disk.clone() as _, self.home.meter.clone());
-                self.donor.serve((peer, stream), files, is_admitted).await
             }
             StreamPurpose::Feed { after, .. } => {
                 self.feed(peer, after, wire::split(stream, self.home.meter.clone()).1)

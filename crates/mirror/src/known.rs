@@ -1,6 +1,6 @@
 //! What a mirror last knew of the service, for when it has no books and no replica answers.
 //!
-//! A mirror that restarts in a disaster must still know its operators, to give them its log, and
+//! A mirror that restarts in a disaster must still know its operators, to answer their recovery, and
 //! must still tell banks where the service has gone.
 
 use std::collections::BTreeMap;

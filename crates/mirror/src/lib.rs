@@ -3,8 +3,8 @@
 //! A mirror lives in [`rounds`]: it is introduced to the fleet, fetches a snapshot from the swarm
 //! ([`pieces`]), and follows the ledger from there through the relay tree ([`relay`]). Meanwhile it
 //! serves both to its peers ([`host`]) and answers reads ([`reads`]). [`MirrorNode`] starts it again
-//! under each new identity, in the same [`home`]: it keeps its books and, unless the service has
-//! keepers, the [`ledger`] that it gives to a recovery ([`source`]). The replicas' side is the [`Seeder`].
+//! under each new identity, in the same [`home`], which keeps its books. Its disk is only a cache. A last
+//! resort asks it what it has seen ([`witness`]). The replicas' side is the [`Seeder`].
 //!
 //! Invariants:
 //! - State comes only from pieces under evidence that the anchor signed, and from blocks that the
@@ -20,7 +20,6 @@ mod contacts;
 mod home;
 mod host;
 mod known;
-mod ledger;
 mod lookout;
 mod node;
 mod packing;
@@ -33,13 +32,12 @@ mod roots;
 mod rounds;
 mod seeder;
 mod seen;
-mod segments;
 mod slots;
-mod source;
 #[cfg(test)]
 mod tests;
 mod uplink;
 pub mod wire;
+mod witness;
 
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
@@ -57,14 +55,12 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub use chance::seed_thread;
-pub use ledger::DEFAULT_DISK_BUDGET;
 pub use node::MirrorNode;
 pub use seeder::Seeder;
 
 use self::books::MirrorState;
 use self::home::Home;
 use self::host::Fleet;
-use self::ledger::Keeping;
 use self::pieces::{Cache, Stock, Swarm};
 use self::relay::{Follower, Relay};
 use self::roots::{Point, Roots};
@@ -81,8 +77,6 @@ pub struct Setup {
     pub network: Arc<dyn Network>,
     /// The data directory.
     pub disk: Arc<dyn Disk>,
-    /// The most bytes of sealed segments to keep there.
-    pub disk_budget: u64,
     /// The folder of its key, which outlasts an emptied data directory.
     pub key_folder: Arc<dyn Disk>,
     /// Whom to ask for an introduction: replicas, and perhaps some mirrors.
@@ -100,10 +94,6 @@ struct Mirror {
     swarm: Swarm,
     follower: Follower,
     books: MirrorState,
-    /// This round's work on the disk's ledger.
-    keeping: Mutex<Weak<Keeping>>,
-    /// Whether the certificate names keepers.
-    began_with_keepers: bool,
     /// Ends the round, since the service's history lacks what the books hold.
     contradicted: Notify,
     /// Set if the mirror came to this identity by following a recovery.
@@ -117,7 +107,6 @@ struct Mirror {
     feed_slots: StreamSlots,
     piece_slots: StreamSlots,
     call_slots: StreamSlots,
-    donor: segments::Donor,
     mirror_status: Mutex<MirrorStatus>,
     stopped: CancellationToken,
 }
@@ -197,17 +186,14 @@ impl Mirror {
                     parent: Mutex::default(),
                     receipts: Mutex::default(),
                 },
-                began_with_keepers: !anchor.keeper_urls().is_empty(),
                 swarm: Swarm {
                     network,
                     anchor,
                     stock: Stock::default(),
-                    cache: Cache::new(disk),
+                    cache: Cache::new(disk, home.old_ledger.is_none()),
                 },
                 books: MirrorState::default(),
-                keeping: Mutex::default(),
                 contradicted: Notify::new(),
-                donor: Default::default(),
                 rejoining,
                 home,
                 confirmation,

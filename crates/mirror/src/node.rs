@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,7 +10,7 @@ use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
 use kedge_books::{Precondition, Principal, Request};
 use kedge_node_follow::{Search, unless_announcement, unless_inquiry};
 use kedge_peer::Stream;
-use kedge_protocol::{AnchorFile, Call, FileCall, Refusal, Reply};
+use kedge_protocol::{AnchorFile, Refusal};
 use kedge_tasks::watch;
 use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};
 use parking_lot::Mutex;
@@ -20,10 +19,7 @@ use tokio::time::timeout;
 use super::anchor_file::Watched;
 use super::home::Home;
 use super::host::EARLY;
-use super::ledger::Keeping;
 use super::{Mirror, Setup, wire};
-
-const LAST_SYNC_WITHIN: Duration = Duration::from_secs(10);
 
 /// A node's mirror, under the newest identity that it has followed to or been given.
 pub struct MirrorNode {
@@ -60,20 +56,6 @@ impl MirrorNode {
         self.mirror().stop();
     }
 
-    /// [`Self::stop`], and then syncs its log, unless the disk hangs.
-    pub async fn shut_down(&self) {
-        self.stop();
-        let sync = Keeping::until_closed(&self.home.store);
-        if timeout(LAST_SYNC_WITHIN, sync).await.is_err() {
-            tracing::warn!("stopping before the log is synced, since the disk is slow");
-        }
-    }
-
-    /// Answers a call for files on the caller's thread: see [`kedge_peer::Network::call_in_place`].
-    pub fn answer_in_place(&self, caller: Fingerprint, call: FileCall) -> Reply {
-        self.mirror().answer_recovery(caller, Call::Files(call))
-    }
-
     pub(super) fn mirror(&self) -> Arc<Mirror> {
         self.mirror.borrow().clone()
     }
@@ -91,8 +73,7 @@ impl MirrorNode {
 
     async fn serve(&self, key: Fingerprint, mut stream: Stream) -> io::Result<()> {
         let mut mirror = self.mirror();
-        if mirror.log_reader(&key).is_some()
-            && !matches!(mirror.holder(&key), Ok(Some(Principal::Mirror(_))))
+        if mirror.is_trusted(&key) && !matches!(mirror.holder(&key), Ok(Some(Principal::Mirror(_))))
         {
             return mirror.serve_recovery(key, stream).await;
         }
@@ -101,7 +82,7 @@ impl MirrorNode {
             // It is no mirror that calls, so it may be an operator.
             Err(error) => {
                 if !self.has_directory() {
-                    mirror.say_if_blank(stream).await;
+                    mirror.say_blank(stream).await;
                 }
                 return Err(error);
             }
@@ -204,7 +185,7 @@ impl Service for MirrorNode {
             .and_then(|fleet| fleet.admitted(key));
         match peer {
             Some(peer) => PeerKind::Mirror(peer.name),
-            None if mirror.log_reader(key).is_some() => PeerKind::Trusted,
+            None if mirror.is_trusted(key) => PeerKind::Trusted,
             None => PeerKind::Unknown,
         }
     }

@@ -1,6 +1,6 @@
 //! Answering callers: linearizable reads, and how the mirror stands.
 //!
-//! Accounts and channels are read from the mirror's own books. It keeps little history and cannot sign,
+//! Accounts and channels are read from the mirror's own books. It keeps no history and cannot sign,
 //! so it passes reads of history to a replica.
 
 use std::future::ready;
@@ -36,9 +36,9 @@ const CONFIRMATION_GAP: Duration = Duration::from_micros(20);
 /// A failed confirmation may have cost the replicas several handshakes.
 const AFTER_REFUSAL: Duration = Duration::from_millis(250);
 
-pub(super) const ROLLED_BACK: &str = "the service lacks committed transactions that this mirror \
-    executed, so its disks were rolled back. The mirror answers no read from those transactions. Keep \
-    its data directory, and have every bank reconcile";
+const ROLLED_BACK: &str = "the service lacks committed transactions that this mirror \
+    executed, so its disks were rolled back. The mirror answers no read from those transactions. Have \
+    every bank reconcile";
 
 /// One confirmation, for every read that was waiting when it began.
 pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Point, Refusal> {
@@ -147,9 +147,11 @@ impl Mirror {
         }
     }
 
-    /// Raises the alarm, and has the books fetched again. The log stays, since a recovery may need it.
+    /// Raises the alarm, and has the books fetched again.
     fn has_lost_history(&self) -> Refusal {
-        self.home.store.alarm(ROLLED_BACK.into());
+        if !self.home.was_contradicted.swap(true, Ordering::Relaxed) {
+            tracing::error!("alarm: {ROLLED_BACK}");
+        }
         self.mirror_status.lock().current = false;
         self.contradicted.notify_waiters();
         Refusal::catching_up(ROLLED_BACK)
@@ -233,9 +235,6 @@ impl Mirror {
             }
             None => {}
         }
-        let keeping = self.keeping.lock().upgrade();
-        status.unsynced = (keeping.as_ref()).map_or(0, |it| it.unsynced_through(status.commit));
-        status.history_complete = keeping.is_some_and(|it| it.is_whole());
         let served = self.home.meter.served();
         (status.snapshot_bytes_served, status.bytes_served) = (served.snapshot_bytes, served.bytes);
         let mirror_status = self.mirror_status.lock();
@@ -246,9 +245,14 @@ impl Mirror {
             .open_since
             .and_then(|since| since.duration_since(UNIX_EPOCH).ok());
         status.open_since = since.map(|since| since.as_secs_f64());
+        let was_contradicted = self.home.was_contradicted.load(Ordering::Relaxed);
+        status.alarms = mirror_status.alarms.clone();
+        status
+            .alarms
+            .extend(was_contradicted.then(|| ROLLED_BACK.into()));
+        status.alarms.extend(self.home.old_ledger.clone());
         Status {
             message: mirror_status.message.clone(),
-            alarms: [mirror_status.alarms.clone(), self.home.store.alarms()].concat(),
             ..status
         }
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Directory, Executor, Member, State};
+use kedge_books::{Executor, Member, State};
 use kedge_protocol::Refusal;
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Receipt, Seqno};
@@ -17,7 +17,6 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Mirror;
 use super::backoff::Backoff;
 use super::host::Fleet;
-use super::ledger::Keeping;
 use super::pieces::{Fetched, HeldSnapshot, Unavailable};
 use super::position::Position;
 use super::relay::{Backlog, Gone};
@@ -25,7 +24,7 @@ use super::wire::Introduction;
 
 const LONGEST_GRACE: Duration = Duration::from_secs(8);
 const ALARMS_KEPT: usize = 16;
-/// How often a mirror that keeps no ledger saves its newest snapshot.
+/// How often a mirror saves its newest snapshot.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// How far before a recovery's end a mirror's feed begins, unless its books end sooner. Mirrors stop
@@ -155,9 +154,8 @@ impl Mirror {
             .stock
             .newest()
             .and_then(|newest| Receipt::from_bytes(&newest.offer().receipt).ok());
-        let (keeping, _until_the_round_ends) = Keeping::spawn(self);
         tokio::select! {
-            ended = self.keep_books(books, &keeping, receipt.map(|receipt| receipt.epoch())) => ended,
+            ended = self.keep_books(books, receipt.map(|receipt| receipt.epoch())) => ended,
             _gone = following => Err(Setback::Behind),
             () = self.contradicted.notified() => Err(Setback::RolledBack),
         }
@@ -303,17 +301,12 @@ impl Mirror {
         }))
     }
 
-    /// Spares a restart the fetch, where no ledger saves snapshots.
+    /// Spares a restart the fetch.
     async fn keep_saving(&self) {
         let mut saved = None;
         loop {
             sleep(LOOK_EVERY).await;
-            let is_cache = (self.books.applied()).is_some_and(|it| self.has_keepers(&it.directory));
-            let newest = self
-                .swarm
-                .stock
-                .newest()
-                .filter(|it| is_cache && it.is_complete());
+            let newest = self.swarm.stock.newest().filter(|it| it.is_complete());
             if let Some(newest) = newest.filter(|it| Some(it.digest()) != saved) {
                 let digest = newest.digest();
                 if self.swarm.cache.save(newest).await {
@@ -322,10 +315,5 @@ impl Mirror {
                 }
             }
         }
-    }
-
-    pub(super) fn has_keepers(&self, directory: &Directory) -> bool {
-        let identity = self.swarm.anchor.fingerprint();
-        self.began_with_keepers || directory.keeper_list(&identity).is_some()
     }
 }

@@ -10,7 +10,6 @@ use kedge_trust::{Anchor, Checkpoint, Fingerprint, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::Mirror;
-use super::ledger::signed_commit;
 
 const NOTE: &str = "seen";
 
@@ -22,9 +21,6 @@ pub(super) struct Seen {
 
 impl Seen {
     /// What was noted under `anchor`. Under any other, a person has decided since.
-    ///
-    /// The note lags the log by seconds. A recovery from this mirror's snapshot can prove only what
-    /// follows that, so the log's end counts too.
     pub fn read(disk: &dyn Disk, anchor: &Anchor) -> Self {
         let noted = read_note::<(Fingerprint, Self)>(disk, NOTE);
         let noted = noted
@@ -32,12 +28,7 @@ impl Seen {
             .ok()
             .flatten();
         let noted = noted.filter(|(under, _)| *under == anchor.fingerprint());
-        let mut seen = noted.map(|(_, seen)| seen).unwrap_or_default();
-        let logged = signed_commit(disk).inspect_err(|error| tracing::warn!("{error}"));
-        let logged = logged.ok().flatten();
-        let logged = logged.and_then(|signed| Checkpoint::verify(&signed, anchor).ok());
-        seen.checkpoint = seen.checkpoint.max(logged);
-        seen
+        noted.map(|(_, seen)| seen).unwrap_or_default()
     }
 
     pub async fn write(self, disk: Arc<dyn Disk>, identity: Fingerprint) {

@@ -173,19 +173,6 @@ impl Uplink {
         }
     }
 
-    /// What one of `replicas` gives as the manifest in `evidence`.
-    pub async fn manifest(
-        &self,
-        replicas: &[Member],
-        evidence: &Evidence,
-    ) -> Result<Bytes, Refusal> {
-        let call = Call::Manifest(evidence.encode());
-        match self.call(replicas, 1, &call, ANSWER_WITHIN).await?.1 {
-            Reply::Manifest(manifest) => Ok(manifest),
-            _ => Err(unexpected()),
-        }
-    }
-
     /// The service's signed word that this mirror is admitted now.
     pub async fn admission(&self, replicas: &[Member], challenge: Hash) -> Result<Bytes, Refusal> {
         let call = Call::Admission(challenge);

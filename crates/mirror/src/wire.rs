@@ -13,7 +13,7 @@ use bytes::{BufMut, Bytes};
 use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
 use kedge_peer::{Limits, Network, Stream};
-use kedge_protocol::Refusal;
+use kedge_protocol::{Refusal, Retired};
 use kedge_trust::{Fingerprint, Hash, Seqno};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -50,17 +50,13 @@ pub enum StreamPurpose {
         after: Seqno,
         insist: bool,
     },
-    /// Calls for files follow, as between replicas. A node of 0.4.0 hangs up.
-    Segments { identity: Fingerprint },
 }
 
 impl StreamPurpose {
     pub fn identity(&self) -> Option<Fingerprint> {
         match self {
             Self::Calls => None,
-            Self::Pieces { identity, .. }
-            | Self::Feed { identity, .. }
-            | Self::Segments { identity } => Some(*identity),
+            Self::Pieces { identity, .. } | Self::Feed { identity, .. } => Some(*identity),
         }
     }
 
@@ -83,8 +79,7 @@ pub enum Call {
     Certify {
         spki: Vec<u8>,
     },
-    /// The manifest that this encoded evidence names.
-    Manifest(Vec<u8>),
+    Retired(Retired),
     /// The caller's signed admission, for this challenge.
     Admission(Hash),
 }
@@ -96,7 +91,7 @@ pub enum Reply {
     Confirmed(Seqno, Option<Hash>),
     Answer(Answer),
     Certificate(Vec<u8>),
-    Manifest(Bytes),
+    Retired(Retired),
     Admission(Bytes),
 }
 

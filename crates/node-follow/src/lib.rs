@@ -246,21 +246,6 @@ impl Search {
         }
     }
 
-    /// Whether the history of the identity that is held holds `seen`, if any of its `replicas` says.
-    /// They must list this node.
-    pub async fn is_held_by(&self, replicas: &[Member], seen: Checkpoint) -> Option<bool> {
-        let ask = async |replica: &Member| {
-            let inquiry = Inquiry::of_holder(self.network.clone(), replica.clone());
-            lacks(&inquiry, &self.held, Some(seen)).await
-        };
-        let (mut turns, mut race) = (self.in_turn(replicas), Race::new(HEAD_START));
-        loop {
-            if let Ok(lacks) = race.next(|| turns.next().map(ask)).await? {
-                return Some(!lacks);
-            }
-        }
-    }
-
     /// The links that lead from an `earlier` identity to the one that is held, if any node has them,
     /// and who speaks for that one, if its certificate shows it.
     pub async fn links_since(

@@ -42,6 +42,11 @@ use self::request::requests;
 /// A postcard value of the type that the call names.
 pub type Reply = Result<Bytes, Refusal>;
 
+/// Holds the place of a variant that has gone, since postcard goes by position. It has no value, so it is
+/// never sent, and a message that names it is refused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retired {}
+
 /// Tells one run of a replica's process from every other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Start(pub u64);

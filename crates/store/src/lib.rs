@@ -67,7 +67,7 @@ pub use segment::{
     SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE, bounds, ids,
 };
 pub use set_aside::{
-    LostBranch, LostLogs, MovedLog, has_forked, keep_copy, move_aside, note_forked, remove_log,
+    LostBranch, LostLogs, MovedLog, has_forked, keep_copy, move_aside, remove_log,
 };
 pub use snapshot::{Packing, Retention, Staged};
 pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};

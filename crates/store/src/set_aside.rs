@@ -208,14 +208,6 @@ fn move_as(disk: &dyn Disk, name: &str, mark: &str) -> Result<()> {
     disk::sync_folder(disk, LEDGER)
 }
 
-/// Notes that `set-aside/` holds a log that the service's history has forked from, nobody knows where.
-pub fn note_forked(disk: &dyn Disk) -> Result<()> {
-    match has_forked(disk)? {
-        true => Ok(()),
-        false => write_note(disk, FORKED, &()),
-    }
-}
-
 /// Whether `set-aside/` holds such a file.
 pub fn has_forked(source: &dyn FileSource) -> Result<bool> {
     Ok(if_present(source.read(FORKED, 0..1).in_file(FORKED))?.is_some())

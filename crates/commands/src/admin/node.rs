@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use kedge_api as api;
 use kedge_api::service::Service;
-use kedge_mirror::{DEFAULT_DISK_BUDGET, MirrorNode, Seeder};
+use kedge_mirror::{MirrorNode, Seeder};
 use kedge_node::config::{NodeConfig, NodeRole};
 use kedge_node::host::{self, DrillRole, KeyFolder};
 use kedge_node::keeper::Keeper;
@@ -143,7 +143,6 @@ impl Node {
                 spki: key.spki(),
                 network,
                 disk,
-                disk_budget: (config.disk_budget).map_or(DEFAULT_DISK_BUDGET, |size| size.as_u64()),
                 key_folder: Arc::new(LocalDisk::new(key_folder(config)?)),
                 peers,
                 named_by_root: named.transpose()?,
@@ -217,7 +216,7 @@ impl Node {
         match self {
             Self::Replica(replica) => replica.shutdown().await,
             Self::Keeper(keeper) => keeper.shutdown().await,
-            Self::Mirror(mirror) => mirror.shut_down().await,
+            Self::Mirror(mirror) => mirror.stop(),
         }
         Ok(())
     }

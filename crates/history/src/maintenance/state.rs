@@ -38,8 +38,6 @@ pub(super) struct State {
     noted_at: Duration,
     pub inherited: Inherited,
     pub snapshot: Option<Evidence>,
-    /// What this node is not meant to hold.
-    pub forgone: Seqnos,
     /// Whether nothing relies on this node yet, nor will until it holds what its peers do.
     pub is_newcomer: bool,
     /// Damaged copies replaced since the start.
@@ -183,7 +181,6 @@ impl State {
             noted_at: Duration::ZERO,
             inherited: Inherited::default(),
             snapshot: None,
-            forgone: Seqnos::default(),
             is_newcomer: false,
             repaired: 0,
             former_archive: None,
@@ -213,9 +210,9 @@ impl State {
         self.archive.as_mut().expect("there is an archive")
     }
 
-    /// All sealed history that this node answers for.
+    /// All sealed history.
     pub fn sealed(&self) -> Seqnos {
-        Seqnos::up_to(self.inventory.tree.0) - &self.forgone
+        Seqnos::up_to(self.inventory.tree.0)
     }
 
     /// Whether the archive may stand in for the disk.

@@ -1,8 +1,8 @@
 //! Old blocks, for a mirror that follows on from before the replica started.
 
 use kedge_books::Block;
-use kedge_store::{Entry, Head, Index, Manifest};
-use kedge_trust::{Evidence, Seqno, Time};
+use kedge_store::{Entry, Index};
+use kedge_trust::{Seqno, Time};
 
 use super::History;
 use crate::Error;
@@ -15,42 +15,25 @@ impl History {
     /// that is empty unless it closes a segment. None at all if `seqno` is not committed.
     /// Their transactions are verified; their signatures are for the receiver to check.
     pub fn blocks_from(&self, seqno: Seqno, max_bytes: usize) -> Result<Vec<Block>, Error> {
-        let Some((_, entries)) = self.entries_from(seqno, max_bytes)? else {
-            return Ok(Vec::new());
-        };
+        let entries = self.entries_from(seqno, max_bytes)?;
         let wanted =
             |block: &&Block| block.last() >= seqno && (block.count > 0 || block.closes.is_some());
         let blocks = entries.iter().filter_map(Entry::block);
         Ok(blocks.filter(wanted).cloned().collect())
     }
 
-    /// The manifest that `evidence` names. `None` if its cut is not sealed here yet.
-    pub fn manifest(&self, evidence: &Evidence) -> Result<Option<Manifest>, Error> {
-        let (reader, top) = (self.reader(), self.sealed_top());
-        if !(Seqno(1)..=top.seqno()).contains(&evidence.seqno) {
-            return Ok(None);
-        }
-        let segment = reader.segment(&top, evidence.seqno)?;
-        Ok(Some(reader.manifest(&segment, evidence)?))
-    }
-
     /// When the epoch that follows `last` opened: the time of its first leader's first block. Its
     /// opening only repeats the time before, since no one machine's clock may set the ledger's.
     pub fn opened_at(&self, last: Seqno) -> Result<Option<Time>, Error> {
         let entries = self.entries_from(last.next(), OPENING_BYTES)?;
-        let mut led =
-            (entries.iter().flat_map(|(_, entries)| entries)).filter(|it| it.id.term.0 > 0);
+        let mut led = entries.iter().filter(|it| it.id.term.0 > 0);
         Ok(led.find_map(|entry| entry.block()?.stamp?.time.known()))
     }
 
-    /// The blocks as entries, from the one after the transactions before, with their segment's head.
-    pub fn entries_from(
-        &self,
-        seqno: Seqno,
-        max_bytes: usize,
-    ) -> Result<Option<(Head, Vec<Entry>)>, Error> {
+    /// The entries from about the block that holds `seqno` on.
+    fn entries_from(&self, seqno: Seqno, max_bytes: usize) -> Result<Vec<Entry>, Error> {
         if !self.holds(seqno) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let is_earlier = |entry: &Entry| {
             entry
@@ -63,24 +46,11 @@ impl History {
             let entries =
                 part.entries_from(start.map_or(Index(0), |last| Index::after(Some(last.id))));
             let size = |entry: &Entry| entry.block().map_or(0, |block| block.records.len());
-            return Ok(Some((part.head().clone(), about(max_bytes, entries, size))));
+            return Ok(about(max_bytes, entries, size));
         }
         let reader = self.reader();
         let segment = reader.segment(&self.sealed_top(), seqno)?;
-        let mut entries = reader.entries(&segment, seqno, max_bytes)?;
-        // The entries that lead up to the block may lie at the end of the stripe before.
-        if seqno > segment.first() && !entries.iter().any(is_earlier) {
-            let mut before = reader.entries(&segment, Seqno(seqno.0 - 1), 0)?;
-            before.retain(|entry| entry.id < entries[0].id);
-            entries.splice(..0, before);
-        }
-        entries.drain(
-            ..entries
-                .iter()
-                .rposition(is_earlier)
-                .map_or(0, |last| last + 1),
-        );
-        Ok(Some((segment.head().clone(), entries)))
+        Ok(reader.entries(&segment, seqno, max_bytes)?)
     }
 }
 

@@ -189,7 +189,7 @@ fn readers_of_a_large_block_take_turns_whatever_they_want_of_it() {
     let reads: [fn(&History, Seqno); 3] = [
         |history, seqno| drop(history.page(seqno, 1, None).unwrap()),
         |history, seqno| drop(history.receipt(seqno, &signer(2)).unwrap().unwrap()),
-        |history, seqno| drop(history.entries_from(seqno, 1).unwrap().unwrap()),
+        |history, seqno| drop(history.blocks_from(seqno, 1).unwrap()),
     ];
     let at_once = reads.map(|read| {
         let archive = BULKY.disk(|_| true);

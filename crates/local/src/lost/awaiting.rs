@@ -46,10 +46,7 @@ pub fn await_comparison(disk: &dyn Disk, identity: Fingerprint) -> Result<()> {
     }
 }
 
-/// Puts all of a mirror's log in doubt, in a way that takes no room. Blocks.
-///
-/// Every other disk is rolled back, and this one is full. It takes no note of the doubt; `kedge lost`
-/// goes by the old one; and the mirror is wiped.
+/// Puts in doubt all of the log that a mirror of an earlier release kept. Blocks.
 pub fn note_uncompared(disk: &dyn Disk) -> Result<()> {
     match if_present(disk.remove(COMPARED).in_file(COMPARED))? {
         Some(()) => disk.sync_folder("").in_file(COMPARED),
@@ -57,14 +54,8 @@ pub fn note_uncompared(disk: &dyn Disk) -> Result<()> {
     }
 }
 
-/// Notes that a mirror has compared all that it holds. Blocks.
-pub fn note_all_compared(disk: &dyn Disk) -> Result<()> {
-    if_present(disk.remove(NOTE).in_file(NOTE))?;
-    write_note(disk, COMPARED, &())
-}
-
 /// Whether a mirror's `disk` has that note. Blocks.
-pub fn is_compared(disk: &dyn FileSource) -> Result<bool> {
+pub(super) fn is_compared(disk: &dyn FileSource) -> Result<bool> {
     Ok(if_sound(read_note::<()>(disk, COMPARED))?
         .flatten()
         .is_some())

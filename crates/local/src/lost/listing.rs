@@ -137,8 +137,7 @@ impl Listing {
             ));
         } else if is_a_mirrors(&*disk) && !awaiting::is_compared(&*disk)? {
             listing.unread.push(
-                "nothing shows that this mirror has compared its log with the ledger, so run it, \
-                 with room on its disk, while the service is open, or give --after"
+                "nothing shows that this mirror has compared its log with the ledger, so give --after"
                     .into(),
             );
         }

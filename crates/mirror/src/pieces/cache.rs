@@ -4,8 +4,7 @@
 //! a snapshot from any earlier identity, both spare the next fetch whatever still serves. Every
 //! piece is checked when it is read.
 //!
-//! A mirror that keeps a [ledger](crate::ledger) leaves the saving to that. Any other saves its snapshot
-//! here, unsynced, since nothing is lost with it.
+//! Nothing is synced, since nothing is lost with it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::State;
 use kedge_store::snapshot::{self, Packing, PieceFile, SnapshotFile};
-use kedge_store::{Disk, InFile, LEDGER, Miss, PIECES, if_present};
+use kedge_store::{Disk, Miss, PIECES};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Receipt};
 use tokio::sync::{mpsc, oneshot};
@@ -26,7 +25,7 @@ type Outcome<T = ()> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 /// A piece as read from the disk; `None` if it was damaged.
 pub type Stored = (PieceNumber, Option<Checked>);
 
-/// Pieces read or synced in one go.
+/// Pieces read in one go.
 const BATCH: usize = 16;
 /// A piece has reached the disk by the time that this many more have been written.
 const ON_THEIR_WAY: usize = 24;
@@ -34,7 +33,6 @@ const ON_THEIR_WAY: usize = 24;
 enum CacheWrite {
     Write(PieceFile, Bytes),
     Save(Arc<HeldSnapshot>, oneshot::Sender<bool>),
-    Sync(oneshot::Sender<Outcome>),
 }
 
 pub struct Cache {
@@ -44,9 +42,12 @@ pub struct Cache {
 }
 
 impl Cache {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
+    /// It only reads `disk`, unless it `may_write`.
+    pub fn new(disk: Arc<dyn Disk>, may_write: bool) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
-        tokio::spawn(work(disk.clone(), queue));
+        if may_write {
+            tokio::spawn(work(disk.clone(), queue));
+        }
         Self { disk, jobs }
     }
 
@@ -78,19 +79,11 @@ impl Cache {
         let _ = self.jobs.send(CacheWrite::Write(file, bytes));
     }
 
-    /// Makes a whole snapshot the only one on the disk, unless that still holds a ledger. Says if it did.
+    /// Makes a whole snapshot the only one on the disk. Says if it did.
     pub async fn save(&self, held_snapshot: Arc<HeldSnapshot>) -> bool {
         let (done, is_saved) = oneshot::channel();
         let _ = self.jobs.send(CacheWrite::Save(held_snapshot, done));
         is_saved.await.unwrap_or(false)
-    }
-
-    /// Makes durable the pieces that have been written.
-    pub async fn sync(&self) -> Result<(), String> {
-        let (done, outcome) = oneshot::channel();
-        let _ = self.jobs.send(CacheWrite::Sync(done));
-        let synced: Outcome = outcome.await.unwrap_or_else(|ended| Err(ended.into()));
-        synced.map_err(|error| error.to_string())
     }
 
     /// The disk's snapshot with its receipt, if the anchor vouches for it.
@@ -148,7 +141,6 @@ async fn work(disk: Arc<dyn Disk>, mut queue: mpsc::UnboundedReceiver<CacheWrite
     let mut writer = Writer {
         disk,
         cached: VecDeque::new(),
-        unsynced: BTreeSet::new(),
         failing: false,
     };
     let mut jobs = Vec::new();
@@ -170,7 +162,6 @@ struct Writer {
     disk: Arc<dyn Disk>,
     /// The newest files, which are still on their way to the disk.
     cached: VecDeque<String>,
-    unsynced: BTreeSet<String>,
     failing: bool,
 }
 
@@ -184,12 +175,7 @@ impl Writer {
             CacheWrite::Save(held_snapshot, done) => {
                 let saved = self.save(&held_snapshot);
                 self.note(&saved);
-                let _ = done.send(saved.unwrap_or(false));
-            }
-            CacheWrite::Sync(done) => {
-                let synced = self.sync();
-                self.note(&synced);
-                let _ = done.send(synced);
+                let _ = done.send(saved.is_ok());
             }
         }
     }
@@ -205,7 +191,6 @@ impl Writer {
     /// In a virtual machine, touching new memory can cost more than fetching what goes into it.
     fn write(&mut self, file: PieceFile, bytes: &[u8]) -> Outcome {
         let name = file.name();
-        self.unsynced.insert(name.clone());
         self.disk.create(&name)?.append(bytes)?;
         self.disk.uncache(&name);
         self.cached.push_back(name);
@@ -216,11 +201,8 @@ impl Writer {
         Ok(())
     }
 
-    fn save(&mut self, held_snapshot: &HeldSnapshot) -> Outcome<bool> {
+    fn save(&mut self, held_snapshot: &HeldSnapshot) -> Outcome {
         let (disk, outline) = (self.disk.clone(), held_snapshot.outline());
-        if !disk.list_after(LEDGER, "", 1)?.is_empty() {
-            return Ok(false);
-        }
         let present = present(&*disk)?;
         for (number, file) in PieceFile::all_in(outline).enumerate() {
             if !present.contains(&(file.name(), file.length.into())) {
@@ -241,31 +223,11 @@ impl Writer {
         let file = SnapshotFile { receipt, packing };
         kedge_store::write_atomic(&*disk, &file.name(), &file.encode())?;
 
-        self.unsynced.retain(|name| needed.contains(name));
         let snapshots = snapshot::list(&*disk)?.into_iter().map(|it| it.name);
         let pieces = present.into_iter().map(|(name, _)| name);
         (snapshots.filter(|name| *name != file.name()))
             .chain(pieces.filter(|name| !needed.contains(name)))
             .try_for_each(|name| disk.remove(&name))?;
-        Ok(true)
-    }
-
-    fn sync(&mut self) -> Outcome {
-        let disk = &*self.disk;
-        for batch in Vec::from_iter(&self.unsynced).chunks(BATCH) {
-            let open = |name: &&String| {
-                // A failed sync may have left the bytes in memory only, and marked as written.
-                let rewritten = if self.failing {
-                    disk.rewrite(name)
-                } else {
-                    Ok(())
-                };
-                if_present(rewritten.and_then(|()| disk.open(name)).in_file(name)).transpose()
-            };
-            let files = batch.iter().filter_map(open).collect::<Result<_, _>>()?;
-            (disk.sync_each(files).into_iter()).collect::<Result<(), _>>()?;
-        }
-        self.unsynced.clear();
         Ok(())
     }
 }

@@ -6,7 +6,6 @@
 
 mod backlog;
 mod follow;
-mod logged;
 mod run;
 mod search;
 mod serve;
@@ -17,8 +16,7 @@ use kedge_trust::Seqno;
 
 pub use backlog::{Backlog, Gone, Span};
 pub use follow::Follower;
-pub use logged::{Gatherer, Logged, Place};
-pub use run::{Archived, RUN_BYTES, Run, runs_of};
+pub use run::{RUN_BYTES, Run, fed_block, runs_of};
 pub use serve::{Supply, serve};
 
 /// A mirror's slots for followers: its own children, and as many orphans.

@@ -5,12 +5,13 @@ use std::ops::RangeInclusive;
 
 use bytes::{Buf, Bytes};
 use kedge_books::{Block, Signer, revokes_mirror};
+use kedge_store::{Entry, EntryId, Head, Index};
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Anchor, BlockHeader, Checkpoint, Dispatch, Epoch, Hash, Seqno};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Dispatch, Epoch, Hash, Seqno, Term};
 use serde::{Deserialize, Serialize};
 
+use super::Span;
 use super::backlog::up_to;
-use super::{Logged, Place, Span};
 use crate::packing::{pack, preface, unpack, with_preface};
 use crate::wire::{Feed, Reader, Writer, lie};
 
@@ -26,41 +27,35 @@ pub struct Run {
     body: Bytes,
 }
 
-/// What a run says besides its blocks.
+/// What a run says besides its blocks. Only the checkpoint is read: the rest is the layout of 0.5.0.
 #[derive(Serialize, Deserialize)]
 struct Preface {
     /// One for each block.
-    places: Vec<Place>,
+    places: Vec<(Option<Box<Head>>, Vec<Entry>, EntryId)>,
     checkpoint: (Checkpoint, Bytes),
-    archived: Archived,
+    archived: Option<RangeInclusive<Seqno>>,
 }
 
 /// All that a run holds.
 pub struct Opened {
-    pub blocks: Vec<Logged>,
+    pub blocks: Vec<Block>,
     /// The run's end, and the service's signature on it.
     pub checkpoint: (Checkpoint, Bytes),
-    pub archived: Archived,
 }
 
-/// The newest stretch of the ledger that the archive holds without a gap, if there is an archive.
-pub type Archived = Option<RangeInclusive<Seqno>>;
-
 /// Signs consecutive blocks, which must be committed.
-pub fn runs_of(mut blocks: &[Logged], archived: &Archived, signer: &Signer) -> Vec<Run> {
+pub fn runs_of(mut blocks: &[Block], signer: &Signer) -> Vec<Run> {
     let mut runs = Vec::new();
     while !blocks.is_empty() {
         let run = up_to(RUN_BYTES, blocks.iter().cloned());
         blocks = &blocks[run.len()..];
-        runs.push(Run::sign(run, archived.clone(), signer));
+        runs.push(Run::sign(run, signer));
     }
     runs
 }
 
 impl Run {
-    fn sign(logged: Vec<Logged>, archived: Archived, signer: &Signer) -> Self {
-        let (places, blocks): (Vec<_>, Vec<_>) =
-            logged.into_iter().map(|it| (it.place, it.block)).unzip();
+    fn sign(blocks: Vec<Block>, signer: &Signer) -> Self {
         let mut body = Vec::with_capacity(blocks.iter().map(|block| 4 + block.encoded_len()).sum());
         for block in &blocks {
             body.extend_from_slice(&(block.encoded_len() as u32).to_be_bytes());
@@ -73,10 +68,11 @@ impl Run {
             seqno: last.last(),
             root,
         };
+        let (term, index) = (Term(0), Index(0));
         let preface = Preface {
             checkpoint: (end, end.sign(&signer.key, signer.ledger, signer.epoch)),
-            places,
-            archived,
+            places: vec![(None, Vec::new(), EntryId { term, index }); blocks.len()],
+            archived: None,
         };
         let preface = postcard::to_stdvec(&preface).expect("it has a postcard form");
         let body = with_preface(&preface, &pack(&body));
@@ -127,13 +123,9 @@ impl Run {
     pub fn open(&self) -> io::Result<Opened> {
         let preface = preface(&self.body).ok_or_else(|| lie("a run lacks its preface"))?;
         let preface: Preface = postcard::from_bytes(preface).map_err(lie)?;
-        let placed = preface.places.into_iter().zip(self.blocks()?);
         Ok(Opened {
-            blocks: placed
-                .map(|(place, block)| Logged { place, block })
-                .collect(),
+            blocks: self.blocks()?,
             checkpoint: preface.checkpoint,
-            archived: preface.archived,
         })
     }
 
@@ -153,6 +145,25 @@ impl Run {
             Some(Block::decode(rest.split_to(length.min(rest.len()))).map_err(lie))
         };
         std::iter::from_fn(next).collect()
+    }
+}
+
+/// The feed goes by seqno, so it leaves out the entries that hold no transaction.
+pub fn fed_block(entry: &Entry) -> Option<Block> {
+    entry.block().filter(|block| block.count > 0).cloned()
+}
+
+impl Span for Block {
+    fn first(&self) -> Seqno {
+        self.first
+    }
+
+    fn last(&self) -> Seqno {
+        Block::last(self)
+    }
+
+    fn bytes(&self) -> usize {
+        self.signature.len() + self.records.len()
     }
 }
 

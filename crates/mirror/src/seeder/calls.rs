@@ -10,9 +10,8 @@ use kedge_books::{Member, Principal};
 use kedge_peer::tls::host_and_port;
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::Refusal;
-use kedge_tasks::offload;
 use kedge_tasks::pool::Pool;
-use kedge_trust::{Admission, Code, Evidence, Fingerprint};
+use kedge_trust::{Admission, Code, Fingerprint};
 
 use super::{CALL_SLOTS, Visit};
 use crate::position::Position;
@@ -73,15 +72,7 @@ impl Visit {
                 })?;
                 Reply::Answer(answer?)
             }
-            Call::Manifest(evidence) => {
-                let mirror = Principal::Mirror(self.mirror.name.clone());
-                let _room = room_in(&self.seeder.manifest_reads, mirror)?;
-                let source = self.source.clone();
-                let evidence = Evidence::decode(&evidence)?;
-                let manifest = offload(move || source.manifest(&evidence)).await;
-                let lacking = || Refusal::catching_up("the replica has no such manifest yet");
-                Reply::Manifest(manifest.ok_or_else(lacking)?.bytes().clone())
-            }
+            Call::Retired(never) => match never {},
         };
         Ok((replica.signer.key.public().fingerprint(), reply))
     }

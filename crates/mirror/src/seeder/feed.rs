@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use kedge_books::Block;
 use kedge_tasks::offload;
 use kedge_trust::Seqno;
 
 use super::Visit;
-use crate::relay::{Gatherer, Gone, Logged, RUN_BYTES, Run, Span, Supply, runs_of};
+use crate::relay::{Gone, RUN_BYTES, Run, Span, Supply, runs_of};
 
 /// Blocks are gathered for this long. Every mirror pays a signature check and a few packets for
 /// each run, whatever its size.
@@ -35,13 +36,13 @@ impl Visit {
         in_memory || self.seeder.stock.floor().is_none_or(|floor| floor <= reach)
     }
 
-    async fn blocks_after(&self, seqno: Seqno) -> Result<Vec<Logged>, Gone> {
+    async fn blocks_after(&self, seqno: Seqno) -> Result<Vec<Block>, Gone> {
         let recent = self.seeder.relay.borrow().read(seqno, RUN_BYTES);
         if recent.is_ok() || !self.reaches_back_to(seqno) {
             return recent;
         }
         let source = self.source.clone();
-        let Some((head, entries)) = offload(move || source.entries_from(seqno.next())).await else {
+        let Some(blocks) = offload(move || source.blocks_from(seqno.next())).await else {
             // A replica that has only just started has yet to commit its open segment again.
             return if self.seeder.relay.borrow().backlog.is_none() {
                 Ok(Vec::new())
@@ -49,8 +50,7 @@ impl Visit {
                 Err(Gone)
             };
         };
-        let mut gatherer = Gatherer::in_segment(head);
-        Ok(entries.iter().filter_map(|it| gatherer.push(it)).collect())
+        Ok(blocks)
     }
 }
 
@@ -65,7 +65,6 @@ impl Supply for Visit {
             return Ok(Vec::new());
         }
         let replica = self.while_admitted().ok_or(Gone)?;
-        let archived = self.source.archived();
-        Ok(offload(move || runs_of(&blocks, &archived, &replica.signer)).await)
+        Ok(offload(move || runs_of(&blocks, &replica.signer)).await)
     }
 }

@@ -17,12 +17,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kedge_api::Shares;
 use kedge_api::feed::{ReplicaStatus, Served, Snapshot, SnapshotState, Source, Subscriber};
-use kedge_books::Member;
+use kedge_books::{Block, Member};
 use kedge_peer::Stream;
-use kedge_store::{Entry, Head};
+use kedge_store::Entry;
 use kedge_tasks::{in_background, offload};
 use kedge_trust::{Fingerprint, Seqno};
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -31,8 +30,7 @@ use self::budget::{Budget, cost};
 use super::packing::pack;
 use super::pieces::{self, Gate, HeldSnapshot, PieceNumber, Stock};
 use super::position::GATEWAYS;
-use super::relay::{self, Backlog, Gatherer, Logged, Relay, Span};
-use super::segments::Donor;
+use super::relay::{self, Backlog, Relay, fed_block};
 use super::slots::{Claim, StreamSlots};
 use super::wire::{self, Feed, Meter, Reader, StreamPurpose, Writer};
 
@@ -65,8 +63,7 @@ impl Meter {
 /// Serves mirrors for one replica under one identity.
 pub struct Seeder {
     stock: Stock,
-    gatherer: Mutex<Option<Gatherer>>,
-    relay: Relay<Logged>,
+    relay: Relay<Block>,
     /// Cuts since the newest snapshot in stock.
     unpublished: AtomicUsize,
     /// Held while the disk is searched for a snapshot.
@@ -76,11 +73,9 @@ pub struct Seeder {
     piece_slots: StreamSlots,
     feed_slots: StreamSlots,
     call_slots: StreamSlots,
-    donor: Donor,
     forwarded_reads: Shares,
     /// What a bank needs before it can pay is not refused for its statements.
     urgent_reads: Shares,
-    manifest_reads: Shares,
     meter: Arc<Meter>,
     closed: CancellationToken,
 }
@@ -102,7 +97,6 @@ impl Seeder {
     pub(crate) fn new() -> Arc<Self> {
         Arc::new(Self {
             stock: Stock::default(),
-            gatherer: Mutex::default(),
             relay: Relay::default(),
             unpublished: AtomicUsize::new(0),
             loading: tokio::sync::Mutex::new(()),
@@ -111,10 +105,8 @@ impl Seeder {
             piece_slots: StreamSlots::default(),
             feed_slots: StreamSlots::default(),
             call_slots: StreamSlots::default(),
-            donor: Donor::default(),
             forwarded_reads: Shares::new(FORWARDED_READS),
             urgent_reads: Shares::new(FORWARDED_READS),
-            manifest_reads: Shares::new(FORWARDED_READS),
             meter: Arc::default(),
             closed: CancellationToken::new(),
         })
@@ -123,13 +115,10 @@ impl Seeder {
 
 #[async_trait]
 impl Subscriber for Seeder {
-    fn begins(&self, head: &Head) {
-        *self.gatherer.lock() = Some(Gatherer::in_segment(head.clone()));
-    }
-
     fn committed(&self, entry: &Entry) {
-        let logged = self.gatherer.lock().as_mut().and_then(|it| it.push(entry));
-        let Some(logged) = logged else { return };
+        let Some(block) = fed_block(entry) else {
+            return;
+        };
         if entry.closes() {
             match self.unpublished.fetch_add(1, Ordering::Relaxed) {
                 STALE_AFTER => self.stock.clear(),
@@ -138,11 +127,11 @@ impl Subscriber for Seeder {
         }
         let keeps_snapshots = self.stock.oldest().is_some();
         self.relay.send_modify(|relayed| {
-            let before = Seqno(logged.first().0 - 1);
+            let before = Seqno(block.first.0 - 1);
             relayed
                 .backlog
                 .get_or_insert_with(|| Backlog::after(before))
-                .push(logged);
+                .push(block);
             // With no snapshot to go on from, a sealed segment is better read from the disk.
             if entry.closes() && !keeps_snapshots {
                 relayed.trim(Some(before));
@@ -217,7 +206,6 @@ impl Visit {
         match opening {
             opening if !opening.suits(&replica.signer.key.public().fingerprint()) => Ok(()),
             StreamPurpose::Calls => self.answer_calls(stream).await,
-            StreamPurpose::Segments { .. } => self.give_segments(stream).await,
             StreamPurpose::Pieces { insist: false, .. }
             | StreamPurpose::Feed { insist: false, .. }
                 if spared =>
@@ -231,19 +219,6 @@ impl Visit {
                     .await
             }
         }
-    }
-
-    /// A replica that has just restarted has yet to apply its log, which may revoke the mirror. So it
-    /// gives nothing before it has caught up.
-    async fn give_segments(&self, stream: Stream) -> io::Result<()> {
-        self.source.confirm().await.map_err(io::Error::other)?;
-        let (visit, seeder) = (self.clone(), &self.seeder);
-        let is_admitted = move || visit.while_admitted().is_some();
-        let files = (self.source.files(), seeder.meter.clone());
-        seeder
-            .donor
-            .serve((&self.mirror, stream), files, is_admitted)
-            .await
     }
 
     async fn seed(&self, (reader, writer): (Reader, Writer)) -> io::Result<()> {

@@ -20,7 +20,6 @@ use crate::{Mirror, MirrorNode, Seeder, Setup};
 pub struct Fleet {
     pub ledger: Arc<Ledger>,
     pub wires: Wires,
-    pub disk_budget: u64,
     pub replicas: Vec<Member>,
     pub mirrors: Vec<Member>,
     pub seeders: Vec<(Arc<Seeder>, Arc<Port>)>,
@@ -74,7 +73,6 @@ impl Fleet {
         let mut fleet = Self {
             ledger,
             wires: Wires::default(),
-            disk_budget: crate::DEFAULT_DISK_BUDGET,
             replicas,
             mirrors,
             seeders: Vec::new(),
@@ -121,7 +119,6 @@ impl Fleet {
                 spki: spki("mirror", number),
                 network: Arc::new(Through(port.clone())),
                 disk: disk.clone(),
-                disk_budget: self.disk_budget,
                 key_folder: disk.clone(),
                 named_by_root: None,
                 peers,

@@ -12,9 +12,7 @@ use kedge_books::{
 };
 use kedge_protocol::Refusal;
 use kedge_restore::{EpochPlan, FirstSegment};
-use kedge_store::{
-    Cut, Entry, EntryId, FileSource, Head, Index, Membership, OpenSegment, Payload, Sealer,
-};
+use kedge_store::{Entry, EntryId, Head, Index, Membership, OpenSegment, Payload, Sealer};
 use kedge_trust::merkle::Nodes;
 use kedge_trust::{
     Anchor, Checkpoint, Code, Completeness, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId,
@@ -24,7 +22,6 @@ use parking_lot::Mutex;
 
 use crate::Seeder;
 use crate::packing::pack;
-use crate::relay::Archived;
 
 /// Enough for 16 chunks, so 34 pieces.
 pub const ACCOUNTS: u64 = 256_000;
@@ -44,14 +41,10 @@ struct LedgerState {
     last_cut: Seqno,
     at_last_cut: Option<Checkpoint>,
     is_stale: bool,
-    attests: bool,
     newest: Option<Snapshot>,
     /// The log since the newest snapshot.
     tail: OpenSegment,
     next: Index,
-    /// Every segment that has been closed.
-    closed: Vec<OpenSegment>,
-    sealed: Vec<Cut>,
     digests: Vec<(Seqno, Hash)>,
     seeders: Vec<Arc<Seeder>>,
 }
@@ -60,7 +53,6 @@ pub struct Ledger {
     books: Mutex<LedgerState>,
     pub has_leader: AtomicBool,
     pub strained: AtomicBool,
-    pub archived: Mutex<Seqno>,
 }
 
 impl Ledger {
@@ -92,14 +84,11 @@ impl Ledger {
                 entries: Default::default(),
             },
             next: Index(0),
-            closed: Vec::new(),
-            sealed: Vec::new(),
             signer,
             sequence: 0,
             last_cut: Seqno(0),
             at_last_cut: None,
             is_stale: false,
-            attests: true,
             newest: None,
             digests: Vec::new(),
             seeders: Vec::new(),
@@ -122,7 +111,6 @@ impl Ledger {
             books: Mutex::new(books),
             has_leader: true.into(),
             strained: false.into(),
-            archived: Mutex::default(),
         })
     }
 
@@ -135,7 +123,6 @@ impl Ledger {
     pub fn seeder(&self) -> Arc<Seeder> {
         let seeder = Seeder::new();
         let mut books = self.books.lock();
-        seeder.begins(&books.tail.head);
         (books.tail.entries.iter()).for_each(|entry| seeder.committed(entry));
         books.seeders.push(seeder.clone());
         seeder
@@ -159,13 +146,6 @@ impl Ledger {
         books.commit(&[Request::Payments(batch)]);
     }
 
-    /// Closes a segment whose cut never gets evidence.
-    pub fn close_unattested(&self) {
-        self.books.lock().attests = false;
-        self.pay(SNAPSHOT_EVERY);
-        self.books.lock().attests = true;
-    }
-
     /// Logs what an election and an idle leader do: entries that hold no transaction.
     pub fn idle(&self) {
         let mut books = self.books.lock();
@@ -176,16 +156,15 @@ impl Ledger {
         books.commit(&[]);
     }
 
-    /// The whole log, oldest first.
-    pub fn segments(&self) -> Vec<OpenSegment> {
+    /// The blocks of transactions since the newest snapshot.
+    pub fn blocks(&self) -> Vec<Block> {
         let books = self.books.lock();
-        books.closed.iter().chain([&books.tail]).cloned().collect()
-    }
-
-    /// The sealed files, as a replica has them.
-    pub fn sealed(&self) -> Vec<(String, bytes::Bytes)> {
-        let file = |cut: &Cut| (cut.name().to_string(), cut.bytes());
-        self.books.lock().sealed.iter().map(file).collect()
+        books
+            .tail
+            .entries
+            .iter()
+            .filter_map(crate::relay::fed_block)
+            .collect()
     }
 
     pub fn change(&self, change: Change) {
@@ -278,23 +257,13 @@ impl LedgerState {
         self.tail.entries.push(entry);
         if let Some((cut, head)) = cut.zip(self.tail.next_head()) {
             self.begin_segment(head);
-            self.sealed.push(cut.clone());
-            if self.attests {
-                self.publish(cut.evidence);
-            }
+            self.publish(cut.evidence);
         }
     }
 
     fn begin_segment(&mut self, head: Head) {
-        let entries = Vec::new();
-        let closed = std::mem::replace(
-            &mut self.tail,
-            OpenSegment {
-                head,
-                entries: entries.into(),
-            },
-        );
-        self.closed.push(closed);
+        let entries = Default::default();
+        self.tail = OpenSegment { head, entries };
     }
 
     fn open_epoch(&mut self) {
@@ -373,22 +342,8 @@ impl Source for Ledger {
         self.books.lock().sealer.balances_at(&past, chunk)
     }
 
-    fn entries_from(&self, _seqno: Seqno) -> Option<(Head, Vec<Entry>)> {
+    fn blocks_from(&self, _seqno: Seqno) -> Option<Vec<Block>> {
         None
-    }
-
-    fn manifest(&self, evidence: &Evidence) -> Option<kedge_store::Manifest> {
-        let books = self.books.lock();
-        let cut = books.sealed.iter().find(|cut| cut.evidence == *evidence)?;
-        cut.manifest().cloned()
-    }
-
-    fn files(&self) -> Arc<dyn FileSource> {
-        unreachable!("these wires carry no reads of files")
-    }
-
-    fn archived(&self) -> Archived {
-        Some(Seqno(1)..=*self.archived.lock())
     }
 
     async fn confirm(&self) -> Result<Checkpoint, Refusal> {

@@ -23,7 +23,7 @@ use crate::Mirror;
 use crate::packing::pack;
 use crate::pieces::{self, Ungated};
 use crate::position::Position;
-use crate::relay::{Logged, Place, runs_of};
+use crate::relay::runs_of;
 use crate::wire::{
     self, Ask, Call, Feed, Give, HEARTBEAT, Introduction, Replied, Reply, StreamPurpose,
 };
@@ -115,16 +115,7 @@ fn forged_run(after: Seqno) -> crate::relay::Run {
         ledger: LedgerId([7; 16]),
         epoch: Epoch(0),
     };
-    let id = EntryId {
-        term: Term(1),
-        index: Index(1),
-    };
-    let place = Place {
-        head: None,
-        before: Vec::new(),
-        id,
-    };
-    runs_of(&[Logged { place, block }], &None, &signer).remove(0)
+    runs_of(&[block], &signer).remove(0)
 }
 
 /// Two of the liars are parents that keep their streams alive and pass nothing down.

@@ -3,10 +3,10 @@
 mod fleet;
 mod ledger;
 mod liars;
-mod log;
 mod network;
 mod reads;
 mod storms;
+mod witness;
 
 use std::time::Duration;
 

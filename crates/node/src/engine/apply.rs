@@ -27,7 +27,6 @@ pub struct Applier {
 impl Applier {
     pub fn new(core: Arc<Core>) -> Self {
         let head = &core.ledger.head;
-        core.subscriber.begins(head);
         let base = SnapshotMetaOf::<Types> {
             last_log_id: head.previous.map(types::log_id),
             last_membership: head

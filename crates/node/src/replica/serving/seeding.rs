@@ -1,6 +1,5 @@
 //! A running replica, as the source of its mirrors' snapshots and blocks.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +7,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kedge_api::feed::{ReplicaStatus, Snapshot, SnapshotState, Source};
 use kedge_api::query::{Answer, Query};
-use kedge_books::{FullTerms, Past, Principal};
+use kedge_books::{Block, FullTerms, Past, Principal};
 use kedge_protocol::Refusal;
 use kedge_rules::clearance::Clearance;
 use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{Entry, FileSource, Head, Manifest};
-use kedge_trust::{Checkpoint, Evidence, Seqno, leaf};
+use kedge_trust::{Checkpoint, Seqno, leaf};
 
 use crate::replica::Running;
 
@@ -83,23 +81,11 @@ impl Source for Running {
         self.engine.core.ledger.balances_at(past, chunk).await
     }
 
-    fn entries_from(&self, seqno: Seqno) -> Option<(Head, Vec<Entry>)> {
+    fn blocks_from(&self, seqno: Seqno) -> Option<Vec<Block>> {
         let history = self.maintenance.history();
-        history.entries_from(seqno, BLOCKS_BYTES).ok()?
-    }
-
-    fn manifest(&self, evidence: &Evidence) -> Option<Manifest> {
-        self.maintenance.history().manifest(evidence).ok()?
-    }
-
-    fn files(&self) -> Arc<dyn FileSource> {
-        self.engine.core.host.setup.disk.clone()
-    }
-
-    fn archived(&self) -> Option<RangeInclusive<Seqno>> {
-        self.engine.core.host.setup.archive.as_ref()?;
-        let archived = self.maintenance.status().archived.unwrap_or_default();
-        Some(archived.runs().last().unwrap_or(Seqno(1)..=Seqno(0)))
+        let mut blocks = history.blocks_from(seqno, BLOCKS_BYTES).ok()?;
+        blocks.retain(|block| block.count > 0);
+        Some(blocks).filter(|blocks| !blocks.is_empty())
     }
 
     async fn confirm(&self) -> Result<Checkpoint, Refusal> {

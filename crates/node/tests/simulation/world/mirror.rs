@@ -61,7 +61,6 @@ impl Mirror {
                 .to_vec(),
             network: self.net.port(self.member.key),
             disk,
-            disk_budget: kedge_mirror::DEFAULT_DISK_BUDGET,
             key_folder,
             named_by_root: None,
             peers,
@@ -69,12 +68,10 @@ impl Mirror {
         let (process, file) = (Process::new(seed), self.certificate.clone());
         let node = process.call(|| MirrorNode::start(setup, file)).unwrap();
         let (accept, mut callers) = mpsc::unbounded_channel();
-        let (serving, answering) = (node.clone(), node.clone());
+        let serving = node.clone();
         let listener = Listener {
             accept,
-            files: Some(Arc::new(move |key, call| {
-                answering.answer_in_place(key, call)
-            })),
+            files: None,
         };
         self.net.listen(self.member.key, Some(listener));
         process.spawn(async move {

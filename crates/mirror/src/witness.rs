@@ -1,6 +1,7 @@
-//! A mirror as a source of a recovery, which believes nothing that the service did not sign.
+//! What a mirror tells a last resort: the banks' claims, the other mirrors and the lineage.
 //!
-//! It answers in the replicas' protocol, whether or not it is current or has any books.
+//! It answers in the replicas' protocol, whether or not it is current or has any books. The call also
+//! names the machines on which a successor may open.
 
 use std::future::ready;
 use std::io;
@@ -8,14 +9,11 @@ use std::sync::Arc;
 
 use kedge_books::Principal;
 use kedge_peer::{self as peer, Limits, Stream};
-use kedge_protocol::{AskSource, Call, FileCall, Refusal, Reply, Request, SourceReport, files};
-use kedge_rules::rights::{self, FileReader};
-use kedge_store::LEDGER;
+use kedge_protocol::{AskSource, Call, FileCall, Refusal, Reply, Request, SourceReport};
 use kedge_tasks::offload;
 use kedge_trust::{Checkpoint, Code, Fingerprint};
 
 use super::Mirror;
-use super::ledger::Offered;
 
 /// Room for the names and addresses of a recovery's machines.
 const LIMITS: Limits = Limits {
@@ -24,14 +22,14 @@ const LIMITS: Limits = Limits {
 };
 
 impl Mirror {
-    /// Operators, replicas and spares may read the log, and so may those whom an operator named.
-    pub(super) fn log_reader(&self, key: &Fingerprint) -> Option<FileReader> {
+    /// Operators, replicas, spares, and those whom an operator named.
+    pub(super) fn is_trusted(&self, key: &Fingerprint) -> bool {
         let is_listed = matches!(
             self.holder(key),
             Ok(Some(Principal::Replica(_) | Principal::Spare(_)))
         );
         let is_named = (self.home.named.lock().iter()).any(|machine| machine.key == *key);
-        rights::file_reader(None, is_listed || is_named || self.may_recover(key))
+        is_listed || is_named || self.may_recover(key)
     }
 
     fn may_recover(&self, key: &Fingerprint) -> bool {
@@ -55,38 +53,24 @@ impl Mirror {
             .unwrap_or(Ok(()))
     }
 
-    /// For a mirror that knows no keys. If it has no log either, it says so to anyone: to hang up would
-    /// tell a recovery that it may hold payments, and know the operator's key to be revoked.
-    pub(super) async fn say_if_blank(&self, stream: Stream) {
-        let home = self.home.clone();
-        if offload(move || home.setup.disk.list(LEDGER).is_ok_and(|it| it.is_empty())).await {
-            let message = format!("{} holds nothing, and knows no keys", self.home.setup.name);
-            let refusal = Refusal::new(Code::UnknownIdentity, message);
-            peer::turn_away(stream, &Reply::Err(refusal)).await;
-        }
+    /// For a mirror that knows no keys. To hang up would tell a recovery that it knows the operator's key
+    /// to be revoked.
+    pub(super) async fn say_blank(&self, stream: Stream) {
+        let message = format!("{} holds nothing, and knows no keys", self.home.setup.name);
+        let refusal = Refusal::new(Code::UnknownIdentity, message);
+        peer::turn_away(stream, &Reply::Err(refusal)).await;
     }
 
-    /// Blocks.
-    pub(super) fn answer_recovery(&self, key: Fingerprint, call: Call) -> Reply {
-        let (home, name) = (&self.home, &self.home.setup.name);
-        let refused = || {
-            Refusal::new(
-                Code::NotAdmitted,
-                format!("{name} is a mirror, and does not answer that to key {key}"),
-            )
-        };
-        let reader = self.log_reader(&key).ok_or_else(refused)?;
+    fn answer_recovery(&self, key: Fingerprint, call: Call) -> Reply {
         match call {
-            Call::Files(FileCall::Source(asked)) => {
-                let is_operator = self.may_recover(&key);
-                AskSource::reply(if is_operator {
-                    self.report(asked)
-                } else {
-                    Err(refused())
-                })
+            Call::Files(FileCall::Source(asked)) if self.may_recover(&key) => {
+                AskSource::reply(Ok(self.report(asked)))
             }
-            Call::Files(call) => files::answer(reader, &Offered(&home.store), call),
-            _ => Err(refused()),
+            _ => {
+                let name = &self.home.setup.name;
+                let why = format!("{name} is a mirror, and does not answer that to key {key}");
+                Err(Refusal::new(Code::NotAdmitted, why))
+            }
         }
     }
 
@@ -96,17 +80,14 @@ impl Mirror {
         self.home.claims.note(under, (bank, claimed));
     }
 
-    fn report(&self, asked: AskSource) -> Result<SourceReport, Refusal> {
+    fn report(&self, asked: AskSource) -> SourceReport {
         let (home, identity) = (&self.home, asked.identity);
         home.name(&asked.replicas);
         if asked.has_opened && identity == self.swarm.anchor.fingerprint() {
             home.news.send_replace(asked.replicas);
         }
-        let (header, checkpoint) = home.store.end_of(&identity)?;
         let directory = self.books.applied().map(|applied| applied.directory);
         let mut report = SourceReport {
-            header,
-            checkpoint,
             claims: home.claims.highest(&identity, directory.as_deref()),
             ..SourceReport::default()
         };
@@ -114,6 +95,6 @@ impl Mirror {
             report.mirrors = home.known.borrow().mirrors.clone();
             report.lineage = self.lineage_from(identity).ok();
         }
-        Ok(report)
+        report
     }
 }
