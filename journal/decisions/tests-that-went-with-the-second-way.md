@@ -13,3 +13,12 @@
 | `field/upgrades/test_old_mirrors.py`: `test_an_upgraded_mirror_alone_brings_back_all_that_it_held` | Ported: the mirror's disk is copied as a backup, from 0.4.0 and from 0.5.0, and must be unchanged afterwards. |
 | the same file: `test_an_upgraded_mirror_keeps_what_a_rollback_took_while_it_was_down` | It tested the comparison of a mirror's log. The ported test shows that no old file is touched. |
 | the same file: `test_an_upgraded_mirror_still_lists_what_a_recovery_lost` | Stays. It lists the same payments, and now says that the list may not be all. |
+
+## Sites as a quorum
+
+| test | why it went, or where its promise is now |
+| --- | --- |
+| `node/tests/model/sites.rs`: `what_is_released_survives_the_loss_or_the_fencing_of_sites` | No release counts sites, and no recovery fences one. `rules/tests/keepers_model` has the releases. |
+| `node/tests/model/lone_sites.rs`: all four | They asked on what word a needed site's last node may return. No site is needed. |
+| `rules/keepers/tests.rs`: `the_first_listing_needs_the_old_sites_and_a_majority_of_keepers` | Now `only_a_drill_releases_without_a_majority_of_keepers`. |
+| `client/tests/calls/preconditions.rs`: the half of `a_change_carries_the_precondition_that_it_was_last_given` that called `change_at` | That call only reached a leader which was short of sites. |

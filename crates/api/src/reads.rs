@@ -70,27 +70,10 @@ pub(super) async fn channels(State(api): State<Arc<Api>>, caller: Caller) -> Rep
     answer(&api, caller, Query::State(StateQuery::Channels)).await
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub(super) struct DirectoryParameters {
-    /// Ask a leader that has too few sites to confirm a read for the end of its own log.
-    #[serde(default)]
-    unconfirmed: bool,
-}
-
 /// The keys of the operator and the banks, and the nodes.
 #[utoipa::path(get, path = "/v1/directory", tag = "operator",
-    params(DirectoryParameters), responses((status = 200, body = Listing)))]
-pub(super) async fn directory(
-    State(api): State<Arc<Api>>,
-    caller: Caller,
-    parameters: Parameters<DirectoryParameters>,
-) -> Reply {
-    if parameters?.unconfirmed {
-        let (directory, as_of) = api.service.unconfirmed_directory(&caller.key).await?;
-        return Ok(Json(listing(&directory, as_of)).into_response());
-    }
+    responses((status = 200, body = Listing)))]
+pub(super) async fn directory(State(api): State<Arc<Api>>, caller: Caller) -> Reply {
     answer(&api, caller, Query::State(StateQuery::Directory)).await
 }
 

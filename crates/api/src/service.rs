@@ -133,15 +133,6 @@ pub trait Service: Send + Sync + 'static {
         self.query(caller, query).await
     }
 
-    /// For the operator `key`, the directory that a change would meet at a leader which has too few
-    /// sites to answer a `query`, and the last seqno that it has released.
-    async fn unconfirmed_directory(
-        &self,
-        _key: &Fingerprint,
-    ) -> Result<(Arc<Directory>, Seqno), Refusal> {
-        Err(Refusal::no_leader())
-    }
-
     /// Returns once `principal` reflects everything acknowledged before the call.
     async fn refresh(&self) -> Result<(), Refusal>;
 

@@ -62,7 +62,6 @@ pub use outcome::{Outcome, Reason};
 pub use past::Past;
 pub use payment::{Group, Payment, PaymentName, PaymentRef};
 pub use payment_id::PaymentId;
-pub use placement::{check_sites_needed, default_sites_needed};
 pub use precondition::{Precondition, Present, Trial, TurnedBack};
 pub use record::{
     BankId, HoldParties, IdRunRoot, Mention, Parties, RecordedAccountChange, changes_bank,

@@ -30,14 +30,8 @@ impl Default for Placement {
     }
 }
 
-/// The most that lets any one site fail, up to three. Any two of four sites, or of three, then hold
-/// every payment.
-pub fn default_sites_needed(named_sites: usize) -> u32 {
-    named_sites.clamp(2, 4) as u32 - 1
-}
-
 /// Refuses a number of sites that could never acknowledge a payment.
-pub fn check_sites_needed(needed: u32, sites: usize) -> Result<(), String> {
+fn check_sites_needed(needed: u32, sites: usize) -> Result<(), String> {
     let is_possible = needed as usize <= sites.max(1);
     is_possible.then_some(()).ok_or_else(|| {
         format!("sites_needed would be {needed}, with replicas and spares in only {sites} sites")
@@ -73,7 +67,7 @@ impl Directory {
         (self.log_holders().map(|node| self.site_of(&node.name))).collect()
     }
 
-    /// How many sites must have a payment before it is acknowledged.
+    /// How many sites had to have a payment, in a service without keepers. A list of keepers makes it 1.
     pub fn sites_needed(&self) -> u32 {
         self.placement.sites_needed
     }

@@ -105,24 +105,6 @@ impl Client {
             .map(drop)
     }
 
-    /// The same in one attempt, at a leader that has too few sites to confirm any read.
-    pub async fn change_at(&self, url: &str, changes: &[Change]) -> Result<(), Error> {
-        let body = json(&ChangesRequest {
-            changes: changes.into(),
-        });
-        self.call_once(url, "/v1/directory", Some(body))
-            .await
-            .map(drop)
-    }
-
-    /// The directory at the end of the log of such a leader.
-    pub async fn directory_at(&self, url: &str) -> Result<Listing, Error> {
-        let path = "/v1/directory?unconfirmed=true";
-        Ok(kedge_wire::from_json(
-            &self.call_once(url, path, None).await?,
-        )?)
-    }
-
     /// Says again what holds, so that no earlier attempt can undo it. If some of it no longer holds,
     /// this changes nothing, and gives `false`.
     pub async fn restate(&self, changes: &[Change]) -> Result<bool, Error> {
@@ -270,7 +252,7 @@ impl Client {
     /// The status of the node at `url`, which need not be one of the client's. One attempt.
     pub async fn status(&self, url: &str) -> Result<Status, Error> {
         Ok(serde_json::from_slice(
-            &self.call_once(url, "/v1/status", None).await?,
+            &self.read_once(url, "/v1/status").await?,
         )?)
     }
 

@@ -233,46 +233,28 @@ impl Client {
     }
 
     /// One attempt at one node, which need not be able to confirm a read.
-    pub(crate) async fn call_once(
-        &self,
-        url: &str,
-        path: &str,
-        body: Option<Bytes>,
-    ) -> Result<Bytes, Error> {
+    pub(crate) async fn read_once(&self, url: &str, path: &str) -> Result<Bytes, Error> {
         let (transport, address) = (&self.route.transport, route::parse(url)?);
         kedge_wire::tcp::look_up([address.host().trim_matches(['[', ']'])]).await;
-        let (writes, mut is_sent) = (body.is_some(), false);
-        let limit = match writes {
-            true => self.patience.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT),
-            false => SHORTEST_ATTEMPT,
-        };
-        let mut body = body.map(|json| Write::new(path, json, self.is_forced));
         let exchange = async {
-            let link = transport.verified(&address, writes).await?;
-            is_sent = true;
+            let link = transport.verified(&address, false).await?;
             let length = Length::default();
-            loop {
-                let reply = link
-                    .connection
-                    .request(path, body.clone(), None, usize::MAX, &length);
-                match reply.await {
-                    Err(failure) if body.as_mut().is_some_and(|it| it.renew(&failure)) => {}
-                    answer => return answer,
-                }
-            }
+            link.connection
+                .request(path, None, None, usize::MAX, &length)
+                .await
         };
-        let answer = timeout(limit, exchange).await.unwrap_or_else(|_| {
-            transport.abandon(&address);
-            Err(Failure::Lost(format!("{url} did not answer")))
-        });
-        answer.map(|reply| reply.body).map_err(|failure| {
-            match (writes && is_sent && failure.leaves_doubt(), failure) {
-                (false, Failure::Answered { status, problem }) => {
-                    Error::Refused { status, problem }
-                }
-                (in_doubt, failure) => given_up(failure, in_doubt),
-            }
-        })
+        let answer = timeout(SHORTEST_ATTEMPT, exchange)
+            .await
+            .unwrap_or_else(|_| {
+                transport.abandon(&address);
+                Err(Failure::Lost(format!("{url} did not answer")))
+            });
+        answer
+            .map(|reply| reply.body)
+            .map_err(|failure| match failure {
+                Failure::Answered { status, problem } => Error::Refused { status, problem },
+                failure => given_up(failure, false),
+            })
     }
 
     /// A checked connection to the preferred node. Nothing has been sent, so another node is taken

@@ -91,7 +91,7 @@ fn list<T: Row>(path: &Path) {
 
 fn cluster(path: &Path) {
     if let Ok(config) = ClusterConfig::load(path) {
-        let _ = (config.check_whole(), config.sites_needed());
+        let _ = config.check_whole();
     }
 }
 

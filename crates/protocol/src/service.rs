@@ -47,7 +47,7 @@ requests! {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CannotSend;
 
-/// Asks whether the replica reaches enough sites or keepers to lead. Release 0.4.0 does not know it.
+/// Asks whether the replica reaches enough keepers to lead.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CouldRelease;
 
@@ -125,7 +125,7 @@ pub struct Submit(
     pub Option<Removals>,
 );
 
-/// Whether the leader is to judge that a removal leaves enough replicas and sites at work.
+/// Whether the leader is to judge that a removal leaves enough replicas at work.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Removals {
     Checked,
@@ -205,7 +205,7 @@ pub struct Inclusion {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ping;
 
-/// Asks how long a majority and enough sites take to answer the replica.
+/// Asks how long a majority and the keepers take to answer the replica.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CommitTime;
 

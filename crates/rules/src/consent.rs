@@ -26,7 +26,7 @@ pub enum Kind {
     /// What it supersedes, and whether banks may follow it by its approvals. If they may follow
     /// neither of two, only the old replicas can lead them, and those choose one by themselves.
     Recovery(BTreeSet<Fingerprint>, BanksFollow),
-    /// A change that lets other nodes acknowledge a payment than could before.
+    /// A change of the spares or the sites.
     MovesSites,
     Change,
 }
@@ -53,7 +53,7 @@ impl Consent {
     /// The last of `signed`, which are oldest first, that forbids this one. The operator has said
     /// that the plans with the hashes `abandoned` will never be carried out.
     ///
-    /// Two sites are cut off from the others. The operators there lower `sites_needed` and pay on,
+    /// Two sites are cut off from the others. The operators there add spares and pay on,
     /// while those here approve a recovery. Each side's banks follow their own.
     pub fn rival<'a>(
         &self,

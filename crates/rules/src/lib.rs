@@ -21,6 +21,7 @@ pub mod notice;
 pub mod opening;
 pub mod planned_stop;
 pub mod quorum;
+pub mod release;
 pub mod removal;
 pub mod rights;
 pub mod roll_call;

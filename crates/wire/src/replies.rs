@@ -257,9 +257,6 @@ pub struct Listing {
     /// The site of each node that has been given one, by its name.
     #[serde(default)]
     pub sites: BTreeMap<String, String>,
-    /// How many sites must have a payment before it is acknowledged.
-    #[serde(default = "one_site")]
-    pub sites_needed: u32,
     #[serde(default)]
     #[schema(value_type = String)]
     pub banks_follow: kedge_trust::BanksFollow,
@@ -322,10 +319,6 @@ pub struct Controls {
     pub credit_caps: BTreeMap<String, u64>,
     #[schema(value_type = u64)]
     pub as_of: Seqno,
-}
-
-fn one_site() -> u32 {
-    1
 }
 
 /// The answer to changes of the directory.

@@ -82,9 +82,6 @@ pub struct Status {
     /// Whether a majority confirmed, while this request waited, that the service commits.
     #[serde(default)]
     pub can_commit: bool,
-    /// Whether it leads, and hears from fewer sites than a payment needs.
-    #[serde(default)]
-    pub too_few_sites: bool,
     /// Only a keeper gives this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keeper: Option<KeeperStanding>,
@@ -191,7 +188,6 @@ impl Status {
             role,
             state: Readiness::CatchingUp,
             can_commit: false,
-            too_few_sites: false,
             keeper: None,
             keepers: None,
             directory_version: 0,

@@ -154,7 +154,6 @@ pub fn listing(directory: &Directory, as_of: Seqno) -> Listing {
             .chain(directory.mirrors()))
         .filter_map(|node| Some((node.name.clone(), directory.named_site(&node.name)?.into())))
         .collect(),
-        sites_needed: directory.sites_needed(),
         banks_follow: directory.banks_follow(),
         snapshot_every: directory.snapshot_every(),
         forget_ids_after: directory.forget_ids_after().map(u32::from),

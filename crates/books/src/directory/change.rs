@@ -188,7 +188,7 @@ impl Change {
         )
     }
 
-    /// Whether it can let other nodes acknowledge a payment than could before.
+    /// Whether it adds a spare, or changes the sites.
     pub fn moves_sites(&self) -> bool {
         matches!(
             self,

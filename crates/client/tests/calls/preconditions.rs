@@ -4,7 +4,7 @@ use kedge_protocol::Refusal;
 
 use crate::stage::Stage;
 
-const CHANGE: [Change; 1] = [Change::SitesNeeded(1)];
+const CHANGE: [Change; 1] = [Change::SnapshotEvery(1000)];
 
 fn operator(stage: &Stage) -> Client {
     let client = stage.bank("operator");
@@ -22,16 +22,11 @@ fn given() -> [Precondition; 2] {
 async fn a_change_carries_the_precondition_that_it_was_last_given() {
     let (stage, [first, second]) = (Stage::new(1).await, given());
     let (client, node) = (operator(&stage), &stage.nodes[0]);
-    for is_at_one_node in [false, true] {
-        node.script.lock().turns_back =
-            [TurnedBack::Stale(first), TurnedBack::Overtaken(second)].into();
-        match is_at_one_node {
-            true => client.change_at(&node.url, &CHANGE).await.unwrap(),
-            false => client.change(&CHANGE).await.unwrap(),
-        }
-        let sent = std::mem::take(&mut node.script.lock().preconditions);
-        assert_eq!(sent, [Precondition::NEW, first, second].map(Some));
-    }
+    node.script.lock().turns_back =
+        [TurnedBack::Stale(first), TurnedBack::Overtaken(second)].into();
+    client.change(&CHANGE).await.unwrap();
+    let sent = std::mem::take(&mut node.script.lock().preconditions);
+    assert_eq!(sent, [Precondition::NEW, first, second].map(Some));
 }
 
 #[tokio::test]

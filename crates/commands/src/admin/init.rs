@@ -207,8 +207,6 @@ pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Ve
     changes.extend(operator.spares.iter().cloned().map(Change::AddSpare));
     changes.extend(operator.keepers.iter().cloned().map(Change::AddKeeper));
     changes.extend((operator.nodes()).filter_map(|node| operator.site_change(&node.name)));
-    let sites_needed = cluster.sites_needed();
-    changes.extend((sites_needed > 1).then_some(Change::SitesNeeded(sites_needed)));
     changes.extend(cluster.banks_follow.map(Change::BanksFollow));
     changes.extend(cluster.recover_after.map(|it| it.change()));
     changes.extend(cluster.credit_caps.iter().flatten().map(|it| it.change()));

@@ -39,7 +39,6 @@ pub fn note(config: &Path, changes: &[Change], caps: &[Change]) -> anyhow::Resul
 
 fn follow(document: &mut DocumentMut, change: &Change) {
     match change {
-        Change::SitesNeeded(needed) => set(document, "sites_needed", i64::from(*needed)),
         Change::BanksFollow(which) => set(document, "banks_follow", which.to_string()),
         Change::RecoverAfter(millis) => {
             set(

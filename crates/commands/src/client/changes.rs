@@ -166,13 +166,9 @@ impl Changer {
 
     async fn request(&self, changes: &[Change], may_repeat: bool) -> anyhow::Result<()> {
         let client = self.connection.client()?.forcing(self.is_forced);
-        let short = self.leader_short_of_sites(&client, changes).await?;
         let (mut request, mut used) = (changes.to_vec(), None);
         if let Some((path, PlanFile { proposal, .. })) = self.approved()? {
-            let now = match &short {
-                Some((_, version)) => *version,
-                None => client.directory().await?.version,
-            };
+            let now = client.directory().await?.version;
             // Only the service knows whether its reopenings alone have moved the version since.
             let why = || Refusal::new(Code::NotApproved, outdated(proposal.version, now));
             used = (proposal.version != now).then(why);
@@ -188,63 +184,10 @@ impl Changer {
             );
             request.insert(0, Change::Approved(proposal.approval().into()));
         }
-        let made = match short {
-            Some((url, _)) => client.change_at(&url, &request).await,
-            None => client.change(&request).await,
-        };
-        match (made, used) {
+        match (client.change(&request).await, used) {
             (Err(error), Some(used)) if error.code() == Code::ChangeRefused => Err(used.into()),
             (made, _) => Ok(made?),
         }
-    }
-
-    /// The directory that a change would meet, and whether the service has confirmed it.
-    pub async fn directory(&self, client: &Client) -> anyhow::Result<(Listing, bool)> {
-        // A leader takes a moment to notice that a site has gone.
-        let unconfirmed = async {
-            loop {
-                sleep(POLL_GAP).await;
-                if let Some((url, _)) = self.short_leader(client).await?
-                    && let Ok(listing) = client.directory_at(&url).await
-                {
-                    return Ok((listing, false));
-                }
-            }
-        };
-        tokio::select! {
-            confirmed = client.directory() => Ok((confirmed?, true)),
-            unconfirmed = unconfirmed => unconfirmed,
-        }
-    }
-
-    /// [`Self::short_leader`], if `changes` could mend its want.
-    async fn leader_short_of_sites(
-        &self,
-        client: &Client,
-        changes: &[Change],
-    ) -> anyhow::Result<Option<(String, u64)>> {
-        match changes.iter().any(Change::moves_sites) {
-            true => self.short_leader(client).await,
-            false => Ok(None),
-        }
-    }
-
-    /// The URL and the directory's version of a leader that answers no read for want of sites. A plan
-    /// for a version that is out of date is only refused.
-    async fn short_leader(&self, client: &Client) -> anyhow::Result<Option<(String, u64)>> {
-        let urls = self.connection.settings()?.urls;
-        let ask = async |url: String| Some((client.status(&url).await.ok()?, url));
-        let mut answers = FuturesUnordered::from_iter(urls.into_iter().map(ask));
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Some((status, _)) if status.can_commit => break,
-                Some((status, url)) if status.too_few_sites => {
-                    return Ok(Some((url, status.directory_version)));
-                }
-                _ => {}
-            }
-        }
-        Ok(None)
     }
 }
 

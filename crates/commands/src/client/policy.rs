@@ -1,7 +1,5 @@
 //! `kedge policy`: the directory's settings.
 
-use std::num::NonZeroU32;
-
 use anyhow::ensure;
 use kedge_client::Change;
 use kedge_client::wire::Listing;
@@ -18,9 +16,6 @@ pub struct Policy {
     /// Which recoveries banks follow by themselves: lossless or approved
     #[arg(long, value_name = "WORD")]
     banks_follow: Option<BanksFollow>,
-    /// How many sites must have a payment before it is acknowledged
-    #[arg(long, value_name = "N")]
-    sites_needed: Option<NonZeroU32>,
     /// The site in which a node stands; repeat the flag, or separate several with commas
     #[arg(long, value_name = "NODE=SITE", value_delimiter = ',', value_parser = site)]
     site: Vec<Change>,
@@ -68,7 +63,6 @@ pub fn credit_cap(text: &str) -> Result<Change, String> {
 impl Policy {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let (mut changes, changer) = (self.site, self.changer);
-        changes.extend(self.sites_needed.map(|it| Change::SitesNeeded(it.get())));
         changes.extend(self.banks_follow.map(Change::BanksFollow));
         changes.extend(self.forget_ids_after);
         changes.extend(self.recover_after.map(RecoverAfter::change));
@@ -89,8 +83,8 @@ impl Policy {
 fn show(now: &Listing, out: Output) -> anyhow::Result<()> {
     let recover_after = RecoverAfter(now.recover_after_ms);
     let mut text = format!(
-        "banks_follow = \"{}\"\nsites_needed = {}\noperators_needed = {}\nrecover_after = \"{recover_after}\"",
-        now.banks_follow, now.sites_needed, now.operators_needed
+        "banks_follow = \"{}\"\noperators_needed = {}\nrecover_after = \"{recover_after}\"",
+        now.banks_follow, now.operators_needed
     );
     for (node, site) in &now.sites {
         text += &format!("\n{node:?} stands in {site:?}");
@@ -104,7 +98,6 @@ fn show(now: &Listing, out: Output) -> anyhow::Result<()> {
     }
     let mut policy = json!({
         "banks_follow": now.banks_follow,
-        "sites_needed": now.sites_needed,
         "operators_needed": now.operators_needed,
         "recover_after": recover_after,
         "credit_caps": now.credit_caps,

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_client::wire::Listing;
 use kedge_rules::quorum::Quorum;
-use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use serde::Serialize;
 
@@ -32,15 +31,7 @@ pub struct SiteLoss {
     outcome: Outcome,
 }
 
-#[derive(Default)]
-pub struct Foresight {
-    /// For each site and each pair, if the operator has named any.
-    pub losses: Vec<SiteLoss>,
-    /// How many more nodes may fail before too few sites work, if several are needed.
-    pub failures_survived: Option<usize>,
-}
-
-/// `works` and `has_history` are asked of a node's name.
+/// For each site and each pair, if the operator has named any. `works` and `has_history` are asked of a node's name.
 ///
 /// A replica in the north is being replaced. It is listed no more, but still votes, and with its
 /// neighbour commits what the south has not seen. So every voter counts, and one whose site the
@@ -50,14 +41,16 @@ pub fn foresee(
     voters: &[String],
     works: impl Fn(&str) -> bool,
     has_history: impl Fn(&str) -> bool,
-) -> Foresight {
+) -> Vec<SiteLoss> {
+    if listing.listed_keepers.is_empty() {
+        return Vec::new();
+    }
     let listed = || (listing.replicas.iter().chain(&listing.spares)).map(|node| &node.name);
     let names = BTreeSet::from_iter(listed().chain(voters));
     let nodes = BTreeMap::from_iter((0..).map(ReplicaId).zip(names));
     let is_listed = |id: &ReplicaId| listed().any(|name| name == nodes[id]);
     let site_of = |id: &ReplicaId| listing.sites.get(nodes[id]).unwrap_or(nodes[id]);
     let ids = || nodes.keys().copied();
-    let sites = Sites::new(ids().map(|id| (id, &**site_of(&id))), listing.sites_needed);
     let quorum = Quorum::new([ids().filter(|id| voters.contains(nodes[id])).collect()]);
     let placed = || listed().chain(&listing.listed_keepers);
     let named = BTreeSet::from_iter(placed().filter_map(|name| listing.sites.get(name)));
@@ -81,29 +74,19 @@ pub fn foresee(
                 && !lost.contains(&site_of(id))
         };
         // A keeper that is silent, or does not count, may have lost its disk.
-        let keepers_suffice = listing.listed_keepers.is_empty()
-            || are_most_keepers(listing, |name| is_spared(name) && works(name));
-        let outcome = if !placed().any(|name| is_spared(name) && has_history(name)) {
-            Outcome::MayLose
-        } else if quorum.may_commit(remains) && sites.suffice(remains) && keepers_suffice {
-            Outcome::RiddenOut
-        } else if !listing.listed_keepers.is_empty() {
-            match keepers_suffice {
-                true => Outcome::Recovered,
-                false => Outcome::MayLose,
-            }
-        } else if quorum.meets_every_commit(remains) || sites.meet_every_release(remains) {
-            Outcome::Recovered
-        } else {
-            Outcome::MayLose
-        };
+        let keepers_suffice = are_most_keepers(listing, |name| is_spared(name) && works(name));
+        let outcome =
+            if !keepers_suffice || !placed().any(|name| is_spared(name) && has_history(name)) {
+                Outcome::MayLose
+            } else if quorum.may_commit(remains) {
+                Outcome::RiddenOut
+            } else {
+                Outcome::Recovered
+            };
         let lost = lost.into_iter().cloned().collect();
         SiteLoss { lost, outcome }
     };
-    Foresight {
-        losses: losses.into_iter().map(judge).collect(),
-        failures_survived: sites.failures_survived(|id| is_listed(id) && works(nodes[id])),
-    }
+    losses.into_iter().map(judge).collect()
 }
 
 fn are_most_keepers(listing: &Listing, counts: impl Fn(&String) -> bool) -> bool {

@@ -21,8 +21,7 @@ pub struct StatusSummary {
     #[serde(rename = "verdict")]
     pub words: String,
     pub can_commit: bool,
-    /// How many more machines may fail, whichever they are. `None` unless all voters were asked, and
-    /// the sites are known.
+    /// How many more machines may fail, whichever they are. `None` unless all voters were asked.
     pub failures_survived: Option<usize>,
     /// What the loss of each named site, and of each pair, would do now.
     pub site_losses: Vec<SiteLoss>,
@@ -57,17 +56,14 @@ impl StatusSummary {
         let foresee = |listing| {
             site_losses::foresee((listing, machines), voters(&replicas), works, has_history)
         };
-        let sites = listing.map(foresee).unwrap_or_default();
-        let by_others = match heard {
-            Some(heard) => Some(Some(keeper_health::margin(heard, machines))),
-            None => listing.map(|_| sites.failures_survived),
-        };
+        let losses = listing.map(foresee).unwrap_or_default();
+        let by_keepers = heard.map(|heard| keeper_health::margin(heard, machines));
         // A mirror confirms only that it is current, which it also is while the leader's blocks wait.
         let is_overruled =
             |it: &Status| it.role == Role::Mirror && !with(&[Role::Leader]).is_empty();
         let can_commit = (nodes.iter().filter_map(Witness::confirming)).any(|it| !is_overruled(it));
         let (words, failures_survived) = match can_commit {
-            true => margin(&replicas, machines, by_others),
+            true => margin(&replicas, machines, by_keepers),
             false => (stopped(&replicas), None),
         };
         // While nothing commits, no spare can confirm that it is current, and none falls behind.
@@ -78,7 +74,7 @@ impl StatusSummary {
         let mirrors = with(&[Role::Mirror]).into_iter();
         let first = std::iter::once(words).chain(keeper_health::in_words(nodes, listing, machines));
         let sentences = [
-            site_losses::in_words(&sites.losses),
+            site_losses::in_words(&losses),
             count_of(spares.map(|it| (it.name, is_warm(it))), "spares are warm"),
             count_of(
                 mirrors.map(|it| (it.name, it.confirming().is_some())),
@@ -100,7 +96,7 @@ impl StatusSummary {
             words: Vec::from_iter(first.chain(sentences.flatten())).join(" "),
             can_commit,
             failures_survived,
-            site_losses: sites.losses,
+            site_losses: losses,
             recover_after: listing.map(|it| RecoverAfter(it.recover_after_ms)),
         }
     }
@@ -131,12 +127,11 @@ fn voters<'a>(replicas: &[&'a Witness]) -> &'a [String] {
     newest.map_or(&[][..], |status| &status.voters)
 }
 
-/// `by_others` is how many failures the keepers or the sites survive, if they set a limit. It is
-/// `None` for a caller who could not read the directory, as no bank may.
+/// `by_keepers` is how many failures the keepers survive, if the leader has any.
 fn margin(
     replicas: &[&Witness],
     machines: &Machines,
-    by_others: Option<Option<usize>>,
+    by_keepers: Option<usize>,
 ) -> (String, Option<usize>) {
     let confirming = || replicas.iter().filter_map(|node| node.confirming());
     let voters = voters(replicas);
@@ -151,19 +146,16 @@ fn margin(
             to tell how many failures it survives.";
         return (words.into(), None);
     };
+    // Under 0.5.0, a service without keepers may need several sites for a payment.
     let has_site = |status: &Status| status.site.as_ref().is_some_and(|it| *it != status.name);
-    if by_others.is_none() && spare > 0 && confirming().any(has_site) {
-        let words = format!(
-            "The service takes payments: {} of {} replicas work. How many failures it survives \
-             depends on the sites that a payment needs, which the operator's status can tell.",
-            working.len(),
-            voters.len()
+    if by_keepers.is_none() && spare > 0 && confirming().any(has_site) {
+        let (working, voters) = (working.len(), voters.len());
+        return (
+            format!("The service takes payments: {working} of {voters} replicas work."),
+            None,
         );
-        return (words, None);
     }
-    let survived = by_others
-        .flatten()
-        .map_or(spare, |by_others| by_others.min(spare));
+    let survived = by_keepers.map_or(spare, |by_keepers| by_keepers.min(spare));
     let outlook = match survived {
         0 => "but one more failure stops payments".into(),
         1 => "and survives one more failure".into(),
@@ -189,15 +181,6 @@ fn stopped(replicas: &[&Witness]) -> String {
     let advice = answered.clone().filter(|status| status.message.is_some());
     let advice = advice.min_by_key(|status| status.role != Role::Leader);
     let advice = advice.and_then(|status| status.message.as_ref());
-    // Release 0.1.0 speaks to no later one and confirms nothing, yet it may well be taking payments.
-    let old = answered.clone().filter(|status| status.version.is_empty());
-    if old.clone().next().is_some() {
-        return format!(
-            "An upgrade is under way, and whether payments commit cannot be told: {} still run \
-             release 0.1.0. Finish it as docs/upgrading.md says. No recovery is needed.",
-            names(old.map(|status| status.name.as_str()))
-        );
-    }
     let words = match (answered.clone().count(), replicas.len()) {
         (0, _) => "No payment can commit from here: no replica answered.".into(),
         (answered, asked) => format!(

@@ -48,9 +48,6 @@ pub struct Shape {
     /// The site of each replica, then of each spare; the last one named has all the rest
     #[arg(long, value_name = "SITE", value_delimiter = ',')]
     pub sites: Vec<String>,
-    /// How many sites must have a payment before it is acknowledged [default: 3 of four or more, 2 of three, else 1]
-    #[arg(long, value_name = "N")]
-    pub sites_needed: Option<NonZeroU32>,
     /// Which recoveries banks follow by themselves: lossless or approved [default: lossless]
     #[arg(long, value_name = "WORD")]
     pub banks_follow: Option<BanksFollow>,
@@ -111,7 +108,6 @@ impl Default for Shape {
             keepers: None,
             recover_after: None,
             sites: Vec::new(),
-            sites_needed: None,
             banks_follow: None,
             mirrors: 0,
             banks: 14,
@@ -266,7 +262,7 @@ impl Cluster {
             operators: shape.operators,
             operators_needed: shape.operators_needed,
             banks_follow: shape.banks_follow,
-            sites_needed: shape.sites_needed,
+            sites_needed: None,
             without_keepers: false,
             own_keepers: false,
             recover_after: shape.recover_after,

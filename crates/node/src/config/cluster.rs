@@ -6,8 +6,8 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
+use kedge_books::Change;
 use kedge_books::limits::check_name;
-use kedge_books::{Change, check_sites_needed, default_sites_needed};
 use kedge_trust::{BanksFollow, KeeperList};
 use serde::{Deserialize, Serialize};
 
@@ -37,9 +37,8 @@ pub struct ClusterConfig {
     /// How many operators to make keys for. By default, as many as are needed.
     pub operators: Option<NonZeroU32>,
     pub banks_follow: Option<BanksFollow>,
-    /// How many sites must have a payment before it is acknowledged.
+    /// A file from 0.5.0 may have these two. They set nothing.
     pub sites_needed: Option<NonZeroU32>,
-    /// A file from 0.5.0 may have it. It no longer allows anything.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub without_keepers: bool,
     /// The operator runs keepers on his replicas' or spares' machines, and knows that one fault takes both.
@@ -98,24 +97,13 @@ impl ClusterConfig {
             .map_or(self.operators_needed(), NonZeroU32::get)
     }
 
-    pub fn sites_needed(&self) -> u32 {
-        if !self.keepers.is_empty() {
-            return 1;
-        }
-        let named = self.log_holders().filter_map(|node| node.site.as_ref());
-        let default = || default_sites_needed(BTreeSet::from_iter(named).len());
-        self.sites_needed.map_or_else(default, NonZeroU32::get)
-    }
-
-    /// The directory's settings that the file gives a value. Keepers take the place of `sites_needed`.
+    /// The directory's settings that the file gives a value.
     pub fn stated_settings(&self) -> impl Iterator<Item = Change> {
-        let sites_needed = self.sites_needed.filter(|_| self.keepers.is_empty());
         let settings = [
             self.snapshot_every
                 .map(|it| Change::SnapshotEvery(it.get())),
             self.operators_needed
                 .map(|it| Change::OperatorsNeeded(it.get())),
-            sites_needed.map(|it| Change::SitesNeeded(it.get())),
             self.banks_follow.map(Change::BanksFollow),
             self.recover_after.map(RecoverAfter::change),
         ];
@@ -141,10 +129,6 @@ impl ClusterConfig {
             );
         }
         self.check_keepers()?;
-        let sites = self
-            .log_holders()
-            .map(|node| node.site.as_ref().unwrap_or(&node.name));
-        check_sites_needed(self.sites_needed(), BTreeSet::from_iter(sites).len())?;
         let banks_follow = self.banks_follow.unwrap_or_default();
         banks_follow.check(self.operators_needed(), self.operators() as usize)
     }

@@ -5,7 +5,6 @@ use kedge_store::Membership;
 use openraft::ChangeMembers;
 
 use super::Engine;
-use super::sequencer::POLL_INTERVAL;
 
 /// One change, and the membership that it was worked out from.
 pub struct Edit {
@@ -14,20 +13,12 @@ pub struct Edit {
 }
 
 impl Edit {
-    /// Returns once the change is committed, this replica no longer leads, or too few sites answer.
-    ///
-    /// A new leader takes the spares in, which needs a site that is late. That site's nodes ask to be
-    /// vouched for, which takes a block, and none is made until this returns.
+    /// Returns once the change is committed, or this replica no longer leads.
     pub async fn apply(self, engine: &Engine) {
         if engine.core.log.window.read().membership() != self.from {
             return;
         }
         let deposed = engine.until_leader(|leader| leader != Some(engine.core.host.id));
-        let short_of_sites = async {
-            while !engine.core.log.release.lacks_sites() {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        };
         tokio::select! {
             biased;
             changed = engine.raft.change_membership(self.change, false) => match changed {
@@ -35,7 +26,6 @@ impl Edit {
                 Err(error) => tracing::debug!("the membership is not changed yet: {error}"),
             },
             () = deposed => {}
-            () = short_of_sites => {}
         }
     }
 }

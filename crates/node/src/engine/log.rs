@@ -49,8 +49,6 @@ pub struct RaftLog {
     last_vote: Arc<Mutex<Option<Cast>>>,
     /// A sealed segment that a follower needs and that cannot be read, until Raft has given it up.
     pub unreadable: watch::Sender<Option<OwnSegment>>,
-    /// The last entry of the newest such segment, given up or not.
-    pub last_unreadable: Arc<Mutex<Option<Index>>>,
     host: Arc<Host>,
     identity: Fingerprint,
     reader: LogReader,
@@ -82,11 +80,10 @@ impl RaftLog {
             writer: ledger.writer.clone(),
             appended: watch::Sender::new(None),
             syncing: Arc::default(),
-            release: Arc::new(Release::new(host.id, identity)),
+            release: Arc::new(Release::new(host.id, identity, host.setup.is_drill())),
             vote: Arc::new(Mutex::new(vote)),
             last_vote: Arc::default(),
             unreadable: watch::Sender::new(None),
-            last_unreadable: Arc::default(),
             host,
             identity,
             reader: ledger.reader(),
@@ -153,8 +150,6 @@ impl RaftLog {
     async fn read(&mut self, start: u64, end: u64, limit: usize) -> io::Result<Vec<RaftEntry>> {
         let read = self.reader.read(start..end, limit).await;
         let entries = read.map_err(|(segment, error)| {
-            let mut last = self.last_unreadable.lock();
-            *last = Some(segment.last).max(*last);
             self.unreadable
                 .send_modify(|first| _ = first.get_or_insert(segment));
             error

@@ -57,20 +57,22 @@ async fn next_change(
     if now.voters.len() > 1 {
         return Some(ChangeMembers::ReplaceAllVoters(raw(voters)));
     }
-    // Nodes are taken in before anything is released, since that may need their site.
-    let term = engine.leads()?.term;
-    let placement = engine.core.log.release.placement(term)?;
-    let spares = by_id(placement.spares());
     let (own, listed) = engine.committed_replicas();
+    let newest = engine.core.log.release.newest_directory()?;
+    let released = engine.core.directory.load_full();
+    if !own.may_set_members(engine.leads()?.term)
+        || !newest.replicas().eq(&listed)
+        || !newest.spares().eq(released.spares())
+    {
+        return None;
+    }
+    let spares = by_id(newest.spares());
     let wanted = by_id(listed.iter());
-    let added = (by_id(placement.log_holders()).into_iter())
+    let added = (by_id(newest.log_holders()).into_iter())
         .filter(|(id, member)| now.members.get(id) != Some(member));
     let added = BTreeMap::from_iter(added.map(|(id, member)| (id.0, member.clone())));
     if !added.is_empty() {
         return Some(ChangeMembers::SetNodes(added));
-    }
-    if !own.may_set_members(term) || !placement.replicas().eq(&listed) {
-        return None;
     }
     // Whatever the voters wait for, a node that only listens is fed no longer than it is listed.
     let mut unwanted = BTreeSet::from_iter(now.members.keys().copied());

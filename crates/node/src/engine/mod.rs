@@ -40,7 +40,6 @@ mod spare;
 mod stamps;
 mod standby;
 mod start;
-mod stranded;
 mod types;
 mod vouching;
 
@@ -51,7 +50,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use kedge_api::feed::Subscriber;
-use kedge_books::{Directory, Member, Request, Signer, View};
+use kedge_books::{Directory, Member, Signer, View};
 use kedge_history::Maintenance;
 use kedge_local::{Applied, OpenLedger, SealProgress, Write, machine};
 use kedge_protocol::{Confirmed, Refusal};
@@ -59,7 +58,6 @@ use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::planned_stop::Deposit;
-use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, Head, Membership, ReplicaId};
 use kedge_tasks::{Batched, watch};
 use kedge_trust::{Chain, Code, Fingerprint, Seqno, ServiceKey, Term};
@@ -412,44 +410,7 @@ impl Engine {
     /// Why this replica, as the leader, can release nothing.
     pub fn shortfall(&self) -> Option<Refusal> {
         let why = (self.core.log.release.lack_of_keepers()).filter(|_| self.is_leading());
-        (why.map(|why| Refusal::new(Code::NoLeader, why))).or_else(|| self.lack_of_sites())
-    }
-
-    /// The same, if it is for want of sites.
-    pub fn lack_of_sites(&self) -> Option<Refusal> {
-        let why = self
-            .core
-            .log
-            .release
-            .shortfall()
-            .filter(|_| self.is_leading())?;
-        Some(Refusal::new(Code::NoLeader, self.or_lower_sites(&why)))
-    }
-
-    /// `advice`, and the other way out of a want of sites, which takes a majority.
-    pub fn or_lower_sites(&self, advice: &str) -> String {
-        match self.has_majority() {
-            true => format!("{advice}, or lower the number with `kedge policy --sites-needed`"),
-            false => advice.into(),
-        }
-    }
-
-    /// Whether this replica leads a majority, and can release nothing without a change like `request`.
-    pub fn is_held_up_for(&self, request: &Request) -> bool {
-        sequencer::may_end_shortfall(request)
-            && self.lack_of_sites().is_some()
-            && self.has_majority()
-    }
-
-    /// The directory at the end of the log, while this replica leads and can release nothing.
-    pub fn unreleased_directory(&self) -> Option<Arc<Directory>> {
-        self.lack_of_sites()
-            .and(self.core.log.release.newest_directory())
-    }
-
-    /// The sites as the last block that this replica has executed left them.
-    pub async fn sites(&self) -> Sites {
-        Sites::of(self.core.machine.read().await.executor.state().directory())
+        why.map(|why| Refusal::new(Code::NoLeader, why))
     }
 
     /// Stands for the next term, once.

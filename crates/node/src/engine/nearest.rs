@@ -1,7 +1,7 @@
 //! Moves the lead away from a replica that cannot serve, and to the site from which a payment
 //! commits fastest.
 //!
-//! Each voter times how long a majority, enough sites and the keepers take to answer it. No answer
+//! Each voter times how long a majority and the keepers take to answer it. No answer
 //! depends on this, and a hand-over costs a pause, so the gain must be large and must last.
 
 use std::cmp::Reverse;
@@ -17,7 +17,6 @@ use kedge_books::Member;
 use kedge_protocol::{CannotSend, CommitTime, Ping, Refusal, Request as _, TypedCall, ask_in_bulk};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::quorum::Quorum;
-use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Format};
 use serde::de::DeserializeOwned;
@@ -140,9 +139,7 @@ async fn better_voter(
     let times = || times.iter().flatten();
     let is_current = |id: ReplicaId| id != core.host.id && core.log.release.synced(id) >= applied;
     let is_cut_off = !serves && !times().any(|(_, id, _)| *id == core.host.id);
-    if let Some(why) =
-        trouble.or(is_cut_off.then_some("it reaches too few replicas, sites or keepers"))
-    {
+    if let Some(why) = trouble.or(is_cut_off.then_some("it reaches too few replicas or keepers")) {
         let is_outside = |id| shut_out.as_ref().is_none_or(|them| them.contains(id));
         // Nobody votes for a shorter log than its own, and these will not be brought level.
         let length = |id| core.log.release.synced(id).filter(|_| is_stalled);
@@ -208,11 +205,11 @@ impl Engine {
         if self.ping().is_err() || self.core.signer().is_none() {
             return Err(unfit());
         }
-        let (membership, sites) = (self.membership(), Sites::of(&self.core.directory.load()));
+        let membership = self.membership();
         let (quorum, mut fastest) = (Quorum::of(&membership), Duration::MAX);
         let first = self.core.doubts_links.load(Relaxed).then_some(Size::Long);
         for size in first.into_iter().chain([Size::Short; TRIES]) {
-            let time = self.time_answers(&membership.members, &quorum, &sites, size);
+            let time = self.time_answers(&membership.members, &quorum, size);
             let (time, keepers) = tokio::join!(time, self.time_keepers(size));
             fastest = fastest.min(time.ok_or_else(unfit)? + keepers.ok_or_else(unfit)?);
         }
@@ -239,7 +236,6 @@ impl Engine {
         &self,
         members: &BTreeMap<ReplicaId, Member>,
         quorum: &Quorum,
-        sites: &Sites,
         size: Size,
     ) -> Option<Duration> {
         let (host, call, began) = (
@@ -254,8 +250,7 @@ impl Engine {
         }));
         let mut answered = BTreeSet::from([host.id]);
         loop {
-            let has = |id: &ReplicaId| answered.contains(id);
-            if quorum.may_commit(has) && sites.suffice(has) {
+            if quorum.may_commit(|id| answered.contains(id)) {
                 return Some(began.elapsed());
             }
             answered.extend(answers.next().await?);

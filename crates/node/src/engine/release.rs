@@ -1,5 +1,5 @@
-//! Holds committed entries back until enough sites, or a majority of the keepers, have them.
-//! [`kedge_rules::sites`] has the rule.
+//! Holds committed entries back until a majority of the keepers has them.
+//! [`kedge_rules::release`] has the rule.
 //!
 //! Raft applies nothing here that is not released, and a leader tells its followers to apply only
 //! what it has applied itself. So replies, reads, feeds, seals and signed commit points all wait at
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use kedge_books::Directory;
 use kedge_rules::quorum::Quorum;
-use kedge_rules::sites::{Copies, Sites};
+use kedge_rules::release::Copies;
 use kedge_store::{EntryId, Index, ReplicaId};
 use kedge_tasks::watch;
 use kedge_trust::{Fingerprint, Term};
@@ -23,8 +23,8 @@ use tokio::time::Instant;
 
 pub use self::kept::Lies;
 
-/// A leader that too few sites have answered for this long stops taking payments.
-const SITE_SILENCE: Duration = Duration::from_secs(1);
+/// A node that has not answered for this long is not at work.
+const SILENCE: Duration = Duration::from_secs(1);
 
 /// A node that answers, but has synced nothing of what it owes for this long, has a disk that hangs.
 const LONGEST_SYNC: Duration = Duration::from_secs(5);
@@ -36,6 +36,7 @@ pub struct Turn(u64);
 pub struct Release {
     own: ReplicaId,
     identity: Fingerprint,
+    is_drill: bool,
     led: Mutex<Led>,
     /// The last entry of its own that this replica has seen a majority hold.
     pub committed: watch::Sender<Option<EntryId>>,
@@ -50,8 +51,8 @@ pub struct Release {
 /// The newest term in which this replica has led.
 struct Led {
     copies: Copies,
-    /// As the newest block left it, with its sites.
-    directory: Option<(Arc<Directory>, Sites)>,
+    /// As the newest block left it.
+    directory: Option<Arc<Directory>>,
     began: Instant,
     turns: u64,
     /// Each follower's newest answer: to the message of which turn, and when it came.
@@ -63,9 +64,9 @@ struct Led {
 }
 
 impl Led {
-    fn new(term: Term, turns: u64) -> Self {
+    fn new(copies: Copies, turns: u64) -> Self {
         Self {
-            copies: Copies::new(term),
+            copies,
             directory: None,
             began: Instant::now(),
             turns,
@@ -76,20 +77,12 @@ impl Led {
         }
     }
 
-    /// Moves on to `term`, unless that is past.
-    fn enter(&mut self, term: Term) -> bool {
-        if term > self.copies.term() {
-            *self = Self::new(term, self.turns);
-        }
-        term == self.copies.term()
-    }
-
     fn has_signed_in(&self, term: Term) -> bool {
         self.copies.term() == term && self.directory.is_some()
     }
 
     fn is_heard(&self, id: &ReplicaId) -> bool {
-        (self.answers.get(id)).is_some_and(|(_, when)| when.elapsed() < SITE_SILENCE)
+        (self.answers.get(id)).is_some_and(|(_, when)| when.elapsed() < SILENCE)
     }
 
     fn is_answering(&self, id: &ReplicaId) -> bool {
@@ -106,25 +99,29 @@ impl Led {
             false => _ = self.owing.remove(&id),
         }
     }
-
-    fn lacks_sites(&self, own: ReplicaId) -> bool {
-        let answers = |id: &ReplicaId| *id == own || self.is_answering(id);
-        (self.copies.sites()).is_some_and(|(_, sites)| !sites.suffice(answers))
-    }
 }
 
 impl Release {
-    pub fn new(own: ReplicaId, identity: Fingerprint) -> Self {
+    pub fn new(own: ReplicaId, identity: Fingerprint, is_drill: bool) -> Self {
         Self {
             own,
             identity,
-            led: Mutex::new(Led::new(Term(0), 0)),
+            is_drill,
+            led: Mutex::new(Led::new(Copies::new(identity, Term(0), is_drill), 0)),
             committed: watch::Sender::new(None),
             released: watch::Sender::new(None),
             answered: Notify::new(),
             question: watch::Sender::new(Turn(0)),
             inherited: Notify::new(),
         }
+    }
+
+    /// Moves `led` on to `term`, unless that is past.
+    fn enter(&self, led: &mut Led, term: Term) -> bool {
+        if term > led.copies.term() {
+            *led = Led::new(Copies::new(self.identity, term, self.is_drill), led.turns);
+        }
+        term == led.copies.term()
     }
 
     /// Notes that a leader, this one or another, has released all up to `entry`.
@@ -141,14 +138,12 @@ impl Release {
     /// Notes the leader's own next block, before Raft has it, and the directory that it leaves.
     pub fn note_block(&self, block: EntryId, directory: &Arc<Directory>) {
         let led = &mut *self.led.lock();
-        if led.enter(block.term) {
-            (led.directory).take_if(|(known, _)| !Arc::ptr_eq(known, directory));
-            if led.directory.is_none() {
+        if self.enter(led, block.term) {
+            if !(led.directory.as_ref()).is_some_and(|known| Arc::ptr_eq(known, directory)) {
                 led.note_keepers(self.identity, block, directory);
+                led.directory = Some(directory.clone());
             }
-            let read = || (directory.clone(), Sites::of(directory));
-            let (_, sites) = led.directory.get_or_insert_with(read);
-            led.copies.note_block(block, sites);
+            led.copies.note_block(block);
             led.last_block = Some(block);
         }
     }
@@ -163,7 +158,7 @@ impl Release {
     /// Notes how far `node` has synced the log that this replica leads in `term`.
     pub fn note_synced(&self, term: Term, node: ReplicaId, last: Option<EntryId>, quorum: &Quorum) {
         let mut led = self.led.lock();
-        if !led.enter(term) || !led.copies.note_synced(node, last) {
+        if !self.enter(&mut led, term) || !led.copies.note_synced(node, last) {
             return;
         }
         led.owing.remove(&node);
@@ -176,7 +171,7 @@ impl Release {
     /// Notes that `node` has taken this replica for the leader of `term`, in answer to `turn`.
     pub fn note_answer(&self, term: Term, node: ReplicaId, turn: Turn) {
         let mut led = self.led.lock();
-        if led.enter(term) {
+        if self.enter(&mut led, term) {
             let newest = led
                 .answers
                 .get(&node)
@@ -211,15 +206,14 @@ impl Release {
         &self,
         term: Term,
         turn: Turn,
-        enough: impl Fn(Option<&Sites>, &dyn Fn(&ReplicaId) -> bool) -> bool,
+        enough: impl Fn(&dyn Fn(&ReplicaId) -> bool) -> bool,
     ) {
         let is_enough = || {
             let led = self.led.lock();
             let has_answered = |id: &ReplicaId| {
                 *id == self.own || led.answers.get(id).is_some_and(|(to, _)| *to > turn)
             };
-            let sites = led.copies.sites().map(|(_, sites)| sites);
-            led.copies.term() == term && enough(sites, &has_answered)
+            led.copies.term() == term && enough(&has_answered)
         };
         loop {
             let news = self.answered.notified();
@@ -230,31 +224,12 @@ impl Release {
         }
     }
 
-    /// Whether `term` is known to need no more sites than a majority stands in.
-    pub fn is_met_by_majority(&self, term: Term) -> bool {
-        let led = self.led.lock();
-        led.copies.term() == term
-            && led
-                .copies
-                .sites()
-                .is_some_and(|(_, sites)| sites.needed() <= 1)
-    }
-
     pub fn has_signed_in(&self, term: Term) -> bool {
         self.led.lock().has_signed_in(term)
     }
 
     pub fn synced(&self, node: ReplicaId) -> Option<EntryId> {
         self.led.lock().copies.synced(&node)
-    }
-
-    /// The directory as the last block of `term` left it, if a majority has its sites.
-    pub fn placement(&self, term: Term) -> Option<Arc<Directory>> {
-        let committed = *self.committed.borrow();
-        let led = self.led.lock();
-        let (since, _) = led.copies.sites().filter(|_| led.copies.term() == term)?;
-        let (directory, _) = led.directory.as_ref()?;
-        (committed >= Some(*since)).then(|| directory.clone())
     }
 
     /// Whether this leader's own disk hangs. Only repeated calls can tell.
@@ -266,7 +241,7 @@ impl Release {
 
     /// The directory as this leader's last block left it, released or not.
     pub fn newest_directory(&self) -> Option<Arc<Directory>> {
-        Some(self.led.lock().directory.as_ref()?.0.clone())
+        self.led.lock().directory.clone()
     }
 
     /// Whether the voters that have answered lately, with disks that do not hang, are no majority.
@@ -289,26 +264,6 @@ impl Release {
     /// Whether `node` is this leader, or has answered lately with a disk that does not hang.
     pub fn is_answering(&self, node: &ReplicaId) -> bool {
         *node == self.own || self.led.lock().is_answering(node)
-    }
-
-    /// Whether too few sites have answered lately, however new this leader is.
-    pub fn lacks_sites(&self) -> bool {
-        self.led.lock().lacks_sites(self.own)
-    }
-
-    /// Why this leader can release nothing, if too few sites have answered lately. It only saves
-    /// callers a wait: no answer depends on it.
-    pub fn shortfall(&self) -> Option<String> {
-        let led = self.led.lock();
-        let (_, sites) = led.copies.sites()?;
-        let answers = |id: &ReplicaId| *id == self.own || led.is_answering(id);
-        (led.lacks_sites(self.own) && led.began.elapsed() > SITE_SILENCE).then(|| {
-            format!(
-                "a payment needs {} sites, and the leader hears only from: {}. Bring another back",
-                sites.needed(),
-                Vec::from_iter(sites.with(answers)).join(", ")
-            )
-        })
     }
 }
 

@@ -1,25 +1,18 @@
-//! The leader refuses a removal that would stop payments, or after which one more restart could close
-//! the service until a recovery.
-
-use std::time::Duration;
+//! The leader refuses a removal that would let one more restart close the service until a recovery.
 
 use futures::future::join_all;
-use kedge_books::{Change, Directory, Member, Precondition, Reply, Request};
-use kedge_protocol::{Acknowledgement, CallRoll, Refusal, Removals, Request as _};
+use kedge_books::{Change, Directory, Precondition, Reply, Request};
+use kedge_protocol::{Acknowledgement, Refusal, Removals};
 use kedge_rules::quorum::Quorum;
 use kedge_rules::removal;
-use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
-use kedge_trust::{Code, Fingerprint};
-use tokio::time::timeout;
+use kedge_trust::Fingerprint;
 
 use super::Engine;
 use super::members::{by_id, is_cleared};
 
 /// A replica that is only busy may miss one.
 const ROLLS_BEFORE_REFUSAL: usize = 3;
-/// Longer than a node that has just failed still passes for one that answers.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 const FORCE: &str = "If a node must go now, as when its keys are stolen, add --force, or the header \
     `Kedge-Force: true`. Where operators must approve, that takes a new plan with --force";
@@ -85,47 +78,7 @@ impl Engine {
                 after.replicas().len()
             ));
         }
-        self.check_sites(listed, &after).await?;
         self.check_disks(listed, &after).await
-    }
-
-    /// A node that is added counts if it runs, since it is fed at once.
-    async fn check_sites(&self, listed: &Directory, after: &Directory) -> Result<(), String> {
-        let (now, next) = (Sites::of(listed), Sites::of_listed(after));
-        // The executor refuses to leave too few sites on the list.
-        if next.needed() <= 1 || !next.suffice(|_| true) {
-            return Ok(());
-        }
-        let mut added = by_id(after.log_holders());
-        added.retain(|id, _| now.mates(*id).is_none());
-        let mut run = join_all(added.values().map(|node| self.is_running(node)))
-            .await
-            .into_iter();
-        added.retain(|_, _| run.next() == Some(true));
-        let is_new = |id: &ReplicaId| added.contains_key(id);
-        let works = |id: &ReplicaId| is_new(id) || self.core.log.release.is_answering(id);
-        let answered = self.until_answered(|_, has| next.suffice(|id| is_new(id) || has(id)));
-        let _ = timeout(ANSWER_TIMEOUT, answered).await;
-        if next.suffice(works) || !now.suffice(works) {
-            return Ok(());
-        }
-        Err(format!(
-            "payments would stop, since they need {} sites and only these would have a node at work: \
-             {}. Start another node of its site, or lower the number with `kedge policy \
-             --sites-needed`. {FORCE}",
-            next.needed(),
-            Vec::from_iter(next.with(works)).join(", ")
-        ))
-    }
-
-    /// One that is not listed yet may hang up on this replica, but only after it has proved its key.
-    async fn is_running(&self, node: &Member) -> bool {
-        let (connection, call) = (
-            self.core.host.connection(node),
-            CallRoll.under(self.core.identity),
-        );
-        let answer = connection.ask(&call, ANSWER_TIMEOUT).await;
-        !answer.is_err_and(|why| why.is(Code::Unreachable))
     }
 
     /// A replica that is added counts, since none leaves before that one votes.

@@ -11,8 +11,7 @@ use kedge_protocol::{
 };
 
 use crate::host::Host;
-use kedge_books::{Directory, Member, Precondition, Reply, Request};
-use kedge_rules::sites::Sites;
+use kedge_books::{Member, Precondition, Reply, Request};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
 use openraft::ReadPolicy;
@@ -204,8 +203,7 @@ impl Engine {
         Ok(self.enqueue(proposal).await?.0)
     }
 
-    /// Has a majority commit an entry that is made after this call. It need not be released: the
-    /// site that is missing may be the one whose nodes are asking.
+    /// Has a majority commit an entry that is made after this call. It need not be released.
     ///
     /// It applies nothing, so its outcome is never unknown.
     pub async fn barrier(&self) -> Result<EntryId, Refusal> {
@@ -259,23 +257,16 @@ impl Engine {
         }
     }
 
-    /// A commit point from this replica as the leader, which a majority, enough sites and the
+    /// A commit point from this replica as the leader, which a majority and the
     /// keepers have confirmed since the call. No lease is used, so no clock is trusted.
     pub async fn confirm(&self) -> Result<EntryId, Refusal> {
         // By default the library waits only as long as its lease, which may be less than a round trip.
         let fresh = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(READ_TIMEOUT);
-        let by_sites = async {
-            if !self.core.log.release.is_met_by_majority(self.term()) {
-                self.until_answered(|sites, answered| sites.is_some_and(|it| it.suffice(answered)))
-                    .await;
-            }
-        };
         self.shortfall().map_or(Ok(()), Err)?;
         let by_keepers = self.core.log.release.confirm_with_keepers(self.term());
-        let confirmed =
-            futures::future::join3(self.raft.get_read_log_id(fresh), by_sites, by_keepers);
+        let confirmed = futures::future::join(self.raft.get_read_log_id(fresh), by_keepers);
         match timeout(READ_TIMEOUT, confirmed).await {
-            Ok((Ok((point, _)), (), kept)) => {
+            Ok((Ok((point, _)), kept)) => {
                 let point = types::entry_id(*point.log_id());
                 Ok(kept.map_or(point, |kept| kept.max(point)))
             }
@@ -284,10 +275,7 @@ impl Engine {
     }
 
     /// Waits until the nodes that have taken this replica for their leader since the call are `enough`.
-    pub async fn until_answered(
-        &self,
-        enough: impl Fn(Option<&Sites>, &dyn Fn(&ReplicaId) -> bool) -> bool,
-    ) {
+    pub async fn until_answered(&self, enough: impl Fn(&dyn Fn(&ReplicaId) -> bool) -> bool) {
         let (release, term) = (&self.core.log.release, self.term());
         let turn = release.next_turn();
         let _ = self.raft.trigger().heartbeat().await;
@@ -304,19 +292,6 @@ impl Engine {
             _ => Refusal::no_leader(),
         };
         asked.await.map_err(for_the_caller)
-    }
-
-    /// The directory at the end of the log, and its last released seqno, while this replica has too
-    /// few sites to confirm a read. A majority has taken it for the leader since the call.
-    pub async fn unconfirmed_directory(&self) -> Result<(Arc<Directory>, Seqno), Refusal> {
-        let quorum = self.log_summary().quorum;
-        let leads = self.until_answered(|_, answered| quorum.may_commit(answered));
-        let leads = self.is_leading() && timeout(READ_TIMEOUT, leads).await.is_ok();
-        let directory = self.unreleased_directory().filter(|_| leads);
-        Ok((
-            directory.ok_or_else(Refusal::no_leader)?,
-            self.core.applied.borrow().seqno,
-        ))
     }
 
     /// Where the leader's log ends. Release 0.4.0 cannot be asked, so this replica's must do then.

@@ -7,12 +7,11 @@
 //! lost has then already sent all that it acknowledged, for as long as the links held.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kedge_books::Directory;
+use kedge_books::{Directory, Member};
 use kedge_rules::quorum::Quorum;
-use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
 
 #[derive(Default)]
@@ -23,18 +22,19 @@ pub struct SendOrder {
     /// Those that a release waits for, once enough have answered.
     first: Option<BTreeSet<ReplicaId>>,
     directory: Arc<Directory>,
-    sites: Sites,
-    /// The nodes that were given a site. Where none was, a majority is spread widely enough.
-    placed: BTreeSet<ReplicaId>,
+    /// Of the nodes that were given one. Where none was, a majority is spread widely enough.
+    sites: BTreeMap<ReplicaId, String>,
 }
 
 impl SendOrder {
     pub fn place(&mut self, directory: &Arc<Directory>) {
         if !Arc::ptr_eq(&self.directory, directory) {
-            let placed =
-                (directory.log_holders()).filter(|node| directory.named_site(&node.name).is_some());
-            self.placed = placed.map(|node| ReplicaId::of(&node.key)).collect();
-            (self.directory, self.sites) = (directory.clone(), Sites::of(directory));
+            let placed = |node: &Member| {
+                let site = directory.named_site(&node.name)?;
+                Some((ReplicaId::of(&node.key), site.to_owned()))
+            };
+            self.sites = directory.log_holders().filter_map(placed).collect();
+            self.directory = directory.clone();
         }
     }
 
@@ -72,14 +72,8 @@ impl SendOrder {
             first.insert(voters.next()?);
         }
         for id in order {
-            let is_wanted =
-                self.placed.contains(&id) || !self.sites.suffice(|id| first.contains(id));
-            if is_wanted
-                && self
-                    .sites
-                    .mates(id)
-                    .is_some_and(|mates| mates.is_disjoint(&first))
-            {
+            let site = self.sites.get(&id);
+            if site.is_some() && first.iter().all(|other| self.sites.get(other) != site) {
                 first.insert(id);
             }
         }
@@ -130,10 +124,9 @@ mod tests {
         let quorum = Quorum::new([(0..5).map(ReplicaId).collect()]);
         let sites = (0..)
             .map(ReplicaId)
-            .zip(["a", "a", "a", "b", "b", "c", "c"]);
+            .zip(["a", "a", "a", "b", "b", "c", "c"].map(String::from));
         let mut send_order = SendOrder {
-            sites: Sites::new(sites, 1),
-            placed: (0..7).map(ReplicaId).collect(),
+            sites: sites.collect(),
             ..SendOrder::default()
         };
         for follower in [1, 2, 4, 3, 6, 5] {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::{Change, Directory, Reply, Request, Signer};
+use kedge_books::{Directory, Reply, Request, Signer};
 use kedge_local::machine::{self, Machine, Responder, next_index};
 use kedge_protocol::{Acknowledgement, Refusal};
 use kedge_store::{Entry, EntryId};
@@ -102,7 +102,7 @@ impl Batch {
                     let _ = responder.send(Err(refusal));
                 }
                 Proposal::Request(sender, request, responder) => {
-                    if let Some(shortfall) = shortfall.filter(|_| !may_end_shortfall(&request)) {
+                    if let Some(shortfall) = shortfall {
                         let _ = responder.send(Err(shortfall.clone()));
                         continue;
                     }
@@ -154,10 +154,6 @@ impl Drop for Batch {
             Proposal::Barrier(responder).refuse();
         }
     }
-}
-
-pub fn may_end_shortfall(request: &Request) -> bool {
-    matches!(request, Request::Changes(changes) if changes.iter().any(Change::moves_sites))
 }
 
 /// The end of the leader's log, which the machine has executed.
@@ -295,8 +291,7 @@ async fn lead(
         };
         // Nothing is released before the term's first block, so that one waits for no request.
         let is_due = own.is_some() || !release.has_signed_in(tip.entry.term);
-        // Blocks that wait for a site must not keep out the one that lets them do without it.
-        let has_room = in_flight.len() < PIPELINE || release.shortfall().is_some();
+        let has_room = in_flight.len() < PIPELINE;
         let first = tokio::select! {
             biased;
             () = std::future::ready(()), if is_due => None,

@@ -151,7 +151,6 @@ impl Engine {
         engine.allow_elections(false);
         tasks.spawn(super::nearest::run(engine.clone()));
         tasks.spawn(super::distance::run(engine.clone()));
-        tasks.spawn(super::stranded::run(engine.clone()));
         tasks.spawn(super::standby::run(engine.clone()));
         tasks.spawn(forward::run(engine.clone(), waiting));
         tasks.spawn(sequencer::run(engine.clone(), proposed));

@@ -79,11 +79,6 @@ impl Kept {
         self.through
     }
 
-    /// Whether keepers do not hold up `entry`: it is kept, or comes before the first listing.
-    pub fn allows(&self, entry: EntryId) -> bool {
-        Some(entry) <= self.through || !self.is_listed_at(entry)
-    }
-
     /// The lists whose majorities a read needs now. There are none before the first listing.
     pub fn quorum(&self) -> Quorum {
         Quorum::new(self.lists.iter().map(|(_, list)| list.clone()))

@@ -6,7 +6,7 @@ use kedge_trust::{Epoch, Fingerprint, Hash, Seqno, Term};
 use super::*;
 use crate::fence::Ballot;
 use crate::quorum::Quorum;
-use crate::sites::{Copies, Sites};
+use crate::release::Copies;
 
 const IDENTITY: Fingerprint = Fingerprint([1; 32]);
 
@@ -97,12 +97,11 @@ fn a_list_changes_by_one_keeper_that_has_caught_up() {
 }
 
 #[test]
-fn the_first_listing_needs_the_old_sites_and_a_majority_of_keepers() {
+fn only_a_drill_releases_without_a_majority_of_keepers() {
     let entry = EntryId {
         term: Term(1),
         index: Index(1),
     };
-    let sites = |needed| Sites::new((0..).map(ReplicaId).zip(["a", "b", "c"]), needed);
     let answer = |keeper| Answer {
         keeper,
         identity: IDENTITY,
@@ -117,22 +116,23 @@ fn the_first_listing_needs_the_old_sites_and_a_majority_of_keepers() {
             root: Hash([2; 32]),
         }),
     };
-    let released = |replicas: List, keepers: List| {
-        let mut copies = Copies::new(entry.term);
-        copies.note_block(entry, &sites(1));
-        copies.note_first_listing(entry, &sites(3));
-        copies.keepers(IDENTITY).note_list(entry, &list(10..13));
+    let released = |is_drill, listed: Option<List>, replicas: List, keepers: List| {
+        let mut copies = Copies::new(IDENTITY, entry.term, is_drill);
+        copies.note_block(entry);
+        listed.inspect(|list| copies.kept.note_list(entry, list));
         for replica in replicas {
             copies.note_synced(replica, Some(entry));
         }
         for keeper in keepers {
-            copies
-                .keepers(IDENTITY)
-                .note(answer(keeper), |end| Some(end.entry));
+            copies.kept.note(answer(keeper), |end| Some(end.entry));
         }
-        copies.released(&Quorum::new([list(0..3)]))
+        copies.released(&Quorum::new([list(0..3)])) == Some(entry)
     };
-    assert_eq!(released(list(0..2), list(10..13)), None);
-    assert_eq!(released(list(0..3), list(10..11)), None);
-    assert_eq!(released(list(0..3), list(10..12)), Some(entry));
+    let three = || Some(list(10..13));
+    assert!(released(false, three(), list(0..2), list(10..12)));
+    assert!(!released(false, three(), list(0..1), list(10..13)));
+    assert!(!released(false, three(), list(0..3), list(10..11)));
+    assert!(!released(false, None, list(0..3), list(10..13)));
+    assert!(released(true, None, list(0..2), list(0..0)));
+    assert!(!released(true, None, list(0..1), list(0..0)));
 }

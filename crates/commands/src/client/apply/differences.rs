@@ -238,7 +238,6 @@ fn present_value(setting: &Change, now: &Listing) -> Option<String> {
         Change::Site { name, site } => unless_same(now.sites.get(name), Some(site)),
         Change::SnapshotEvery(every) => unless_same(Some(now.snapshot_every), Some(*every)),
         Change::OperatorsNeeded(needed) => unless_same(Some(now.operators_needed), Some(*needed)),
-        Change::SitesNeeded(needed) => unless_same(Some(now.sites_needed), Some(*needed)),
         Change::BanksFollow(which) => unless_same(Some(now.banks_follow), Some(*which)),
         Change::RecoverAfter(millis) => unless_same(
             Some(RecoverAfter(now.recover_after_ms)),

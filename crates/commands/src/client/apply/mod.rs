@@ -40,7 +40,7 @@ impl Apply {
                 Refusal::new(Code::BadSettings, message)
             })?;
         let (cluster, client) = (ClusterConfig::load(&path)?, connection.client()?);
-        let (now, is_confirmed) = self.changer.directory(&client).await?;
+        let now = client.directory().await?;
         let began_under = client.anchor();
         let goal =
             Goal::new(&cluster, &prepared, &now).with_context(|| path.display().to_string())?;
@@ -64,8 +64,7 @@ impl Apply {
         }
 
         let request = self.allowed(&goal, &differences, &now)?;
-        let turns_back = now.operators_needed == 1;
-        if turns_back && is_confirmed {
+        if now.operators_needed == 1 {
             turn_back_earlier_attempts(&client, &now).await?;
         }
         if let Some(changes) = &request {
@@ -79,10 +78,6 @@ impl Apply {
             .filter(|_| !differences.is_empty())
             .unwrap_or_default();
         let (before, now) = (now, while_it_matches(&goal, &client).await?);
-        // A leader that was short of sites took nothing but the change that ends that.
-        if turns_back && !is_confirmed {
-            turn_back_earlier_attempts(&client, &now).await?;
-        }
         let overtaken = async {
             loop {
                 sleep(RECHECK_GAP).await;

@@ -78,7 +78,7 @@ impl Engine {
             for (_, change) in &changes {
                 let _applied_meanwhile = directory.apply(change);
             }
-            // An opening's list is the identity's first, and replaces no rule of sites.
+            // An opening's list is the identity's first.
             if *seqno <= summary.committed || entry.id.term == Term(0) {
                 directories.clear();
             }

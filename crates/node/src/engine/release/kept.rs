@@ -11,7 +11,6 @@ use kedge_books::{Directory, Member};
 use kedge_rules::keepers::unattended::REOPENING;
 use kedge_rules::keepers::{Answer, End, Kept, Lead, Start, Tally};
 use kedge_rules::quorum::Quorum;
-use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Fingerprint, Term};
 use kedge_wire::KeepersHeard;
@@ -57,8 +56,6 @@ struct Reply {
 pub struct Keepers {
     /// Every keeper that a block of this term has listed or named.
     members: BTreeMap<ReplicaId, Member>,
-    /// The sites as the last block without a list left them.
-    sites_before: Option<Sites>,
     replies: BTreeMap<ReplicaId, Reply>,
     /// The last word on its history of each keeper, under one of its starts: since when it has lacked
     /// some, if it does.
@@ -80,33 +77,28 @@ impl Led {
         let members = keepers_in(directory, &identity).into_iter().rev();
         (self.keepers.members).extend(members.map(|it| (ReplicaId::of(&it.key), it)));
         let Some(list) = directory.keeper_list(&identity) else {
-            self.keepers.sites_before = Some(Sites::of(directory));
             return;
         };
         if self.lists().is_none() {
             self.keepers.last_enough = Some(Instant::now());
-            if let Some(before) = &self.keepers.sites_before {
-                self.copies.note_first_listing(block, before);
-            }
         }
-        self.copies.keepers(identity).note_list(block, &ids(list));
+        self.copies.kept.note_list(block, &ids(list));
     }
 
     /// The lists that have a say, if there are any.
     fn lists(&self) -> Option<(Quorum, &Kept)> {
-        let kept = self.copies.kept()?;
+        let kept = &self.copies.kept;
         Some((kept.quorum(), kept)).filter(|(lists, _)| *lists != Quorum::default())
     }
 
     fn lately(&self, keeper: &ReplicaId) -> Option<(&Answer, Lies)> {
         let reply = (self.keepers.replies.get(keeper)).filter(|it| it.came.elapsed() < SILENCE)?;
-        Some((self.copies.kept()?.tally().last(keeper)?, reply.lies))
+        Some((self.copies.kept.tally().last(keeper)?, reply.lies))
     }
 
     fn is_working(&self, keeper: &ReplicaId) -> bool {
-        let confirms = |kept: &Kept| kept.tally().confirming(keeper).is_some();
         matches!(self.lately(keeper), Some((_, Lies::Within(_))))
-            && self.copies.kept().is_some_and(confirms)
+            && self.copies.kept.tally().confirming(keeper).is_some()
     }
 
     /// The word on its history of a keeper that works, unless that is from before its restart.
@@ -178,7 +170,7 @@ impl Release {
     /// is known to be released, and each since.
     pub fn inherit_keepers(&self, last: EntryId, directories: &[Directory]) {
         let mut led = self.led.lock();
-        if led.enter(last.term) && led.keepers.members.is_empty() {
+        if self.enter(&mut led, last.term) && led.keepers.members.is_empty() {
             for directory in directories {
                 led.note_keepers(self.identity, last, directory);
             }
@@ -191,7 +183,7 @@ impl Release {
         let led = self.led.lock();
         let lists = led.lists().map(|(lists, _)| lists).unwrap_or_default();
         let is_named =
-            |it: &Member| (led.directory.iter()).any(|(now, _)| now.keeper(&it.name) == Some(it));
+            |it: &Member| (led.directory.iter()).any(|now| now.keeper(&it.name) == Some(it));
         let members = led
             .keepers
             .members
@@ -244,7 +236,7 @@ impl Release {
         led.keepers
             .replies
             .insert(answer.keeper, Reply { turn, came, lies });
-        let is_news = (led.copies.keepers(self.identity)).note(answer, |_| lies.within());
+        let is_news = led.copies.kept.note(answer, |_| lies.within());
         if (led.lists()).is_some_and(|(lists, _)| lists.may_commit(|id| led.is_working(id))) {
             led.keepers.last_enough = Some(came);
         }
@@ -259,7 +251,7 @@ impl Release {
     }
 
     /// Asks the keepers for their ends, and waits until this leader has released a majority's. Gives
-    /// the last of those, or `None` if there are no keepers.
+    /// the last of those, or `None` in a drill.
     pub async fn confirm_with_keepers(&self, term: Term) -> Option<EntryId> {
         let turn = self.next_turn();
         self.question
@@ -304,10 +296,7 @@ impl Release {
         let led = self.led.lock();
         let is_listed = led.lists().is_some_and(|(lists, _)| lists.contains(keeper));
         (led.lately(keeper)).is_some_and(|(it, _)| !it.is_fenced && (it.counts || !is_listed))
-            && led
-                .copies
-                .kept()
-                .is_some_and(|kept| kept.synced(keeper) >= entry)
+            && led.copies.kept.synced(keeper) >= entry
     }
 
     /// Why this leader can release nothing, if keepers have held it up for a while. It only saves

@@ -386,13 +386,6 @@ impl Service for Port {
         self.https().query_in_turn(caller, query, turn).await
     }
 
-    async fn unconfirmed_directory(
-        &self,
-        key: &Fingerprint,
-    ) -> Result<(Arc<Directory>, Seqno), Refusal> {
-        self.https().unconfirmed_directory(key).await
-    }
-
     async fn refresh(&self) -> Result<(), Refusal> {
         self.https().refresh().await
     }

@@ -1,9 +1,8 @@
 //! Has a roll call's candidate, or its winner, make way for a replica that could release what it cannot.
 //!
-//! It lacks its links to two sites, and wins. Nothing is released, so nobody is cleared, and only a
+//! It lacks its links to the keepers, and wins. Nothing is released, so nobody is cleared, and only a
 //! cleared replica can take over. To abstain is as safe as to be slow, and to resign as safe as to
-//! crash. It stands in the end, since the others may need its log before they can. If the sites are
-//! gone for all, it leads: only a leader can lower their number.
+//! crash. It stands in the end, since the others may need its log before they can.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +11,6 @@ use kedge_books::{Directory, Member};
 use kedge_local::changes_in;
 use kedge_protocol::keeper::Probe;
 use kedge_protocol::{CouldRelease, Request as _, Roll};
-use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use kedge_tasks::gather;
 use kedge_trust::majority;
@@ -53,16 +51,13 @@ pub async fn has_won_in_vain(replica: &Replica, engine: &Engine) -> bool {
 }
 
 /// Answers [`CouldRelease`].
-pub async fn could_release(replica: &Replica, engine: &Engine) -> bool {
-    let directory = last_directory(engine);
-    let watch = RollWatch::new(replica, engine.core.identity);
-    let rolls = (watch.once(|rolls| has_sites(engine, &directory, rolls))).await;
-    reaches_enough(engine, &directory, &rolls).await
+pub async fn could_release(engine: &Engine) -> bool {
+    reaches_enough(engine, &last_directory(engine)).await
 }
 
 /// Whether this replica reaches too few, and some other voter reaches enough.
 async fn is_outdone(engine: &Engine, directory: &Directory, rolls: &Rolls) -> bool {
-    if reaches_enough(engine, directory, rolls).await {
+    if reaches_enough(engine, directory).await {
         return false;
     }
     let (host, call) = (&engine.core.host, &CouldRelease.under(engine.core.identity));
@@ -79,10 +74,6 @@ async fn is_outdone(engine: &Engine, directory: &Directory, rolls: &Rolls) -> bo
     )
 }
 
-fn has_sites(engine: &Engine, directory: &Directory, rolls: &Rolls) -> bool {
-    Sites::of(directory).suffice(|id| *id == engine.core.host.id || rolls.contains_key(id))
-}
-
 fn last_directory(engine: &Engine) -> Directory {
     let log = engine.core.ledger.summary();
     let mut directory = log.directory.as_deref().cloned().unwrap_or_default();
@@ -92,10 +83,10 @@ fn last_directory(engine: &Engine) -> Directory {
     directory
 }
 
-async fn reaches_enough(engine: &Engine, directory: &Directory, rolls: &Rolls) -> bool {
+async fn reaches_enough(engine: &Engine, directory: &Directory) -> bool {
     let host = &engine.core.host;
     let Some(list) = directory.keeper_list(&engine.core.identity) else {
-        return has_sites(engine, directory, rolls);
+        return host.setup.is_drill();
     };
     // Only an answer shows a link: a connection stays open long after its link is cut.
     let call = &Probe.under(engine.core.identity);

@@ -221,9 +221,7 @@ impl Clearing<'_> {
                     if since.elapsed() > PATIENCE
                         && has_won_in_vain(self.replica, self.engine).await
                     {
-                        tracing::info!(
-                            "this replica reaches too few sites or keepers, and resigns"
-                        );
+                        tracing::info!("this replica reaches too few keepers, and resigns");
                         return self.change(|_| Clearance::Suspect);
                     }
                     self.replica.wait_because(self.waiting_for_release().await);
@@ -368,7 +366,7 @@ impl Clearing<'_> {
                 let is_due = first || (candidacy.replica == host.id && !may_come && !is_under_way);
                 if is_due && !is_new && abstention.lasts(self.engine, rolls).await {
                     self.replica.wait_because(Refusal::catching_up(
-                        "this replica reaches too few sites or keepers, and lets another lead if one can",
+                        "this replica reaches too few keepers, and lets another lead if one can",
                     ));
                     return false;
                 }
@@ -536,20 +534,14 @@ impl Clearing<'_> {
         }
     }
 
-    /// Returns whether the leader knows this replica's planned stop. It has then vouched for it, or
-    /// said what it waits for.
+    /// Returns whether the leader knows this replica's planned stop. It has then vouched for it.
     async fn resume(&self, leader: &Member, roll: &Roll) -> bool {
         if self.clearance() != Clearance::Suspect || roll.presence.term != self.engine.term() {
             return false;
         }
-        match planned_stop::redeem(self.engine, leader).await {
-            Some(Ok(entry)) => self.take_word(entry),
-            Some(Err(why)) if why.message.starts_with(planned_stop::NO_WITNESS) => {
-                self.replica.wait_because(why);
-            }
-            _ => return false,
-        }
-        true
+        let redeemed = planned_stop::redeem(self.engine, leader).await;
+        let entry = redeemed.and_then(Result::ok);
+        entry.inspect(|entry| self.take_word(*entry)).is_some()
     }
 
     fn take_word(&self, barrier: EntryId) {

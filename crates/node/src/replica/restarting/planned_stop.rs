@@ -12,7 +12,6 @@ use kedge_protocol::Refusal;
 use kedge_protocol::{LeaveToken, Redeem, Request};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::planned_stop::{self, Token};
-use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_tasks::offload;
 use parking_lot::Mutex;
@@ -34,10 +33,6 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 const LAST_VOTE_TIMEOUT: Duration = Duration::from_secs(12);
 /// Enough for an election on slow disks.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
-
-pub const NO_WITNESS: &str = "too few sites are at work without this node, and no other node of its \
-    site says that no recovery has fenced it. Start another node of its site, if it has one, or bring \
-    another site back";
 
 fn is_ready(rolls: &Rolls, id: &ReplicaId) -> bool {
     rolls.get(id).is_some_and(|(_, roll)| roll.is_cleared())
@@ -157,7 +152,7 @@ pub async fn leave(engine: &Engine) -> Option<()> {
 
 /// Whether payments would wait for `stopping` when it is back.
 async fn is_needed(engine: &Engine, stopping: ReplicaId) -> bool {
-    let (quorum, sites) = (engine.log_summary().quorum, engine.sites().await);
+    let quorum = engine.log_summary().quorum;
     let ask_the_others = async || {
         let answered = Mutex::new(BTreeSet::<ReplicaId>::new());
         let everyone = Vec::from_iter(engine.membership().members.into_keys());
@@ -166,17 +161,16 @@ async fn is_needed(engine: &Engine, stopping: ReplicaId) -> bool {
             let news = everyone.iter().filter(|id| **id != stopping && has(id));
             answered.lock().extend(news);
         };
-        let others_do = engine.until_answered(|_, has| {
+        let others_do = engine.until_answered(|has| {
             note(has);
             quorum.may_commit(others)
-                && (!sites.is_lone(stopping) || sites.may_vouch(stopping, others))
         });
         let _not_with_three_down = timeout(ANSWER_TIMEOUT, others_do).await;
         let with_it = |id: &ReplicaId| *id == stopping || others(id);
-        if !quorum.may_commit(others) || sites.is_lone(stopping) {
-            let late = engine.until_answered(|_, has| {
+        if !quorum.may_commit(others) {
+            let late = engine.until_answered(|has| {
                 note(has);
-                quorum.may_commit(with_it) && sites.suffice(with_it)
+                quorum.may_commit(with_it)
             });
             let _not_with_four_down = timeout(LATE_ANSWER_TIMEOUT, late).await;
         }
@@ -186,9 +180,6 @@ async fn is_needed(engine: &Engine, stopping: ReplicaId) -> bool {
     let answers = ask_the_others().await;
     if !quorum.may_commit(&answers) {
         return planned_stop::is_needed(&quorum, stopping, answers);
-    }
-    if sites.need_token(stopping, answers) {
-        return true;
     }
     // A replica whose disk hangs answers heartbeats too.
     if !quorum.contains(&stopping)
@@ -213,35 +204,6 @@ pub async fn keep(engine: &Engine, stopping: ReplicaId, token: Token) -> Result<
     let deposit = deposit.ok_or_else(Refusal::no_leader)?;
     engine.deposits.lock().insert(stopping, deposit);
     Ok(())
-}
-
-/// Refuses to vouch for a node whose fence, had it forgotten one, could be all that shuts a site.
-pub async fn check_site(
-    replica: &Replica,
-    engine: &Engine,
-    returning: ReplicaId,
-) -> Result<(), Refusal> {
-    // Until a released block of this identity gives the node a site, no recovery can have counted on it.
-    let has_site = Sites::of(&engine.core.directory.load())
-        .mates(returning)
-        .is_some();
-    let is_new = !has_site || !engine.committed_replicas().0.is_own();
-    // A leader that has restarted has applied less than was released, until it is cleared.
-    let has_applied_all = engine.core.clearance() == Clearance::Cleared
-        || replica.host.durable_state.get().opened != Some(engine.core.identity);
-    if is_new && has_applied_all {
-        return Ok(());
-    }
-    let sites = engine.sites().await;
-    let may_vouch = |rolls: &Rolls| {
-        let is_unfenced =
-            |id: &ReplicaId| rolls.get(id).is_some_and(|(_, roll)| !roll.presence.fenced);
-        sites.may_vouch(returning, |id| *id == replica.host.id || is_unfenced(id))
-    };
-    let asking = RollWatch::new(replica, engine.core.identity);
-    (may_vouch(&Rolls::new()) || may_vouch(&asking.once(may_vouch).await))
-        .then_some(())
-        .ok_or_else(|| Refusal::catching_up(engine.or_lower_sites(NO_WITNESS)))
 }
 
 /// Makes any token useless, outside the data directory, before a fence is raised. Blocks.
@@ -300,9 +262,6 @@ pub async fn honour(
         && !is_confirmed(&RollWatch::new(replica, identity).once(is_confirmed).await)
     {
         return Err(void());
-    }
-    if !engine.sites().await.is_lone(returning) {
-        check_site(replica, engine, returning).await?;
     }
     let mut deposits = engine.deposits.lock();
     let deposit = redeemed(deposits.get(&returning)).ok_or_else(void)?;

@@ -190,12 +190,7 @@ impl Replica {
     /// Answers a call for files on the caller's thread: see [`kedge_peer::Network::call_in_place`].
     #[cfg(feature = "faults")]
     pub fn answer_in_place(&self, caller: Fingerprint, call: FileCall) -> Reply {
-        let is_mirror = |it: Arc<kedge_books::Directory>| it.mirrors().any(|it| it.key == caller);
-        let as_mirror = || {
-            kedge_rules::rights::file_reader(None, self.known_directory().is_some_and(is_mirror))
-        };
-        let reader =
-            (self.file_reader(caller).or_else(as_mirror)).ok_or_else(|| self.stranger(&caller))?;
+        let reader = (self.file_reader(caller)).ok_or_else(|| self.stranger(&caller))?;
         files::answer(reader, &*self.searches.shared(self.offered()), call)
     }
 
@@ -286,12 +281,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             Permit::reply(Ok(()))
         }
         ServiceCall::Vouch(_) => {
-            // Nothing is released meanwhile, so each barrier that is of no use would stay in memory.
-            if engine.shortfall().is_some() {
-                planned_stop::check_site(replica, engine, caller).await?;
-            }
             let barrier = engine.barrier().await?;
-            planned_stop::check_site(replica, engine, caller).await?;
             engine.deposits.lock().remove(&caller);
             Vouch::reply(Ok(barrier))
         }
@@ -328,7 +318,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::SignEvidence(inclusion) => Inclusion::reply(engine.sign_evidence(inclusion)),
         ServiceCall::LogEnd(_) => LogEnd::reply(Ok(engine.log_summary().last)),
         ServiceCall::CouldRelease(_) => {
-            CouldRelease::reply(Ok(abstaining::could_release(replica, engine).await))
+            CouldRelease::reply(Ok(abstaining::could_release(engine).await))
         }
         ServiceCall::CannotSend(_) => {
             engine.note_cannot_send(caller);

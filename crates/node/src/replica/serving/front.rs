@@ -127,12 +127,8 @@ impl Running {
         status.unsynced = engine.unsynced_through(status.commit);
         status.set_format(engine.core.applied.borrow().format);
         status.site = Some(engine.core.directory.load().site_of(&status.name).into());
-        status.too_few_sites = engine.lack_of_sites().is_some();
         status.keepers = engine.keepers_heard();
-        // A change that waits for sites has moved the version on, and the next must be planned for that.
-        let waiting = engine.unreleased_directory();
-        let directory = waiting.unwrap_or_else(|| engine.core.directory.load_full());
-        status.directory_version = directory.threshold().version;
+        status.directory_version = engine.core.directory.load().threshold().version;
         status.term = engine.term().0;
         status.leader = engine.leader().map(|leader| leader.name);
         status.snapshot_bytes_served += served.snapshot_bytes;
@@ -150,12 +146,6 @@ impl Replica {
     /// The running engine if the replica is open, or else why it is not.
     pub(crate) fn open(&self) -> Result<Arc<Running>, Refusal> {
         self.phase.load().cleared()
-    }
-
-    fn taking(&self, request: &Request) -> Result<Arc<Running>, Refusal> {
-        // After a restart with too few sites nothing is applied, so nobody is cleared, until this is.
-        let ends_shortfall = |running: &Arc<Running>| running.engine.is_held_up_for(request);
-        (self.serving()).or_else(|why| self.running().filter(ends_shortfall).ok_or(why))
     }
 
     pub(crate) fn known_directory(&self) -> Option<Arc<Directory>> {
@@ -302,7 +292,7 @@ impl Service for Replica {
         request: Request,
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
-        let running = self.taking(&request)?;
+        let running = self.serving()?;
         let write = running.engine.submit_checked(key, request, precondition);
         running.while_awake(write).await
     }
@@ -313,7 +303,7 @@ impl Service for Replica {
         request: Request,
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
-        let running = self.taking(&request)?;
+        let running = self.serving()?;
         let write = running.engine.submit_with(key, request, precondition);
         running.while_awake(write).await
     }
@@ -333,18 +323,6 @@ impl Service for Replica {
             return Err(Refusal::no_leader());
         }
         running.answer(caller, query, turn).await
-    }
-
-    async fn unconfirmed_directory(
-        &self,
-        key: &Fingerprint,
-    ) -> Result<(Arc<Directory>, Seqno), Refusal> {
-        let running = self.running().ok_or_else(Refusal::no_leader)?;
-        let (directory, released) = running.engine.unconfirmed_directory().await?;
-        let refusal = || Refusal::new(Code::Forbidden, "only an operator may ask for this");
-        (directory.principal(key) == Some(Principal::Operator))
-            .then_some((directory, released))
-            .ok_or_else(refusal)
     }
 
     async fn refresh(&self) -> Result<(), Refusal> {

@@ -36,10 +36,6 @@ impl Replica {
         }
         let noted = durable_state.lineages.get(&identity);
         let engine = self.engine(&identity);
-        // A leader that has restarted with too few sites has applied nothing, but its log is committed.
-        let held_up = engine.as_ref().filter(|_| self.open().is_err());
-        let directory =
-            (held_up.and_then(|it| it.unreleased_directory())).or(self.known_directory());
         let links = match &engine {
             Some(engine) => engine.core.chain.links(),
             None => noted.map_or(&[][..], |noted| &noted.links),
@@ -56,7 +52,7 @@ impl Replica {
                     .ok_or_else(not_yet),
             };
         };
-        let directory = directory.unwrap_or_default();
+        let directory = self.known_directory().unwrap_or_default();
         let mut lineage = directory.lineage().lineage(&anchor, links);
         noted.inspect(|noted| lineage.supplement(noted));
         let is_whole = anchor.roster().is_none()
