@@ -112,7 +112,7 @@ def test_a_stranger_is_not_told_whether_a_key_is_listed(site):
     context = ssl.create_default_context(cafile=service.identity)
     context.load_cert_chain(service.office / "stranger.pem", service.office / "stranger.key")
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.set_alpn_protocols(["kedge-peer/2"])
+    context.set_alpn_protocols(["kedge-peer/3"])
     version, number, lists, as_auditor = 1, 0, 2, 4
     question = bytes([version, number, lists, *auditor, as_auditor])
 

@@ -22,3 +22,10 @@
 | `node/tests/model/lone_sites.rs`: all four | They asked on what word a needed site's last node may return. No site is needed. |
 | `rules/keepers/tests.rs`: `the_first_listing_needs_the_old_sites_and_a_majority_of_keepers` | Now `only_a_drill_releases_without_a_majority_of_keepers`. |
 | `client/tests/calls/preconditions.rs`: the half of `a_change_carries_the_precondition_that_it_was_last_given` that called `change_at` | That call only reached a leader which was short of sites. |
+
+## The programs of 0.4.0
+
+| test | why it went, or where its promise is now |
+| --- | --- |
+| `node/tests/model/final_times.rs` | It modelled the floors of time, which only format 3 had. A final time is now always a transaction; `field/reads/test_final_times.py` tests that. |
+| `engine/sequencer/closing.rs`: `in_the_newest_format_one_block_lowers_the_setting_and_puts_it_back` | The file's other tests now check that of every case. |

@@ -152,7 +152,8 @@ async fn watch(api: Arc<Api>, rounds: Arc<Rounds>) {
 async fn news_after(api: &Api, seen: Seqno) -> Option<News> {
     let query = Query::History(HistoryQuery::News(seen));
     match api
-        .query(Principal::Operator, query, Box::pin(async { Ok(()) }))
+        .service
+        .query_in_turn(Principal::Operator, query, Box::pin(async { Ok(()) }))
         .await
     {
         Ok(Answer::News(news)) => Some(news),

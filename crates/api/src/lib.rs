@@ -40,9 +40,6 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::Principal;
-use kedge_protocol::Refusal;
-use kedge_trust::Format;
 use kedge_wire::{Role, Status};
 use tokio::time::timeout;
 
@@ -55,7 +52,6 @@ pub use shares::{Portion, Shares};
 
 use self::feeds::Feeds;
 use self::metrics::Metrics;
-use self::query::{Answer, Query};
 use self::service::Service;
 use self::turns::Turns;
 
@@ -98,22 +94,6 @@ impl Api {
             metrics: Metrics::new(),
             lineages: Lineages::default(),
         }
-    }
-
-    /// A mirror passes queries on, and no replica must get one that its release does not know.
-    async fn query(
-        &self,
-        caller: Principal,
-        query: Query,
-        turn: service::Turn<'_>,
-    ) -> Result<Answer, Refusal> {
-        let is_later = |format: Format| self.service.status().storage_format < Some(format.into());
-        if self.read_only && query.came_with().is_some_and(is_later) {
-            let message =
-                "a mirror answers this only once every replica is upgraded; ask a replica";
-            return Err(Refusal::catching_up(message));
-        }
-        self.service.query_in_turn(caller, query, turn).await
     }
 
     /// The node's status, with `can_commit` found out afresh.

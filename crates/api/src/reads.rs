@@ -21,7 +21,7 @@ use utoipa::IntoParams;
 use super::Api;
 use super::caller::{Anyone, Caller, Observer, unknown_key};
 use super::error::ApiError;
-use super::query::{Answer, HistoryQuery, Moment, Query, StateQuery, listing, only_bank};
+use super::query::{Answer, HistoryQuery, Moment, Query, StateQuery, only_bank};
 
 const DEFAULT_PAGE: usize = 1000;
 /// Room for a receipt or a sidecar, and for each transaction listed, until the size is known.
@@ -323,7 +323,10 @@ pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<
             .map(drop)
             .map_err(|_| kedge_protocol::Refusal::overloaded())
     };
-    let answer = api.query(principal, query, Box::pin(turn)).await;
+    let answer = api
+        .service
+        .query_in_turn(principal, query, Box::pin(turn))
+        .await;
     let _turn = taken?;
     caller.release();
     // Even a refusal says something about the books.

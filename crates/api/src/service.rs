@@ -1,11 +1,9 @@
 //! What a replica or a mirror offers to its listener.
 
-use std::sync::Arc;
-
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use kedge_books::{Directory, Precondition, Principal, Request};
+use kedge_books::{Precondition, Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
 use kedge_trust::{Admission, Checkpoint, Code, Fingerprint, Lineage, Seqno};

@@ -52,8 +52,6 @@ pub struct Present<'a> {
     pub now: Precondition,
     /// A seqno after which nothing was altered.
     pub changed: Seqno,
-    /// The version of its last request before format 4, which counts as that of everything.
-    pub unrecorded: Version,
 }
 
 impl Present<'_> {
@@ -106,7 +104,7 @@ impl Present<'_> {
         match request {
             Request::AccountChanges(changes) => {
                 let each = changes.0.iter().map(|it| versions.of_account(&it.id));
-                each.max().max(Some(self.unrecorded))
+                each.max().max(Some(Version::default()))
             }
             Request::Changes(changes) => (changes.iter())
                 .filter(|change| change.says_what_holds() && !is_ordered_by_approval(change))
@@ -114,7 +112,6 @@ impl Present<'_> {
                     Change::RevokeKey { .. } => versions.undone_by(change, sender),
                     _ => versions
                         .undone_by(change, sender)
-                        .max(self.unrecorded)
                         .max(self.directory.last_described(change)),
                 })
                 .max(),

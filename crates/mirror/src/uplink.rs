@@ -14,7 +14,7 @@ use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
 use kedge_peer::{CallError, Dialer, Network, Race, Stream};
 use kedge_protocol::Refusal;
-use kedge_trust::{Code, Evidence, Fingerprint, Hash};
+use kedge_trust::{Code, Fingerprint, Hash};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 

@@ -184,16 +184,6 @@ pub(super) fn shows_lacking(
     }
 }
 
-/// Whether `node` answers a question that release 0.4.0 added to version 2, if only by a refusal.
-pub async fn knows_version_2(network: Arc<dyn Network>, node: Member) -> bool {
-    let (seqno, root) = (Seqno(0), kedge_trust::Hash([0; 32]));
-    let question = Question::Holds(Fingerprint([0; 32]), Checkpoint { seqno, root });
-    let answer = Inquiry::of_holder(network, node)
-        .ask::<bool>(question)
-        .await;
-    !matches!(answer, Err(Unanswered(None)))
-}
-
 /// Tells `node` what was lost of an `ended` identity. It takes no call from one that has no seat.
 pub async fn tell_of_loss(
     network: Arc<dyn Network>,

@@ -32,7 +32,7 @@ use tokio::time::sleep;
 
 pub use self::announcement::{announce, unless_announcement};
 use self::inquiry::{Inquiry, Unanswered, shows_lacking};
-pub use self::inquiry::{knows_version_2, tell_of_loss, unless_inquiry};
+pub use self::inquiry::{tell_of_loss, unless_inquiry};
 pub use self::key_check::{KeyCheck, is_listed, no_operators, roster_without};
 pub use self::pins::{read_parent, write_parent};
 pub use self::witness::{Testimony, testimony};

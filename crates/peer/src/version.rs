@@ -6,14 +6,13 @@
 /// What both ends of a connection speak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Version {
-    /// Release 0.4.0.
-    V2 = 2,
-    /// Format 4, with keepers and payments' ids.
+    /// Release 0.5.0.
     V3 = 3,
+    V4 = 4,
 }
 
 impl Version {
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
     /// In the order of preference.
-    pub(crate) const ALL: [Self; 2] = [Self::V3, Self::V2];
+    pub(crate) const ALL: [Self; 2] = [Self::V4, Self::V3];
 }

@@ -27,7 +27,7 @@ pub struct Append {
 /// What not every append carries. One without it ends with its entries.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Occasional {
-    /// The leader's floor of time, only while the follower has yet to store it.
+    /// Retired: never sent, and ignored.
     #[serde(deserialize_with = "unless_ended")]
     pub floor: Option<Time>,
     /// The leader's tree at `previous`, if its memory shows that.
@@ -40,12 +40,12 @@ pub struct Occasional {
 
 impl Occasional {
     fn is_empty(&self) -> bool {
-        self.floor.is_none() && self.tree.is_none() && self.committed_tree.is_none()
+        self.tree.is_none() && self.committed_tree.is_none()
     }
 }
 
-/// Reads a last field, which a message of an earlier release lacks.
-pub(crate) fn unless_ended<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+/// Reads a field that the message may end before.
+fn unless_ended<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
     rest: D,
 ) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(rest).unwrap_or(None))
@@ -71,7 +71,7 @@ pub struct Reading {
     pub time: Time,
     /// The newest format that it can write, which may be one that this program does not know.
     pub newest_format: u8,
-    /// The time before which it has durably agreed that nothing more is dated.
+    /// Retired: never sent, and ignored.
     pub floor: Option<Time>,
 }
 

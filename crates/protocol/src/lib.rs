@@ -98,15 +98,10 @@ requests! {
         Holdings(AskHoldings) -> kedge_history::Holdings,
         Checked(AskChecked) -> kedge_history::Seqnos,
         Found(steps::FetchFound) -> Option<(kedge_store::Head, Vec<kedge_store::Entry>)>,
-        NoNotice(ConfirmNoNotice) -> (),
+        NoNotice,
         LeanedOn(AskLeanedOn) -> kedge_history::Seqnos,
     }
 }
-
-/// Refused unless the replica now reads in its archive that no recovery has ended the identity.
-/// From version 3 on.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ConfirmNoNotice;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CallRoll;
@@ -115,11 +110,11 @@ pub struct CallRoll;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskHoldings;
 
-/// Asks what the replica has itself verified in the archive since it started. From format 3 on.
+/// Asks what the replica has itself verified in the archive since it started.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskChecked;
 
-/// Asks for which history the archive stands in for the replica's disk. From version 3 on.
+/// Asks for which history the archive stands in for the replica's disk.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskLeanedOn;
 

@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - On the wire an entry is its checksummed frame, or that frame in a Zstandard one. Their first
-//!   bytes differ. A peer of [`kedge_peer::Version::V2`] reads only the former.
+//!   bytes differ.
 //! - A call is decoded before its caller's rights are checked, so no entry unpacks to more than
 //!   [`MOST_GAIN`] times its size.
 

@@ -40,18 +40,20 @@ impl<R> TypedCall<R> {
     }
 }
 
-/// Declares an enum of requests, as `Variant(Request) -> Reply`.
+/// Declares an enum of requests, as `Variant(Request) -> Reply`. A bare `Variant` is [`crate::Retired`].
 macro_rules! requests {
+    (@payload) => { $crate::Retired };
+    (@payload $request:ty) => { $request };
     ($(#[$meta:meta])* pub enum $family:ident {
-        $($variant:ident($request:ty) -> $reply:ty,)*
+        $($variant:ident$(($request:ty) -> $reply:ty)?,)*
     }) => {
         $(#[$meta])*
         #[derive(Debug, serde::Serialize, serde::Deserialize)]
         pub enum $family {
-            $($variant($request),)*
+            $($variant($crate::request::requests!(@payload $($request)?)),)*
         }
 
-        $(impl From<$request> for $family {
+        $($(impl From<$request> for $family {
             fn from(request: $request) -> Self {
                 Self::$variant(request)
             }
@@ -60,7 +62,7 @@ macro_rules! requests {
         impl $crate::Request for $request {
             type Family = $family;
             type Reply = $reply;
-        })*
+        })?)*
     };
 }
 

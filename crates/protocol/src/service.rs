@@ -43,7 +43,7 @@ requests! {
     }
 }
 
-/// Tells the leader that the caller's long messages do not reach it. From format 4 on.
+/// Tells the leader that the caller's long messages do not reach it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CannotSend;
 
@@ -51,7 +51,7 @@ pub struct CannotSend;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CouldRelease;
 
-/// Asks for the last entry in the leader's log, committed or not. From format 4 on.
+/// Asks for the last entry in the leader's log, committed or not.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LogEnd;
 
@@ -152,7 +152,6 @@ pub struct Confirmed {
     pub horizon: Option<Horizon>,
     /// The last seqno by that entry. Where a term was used again, a follower may have applied
     /// entries without transactions in the place of the leader's.
-    #[serde(deserialize_with = "crate::consensus::unless_ended")]
     pub seqno: Option<Seqno>,
 }
 

@@ -20,7 +20,7 @@ mod urgent;
 use bytes::Bytes;
 use kedge_books::Principal;
 use kedge_protocol::Refusal;
-use kedge_trust::{Checkpoint, Code, Format, Seqno, Time};
+use kedge_trust::{Checkpoint, Code, Seqno, Time};
 use kedge_wire::{Kinds, SearchRequest};
 use serde::{Deserialize, Serialize};
 
@@ -143,19 +143,6 @@ pub enum Start {
 }
 
 impl Query {
-    /// The format of the first release that could answer it, unless all can.
-    pub(crate) fn came_with(&self) -> Option<Format> {
-        let Self::History(query) = self else {
-            return (*self == Self::State(StateQuery::Controls)).then_some(Format::V4);
-        };
-        match (query, query.page().and_then(|page| page.filter.kinds)) {
-            (HistoryQuery::ById(_), _) | (_, Some(Kinds::Holds)) => Some(Format::V4),
-            (HistoryQuery::Referenced(..) | HistoryQuery::News(_), _)
-            | (_, Some(Kinds::Settled)) => Some(Format::V3),
-            _ => None,
-        }
-    }
-
     /// For a query that names a time, the one before which it must see all that there will ever be.
     pub fn time_to_settle(&self) -> Option<Time> {
         match self {
@@ -182,7 +169,7 @@ impl Query {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// What a replica of release 0.2.0 gives a mirror for most reads.
+    /// A body with no checkpoint.
     Body(Bytes),
     Checkpointed {
         /// That of the HTTP reply.

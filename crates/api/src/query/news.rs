@@ -42,10 +42,8 @@ enum Topic {
     Bank,
     Reference,
     Change,
-    /// In all news. A node of 0.4.0 heeds a bank's own keys only beside this one.
-    ByBank,
     /// A bank's holds and their endings.
-    Holds,
+    Holds = 5,
 }
 
 impl Topic {
@@ -61,7 +59,7 @@ impl Topic {
 impl News {
     /// Of all after `seen`.
     pub(super) fn after(history: &History, seen: Seqno) -> Self {
-        let (end, mut keys) = (history.seqno(), vec![Topic::ByBank.key("")]);
+        let (end, mut keys) = (history.seqno(), Vec::new());
         let note = |_, leaf: &[u8]| {
             if let Some(Mention::Payment {
                 from,

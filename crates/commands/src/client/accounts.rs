@@ -9,7 +9,7 @@ use kedge_client::wire::{
     MAX_PAGE, Results, parse_time,
 };
 use kedge_client::{AccountChange, Error, NewAccount};
-use kedge_trust::{Code, Format, Seqno, Time};
+use kedge_trust::{Code, Seqno, Time};
 use serde::Serialize;
 
 use super::changes::Changer;
@@ -127,12 +127,6 @@ impl ChangeAccounts {
 async fn planned_as_of(changer: &Changer) -> anyhow::Result<Option<u64>> {
     let Some((_, file)) = changer.approved()? else {
         let now = changer.connection.client()?.directory().await?;
-        // Earlier formats record no freeze's place, so such a plan could end a later one.
-        if now.storage_format < Some(Format::V4.into()) {
-            let message =
-                "an unfreeze is planned only once format 4 has begun. Until then it needs no plan";
-            return Err(Refusal::new(Code::BadRequest, message).into());
-        }
         return Ok(Some(now.last_request));
     };
     Ok(match file.proposal.plan.changes() {

@@ -5,17 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, ensure};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use kedge_books::{Change, FORCE_IS_PLANNED, Plan, Principal, Proposal, outdated};
 use kedge_client::wire::Listing;
 use kedge_client::{Client, Error};
 use kedge_trust::{Code, Fingerprint, Format};
 use serde_json::json;
-use tokio::time::sleep;
 
 use super::connection::Connection;
-use super::waits::POLL_GAP;
 use crate::admin::approve::{self, Notes, PlanFile};
 use crate::admin::settings;
 use crate::output::{Output, Refusal};
@@ -104,10 +100,8 @@ impl Changer {
     /// Shows `changes` as a plan, and saves that if asked to.
     pub async fn plan(&self, changes: &[Change], notes: Notes, out: Output) -> anyhow::Result<()> {
         let client = self.connection.client()?;
-        let (version, holders) = match self.leader_short_of_sites(&client, changes).await? {
-            Some((_, version)) => (version, BTreeMap::new()),
-            None => (client.directory().await).map(|now| (now.version, holders(&now)))?,
-        };
+        let now = client.directory().await?;
+        let (version, holders) = (now.version, holders(&now));
         let identity = client.identity();
         let proposal = Proposal {
             holders,
@@ -128,7 +122,6 @@ impl Changer {
         if !self.is_forced {
             return Ok(Plan::Changes(changes.to_vec()));
         }
-        // Release 0.4.0 names none.
         let format = client.directory().await?.storage_format;
         let format = format.map_or(Ok(Format::V3), Format::try_from)?;
         Ok(Plan::of_changes(changes, true, format))

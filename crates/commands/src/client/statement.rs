@@ -118,8 +118,8 @@ impl Statement {
     }
 }
 
-/// The service gives its time in refusing one that is still to come. Release 0.4.0 does not, and
-/// then this machine's will do: the service checks it like any other.
+/// The service gives its time in refusing one that is still to come. Failing that, this
+/// machine's will do: the service checks it like any other.
 async fn service_time(client: &Client, account: &str) -> Result<Time, Error> {
     let never = AccountParameters {
         as_of: None,

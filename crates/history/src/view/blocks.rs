@@ -50,7 +50,7 @@ impl History {
         }
         let reader = self.reader();
         let segment = reader.segment(&self.sealed_top(), seqno)?;
-        Ok(reader.entries(&segment, seqno, max_bytes)?)
+        reader.entries(&segment, seqno, max_bytes)
     }
 }
 

@@ -57,9 +57,6 @@ impl Engine {
         let mut commit = None;
         if append.leader.candidacy.term >= self.core.log.vote().candidacy.term {
             self.core.note_contact();
-            if let Some(floor) = append.occasional.floor {
-                self.core.host.time_floor.raise(floor);
-            }
             if let Err(doubt) = self.check_truncation(&append).await {
                 return ready(Err(doubt)).boxed();
             }

@@ -5,17 +5,14 @@
 //!
 //! A committed transaction of that time or later settles it, since times never decrease. For want of
 //! one, the leader records a leaf that changes nothing. So a final time is kept wherever the log is:
-//! by keepers, mirrors and the archive, and in the checkpoint of the bank that was told.
-//!
-//! Format 3 has no such leaf. Until its upgrade the leader has a majority store the time as their
-//! floor, and then commits an entry. Any later leader hears of it from those that answer its first.
+//! by keepers and the archive, and in the checkpoint of the bank that was told.
 
 use std::time::Duration;
 
 use kedge_books::{Change, Request};
 use kedge_protocol::{Confirm, Confirmed, Horizon, Refusal};
-use kedge_trust::{Format, Time};
-use tokio::time::{Instant, sleep, timeout};
+use kedge_trust::Time;
+use tokio::time::{Instant, sleep};
 
 use super::Engine;
 use crate::host::Host;
@@ -26,9 +23,7 @@ const SOON: Duration = Duration::from_secs(1);
 const PAYMENT_TIMEOUT: Duration = Duration::from_millis(20);
 /// How long the clocks are given to reach a time that may have passed.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
-const FLOOR_TIMEOUT: Duration = Duration::from_secs(3);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 impl Engine {
     /// [`Engine::catch_up`], for a read of what came before `time`.
@@ -97,30 +92,13 @@ impl Engine {
 
     /// Records that `time` has passed. A late answer may yet have the leaf dated before it.
     async fn record_passing(&self, time: Time) -> Result<(), Refusal> {
-        if self.core.applied.borrow().format >= Format::V4 {
-            let leaf = Request::Changes(vec![Change::TimePassed]);
-            let _turn = self.core.stamps.settling.lock().await;
-            if self.view(|view| view.time()).await < time {
-                let recorded = self.submit(self.core.host.setup.key, leaf).await;
-                recorded.map_err(|_| Refusal::no_leader())?;
-            }
-        } else {
-            // A replica that does not lead has only stale readings of the others' clocks.
-            self.confirm().await?;
-            let stored = timeout(FLOOR_TIMEOUT, self.store_floor(time)).await;
-            stored.map_err(|_| Refusal::no_leader())?;
-            self.barrier().await?;
-            self.core.stamps.note_settled(time);
+        let leaf = Request::Changes(vec![Change::TimePassed]);
+        let _turn = self.core.stamps.settling.lock().await;
+        if self.view(|view| view.time()).await < time {
+            let recorded = self.submit(self.core.host.setup.key, leaf).await;
+            recorded.map_err(|_| Refusal::no_leader())?;
         }
         Ok(())
-    }
-
-    async fn store_floor(&self, time: Time) {
-        while !self.core.has_stored_floor(time) {
-            self.core.host.time_floor.raise(time);
-            let _ = self.raft.trigger().heartbeat().await;
-            sleep(POLL_INTERVAL).await;
-        }
     }
 
     /// `None` until a majority of the clocks have been heard.
@@ -131,7 +109,7 @@ impl Engine {
         let last = self.view(|view| view.time()).await;
         Some(Horizon {
             now: self.core.clocks()?.choose(last),
-            settled: last.max(self.core.stamps.settled()),
+            settled: last,
         })
     }
 }

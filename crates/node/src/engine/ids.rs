@@ -7,7 +7,7 @@ use std::time::Duration;
 use kedge_books::{Reply, Request};
 use kedge_ids::Ids;
 use kedge_protocol::{Acknowledgement, Refusal};
-use kedge_trust::{Format, Seqno};
+use kedge_trust::Seqno;
 use tokio::time::sleep;
 
 use super::Engine;
@@ -47,18 +47,6 @@ impl Engine {
             }
         }
         Err(Refusal::overloaded())
-    }
-
-    /// Refuses ids while some replica may be unable to read them.
-    pub(super) async fn check_ids_are_on(&self) -> Result<(), Refusal> {
-        let format = self.core.applied.borrow().format;
-        match format >= Format::V4 || Box::pin(self.catch_up()).await?.format >= Format::V4 {
-            true => Ok(()),
-            false => Err(Refusal::catching_up(
-                "payment ids need format 4, which begins once every replica and spare runs a release \
-                 that writes it; `kedge status` shows their versions",
-            )),
-        }
     }
 
     /// Whether the leader may need a disk for `request`, judging by this replica's equal runs. It then

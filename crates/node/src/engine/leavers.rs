@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use kedge_books::Member;
 use kedge_history::{Holdings, Seqnos};
-use kedge_peer::Version;
 use kedge_protocol::{AskHoldings, AskLeanedOn, Request as _};
 use kedge_rules::quorum::Quorum;
 use kedge_rules::removal;
@@ -79,11 +78,10 @@ async fn within_reach(engine: &Engine, member: &Member) -> Option<(ReplicaId, Se
     let leaned_on = if member.key == host.setup.key {
         engine.upkeep.get()?.leaned_on()
     } else {
-        let connection = host.connection(member);
-        match connection.version().await.ok()? {
-            Version::V2 => Seqnos::default(),
-            _ => connection.ask(&call, CALL_TIMEOUT).await.ok()?,
-        }
+        host.connection(member)
+            .ask(&call, CALL_TIMEOUT)
+            .await
+            .ok()?
     };
     Some((id_of(member), leaned_on | held.on_disk()))
 }

@@ -221,8 +221,6 @@ pub struct Engine {
     voting: tokio::sync::Mutex<()>,
     /// Held from the check of a removal until it is in the log.
     removing: tokio::sync::Mutex<()>,
-    /// The names of the replicas whose removal was forced here, until they have left.
-    unrecorded: Mutex<kedge_books::Version>,
     /// The replicas that have left, and whose history the others were seen to have.
     handed_over: Mutex<BTreeSet<Fingerprint>>,
     /// Tasks that are simply dropped when the engine stops.

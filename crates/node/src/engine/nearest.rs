@@ -18,7 +18,7 @@ use kedge_protocol::{CannotSend, CommitTime, Ping, Refusal, Request as _, TypedC
 use kedge_rules::clearance::Clearance;
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Code, Format};
+use kedge_trust::Code;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
@@ -54,9 +54,8 @@ pub async fn run(engine: Arc<Engine>) {
             engine.test_link_to_leader().await;
         }
         let applied = *engine.core.applied.borrow();
-        // Before format 4 a voter may run release 0.4.0, which calls only an idle leader.
         let is_busy = std::mem::replace(&mut seen, applied.entry) != applied.entry;
-        if is_busy && applied.format < Format::V4 || !engine.has_majority() {
+        if !engine.has_majority() {
             awaited_since = Instant::now();
         }
         let are_due = awaited_since.elapsed() > UNCALLED;
@@ -170,8 +169,7 @@ impl Engine {
     /// The leader's link drops large packets. No long request gets there, so none of its blocks is long,
     /// and all commit. It sees nothing wrong, and no bank can send more than a few payments at once.
     async fn test_link_to_leader(&self) {
-        let is_due = self.doubts_leader.swap(false, Relaxed)
-            && self.core.applied.borrow().format >= Format::V4;
+        let is_due = self.doubts_leader.swap(false, Relaxed);
         let Some(leader) = self.leader().filter(|_| is_due) else {
             return;
         };

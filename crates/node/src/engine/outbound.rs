@@ -9,7 +9,6 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use kedge_books::Member;
-use kedge_peer::Version;
 use kedge_protocol::Refusal;
 use kedge_protocol::{
     Append, Appended, Connection, Entries, LogStart, PreVote, Request, ServiceCall, TakeOver, Vote,
@@ -128,7 +127,7 @@ impl Peer {
             entries: self.packed(entries).await,
             commit,
             occasional: kedge_protocol::Occasional {
-                floor: self.core.floor_for(self.own.id()),
+                floor: None,
                 tree,
                 committed_tree,
             },
@@ -190,9 +189,7 @@ impl Peer {
     }
 
     async fn packed(&self, entries: Vec<Entry>) -> Entries {
-        let packs = entries.iter().any(Packer::would_pack)
-            && (self.own.version().await).is_ok_and(|it| it >= Version::V3);
-        match packs {
+        match entries.iter().any(Packer::would_pack) {
             true => self.core.packer.pack(entries).await,
             false => entries.into(),
         }
@@ -201,8 +198,8 @@ impl Peer {
     /// Succeeds if the follower holds `base`. One that does not goes to restore, and Raft must not
     /// hear of its conflict meanwhile.
     ///
-    /// Raft would ask for its snapshot, behind the entries that wait to be released. They wait for
-    /// that follower's site, and so payments never resume.
+    /// Raft would ask for its snapshot, behind the entries that wait to be released. They may wait for
+    /// that very follower, and so payments never resume.
     async fn check_start(&self, vote: Vote, base: EntryId) -> Result<Vote, Refusal> {
         let call = LogStart { vote, base }.under(self.core.identity);
         self.own.ask(&call, ENTRIES_TIMEOUT).await

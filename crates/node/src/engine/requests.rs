@@ -13,7 +13,7 @@ use kedge_protocol::{
 use crate::host::Host;
 use kedge_books::{Member, Precondition, Reply, Request};
 use kedge_store::{EntryId, ReplicaId};
-use kedge_trust::{Code, Fingerprint, Format, Seqno};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{mpsc, oneshot};
@@ -46,9 +46,6 @@ impl Engine {
         request: Request,
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
-        if request.has_ids() {
-            self.check_ids_are_on().await?;
-        }
         if self.is_leading() {
             return self
                 .propose(key, request, precondition, Removals::Forced)
@@ -294,9 +291,9 @@ impl Engine {
         asked.await.map_err(for_the_caller)
     }
 
-    /// Where the leader's log ends. Release 0.4.0 cannot be asked, so this replica's must do then.
+    /// Where the leader's log ends.
     pub(super) async fn log_end(self: Arc<Self>) -> Result<Option<EntryId>, Refusal> {
-        if self.is_leading() || self.core.applied.borrow().format < Format::V4 {
+        if self.is_leading() {
             return Ok(self.log_summary().last);
         }
         self.ask_leader(LogEnd, Host::connection, READ_TIMEOUT)

@@ -125,7 +125,7 @@ impl Batch {
     }
 
     /// If the last request is a caller's change, makes it ready or answers it. `tip` ends the log.
-    fn judge_change(&mut self, leader: (&Engine, &mut Machine, &Signer), tip: EntryId, time: Time) {
+    fn judge_change(&mut self, leader: (&mut Machine, &Signer), tip: EntryId, time: Time) {
         let is_change =
             |it: &mut Request| matches!(it, Request::Changes(_) | Request::AccountChanges(_));
         let Some(sender) = self.sender else { return };
@@ -286,7 +286,7 @@ async fn lead(
             }
             None => {
                 let fill = engine.core.log.window.read().fill();
-                closing.due(fill, &tip.directory, tip.format)
+                closing.due(fill, &tip.directory)
             }
         };
         // Nothing is released before the term's first block, so that one waits for no request.
@@ -345,7 +345,6 @@ async fn lead(
             term: previous.term,
             index: next_index(Some(previous)),
         };
-        let leader = engine.clone();
         let execute = move |machine: &mut Machine| {
             // A new leader's entries may have arrived meanwhile.
             let signer = core.signer().filter(|_| machine.tip() == Some(previous))?;
@@ -356,7 +355,7 @@ async fn lead(
                 batch.requests.insert(0, Request::Expire);
                 batch.responders.insert(0, oneshot::channel().0);
             }
-            batch.judge_change((&leader, machine, signer), previous, stamp.time);
+            batch.judge_change((machine, signer), previous, stamp.time);
             let responders = std::mem::take(&mut batch.responders);
             let entry = machine.lead(id, &batch.requests, responders, signer, stamp);
             if !needs_entry && entry.block().is_some_and(|it| it.count == 0) {

@@ -41,8 +41,6 @@ struct Heard {
 pub struct Stamps {
     /// Each follower's last.
     readings: Mutex<BTreeMap<ReplicaId, Heard>>,
-    /// The latest floor that a majority had stored before an entry of this leader's committed.
-    settled: Mutex<Time>,
     /// Held while a leaf that makes a time final is on its way, so that other reads share it.
     pub settling: tokio::sync::Mutex<()>,
     /// While a hold is open: a time of the ledger's, and when this leader first saw it.
@@ -55,7 +53,6 @@ impl Stamps {
         Self {
             readings: Mutex::default(),
             settling: Default::default(),
-            settled: Mutex::new(Time::UNSET),
             paced_from: Mutex::default(),
             secrets: Mutex::new(StdRng::from_seed((setup.entropy)())),
         }
@@ -83,15 +80,6 @@ impl Stamps {
             false => Time::UNSET,
         }
     }
-
-    pub fn settled(&self) -> Time {
-        *self.settled.lock()
-    }
-
-    pub fn note_settled(&self, time: Time) {
-        let mut settled = self.settled.lock();
-        *settled = time.max(*settled);
-    }
 }
 
 impl Core {
@@ -99,39 +87,17 @@ impl Core {
         Reading {
             time: (self.host.setup.clock)(),
             newest_format: Format::NEWEST.into(),
-            floor: Some(self.host.time_floor.durable()),
+            floor: None,
         }
     }
 
     pub(super) fn note_reading(&self, follower: ReplicaId, reading: Reading, asked: Instant) {
-        let own = &self.host.time_floor;
-        if let Some(floor) = reading.floor.filter(|floor| *floor > own.get())
-            && self.voters().contains(&follower)
-        {
-            own.raise(floor);
-        }
         let heard = Heard {
             reading,
             asked,
             came: Instant::now(),
         };
         self.stamps.readings.lock().insert(follower, heard);
-    }
-
-    /// This leader's floor, if `follower` has said that it has a lower one.
-    pub(super) fn floor_for(&self, follower: ReplicaId) -> Option<Time> {
-        let stored = self.floor_of(follower);
-        let own = self.host.time_floor.get();
-        stored.is_some_and(|stored| stored < own).then_some(own)
-    }
-
-    pub(super) fn has_stored_floor(&self, time: Time) -> bool {
-        let quorum = self.log.window.read().quorum().clone();
-        quorum.may_commit(|id| self.floor_of(*id) >= Some(time))
-    }
-
-    fn floor_of(&self, replica: ReplicaId) -> Option<Time> {
-        self.reading_of(replica)?.floor
     }
 
     /// The stamp for a block that follows one whose time is `last`.
@@ -145,21 +111,20 @@ impl Core {
     /// The time of [`Self::stamp`].
     pub(super) fn time_after(&self, last: Time, is_hold_open: bool) -> Time {
         let now = self.clocks().map_or(last, |clocks| clocks.choose(last));
-        now.max(self.host.time_floor.get())
-            .max(self.stamps.paced(last, is_hold_open))
+        now.max(self.stamps.paced(last, is_hold_open))
     }
 
     /// The format that a ledger in `format` must move to now: the newest, once every voter and listed
     /// spare can write it.
     ///
-    /// Nothing is served in format 1, whose payments have no salt and stay guessable for ever. That
-    /// step waits for no voter, since every program that can talk to this one writes format 3.
+    /// Nothing is served before format 4, which only a drill of an old ledger has yet to reach. That step
+    /// waits for no voter, since every program that can talk to this one writes it.
     pub(super) fn due_upgrade(&self, format: Format) -> Option<Format> {
         let can_write =
             |id| (self.reading_of(id)).is_some_and(|it| it.newest_format >= Format::NEWEST.into());
         let due = match format < Format::NEWEST && self.log_holders().into_iter().all(can_write) {
             true => Format::NEWEST,
-            false => Format::V3,
+            false => Format::V4,
         };
         (format < due).then_some(due)
     }

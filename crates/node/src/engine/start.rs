@@ -140,7 +140,6 @@ impl Engine {
                 forwarded,
                 voting: Default::default(),
                 removing: Default::default(),
-                unrecorded: Default::default(),
                 handed_over: Default::default(),
                 upkeep: Default::default(),
                 tasks: Default::default(),

@@ -11,8 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_peer::Version;
-use kedge_protocol::{MayBeVouchedFor, Refusal, Request as _};
+use kedge_protocol::{MayBeVouchedFor, Request as _};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::quorum::Quorum;
 use kedge_tasks::gather;
@@ -77,10 +76,7 @@ impl Engine {
             let connection = host.connection(&member);
             let answer = match member.key == host.setup.key {
                 true => Ok(self.may_be_vouched_for()),
-                false => match connection.version().await {
-                    Ok(Version::V2) | Err(_) => Err(Refusal::catching_up("it cannot be asked")),
-                    Ok(_) => connection.ask(call, CALL_TIMEOUT).await,
-                },
+                false => connection.ask(call, CALL_TIMEOUT).await,
             };
             (connection.id(), answer)
         };

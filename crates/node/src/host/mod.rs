@@ -12,7 +12,6 @@ mod owner;
 mod peers;
 mod pledge;
 mod setup;
-mod time_floor;
 mod vault;
 
 use std::sync::Arc;
@@ -46,7 +45,6 @@ pub use durable_state::DurableStateFile;
 use marks::Marks;
 use operators::Operators;
 use peers::Peers;
-use time_floor::TimeFloor;
 
 pub(crate) struct Host {
     pub setup: Setup,
@@ -61,7 +59,6 @@ pub(crate) struct Host {
     pub notice_reader: Arc<tokio::sync::Mutex<()>>,
     /// Since when it has shown none for this identity, at this version of the directory.
     pub no_notice: Mutex<Option<(Fingerprint, u64, tokio::time::Instant)>>,
-    pub time_floor: Arc<TimeFloor>,
     pub far_reads: Arc<FarReads>,
     pub addresses: Arc<AddressBook>,
     pub ahead: Arc<DialAhead>,
@@ -99,7 +96,6 @@ impl Host {
             marks,
             notice_reader: Arc::default(),
             no_notice: Mutex::default(),
-            time_floor: TimeFloor::read(setup.disk.clone()),
             far_reads: Arc::default(),
             addresses,
             ahead,

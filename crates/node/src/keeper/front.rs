@@ -13,7 +13,7 @@ use kedge_api::service::{
 use kedge_books::{Precondition, Principal, Request};
 use kedge_node_follow as follow;
 use kedge_peer::{self as peer, Stream};
-use kedge_protocol::{Call, Refusal, Reply};
+use kedge_protocol::{Call, Refusal};
 use kedge_rules::keepers::unattended::Fenced;
 use kedge_trust::{Fingerprint, Lineage, Seqno, links_between};
 use kedge_wire::KeeperStanding;
@@ -211,10 +211,6 @@ impl Service for Keeper {
         };
         let serving = async {
             let stream = follow::unless_inquiry(Arc::clone(&keeper) as _, key, stream).await?;
-            if stream.version() < peer::Version::V3 {
-                peer::turn_away(stream, &Reply::Err(self.stranger(&key))).await;
-                return None;
-            }
             if !self.may_read(&key) {
                 keeper.serve_stranger(key, stream).await;
                 return None;

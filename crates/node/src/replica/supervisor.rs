@@ -179,21 +179,11 @@ impl Replica {
             return;
         };
         let (witness, through, after) = (&known.witness, known.through, known.after);
-        let found = match self.known_keepers().is_some() {
-            true => format!(
-                "disks were rolled back: {witness} holds a ledger that was committed up to seqno \
-                 {through}, and a leader lacked what follows seqno {after}. No replica takes \
-                 payments until a recovery, which brings back all that the keepers hold"
-            ),
-            false => format!(
-                "committed transactions are lost: {witness} holds a ledger that was committed up to \
-                 seqno {through}, and the service went on from seqno {after} without the rest, so \
-                 more than one disk was rolled back. No replica takes payments until a recovery \
-                 accepts the loss"
-            ),
-        };
         let message = format!(
-            "{found}. Copy {witness}'s data directory, then run the recover command, which says how"
+            "disks were rolled back: {witness} holds a ledger that was committed up to seqno \
+             {through}, and a leader lacked what follows seqno {after}. No replica takes payments \
+             until a recovery, which brings back all that the keepers hold. Copy {witness}'s data \
+             directory, then run the recover command, which says how"
         );
         self.host.alarm_of_loss(message.clone());
         self.wait_because(Refusal::recovering(message));
@@ -226,7 +216,6 @@ impl Replica {
         if key.is_some() && self.lasting.lock().certificate.is_none() {
             self.certify(key.as_ref());
         }
-        let is_from_recovery = handover.loaded.is_some();
         let loaded = match handover.loaded {
             Some(loaded) => loaded,
             None => {
@@ -265,7 +254,7 @@ impl Replica {
             () = job.cancelled.cancelled() => None,
             _ = self.failed() => None,
             ending = engine.ended() => Some(ending),
-            () = clearing::run(self, &running, is_from_recovery, handover.first) => None,
+            () = clearing::run(self, &running, handover.first) => None,
             () = self.tend_key(&engine, job) => None,
             () = loss::compare_ended(self, &running) => None,
             () = notice::run(self, &engine) => None,

@@ -175,7 +175,7 @@ impl Protocol {
         let heeds_pledges = match reopening::judge(id(candidate), &answers, &marks, || false) {
             Reopening::Whole | Reopening::NeedsRecovery => true,
             Reopening::WaitForOthers => self.keeps(PledgesYieldOnlyToAll),
-            Reopening::RolledBack(_) => false,
+            Reopening::RolledBack => false,
         };
         let (candidacy, name) = (candidacy(world, candidate, term), world.name(candidate));
         cast(world, candidate, unvoted(Term(term.0 - 1)));

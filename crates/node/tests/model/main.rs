@@ -9,7 +9,6 @@ mod consensus;
 mod deeper;
 mod ended;
 mod faults;
-mod final_times;
 mod goals;
 mod healing;
 mod log;

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use kedge_books::{Change, Directory, Intent, Precondition, Present, Reply, Request, Signer};
 use kedge_local::machine::Machine;
 use kedge_protocol::Removals;
-use kedge_trust::{Epoch, Fingerprint, Format, Term, Time};
+use kedge_trust::{Epoch, Fingerprint, Term, Time};
 
-use crate::engine::{Engine, members};
+use crate::engine::members;
 
 /// Who sent a request, and on what terms.
 #[derive(Clone, Copy)]
@@ -22,23 +22,21 @@ impl Sender {
     pub(super) fn judge(
         self,
         request: Request,
-        (engine, machine, signer): (&Engine, &mut Machine, &Signer),
+        (machine, signer): (&mut Machine, &Signer),
         (term, time): (Term, Time),
     ) -> Result<Request, Reply> {
         let state = machine.executor.state();
         let (directory, format) = (state.directory().clone(), state.format());
-        let mut unrecorded = engine.unrecorded.lock();
         let now = Precondition {
             epoch: signer.epoch,
             term,
-            version: directory.newest_version().max(*unrecorded),
+            version: directory.newest_version(),
             seen: machine.committed_seqno(),
         };
         let present = Present {
             directory: &directory,
             now,
             changed: machine.executor.last_change(),
-            unrecorded: *unrecorded,
         };
         let changes = match &request {
             Request::Changes(changes) => &changes[..],
@@ -69,9 +67,6 @@ impl Sender {
         let objection = |change| frozen_anew(change, &directory).filter(|_| trial.unfreezes);
         if let Some(why) = changes.iter().find_map(objection) {
             return Err(Reply::Changes(Err(why)));
-        }
-        if format < Format::V4 && !trial.is_refused {
-            *unrecorded = version;
         }
         Ok(asked)
     }

@@ -5,34 +5,24 @@
 //!
 //! Every release closes a segment by that setting alone, and checks that its leader did. So the
 //! leader lowers the setting to what the segment holds, in a transaction that closes it, and raises
-//! it again in the same block. Before format 4 only the setting at a block's end counts, so there it
-//! takes the next block. A leader that dies between the two leaves it low, which is safe.
+//! it again in the same block.
 
 use kedge_books::{Change, Directory, Request};
 use kedge_store::bounds::Fill;
-use kedge_trust::Format;
 
 /// If the directory refuses the change, it is tried again after this many entries.
 const RETRY_ENTRIES: u64 = 1000;
 
 #[derive(Default)]
 pub struct Closing {
-    raise_to: Option<u64>,
     /// How many entries the segment had at the last try.
     tried_at: Option<u64>,
 }
 
 impl Closing {
     /// The request that must have the next block to itself, if any.
-    pub fn due(&mut self, fill: Fill, directory: &Directory, format: Format) -> Option<Request> {
-        let every = (self.raise_to.take()).or_else(|| self.lower(fill, directory.snapshot_every()));
-        let all = [every?]
-            .into_iter()
-            .chain(self.raise_to.take_if(|_| format >= Format::V4));
-        Some(Request::Changes(all.map(Change::SnapshotEvery).collect()))
-    }
-
-    fn lower(&mut self, fill: Fill, every: u64) -> Option<u64> {
+    pub fn due(&mut self, fill: Fill, directory: &Directory) -> Option<Request> {
+        let every = directory.snapshot_every();
         if !fill.is_full() {
             self.tried_at = None;
             return None;
@@ -48,14 +38,18 @@ impl Closing {
         };
         // A setting that payments cannot keep to stays lowered.
         let after = every.min(lowered.max(Directory::DEFAULT_SNAPSHOT_EVERY));
-        self.raise_to = Some(after).filter(|after| *after != lowered);
         tracing::warn!(
             "the open segment has {} bytes in {} entries, so it is closed early; snapshot_every is \
              {after} from now on",
             fill.bytes,
             fill.entries
         );
-        Some(lowered)
+        let settings = [lowered]
+            .into_iter()
+            .chain((after != lowered).then_some(after));
+        Some(Request::Changes(
+            settings.map(Change::SnapshotEvery).collect(),
+        ))
     }
 }
 
@@ -63,17 +57,20 @@ impl Closing {
 mod tests {
     use super::*;
 
-    /// What the leader sets `snapshot_every` to, in turn, with a block for each.
+    /// What the leader sets `snapshot_every` to, in turn, in its one block.
     fn settings(fill: Fill, every: u64) -> Vec<u64> {
         let (mut closing, mut directory) = (Closing::default(), Directory::default());
         directory.apply(&Change::SnapshotEvery(every)).unwrap();
-        let next = || match closing.due(fill, &directory, Format::V3)? {
-            Request::Changes(changes) if let [Change::SnapshotEvery(every)] = changes[..] => {
-                Some(every)
-            }
+        let changes = match closing.due(fill, &directory) {
+            Some(Request::Changes(changes)) => changes,
+            _ => Vec::new(),
+        };
+        assert!(closing.due(fill, &directory).is_none());
+        let setting = |change| match change {
+            Change::SnapshotEvery(every) => every,
             _ => panic!("it changes nothing else"),
         };
-        std::iter::from_fn(next).collect()
+        changes.into_iter().map(setting).collect()
     }
 
     fn fill(bytes: u64, entries: u64, transactions: u64) -> Fill {
@@ -97,15 +94,6 @@ mod tests {
         let swollen = fill(15 << 20, 70_000, 12);
         assert_eq!(settings(swollen, 1000), [13, 1000]);
         assert_eq!(settings(swollen, 13), [12, 13]);
-    }
-
-    #[test]
-    fn in_the_newest_format_one_block_lowers_the_setting_and_puts_it_back() {
-        let (mut closing, directory) = (Closing::default(), Directory::default());
-        let mut next = || closing.due(fill(15 << 20, 70_000, 12), &directory, Format::NEWEST);
-        let both = [13, directory.snapshot_every()].map(Change::SnapshotEvery);
-        assert!(matches!(next(), Some(Request::Changes(changes)) if changes == both));
-        assert!(next().is_none());
     }
 
     #[test]

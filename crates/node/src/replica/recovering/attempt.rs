@@ -357,7 +357,6 @@ impl Attempt {
         let installing = self.with_restored(&replica.host, step.ballot, move |restored| {
             let RestoredLog { finished, log, .. } = restored;
             finished.draft = draft.and_then(Result::ok).flatten();
-            (step.time_floor).map_or(Ok(()), |time| host.time_floor.raise_durably(time))?;
             let (chain, signature) = minting::install(&host, finished, log, &minted)?;
             Ok(((minted.opening, chain), signature))
         });

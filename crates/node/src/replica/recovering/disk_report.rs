@@ -118,7 +118,7 @@ impl Replica {
             is_import: self.import.lock().is_some(),
             is_own: durable_state.opened == Some(identity),
             marked: self.host.marks.committed(&identity).filter(|_| is_suspect),
-            time_floor: Some(self.host.time_floor.get()),
+            time_floor: None,
             links: self.known_links(),
             former_archive: kedge_history::former_archive(&*self.host.setup.disk),
             ..DiskDetails::default()

@@ -16,7 +16,7 @@ use arc_swap::ArcSwapOption;
 use async_trait::async_trait;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
-use kedge_books::{Directory, Member, Precondition, Principal, Request};
+use kedge_books::{Member, Precondition, Principal, Request};
 use kedge_node_follow::{KeyCheck, members};
 use kedge_peer::Stream;
 use kedge_protocol::{RecoveryStep, Refusal, Reply};

@@ -3,7 +3,6 @@
 //! The decisions are those of [`kedge_rules`]; this only carries the messages, and keeps the time.
 
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::time::Duration;
 
 use kedge_books::Member;
@@ -12,12 +11,12 @@ use kedge_protocol::{CallRoll, Confirm, Request, Roll, Vouch};
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard::{self, Finding};
 use kedge_rules::marks::Marks;
-use kedge_rules::roll_call::reopening::{self, Reopening, Word};
+use kedge_rules::roll_call::reopening::{self, Reopening};
 use kedge_rules::roll_call::{self, Verdict};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_tasks::offload;
-use kedge_trust::{Code, Fingerprint, Seqno};
-use tokio::time::{Instant, sleep, timeout};
+use kedge_trust::{Code, Fingerprint};
+use tokio::time::{Instant, sleep};
 
 use super::abstaining::{Abstention, has_won_in_vain};
 use super::campaign::{Deferred, PATIENCE};
@@ -53,13 +52,12 @@ pub fn fenced(identity: &Fingerprint) -> Refusal {
 
 /// Runs as long as the engine does, until a loss is known, or until the replica resigns, which takes a
 /// new engine. The replica that is `first` in a new epoch calls its roll at once.
-pub async fn run(replica: &Replica, running: &Running, is_from_recovery: bool, first: bool) {
+pub async fn run(replica: &Replica, running: &Running, first: bool) {
     let clearing = Clearing {
         replica,
         running,
         engine: &running.engine,
         identity: running.engine.core.identity,
-        is_from_recovery,
     };
     tokio::select! {
         biased;
@@ -76,8 +74,6 @@ struct Clearing<'a> {
     running: &'a Running,
     engine: &'a Engine,
     identity: Fingerprint,
-    /// A recovery started this engine, and no restart.
-    is_from_recovery: bool,
 }
 
 impl Clearing<'_> {
@@ -376,7 +372,8 @@ impl Clearing<'_> {
                         ..marks.raise(candidacy)
                     };
                     let heeded = match reopening {
-                        Reopening::RolledBack(last) => self.go_on_without_marks(last),
+                        // Keepers hold all that was acknowledged, and keep the service closed if this log lacks any.
+                        Reopening::RolledBack => Marks::default(),
                         _ => marks,
                     };
                     campaign::run(self.engine, own, rolls, &heeded).await;
@@ -397,46 +394,8 @@ impl Clearing<'_> {
 
     /// Whether this replica may stand, after a look for a recovery of its identity.
     async fn is_unrecovered(&self) -> bool {
-        let wait_for_archive = |why: &str| {
-            self.replica.wait_because(Refusal::recovering(format!(
-                "the service has no keepers, so only its archive can show that it was not recovered \
-                 elsewhere while these replicas were off, and the archive cannot be read: {why}. \
-                 Bring it back. If it is lost, run `kedge archive init` on an empty one, or run a \
-                 recovery with --without-archive"
-            )));
-        };
         let term = self.engine.term();
-        let opened = self.replica.host.durable_state.get().opened;
-        let is_opening = self.is_from_recovery && opened != Some(self.identity);
-        let patience = is_opening.then_some(ROLL_CALL_TIME);
-        let mut look = pin!(self.replica.look_for_recovery(patience));
-        let word = loop {
-            match timeout(SILENCE, &mut look).await {
-                Ok(word) => break word,
-                Err(_) if self.replica.needs_archive() => {
-                    wait_for_archive("no answer has come yet")
-                }
-                Err(_) => {}
-            }
-        };
-        let is_allowed = word.allows_reopening(self.replica.has_keepers(), is_opening);
-        if let (Word::ArchiveUnread(why), false) = (word, is_allowed) {
-            wait_for_archive(&why);
-            sleep(ROLL_CALL_TIME).await;
-        }
-        is_allowed && self.engine.term() == term
-    }
-
-    fn go_on_without_marks(&self, last: Seqno) -> Marks {
-        // Keepers hold all that was acknowledged, and keep the service closed if this log lacks any.
-        if self.replica.has_keepers() {
-            return Marks::default();
-        }
-        self.replica.host.alarm(format!(
-            "the replicas' disks were rolled back, and the service goes on from seqno {last} without \
-             what they had acknowledged since. Have the banks reconcile from there"
-        ));
-        Marks::default()
+        !self.replica.look_for_recovery(Duration::ZERO).await && self.engine.term() == term
     }
 
     /// A leader is at work, and the entry that will clear this replica has yet to be applied.

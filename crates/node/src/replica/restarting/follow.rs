@@ -19,7 +19,6 @@ use kedge_node_follow::{
 };
 use kedge_protocol::Refusal;
 use kedge_rules::discard;
-use kedge_rules::roll_call::reopening::Word;
 use kedge_rules::safeguards::Safeguard;
 use kedge_store::{Entry, Tail};
 use kedge_tasks::offload;
@@ -35,8 +34,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// While the service commits, only one look in this many is made. Operators may have taken these
 /// replicas for dead when they were only cut off.
 const WHILE_COMMITTING: u64 = 5;
-/// How long the archive is waited for where keepers hold the fence, unless the caller allows more.
-const WITH_KEEPERS: Duration = Duration::from_secs(1);
+/// How long the archive is waited for, unless the caller allows more.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Mirrors asked at a time. They tell each other.
 const MIRRORS_ASKED: usize = 8;
 /// The checkpoints of its own log that a replica asks a successor about: one for each segment that
@@ -129,41 +128,19 @@ impl Replica {
 
     /// Asks other nodes and the archive about a successor, and fences this replica if there is one.
     /// A roll call's candidate asks first, since the replicas that a recovery took for lost may all
-    /// come back. With no `patience`, the archive has as long as it takes to answer or fail.
-    pub(crate) async fn look_for_recovery(&self, patience: Option<Duration>) -> Word {
+    /// come back. Says whether the identity has ended. Keepers hold the fence, so the archive is waited for
+    /// only a moment, or with this `patience`.
+    pub(crate) async fn look_for_recovery(&self, patience: Duration) -> bool {
         let (anchor, nodes) = (self.anchor.load_full(), self.outsiders(0));
         let (pins, search) = (self.pins(&anchor).await, self.search_for_successor(&anchor));
-        let in_archive = async {
-            let look = self.heed_archive(&anchor);
-            let least = self.has_keepers().then_some(WITH_KEEPERS);
-            match patience.max(least) {
-                Some(limit) => (timeout(limit, look).await).unwrap_or(Err("no answer".into())),
-                None => match look.await {
-                    Err(_)
-                        if self
-                            .another_finds_no_notice(&self.witnesses(), anchor.fingerprint())
-                            .await =>
-                    {
-                        Ok(true)
-                    }
-                    read => read,
-                },
-            }
-        };
+        let in_archive = timeout(patience.max(ARCHIVE_TIMEOUT), self.heed_archive(&anchor));
         let listed = async {
             let found = search.canvass(&nodes, &pins).await;
             self.heed_successor(&anchor, found).await;
         };
-        let (read, (), ()) = tokio::join!(in_archive, listed, self.heed_witnesses(&anchor));
-        match self
-            .host
-            .durable_state
-            .get()
-            .is_fenced(&anchor.fingerprint())
-        {
-            true => Word::Ended,
-            false => read.map_or_else(Word::ArchiveUnread, |_| Word::NoRecovery),
-        }
+        let _each_fences_for_itself =
+            tokio::join!(in_archive, listed, self.heed_witnesses(&anchor));
+        (self.host.durable_state.get()).is_fenced(&anchor.fingerprint())
     }
 
     /// Like [`Self::heed_notice`], and also asks the nodes of any later epoch that the archive shows.

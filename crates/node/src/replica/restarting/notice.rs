@@ -5,12 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use kedge_books::{Member, Threshold};
+use kedge_books::Threshold;
 use kedge_history::FORMER_ARCHIVE;
-use kedge_peer::Version;
-use kedge_protocol::{ConfirmNoNotice, Connection, Refusal, Reply, Request};
 use kedge_rules::notice::{Served, before_reopenings, merge};
 use kedge_rules::safeguards::Safeguard;
 use kedge_store::{
@@ -34,7 +30,6 @@ const QUIET_SPELL: Duration = Duration::from_secs(60 * 60);
 const VERSION_INTERVAL: Duration = Duration::from_millis(50);
 /// Anyone who can write to the archive could otherwise have any number of signatures checked.
 const MOST_READ: usize = 64;
-const ANOTHERS_TIMEOUT: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
@@ -202,11 +197,6 @@ fn put(host: &Host, archive: &Archive, ledger: LedgerId) -> kedge_store::Result<
 }
 
 impl Replica {
-    /// Whether only the archive can tell this replica that its identity has not ended.
-    pub(crate) fn needs_archive(&self) -> bool {
-        self.host.setup.archive.is_some() && !self.has_keepers()
-    }
-
     /// Fences this replica if the archive has an operator's notice that `anchor` has ended. Says
     /// whether there is an archive. An error says why it could not tell.
     pub(crate) async fn heed_notice(&self, anchor: &Anchor) -> Result<bool, String> {
@@ -242,39 +232,6 @@ impl Replica {
             *self.host.no_notice.lock() = earlier.or(Some((identity, version, Instant::now())));
         }
         Ok(true)
-    }
-
-    /// Answers a candidate that cannot read the archive itself.
-    pub(crate) async fn confirm_no_notice(self: Arc<Self>, identity: Fingerprint) -> Reply {
-        let anchor = self.anchor.load_full();
-        let has_none = anchor.fingerprint() == identity
-            && self.heed_archive(&anchor).await == Ok(true)
-            && !self.host.durable_state.get().is_fenced(&identity);
-        let doubt = || Refusal::recovering("this replica cannot rule out a recovery");
-        ConfirmNoNotice::reply(has_none.then_some(()).ok_or_else(doubt))
-    }
-
-    /// Whether one of `others` reads in its archive that no recovery has ended `identity`.
-    pub(super) async fn another_finds_no_notice(
-        &self,
-        others: &[Member],
-        identity: Fingerprint,
-    ) -> bool {
-        let call = ConfirmNoNotice.under(identity);
-        let ask = async |connection: Arc<Connection>| {
-            connection.version().await.is_ok_and(|it| it != Version::V2)
-                && connection.ask(&call, ANOTHERS_TIMEOUT).await.is_ok()
-        };
-        let mut answers = FuturesUnordered::new();
-        for other in others {
-            answers.push(ask(self.host.connection(other)));
-        }
-        while let Some(finds_none) = answers.next().await {
-            if finds_none {
-                return true;
-            }
-        }
-        false
     }
 }
 

@@ -7,7 +7,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use kedge_protocol::Refusal;
-use kedge_rules::roll_call::reopening::Word;
 use kedge_tasks::watch;
 use kedge_trust::Fingerprint;
 use tokio::time::{Instant, sleep, timeout};
@@ -42,8 +41,8 @@ impl Replica {
             self.pulse.0.send_replace(last);
             sleep(PULSE).await;
             while has_slept(&mut last) && self.running().is_some() {
-                let look = self.look_for_recovery(Some(ARCHIVE_PATIENCE));
-                if beating(&mut last, look).await == Word::Ended {
+                let look = self.look_for_recovery(ARCHIVE_PATIENCE);
+                if beating(&mut last, look).await {
                     return;
                 }
             }

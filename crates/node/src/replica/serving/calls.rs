@@ -80,9 +80,7 @@ impl Replica {
                     .boxed()
                 })
             }
-            Call::Replica(identity, ReplicaCall::NoNotice(_)) => {
-                (self.peer(caller)).map(|_| self.clone().confirm_no_notice(identity).boxed())
-            }
+            Call::Replica(_, ReplicaCall::NoNotice(never)) => match never {},
             Call::Replica(identity, ReplicaCall::Holdings(_)) => self.peer(caller).map(|peer| {
                 done(AskHoldings::reply(self.ask_maintenance(
                     peer,

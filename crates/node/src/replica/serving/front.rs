@@ -386,9 +386,7 @@ impl Service for Replica {
         let Some(Some(stream)) = self.stopping.run_until_cancelled(sorting).await else {
             return;
         };
-        if let Err(too_old) = self.check_release(&key, stream.version()).await {
-            peer::turn_away(stream, &Reply::Err(too_old)).await;
-        } else if let Ok(Some(Principal::Mirror(_))) = self.principal(&key) {
+        if let Ok(Some(Principal::Mirror(_))) = self.principal(&key) {
             if let Some(running) = self
                 .running()
                 .filter(|it| it.engine.core.signer().is_some())

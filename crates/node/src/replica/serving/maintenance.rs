@@ -14,7 +14,7 @@ use kedge_local::Upkeep;
 use kedge_protocol::Refusal;
 use kedge_store::ReplicaId;
 use kedge_tasks::offload;
-use kedge_trust::{Format, Seqno, Time};
+use kedge_trust::{Seqno, Time};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -174,8 +174,7 @@ impl MaintenanceTask {
                 offload(move || unseated::forget(&*disk)).await;
             }
             let core = &self.engine.core;
-            let is_upgraded = core.applied.borrow().format >= Format::V3;
-            holders.ask_for_checks(is_upgraded && upkeep.maintenance.shares_checks());
+            holders.ask_for_checks(upkeep.maintenance.shares_checks());
             let mut sources = Vec::new();
             if !is_complete && !core.chain.is_drill() {
                 sources.extend(

@@ -10,5 +10,4 @@ pub(super) mod keyless;
 pub(super) mod lineage;
 pub(super) mod maintenance;
 pub(super) mod observers;
-mod releases;
 pub(super) mod seeding;

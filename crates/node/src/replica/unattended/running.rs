@@ -48,7 +48,7 @@ impl Replica {
             let identity = anchor.fingerprint();
             // It may have been off during a last resort, and has had no roll call to find that out.
             if self.lasting.lock().open_since.is_none() && !self.host.is_fenced(&identity) {
-                self.look_for_recovery(None).await;
+                self.look_for_recovery(Duration::ZERO).await;
             }
             let mut looks = plan.unattended.iter().flat_map(|it| &it.looks);
             if let Err(why) = self.check_not_ended(&identity, looks.any(|it| it.record.is_some())) {
