@@ -26,6 +26,9 @@ const TRIED_SEGMENTS: usize = 16;
 /// For how long an operator's marker outranks one that is dated in the future.
 const FRESH: Duration = Duration::from_secs(3600);
 
+/// Replicas that start together have marked an empty archive within this time.
+const MARKING: Duration = Duration::from_secs(10);
+
 #[derive(Clone)]
 pub(super) struct GuardedArchive {
     pub maintenance: Maintenance,
@@ -52,7 +55,10 @@ impl GuardedArchive {
     pub fn look(&self, history: &History, now: Duration) -> Recognition {
         self.state().archive().asked_at = Some(now);
         let recognition = match self.recognise() {
-            Ok(None) if !self.may_write() => Ok(Recognition::Refused(NO_MARKER.into())),
+            Ok(None) if !self.may_write() => Ok(match may_be_unmarked_yet(history, now) {
+                true => Recognition::Unknown,
+                false => Recognition::Refused(NO_MARKER.into()),
+            }),
             Ok(None) => self.adopt(history),
             other => other.map(Option::unwrap_or_default),
         };
@@ -381,6 +387,11 @@ fn is_fresh_behind(found: u64, known: u64, clock: Time) -> bool {
 }
 
 const NO_MARKER: &str = "its marker is missing, so it may be a bare mount point or another bucket";
+
+/// Whether a keeper may only have looked sooner than the replicas, who mark a new service's archive.
+fn may_be_unmarked_yet(history: &History, now: Duration) -> bool {
+    history.sealed_top().seqno() == Seqno(0) || now < MARKING && holds_the_beginning(history)
+}
 
 /// Segments leave a disk oldest first, so one that has the first has dropped none.
 fn holds_the_beginning(history: &History) -> bool {

@@ -77,3 +77,14 @@ fn a_keeper_writes_nothing_to_the_archive_and_drops_only_what_it_has_read_there(
     assert_eq!(Vec::from_iter(kept), [3, 8, 9]);
     assert!(archive.files() == before);
 }
+
+#[test]
+fn a_keeper_gives_the_replicas_time_to_mark_a_new_archive() {
+    let archive = LEDGER.disk(|_| false);
+    let mut keeper = Rig::keeper(&LEDGER.disk(|_| true), &archive);
+    assert_eq!(keeper.run_for(Duration::from_secs(5)).archive_alarm, None);
+    let alarm = keeper.settle().archive_alarm;
+    assert!(alarm.unwrap().contains("marker is missing"));
+    Rig::new(&LEDGER.disk(|_| true), Some(&archive), None).settle();
+    assert_eq!(keeper.settle().archive_alarm, None);
+}
