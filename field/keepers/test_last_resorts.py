@@ -74,15 +74,6 @@ def test_a_shorter_branch_that_was_acknowledged_is_a_loss(site):
     expect(recovery.json.get("completeness") != "keepers", "no claim of no loss", recovery)
 
 
-def test_a_number_of_sites_that_keepers_refuse_stops_no_payment(site):
-    sites = dict(zip(THREE, ("north", "east", "west"), strict=True))
-    service = site.service(names=sites | dict.fromkeys(KEEPERS))
-    recovery = service.recover("--sites-needed", 2)
-    fenced = [name for name in KEEPERS if service.status(name).get("keeper", {}).get("fenced")]
-    expect(recovery.ok or not fenced, "a refusal before the fence", recovery)
-    service.pay(1)
-
-
 def test_a_loss_is_dated_before_the_keepers_payments_that_it_drops(site):
     service, dropped = forked_before_the_keepers(site, with_them=1, without=100)
     service.recover()

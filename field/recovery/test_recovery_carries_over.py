@@ -136,7 +136,7 @@ def test_a_mirror_on_an_empty_disk_casts_no_doubt_on_the_key(site):
     service.lose_keepers()
     lose_disks(service, *service.names)
     dry_run, plan = planned(service, "--accept-loss")
-    expect(dry_run.ok and not dry_run.json["silent_mirrors"], "a plan", dry_run)
+    expect(dry_run.ok and not dry_run.names("not_admitted"), "a plan", dry_run)
     recovery = service.recover("--approved", plan)
     expect(recovery.ok and not recovery.names("not_admitted"), "no doubt", recovery.text)
     assert kept(service) == service.paid

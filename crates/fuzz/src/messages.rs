@@ -52,7 +52,7 @@ const DECODERS: [fn(&[u8]); 32] = [
     plain::<steps::Settings>,
     plain::<steps::Prepared>,
     plain::<steps::Vitals>,
-    plain::<steps::SignatureOrDoubt>,
+    plain::<steps::Rehearsed>,
     plain::<(protocol::Appended, protocol::Reading)>,
     plain::<<protocol::Compare as protocol::Request>::Reply>,
     plain::<<protocol::Submit as protocol::Request>::Reply>,

@@ -40,17 +40,17 @@ struct Case {
     frame: Option<usize>,
     /// How many entries the node knows.
     known: usize,
-    is_mirror: bool,
+    is_on_disk: bool,
 }
 
 static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     let mut cases = Vec::new();
     for frame in (0..FRAMES.len()).map(Some).chain([None]) {
         for known in [0, 1, LOG.entries.len() - 1, LOG.entries.len()] {
-            cases.extend([false, true].map(|is_mirror| Case {
+            cases.extend([false, true].map(|is_on_disk| Case {
                 frame,
                 known,
-                is_mirror,
+                is_on_disk,
             }));
         }
     }
@@ -75,7 +75,7 @@ pub fn run(input: &[u8]) {
         put_frame(&mut file, &FRAMES[frame], body);
         [file, FRAMES[frame + 1..].concat()].concat()
     });
-    let [archive, mirror] = [0, 1].map(|seed| Arc::new(MemoryDisk::new(seed)));
+    let [archive, disk] = [0, 1].map(|seed| Arc::new(MemoryDisk::new(seed)));
     let is_before = |name: &str| {
         name.starts_with(LEDGER)
             && matches!(SegmentName::parse(name), Some(SegmentName::Sealed { last, .. }) if last < LOG.head.first())
@@ -83,17 +83,17 @@ pub fn run(input: &[u8]) {
     for (name, bytes) in SAMPLE_3.files.iter().filter(|(name, _)| is_before(name)) {
         write_atomic(&*archive, name, bytes).unwrap();
     }
-    match case.is_mirror {
-        true => write_atomic(&*mirror, &LOG.head.open_name().to_string(), &file).unwrap(),
+    match case.is_on_disk {
+        true => write_atomic(&*disk, &LOG.head.open_name().to_string(), &file).unwrap(),
         false => write_atomic(&*archive, &LOG.name(), &file).unwrap(),
     }
     let known = Tail::new(LOG.head.clone(), LOG.entries[..case.known].to_vec());
     let search = Search {
-        mirrors: Sources::one(mirror),
         known: Vec::from_iter((case.known > 0).then_some(known)),
         ..Search::default()
     };
-    let found = furthest_with(&Sources::one(archive), &SAMPLE_3.anchor, &search).unwrap();
+    let sources = vec![disk as _, archive as _];
+    let found = furthest_with(&Sources { sources }, &SAMPLE_3.anchor, &search).unwrap();
     verify_blocks(&SAMPLE_3.anchor, &found.tail).unwrap();
     for block in found.tail.entries().filter_map(Entry::block) {
         let truth = &SAMPLE_3.leaves[block.first.index() as usize..];

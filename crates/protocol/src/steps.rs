@@ -17,8 +17,8 @@ use kedge_rules::marks::Pledge;
 use kedge_rules::notice::Served;
 use kedge_store::{Disowned, Entry, EntryId, ReplicaId};
 use kedge_trust::{
-    Anchor, Checkpoint, Completeness, DrillPass, Fingerprint, Hash, Lineage, Link, Pins, Policy,
-    Route, Seqno, Signature, Signed, Term, Time,
+    Anchor, Checkpoint, Completeness, DrillPass, Fingerprint, Hash, KeeperList, Lineage, Link,
+    Pins, Policy, Route, Seqno, Signature, Signed, Term, Time,
 };
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ requests! {
         Watch(Watch) -> Vitals,
         Mint(Mint) -> Minted,
         Install(Install) -> Option<Signature>,
-        Record(Record) -> SignatureOrDoubt,
+        Record(Record) -> (),
         Deliver(Deliver) -> (),
         Open(Open) -> (),
         AwaitOpen(AwaitOpen) -> (),
@@ -74,6 +74,10 @@ requests! {
         ListArchive(ListArchive) -> Vec<String>,
     }
 }
+
+/// Holds the place of a field that release 0.5.0 still sends and expects. Nothing reads it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Unused<T>(T);
 
 /// Changes nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -108,20 +112,18 @@ pub struct Search {
 pub struct SearchTerms {
     /// The machines whose disks have served the identity, and so can speak against the archive.
     pub servers: Vec<Fingerprint>,
-    /// The first mirror is read for as long as its bytes keep coming.
-    pub is_patient: bool,
-    /// Enough disks count, so a later epoch matters only if it descends from the identity.
-    pub has_disks: bool,
-    /// For a machine of 0.4.0, which fills gaps from the mirrors as it searches, not as it rehearses.
-    pub fills_gaps: bool,
+    pub is_patient: Unused<bool>,
+    /// The keepers vouch for the identity, so a later epoch matters only if it descends from that.
+    pub only_descendants: bool,
+    pub fills_gaps: Unused<bool>,
 }
 
 /// Further sources for a [`Search`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Merge {
     /// The most trusted first: that one wins where histories conflict. The searcher may be one.
     pub disks: Vec<Member>,
-    pub mirrors: Vec<Member>,
+    pub mirrors: Unused<Vec<Member>>,
     /// Only a history that holds this is taken.
     pub floor: Option<Checkpoint>,
 }
@@ -136,7 +138,7 @@ pub struct Searched {
     pub cost: Cost,
     /// The rival in the archive that an operator has seen to, if there is one.
     pub disowned: Option<Disowned>,
-    /// What the archive shows beyond what was found. A machine of 0.4.0 does not say.
+    /// What the archive shows beyond what was found.
     pub unreached: Option<Unreached>,
     /// How far the open segments go that lie before the searcher's own log.
     pub leftovers: Vec<SignedEnd>,
@@ -144,7 +146,7 @@ pub struct Searched {
     pub is_half_refreshed: bool,
 }
 
-/// What a search took. Requests and bytes are those to the archive, mirrors and other machines.
+/// What a search took. Requests and bytes are those to the archive and other machines.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Cost {
     pub seconds: f64,
@@ -215,7 +217,7 @@ pub struct Stage {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct WatchStaging;
 
-/// Restores a log beside whatever the replica is doing. Changes nothing, but may add missing segments.
+/// Restores a log beside whatever the replica is doing. Changes nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Rehearse {
     pub anchor: String,
@@ -226,8 +228,7 @@ pub struct Rehearse {
     pub found: Option<Checkpoint>,
     /// The machines that could supply files to the restore.
     pub sources: Option<Vec<Member>>,
-    /// The mirrors that may have a missing segment, and the certificate before the anchor.
-    pub mirrors: Option<(Vec<Member>, Option<String>)>,
+    pub mirrors: Unused<Option<(Vec<Member>, Option<String>)>>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -237,8 +238,10 @@ pub struct Rehearsed {
     pub outlook: Option<Result<Outlook, Gap>>,
     /// What no source has of a backup or a history that was found in files, although it restores.
     pub hole: Option<Warning>,
-    /// Those that the directory lists at the log's end. A machine of 0.4.0 names none.
+    /// Those that the directory lists at the log's end.
     pub replicas: Vec<Member>,
+    /// Every list that it has had. A machine of 0.5.0 names none.
+    pub keeper_lists: Vec<Signed<KeeperList>>,
 }
 
 /// Has a new replica try the operator's way to the state, which a [`Prepare`] would take. Changes nothing.
@@ -366,8 +369,7 @@ pub struct Mint {
     pub replicas: Vec<Member>,
     /// The site of each replica that names one.
     pub sites: BTreeMap<String, String>,
-    /// `None` keeps the number, or lowers it to the sites that the replicas are in.
-    pub sites_needed: Option<u32>,
+    pub sites_needed: Unused<Option<u32>>,
     pub changes: Vec<Change>,
     /// The opening block revokes every older key, and removes every older node.
     pub replace_keys: bool,
@@ -400,8 +402,7 @@ pub struct Install {
     pub ballot: Ballot,
     pub minted: Minted,
     pub minter: Member,
-    /// No transaction of the new identity may be dated before this.
-    pub time_floor: Option<Time>,
+    pub time_floor: Unused<Option<Time>>,
 }
 
 /// Answered once the successor is durable, on a replica that has not restarted since its fence.
@@ -410,14 +411,8 @@ pub struct Record {
     pub ballot: Ballot,
     pub start: Start,
     pub successor: Successor,
-    /// Those of this attempt's fences.
-    pub reports: Vec<Signed<FencedDisk>>,
-    /// What the others have answered, for a replica that can only countersign.
-    pub signatures: Vec<Signature>,
+    pub signed: Unused<(Vec<Signed<FencedDisk>>, Vec<Signature>)>,
 }
-
-/// A replica's signature on the succession, or why it gives none.
-pub type SignatureOrDoubt = Result<Signature, String>;
 
 /// Hands over the lineage of a successor that is final. Answered once it is durable.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -511,8 +506,7 @@ pub struct DiskReport {
     pub replicas: Vec<Member>,
     /// The term of the replica's durable vote.
     pub voted: Term,
-    /// The leader with which it left a token as it stopped, if it has not been cleared since.
-    pub token_holder: Option<ReplicaId>,
+    pub token_holder: Unused<Option<ReplicaId>>,
     pub fence: Option<Fence<Successor>>,
     /// The later identity that the replica itself saw open.
     pub replaced_by: Option<Fingerprint>,
@@ -537,8 +531,7 @@ pub struct DiskReport {
     pub claims: Vec<(String, Checkpoint)>,
     /// What is wrong with this disk, or with this identity.
     pub trouble: Option<Refusal>,
-    /// Behind a fence only: the replica's word on all this.
-    pub signed: Option<Signed<FencedDisk>>,
+    pub signed: Unused<Option<Signed<FencedDisk>>>,
     /// Behind a fence, what it has noted of the lineage. Before, the lists of keepers if it knows any.
     pub lineage: Option<Lineage>,
     pub details: Option<DiskDetails>,
@@ -571,12 +564,9 @@ pub struct DiskDetails {
     pub is_own: bool,
     /// The commit point that it has noted beside its key, unless it has been cleared since it started.
     pub marked: Option<Checkpoint>,
-    /// The latest time for which it knows a read to have been answered.
-    pub time_floor: Option<Time>,
-    /// Only release 0.4.0 gives or reads this.
-    pub late_claimants: Vec<String>,
-    /// Its pledge, if its log ends before that entry and it has not been cleared since it started.
-    pub broken_pledge: Option<Pledge>,
+    pub time_floor: Unused<Option<Time>>,
+    pub late_claimants: Unused<Vec<String>>,
+    pub broken_pledge: Unused<Option<Pledge>>,
     /// What it knows of its links to the listed nodes, if a service with keepers has stopped.
     pub links: BTreeMap<ReplicaId, Contact>,
     /// Where it has noted the ledger to have an archive.
@@ -697,6 +687,7 @@ pub struct Successor {
     /// As minted. No signature on its own succession is ever stored with a record.
     #[serde(default)]
     pub lineage: Option<Lineage>,
+    /// Only in the record of an earlier release, whose replicas signed for it.
     #[serde(default)]
     pub grounds: Option<Grounds>,
 }
@@ -743,14 +734,12 @@ impl RecoveryStep {
 
     /// Whether the step includes a restore or may be queued behind one, or may fetch a whole state.
     pub fn may_take_long(&self) -> bool {
-        use RecoveryStep::{Install, Open, Prepare, Rehearse, Search};
-        let reads_mirrors = |merge: &Merge| !merge.mirrors.is_empty();
+        use RecoveryStep::{Install, Open, Prepare, Rehearse};
         matches!(self, Rehearse(_) | Prepare(_) | Install(_) | Open(_))
             || matches!(self, Self::PrepareBridge(_))
             || matches!(
                 self,
                 Self::KeeperPrepare(_) | Self::KeeperRecord(_) | Self::TryChoices(_)
             )
-            || matches!(self, Search(step) if step.merge.as_ref().is_some_and(reads_mirrors))
     }
 }

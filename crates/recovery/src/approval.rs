@@ -6,7 +6,7 @@ use kedge_books::Plan::{Drill, Recovery};
 use kedge_books::{Member, Principal, Proposal};
 use kedge_trust::{BanksFollow, RecoveryPlan};
 
-use crate::{Attestation, Plan, Preview, id_of};
+use crate::{Attestation, Kind, Plan, Preview, id_of};
 
 impl Plan {
     /// What the operators are to approve, so that this does what `preview` says.
@@ -24,13 +24,13 @@ impl Plan {
         let mut planned = RecoveryPlan {
             onto: preview.onto.iter().map(Into::into).collect(),
             sites: spares.chain(preview.sites.clone()).collect(),
-            sites_needed: preview.sites_needed,
+            sites_needed: None,
             floor: preview.floor,
             disks_intact: self.attestation.disks_intact,
             accept_loss_after,
             without_archive: self.without_archive,
             supersedes: (self.supersedes.union(&preview.abandons).copied())
-                .chain((self.without_keepers || was_last_resort).then_some(RecoveryPlan::KEEPERS))
+                .chain((self.is_last_resort() || was_last_resort).then_some(RecoveryPlan::KEEPERS))
                 .chain(replaced.flat_map(|it| it.plans.clone()))
                 .collect(),
             banks_follow: match preview.settings.follows_approved {
@@ -39,12 +39,12 @@ impl Plan {
             },
         };
         (preview.new_keepers.iter()).for_each(|it| planned.add_new_keeper(it.into()));
-        let planned = match self.drill {
+        let planned = match self.is_drill() {
             true => Drill(planned),
             false => Recovery(planned),
         };
         // An import replaces the history's operators, so it is not they who approve it.
-        let operators = (preview.settings.operators.iter()).filter(|_| self.import.is_none());
+        let operators = (preview.settings.operators.iter()).filter(|_| !self.is_import());
         Proposal {
             holders: operators.map(|key| (*key, Principal::Operator)).collect(),
             ..Proposal::new(preview.subject, preview.version, planned)
@@ -58,21 +58,28 @@ impl Plan {
             let keepers = Vec::from_iter(approved.new_keepers().iter().map(Member::from));
             self.sites
                 .retain(|name, _| onto.iter().chain(&keepers).all(|one| one.name != *name));
-            self.placed = approved.placements().into_keys().collect();
             self.sites.extend(approved.placements());
             (self.keepers).retain(|own| keepers.iter().all(|it| it.key != own.key));
             self.keepers.extend(keepers.clone());
-            self.new_keepers = Some(keepers);
             self.replicas = Some(onto);
             self.attestation = Attestation {
                 disks_intact: approved.disks_intact,
                 accept_loss_after: approved.accept_loss_after,
             };
-            (self.sites_needed, self.floor) = (approved.sites_needed, approved.floor);
+            self.floor = approved.floor;
             (self.without_archive, self.supersedes) =
                 (approved.without_archive, approved.supersedes);
-            self.without_keepers = self.supersedes.remove(&RecoveryPlan::KEEPERS);
+            let new_keepers = Some(keepers);
+            if self.supersedes.remove(&RecoveryPlan::KEEPERS) && !self.is_copy() {
+                self.kind = Kind::LastResort { new_keepers };
+            }
         }
         self.approval = Some(proposal);
+    }
+
+    /// Whether the approved plan gives this node a site, as it does each spare that it keeps.
+    pub(crate) fn places(&self, name: &str) -> bool {
+        let approved = self.approval.as_ref().map(|it| &it.plan);
+        matches!(approved, Some(Recovery(it) | Drill(it)) if it.placements().contains_key(name))
     }
 }

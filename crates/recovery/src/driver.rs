@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
-use kedge_peer::{Network, Stream, Version};
+use kedge_peer::{Network, Stream};
 use kedge_protocol::steps::{EndDrill, KeepFile, Vitals, Watch};
 use kedge_protocol::{AnchorFile, Call, Connection, Connections, RecoveryStep, Refusal, Request};
 use kedge_store::ReplicaId;
@@ -170,7 +170,7 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
         DARK_AFTER_UNPLANNED
     };
     let (passed, keep, began) = (plan.passed.clone(), plan.keep.clone(), Instant::now());
-    let dark = Ids::from_iter(plan.unattended.iter().flat_map(|it| it.dark.clone()));
+    let dark = Ids::from_iter(plan.unattended().iter().flat_map(|it| it.dark.clone()));
     let new_attempt = |setbacks: u32| {
         let detector = Detector::new(dark_after, QUIET_AFTER * (1 << setbacks));
         let mut attempt = Attempt::new(network.clone(), detector, began);
@@ -451,38 +451,14 @@ pub(crate) fn tell_progress(name: &str, progress: &Progress) {
 }
 
 async fn ask(connection: &Connection, call: &Call, limit: Duration) -> kedge_protocol::Reply {
-    let step = match call {
-        Call::Recovery(_, step) => Some(&**step),
-        _ => None,
-    };
-    if let Some(why) = step.and_then(beyond_0_4_0)
-        && connection.version().await? < Version::V3
-    {
-        let message = format!("{} runs 0.4.0, which {why}", connection.peer().name);
-        return Err(Refusal::new(Code::BadRequest, message));
-    }
     let reply = connection.ask_encoded(call, limit).await?;
-    Ok(match step {
-        // These replies of 0.4.0 end before their last fields, which are empty. A whole one is not read that far.
-        Some(
-            RecoveryStep::Look(_)
-            | RecoveryStep::Fence(_)
-            | RecoveryStep::Search(_)
-            | RecoveryStep::Rehearse(_),
-        ) => [&reply[..], &[0; 3]].concat().into(),
+    Ok(match call {
+        // This reply of 0.5.0 ends before its last field, which is empty. A whole one is not read that far.
+        Call::Recovery(_, step) if matches!(**step, RecoveryStep::Rehearse(_)) => {
+            [&reply[..], &[0]].concat().into()
+        }
         _ => reply,
     })
-}
-
-fn beyond_0_4_0(step: &RecoveryStep) -> Option<&'static str> {
-    match step {
-        RecoveryStep::Reach(_) | RecoveryStep::TryChoices(_) => Some("has no such step"),
-        // It would pass over an upgraded mirror's sealed segments, and offer to lose what they hold.
-        RecoveryStep::Search(search) if search.merge.iter().any(|it| !it.mirrors.is_empty()) => {
-            Some("cannot read every mirror. Start it with this program, and run the command again")
-        }
-        _ => None,
-    }
 }
 
 /// Reports each finished handshake. A machine that has just started answers no call until it has

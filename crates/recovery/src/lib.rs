@@ -14,7 +14,6 @@ mod publication;
 mod round;
 mod seats;
 mod staging;
-mod succession;
 mod survey;
 mod timers;
 mod withdrawal;
@@ -40,15 +39,37 @@ pub use staging::{Staged, stage};
 pub use timers::Timer;
 pub use withdrawal::{Withdrawal, withdraw};
 
+/// Whose word a recovery takes for the ledger's end. It is settled before anything is fenced.
+#[derive(Clone)]
+pub enum Kind {
+    /// The keepers prove the end, and sign for the successor.
+    ThroughKeepers,
+    /// The same, run by a listed replica or spare.
+    Unattended(Unattended),
+    /// Takes the furthest history on any source, records a possible loss, and opens with new keepers.
+    /// With none named, those are all of the operator's file that answer and are empty.
+    LastResort { new_keepers: Option<Vec<Member>> },
+    /// Makes a practice copy on the plan's `replicas`, and calls no other node.
+    Drill,
+    /// Takes the one-member history that the replicas were given with `--from`. All its keys and nodes
+    /// go, and these changes take their place.
+    Import(Vec<Change>),
+}
+
+impl Kind {
+    pub const LAST_RESORT: Self = Self::LastResort { new_keepers: None };
+}
+
 /// What the operator asks for.
 #[derive(Clone)]
 pub struct Plan {
+    pub kind: Kind,
     /// The identity to recover from: the newest certificate.
     pub anchor: Anchor,
     /// The replicas in the operator's file. No other node but its spares is ever stopped or changed.
     pub contacts: Vec<Member>,
     pub spares: Vec<Member>,
-    /// Asked for what they hold, and told where the service has gone.
+    /// Told where the service has gone. The last resort also asks what they have heard.
     pub mirrors: Vec<Member>,
     /// Those of the operator's file. Any other that a list names is asked too.
     pub keepers: Vec<Member>,
@@ -68,8 +89,6 @@ pub struct Plan {
     /// The branch of the operator's own certificate, oldest first, if it is another one and no command
     /// has seen it open.
     pub unfinished: Vec<Anchor>,
-    /// The certificate that the identity succeeded, if the operator has it.
-    pub parent: Option<Anchor>,
     /// The parent of every identity that was published to the operator.
     pub parents: BTreeMap<Fingerprint, Fingerprint>,
     /// What the run that published the identity did, if it did not live to say so.
@@ -81,19 +100,15 @@ pub struct Plan {
     pub has_opening: bool,
     /// The site of each node that names one.
     pub sites: BTreeMap<String, String>,
-    /// The nodes whose site the operator or a plan has stated for this recovery.
-    pub placed: BTreeSet<String>,
     /// The new epoch's replicas. `None` leaves the choice to the recovery.
     pub replicas: Option<Vec<Member>>,
-    /// `None` keeps the number, or lowers it to the sites that are left.
-    pub sites_needed: Option<u32>,
     /// The operators' signatures, where more than one is needed.
     pub approval: Option<Proposal>,
     pub choices: Choices,
     pub attestation: Attestation,
     /// The dry run is for a plan, which names the new replicas.
     pub proposes: bool,
-    /// A dry run that finds too few disks plans for the loss of whatever follows the furthest history.
+    /// The last resort's dry run plans for the loss of whatever follows the furthest history.
     pub proposes_loss: bool,
     /// Only a history that holds this is recovered.
     pub floor: Option<Checkpoint>,
@@ -101,23 +116,10 @@ pub struct Plan {
     pub archive: Option<String>,
     /// Go on although a configured archive cannot be read.
     pub without_archive: bool,
-    /// The last resort: go on without the keepers, record a possible loss, and open with new ones.
-    pub without_keepers: bool,
-    /// Those new ones. `None` takes all of the operator's file that answer and are empty.
-    pub new_keepers: Option<Vec<Member>>,
-    /// Only the simulation and the model set this, for their stories of the way that 0.5.0 had.
-    pub opens_without_keepers: bool,
     /// Earlier successors of the identity that are abandoned.
     pub supersedes: BTreeSet<Fingerprint>,
     /// The plans that were made from the operator's folder, by their hashes. Those may be superseded too.
     pub plans_made: BTreeMap<Fingerprint, RecoveryPlan>,
-    /// Make a practice copy on `replicas`, and call no other node.
-    pub drill: bool,
-    /// Recover the one-member history that the replicas were given with `--from`. All its keys
-    /// and nodes go, and these changes take their place.
-    pub import: Option<Vec<Change>>,
-    /// Set if a listed replica or spare runs it, and no operator.
-    pub unattended: Option<Unattended>,
     /// Unique to this run: a random number.
     pub attempt: u64,
     /// Called after each step.
@@ -146,6 +148,7 @@ impl Plan {
     /// The plain recovery of `anchor` from `contacts`.
     pub fn new(anchor: Anchor, contacts: Vec<Member>, attempt: u64) -> Self {
         Self {
+            kind: Kind::ThroughKeepers,
             anchor,
             contacts,
             spares: Vec::new(),
@@ -153,15 +156,11 @@ impl Plan {
             removed: Vec::new(),
             keepers: Vec::new(),
             succession: None,
-            without_keepers: false,
-            new_keepers: None,
-            opens_without_keepers: false,
             operator: None,
             own_key: None,
             notices: Vec::new(),
             published: BTreeMap::new(),
             unfinished: Vec::new(),
-            parent: None,
             parents: BTreeMap::new(),
             unreported: None,
             opening: None,
@@ -169,9 +168,7 @@ impl Plan {
             proposes: false,
             keep: Arc::new(|_, _| Ok(())),
             sites: BTreeMap::new(),
-            placed: BTreeSet::new(),
             replicas: None,
-            sites_needed: None,
             approval: None,
             choices: Choices::default(),
             attestation: Attestation::default(),
@@ -181,9 +178,6 @@ impl Plan {
             without_archive: false,
             supersedes: BTreeSet::new(),
             plans_made: BTreeMap::new(),
-            drill: false,
-            import: None,
-            unattended: None,
             attempt,
             passed: Arc::new(drop),
         }
@@ -191,16 +185,40 @@ impl Plan {
 
     /// Makes it the recovery of a later identity, of which the operator's folder knows nothing.
     pub fn move_to(&mut self, successor: Anchor) {
-        (self.anchor, self.parent, self.succession) = (successor, None, None);
+        (self.anchor, self.succession) = (successor, None);
         (self.published, self.opening, self.has_opening) = Default::default();
         self.unfinished.clear();
+    }
+
+    pub fn is_last_resort(&self) -> bool {
+        matches!(self.kind, Kind::LastResort { .. })
+    }
+
+    pub fn is_drill(&self) -> bool {
+        matches!(self.kind, Kind::Drill)
+    }
+
+    pub fn is_import(&self) -> bool {
+        matches!(self.kind, Kind::Import(_))
+    }
+
+    /// Whether it makes a copy of the history, and leaves the service alone that has written it.
+    pub fn is_copy(&self) -> bool {
+        self.is_drill() || self.is_import()
+    }
+
+    pub fn unattended(&self) -> Option<&Unattended> {
+        match &self.kind {
+            Kind::Unattended(unattended) => Some(unattended),
+            _ => None,
+        }
     }
 
     /// The machines that may be asked to change anything, in the order of the operator's file.
     fn machines(&self) -> impl Iterator<Item = &Member> {
         let is_named = |member: &&Member| self.replicas.iter().flatten().any(|one| one == *member);
         let listed = self.contacts.iter().chain(&self.spares);
-        listed.filter(move |member| !self.drill || is_named(member))
+        listed.filter(move |member| !self.is_drill() || is_named(member))
     }
 
     fn machine(&self, id: &ReplicaId) -> Option<&Member> {

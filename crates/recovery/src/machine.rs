@@ -1,19 +1,19 @@
 //! The recover command as a state machine: events in, actions out, and no I/O.
 //!
-//! Every step carries the attempt's ballot, and the fenced disks record one successor only. The
+//! Every step carries the attempt's ballot, and those that are fenced record one successor only. The
 //! order of the steps is the safety argument:
 //!
 //! 1. Look, and refuse where possible, before anything changes. A dry run ends here.
-//! 2. Fence, so that the old service can commit nothing more. Only then choose the history.
-//! 3. Restore it on the new replicas, and ask the other sources once more.
-//! 4. Mint a key and install its epoch, still closed. Meanwhile confirm that the fenced replicas
-//!    have not restarted.
-//! 5. Record the new certificate on the fenced disks until it is final. Each replica checks for
-//!    itself, and answers with its signature.
-//! 6. Have the new replicas store those signatures, and publish the certificate to the operator.
+//! 2. Fence, so that the old service can release nothing more. Only then choose the history.
+//! 3. Restore it on the new replicas.
+//! 4. Mint a key and install its epoch, still closed.
+//! 5. Record the new certificate until it is final.
+//! 6. Publish the certificate to the operator.
 //! 7. Open.
 //!
-//! Where the identity has keepers, they take the old disks' place in steps 2 and 5: see [`keepers`].
+//! The plan's [`Kind`](crate::Kind) says where the history comes from, and who records. Through
+//! [`keepers`], they do both, and sign. Any other successor is recorded on every machine that was
+//! fenced, and nobody signs for it.
 //!
 //! No step waits for more nodes than it needs. If one that it needs falls silent while others could
 //! stand in, the machine begins a new attempt, exactly as a second run would.
@@ -46,7 +46,7 @@ use kedge_books::Member;
 use kedge_protocol::SourceReport;
 use kedge_protocol::steps::{
     Enlisted, Gap, KeeperRecorded, KeeperReport, KeptSuccessor, Lacking, LogEnd, Prepared,
-    Rehearsed, Searched, SignatureOrDoubt, Vacancy, Vitals,
+    Rehearsed, Searched, Vacancy, Vitals,
 };
 use kedge_protocol::{Call, DiskReport, Minted, RecoveryStep, Refusal, Reply, Request};
 use kedge_store::ReplicaId;
@@ -57,7 +57,6 @@ use self::directory::Recovered;
 pub use self::replace::Fenced;
 use self::search::Sources;
 pub use self::unattended::Unattended;
-use self::witnesses::Witnesses;
 use crate::round::{Obstacle, Replies, Round};
 use crate::seats::{Seating, are_enough};
 use crate::{
@@ -123,7 +122,6 @@ enum Topic {
     Mirror,
     Search,
     Compare,
-    Witness,
     Merge,
     Prefetch,
     Rehearse,
@@ -134,7 +132,6 @@ enum Topic {
     Mint,
     Install,
     Record,
-    Deliver,
     Open,
     Opened,
     Archived,
@@ -163,7 +160,6 @@ struct Rounds {
     mirrors: Round<SourceReport>,
     searches: Round<Searched>,
     comparisons: Round<Vec<Option<bool>>>,
-    testimonies: Round<Vec<Option<bool>>>,
     merges: Round<Searched>,
     prefetches: Round<()>,
     rehearsals: Round<Rehearsed>,
@@ -173,8 +169,7 @@ struct Rounds {
     confirmations: Round<Vitals>,
     mints: Round<Minted>,
     installs: Round<Option<Signature>>,
-    records: Round<SignatureOrDoubt>,
-    deliveries: Round<()>,
+    records: Round<()>,
     handovers: Round<()>,
     openings: Round<()>,
     archivings: Round<()>,
@@ -208,7 +203,6 @@ enum Phase {
     Confirm(Arc<Concluding>),
     Record(Arc<Concluding>),
     KeeperRecord(Arc<Concluding>, Arc<KeptSuccessor>),
-    Deliver(Arc<Concluding>),
     Publish(Arc<Concluding>),
     Open(Arc<Concluding>),
     Aftermath(Arc<Concluding>),
@@ -250,7 +244,6 @@ pub struct Machine {
     recovered: Option<Recovered>,
     /// Each machine that the operator's file has in one site, and the ledger in another.
     misplaced: BTreeMap<String, (String, String)>,
-    witnesses: Witnesses,
     /// The plan's unfinished identities, once their own disks have shown that none has opened.
     unopened: BTreeSet<Fingerprint>,
     /// The other identities that the fence ends too.
@@ -274,7 +267,6 @@ pub struct Machine {
     heeds_hearsay: bool,
     /// Whether the new replicas have taken the operator's way to the state, in this attempt or an earlier one.
     has_tried_choices: bool,
-    has_countersigned: bool,
     has_announced: bool,
     phase: Phase,
     rounds: Rounds,
@@ -348,7 +340,6 @@ impl Machine {
             gap: None,
             recovered: None,
             misplaced: BTreeMap::new(),
-            witnesses: Witnesses::default(),
             unopened: BTreeSet::new(),
             abandons: BTreeSet::new(),
             filed_keepers: plan.keepers.iter().map(id_of).collect(),
@@ -366,7 +357,6 @@ impl Machine {
             compared_points: BTreeMap::new(),
             heeds_hearsay: true,
             has_tried_choices: false,
-            has_countersigned: false,
             has_announced: false,
             phase: Phase::Look,
             rounds: Rounds::default(),
@@ -401,7 +391,6 @@ impl Machine {
                 Phase::KeeperRecord(concluding, successor) => {
                     self.record_on_keepers(concluding, &successor)
                 }
-                Phase::Deliver(concluding) => self.deliver(concluding),
                 Phase::Publish(concluding) => self.publish(concluding),
                 Phase::Open(concluding) => self.open(concluding),
                 Phase::Aftermath(concluding) => self.aftermath(&concluding),
@@ -469,7 +458,6 @@ impl Machine {
             Topic::Mirror => &mut rounds.mirrors,
             Topic::Search => &mut rounds.searches,
             Topic::Compare => &mut rounds.comparisons,
-            Topic::Witness => &mut rounds.testimonies,
             Topic::Merge => &mut rounds.merges,
             Topic::Prefetch => &mut rounds.prefetches,
             Topic::Rehearse => &mut rounds.rehearsals,
@@ -480,7 +468,6 @@ impl Machine {
             Topic::Mint => &mut rounds.mints,
             Topic::Install => &mut rounds.installs,
             Topic::Record => &mut rounds.records,
-            Topic::Deliver => &mut rounds.deliveries,
             Topic::Open => &mut rounds.handovers,
             Topic::Opened => &mut rounds.openings,
             Topic::Archived => &mut rounds.archivings,
@@ -628,9 +615,9 @@ impl Machine {
         if self.is_unattended() {
             return true;
         }
-        let has_the_history = match fenced.choice.is_lossy() {
-            true => fenced.choice.holders.iter().any(is_live),
-            false => fenced.choice.log.quorum.outlasts_a_rollback(is_live),
+        let has_the_history = match fenced.choice.kept() {
+            Some(kept) => kept.choice.keepers.may_elect(is_live),
+            None => fenced.choice.holders.iter().any(is_live),
         };
         self.setbacks < MOST_SETBACKS && has_the_history && are_enough(&fenced.members, is_live)
     }

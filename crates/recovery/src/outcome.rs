@@ -65,7 +65,7 @@ pub struct Preview {
     pub holder: String,
     #[serde(flatten)]
     pub grounds: Grounds,
-    /// The loss that a plan must accept. Too few disks may be left to finish even a lossless attempt.
+    /// The loss that a plan must accept.
     #[serde(skip)]
     pub accepts_loss_after: Option<Seqno>,
     /// With a loss: the highest signed commit point, which the recovered history will hold.
@@ -89,8 +89,6 @@ pub struct Preview {
     /// The spares that stay listed.
     #[serde(skip)]
     pub kept_spares: Vec<Member>,
-    /// The new number, if it changes.
-    pub sites_needed: Option<u32>,
     /// How many operators must approve it, and the version of the directory that they would sign for.
     pub operators_needed: u32,
     pub version: u64,
@@ -129,8 +127,6 @@ pub struct LossToAccept {
 pub struct Findings {
     pub following: Following,
     pub sources: Vec<Source>,
-    /// Those that did not answer, and may hold more.
-    pub silent_mirrors: Vec<String>,
     pub banks: Vec<Claim>,
     #[serde(skip)]
     pub may_lose: bool,
@@ -142,7 +138,7 @@ pub struct Findings {
 pub struct SearchCost {
     /// The machine that searched.
     pub name: String,
-    /// Whether it read mirrors and other machines as well as the archive.
+    /// Whether it read other machines as well as the archive.
     pub merged: bool,
     #[serde(flatten)]
     pub cost: Cost,
@@ -154,8 +150,6 @@ pub struct SearchCost {
 pub enum Following {
     /// The keepers sign it.
     Keepers,
-    /// The old replicas sign it.
-    Replicas,
     /// The operators' approvals vouch for it, and each bank checks for its own payments.
     Approved,
     ByHand,
@@ -174,7 +168,6 @@ pub enum SourceKind {
     Keeper,
     Replica,
     Spare,
-    Mirror,
     Archive,
 }
 
@@ -241,19 +234,7 @@ impl fmt::Display for Findings {
                 }
                 SourceKind::Keeper => writeln!(f, "Keepers: {count}; {name} reaches seqno {last}."),
                 SourceKind::Spare => writeln!(f, "Spares: {count}; {name} reaches seqno {last}."),
-                SourceKind::Mirror => writeln!(f, "Mirrors: {count}; {name} reaches seqno {last}."),
             }?;
-        }
-        if !self.silent_mirrors.is_empty() {
-            let (first, rest) = self
-                .silent_mirrors
-                .split_at(self.silent_mirrors.len().min(8));
-            let more = (!rest.is_empty()).then(|| format!(" and {} more", rest.len()));
-            let (first, more) = (first.join(", "), more.unwrap_or_default());
-            writeln!(
-                f,
-                "Mirrors that did not answer, and may hold more: {first}{more}."
-            )?;
         }
         let lacking = self.banks.iter().filter(|claim| claim.found == Some(false));
         for Claim { name, seen, .. } in lacking {
@@ -272,7 +253,7 @@ impl fmt::Display for Findings {
             )?;
         }
         f.write_str(match self.following {
-            Following::Keepers | Following::Replicas => "Banks and mirrors follow by themselves.",
+            Following::Keepers => "Banks and mirrors follow by themselves.",
             Following::Approved => {
                 "Mirrors follow by themselves, and so does each bank whose payments are all found."
             }
@@ -341,9 +322,6 @@ impl fmt::Display for Preview {
         }
         if !self.removed.is_empty() {
             writeln!(f, "It would remove {}.", self.removed.join(", "))?;
-        }
-        if let Some(needed) = self.sites_needed {
-            writeln!(f, "It would set sites_needed to {needed}.")?;
         }
         if self.operators_needed > 1 {
             let needed = self.operators_needed;

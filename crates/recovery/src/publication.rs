@@ -73,10 +73,10 @@ pub struct Unreported {
     #[serde(default)]
     pub end: Option<Checkpoint>,
     pub loss: Option<Completeness>,
-    /// The grounds of a step that had only a bare majority of the disks.
+    /// The grounds of a step that had only a bare majority of the keepers.
     #[serde(default)]
     pub bare_majority: Option<Completeness>,
-    /// Whether too few replicas signed for some step, so that only its plan can lead the banks on.
+    /// Whether no keepers signed for some step, so that only its plan can lead the banks on.
     #[serde(default)]
     pub is_unsigned: bool,
     /// Whether a later plan has taken that one's place, so that nothing can.
@@ -90,14 +90,13 @@ pub struct Unreported {
     /// And of those that were seated although the ledger did not list them.
     #[serde(default)]
     pub joined: BTreeSet<String>,
-    pub sites_needed: u32,
     /// What its searches found amiss with the history. A rerun has no need to search.
     #[serde(default)]
     pub warnings: Vec<Warning>,
 }
 
 impl Unreported {
-    /// Whether the replicas' word alone leads no bank this far.
+    /// Whether the keepers' word alone leads no bank this far.
     pub fn needs_plan(&self) -> bool {
         self.loss.is_some() || self.is_unsigned
     }

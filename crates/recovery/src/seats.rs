@@ -42,7 +42,7 @@ impl Seating {
     /// Live replicas stay, and spares take the seats of dead ones, and any that are vacant. A dead one keeps its seat only if
     /// the others are enough without it; and with a loss, only if no other machine is there at all.
     pub fn seat(&self, plan: &Plan, recovered: &[Member]) -> Vec<Member> {
-        if plan.unattended.is_some() {
+        if plan.unattended().is_some() {
             return self.planned.clone();
         }
         let listed = kedge_rules::admission::replicas_after(plan.replicas.as_deref(), recovered);

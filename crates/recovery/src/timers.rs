@@ -33,7 +33,7 @@ pub const TELL_EVERY: Duration = millis(2_000);
 /// A wait for something that the recovery can do without. Each runs once in an attempt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Timer {
-    /// From the first report, for further ones, before the archive and the mirrors are asked too.
+    /// From the first report, for further ones, before the archive is searched too.
     Disks,
     /// With enough reports, for machines that have shown no sign of life.
     Unheard,
@@ -57,14 +57,10 @@ pub enum Timer {
     HungKeepers,
     /// Before an unattended run gives a seat to another node: for its fence, or once it has restored.
     SlowSeats(bool),
-    /// With the record final, for the signatures that banks need.
-    Signatures,
     /// Before a replica that missed its new certificate is handed it again. This one repeats.
     HandOver,
     /// Once the service is open, for the other replicas to open too.
     SlowOpenings,
-    /// For a log that is still growing to take in what a witness has shown.
-    Growth,
     /// For the archive to hold the opening. Payments flow meanwhile.
     Archive,
     /// For other nodes to hear where the service is.
@@ -97,12 +93,10 @@ impl Timer {
             Self::SlowLooks | Self::SlowFences | Self::SlowKeepers(_) | Self::Aftermath => {
                 millis(250)
             }
-            Self::Signatures | Self::HungKeepers | Self::SlowReplicas | Self::Latecomers => {
-                millis(2_000)
-            }
+            Self::HungKeepers | Self::SlowReplicas | Self::Latecomers => millis(2_000),
             Self::Lineage | Self::Margin(_) => GONE_AFTER,
             Self::Archive | Self::SlowSeats(_) => millis(5_000),
-            Self::Opening | Self::Growth | Self::Survivors => millis(1_000),
+            Self::Opening | Self::Survivors => millis(1_000),
             Self::HandOver => QUIET_AFTER,
             Self::SlowOpenings => (run / 8).clamp(millis(250), millis(1_000)),
         }

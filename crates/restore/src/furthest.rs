@@ -1,5 +1,4 @@
-//! Finds the furthest history that the anchor signed, on any mix of disks, backups, archives and
-//! mirrors.
+//! Finds the furthest history that the anchor signed, on any mix of disks, backups and archives.
 //!
 //! Each source offers what it has of the anchor's epoch: its open segments, its runs of unsealed
 //! entries, and its last sealed segment. Every offer is cut back to the blocks that the anchor
@@ -14,10 +13,7 @@ mod disputed;
 mod idle;
 mod joining;
 mod known;
-mod lacking;
 mod leftovers;
-mod mirror;
-mod mirror_snapshot;
 mod refuted;
 mod runs;
 mod scan;
@@ -25,9 +21,7 @@ mod unconfirmed;
 mod unreached;
 mod unread;
 
-use std::sync::{Arc, mpsc};
-use std::thread;
-use std::time::Duration;
+use std::sync::Arc;
 
 use kedge_reader::{Meter, Reader, place, read_all};
 use kedge_rules::histories::SignedEnd;
@@ -42,8 +36,6 @@ use self::choose::{Chosen, choose, logs_in};
 pub use self::disputed::Disputed;
 pub(crate) use self::idle::idle_branch;
 use self::known::Known;
-pub use self::lacking::Lacking;
-pub use self::mirror_snapshot::MirrorSnapshot;
 pub use self::refuted::Refuted;
 use self::scan::Scan;
 use self::unreached::Cure;
@@ -54,15 +46,13 @@ pub use self::unread::{Unread, left_behind};
 use crate::branches::Trunk;
 use crate::missing::{last_gap_after, unlinked_history};
 use crate::own_log::without_a_log;
-use crate::{Backup, Error, Finished, Options, Sources, Warning, missing_history, restore};
+use crate::{Backup, Error, Finished, Options, Sources, Warning, restore};
 
 /// The end of a ledger, to be given to [`crate::restore`] with the same sources.
 #[derive(Debug)]
 pub struct Furthest {
     /// Verified under the anchor, and never damaged.
     pub tail: Tail,
-    /// The state at its start, if only a mirror had that. A restore needs it among its sources.
-    pub snapshot: Option<Arc<MirrorSnapshot>>,
     pub signed: SignedEnd,
     /// The source that it came from.
     pub place: String,
@@ -71,7 +61,7 @@ pub struct Furthest {
     pub ends: Vec<(String, Seqno)>,
     /// How far the open segments go that lie before each source's log.
     pub leftovers: Vec<(String, SignedEnd)>,
-    /// The sources that may hold more. Mirrors are never among them.
+    /// The sources that may hold more.
     pub unread: Vec<Unread>,
     pub unreached: Unreached,
     /// The histories that conflict with this one.
@@ -99,10 +89,6 @@ pub struct Fork {
 /// What a recovery adds to a search.
 #[derive(Clone, Default)]
 pub struct Search {
-    /// The one that claims most comes first.
-    pub mirrors: Sources,
-    /// The others wait this long at most for that one to be read.
-    pub head_start: Duration,
     /// Only a history that holds this is taken.
     pub floor: Option<Checkpoint>,
     /// Successors that the operators have abandoned.
@@ -131,7 +117,7 @@ pub fn furthest(sources: &Sources, anchor: &Anchor) -> Result<Furthest, Error> {
     furthest_with(sources, anchor, &Search::default())
 }
 
-/// [`furthest`], with mirrors and a floor.
+/// [`furthest`], with what a recovery adds.
 pub fn furthest_with(
     sources: &Sources,
     anchor: &Anchor,
@@ -147,10 +133,7 @@ pub fn furthest_with(
     let spared = Vec::from_iter(watched.sources.sources.iter().map(|it| known.spare(it)));
     let look = |lists_all| {
         let mut scans = scan_all(&spared, (anchor, &known), (lists_all, search.gap));
-        let mut logs = logs_in(&scans);
-        known.add(&logs);
-        logs.retain(|log| is_before(search.gap, log.head()));
-        scans.extend(scan_mirrors(search, (anchor, &known), &reader, &logs));
+        known.add(&logs_in(&scans));
         (choose(&mut scans, &reader, (anchor, &known), search), scans)
     };
     let (mut best, mut scans) = look(search.gap.is_some());
@@ -188,7 +171,7 @@ pub fn furthest_with(
         let ahead = snapshot_ahead(&scan, anchor, &chosen);
         scan.faults.extend(ahead);
         if scan.source.is_archive() {
-            scan.note_unreached(&chosen.tail, &mut unreached);
+            unreached.ends.append(&mut scan.stranded);
         }
         for Fault { error, cure } in scan.faults {
             let code = match error.code() {
@@ -202,13 +185,9 @@ pub fn furthest_with(
     let mut unread = watched.unsearched(anchor, Some(chosen.tail.head().ledger), &mut warnings);
     unread.retain(|it| !watched.predates_markers(it, chosen.tail.head()));
     warnings.extend(unread.iter().filter_map(Unread::warning));
-    if chosen.snapshot.is_some() {
-        warnings.extend(missing_history(sources, chosen.tail.head()));
-    }
     Ok(Furthest {
         lacks_open_segment: chosen.lacks_open_segment,
         tail: chosen.tail,
-        snapshot: chosen.snapshot.map(Arc::new),
         signed: chosen.signed,
         place: chosen.place,
         ends: chosen.ends,
@@ -372,35 +351,6 @@ fn scan_all<'a>(
     scans
 }
 
-/// Mirrors hold nearly the same tens of megabytes, so once the first is known, the others cost only
-/// their ends. They do not wait for one that drips its bytes.
-fn scan_mirrors<'a>(
-    search: &'a Search,
-    (anchor, known): (&Anchor, &Known),
-    reader: &Reader,
-    logs: &[Tail],
-) -> Vec<Scan<'a>> {
-    let mirrors = Vec::from_iter(search.mirrors.sources.iter().map(|mirror| &**mirror));
-    let scan = |mirror: &&'a dyn FileSource| {
-        Scan::of_mirror(*mirror, (anchor, known), reader, (logs, search.gap))
-    };
-    let Some((first, others)) = mirrors.split_first() else {
-        return Vec::new();
-    };
-    thread::scope(|scope| {
-        let (is_reading, has_read) = mpsc::channel::<()>();
-        let others = scope.spawn(move || {
-            let _ = has_read.recv_timeout(search.head_start);
-            read_all(others, scan)
-        });
-        let mut scans = vec![scan(first)];
-        known.add(&logs_in(&scans));
-        drop(is_reading);
-        scans.extend(others.join().expect("a scan does not panic"));
-        scans
-    })
-}
-
 /// A snapshot that the anchor signed shows that the ledger went as far as its receipt.
 fn snapshot_ahead(scan: &Scan, anchor: &Anchor, chosen: &Chosen) -> Option<Fault> {
     let found = chosen.tail.last_seqno();
@@ -432,7 +382,7 @@ fn nothing_signed(
         return Ok(Error::NotReached(floor));
     }
     let mut reasons = Vec::new();
-    for scan in scans.into_iter().filter(|scan| !scan.is_mirror) {
+    for scan in scans {
         let archived = scan.newest_archived();
         let mut faults = scan.faults.into_iter().map(|fault| fault.error);
         reasons.push(match faults.next() {

@@ -56,8 +56,8 @@ pub use divided::{ReplayStatus, Threads, Workers};
 pub use error::{Error, lacks_files};
 pub use finished::{Finished, Installed};
 pub use furthest::{
-    Disputed, Expected, Fork, Furthest, Lacking, MirrorSnapshot, ReadAhead, Refuted, Search,
-    Unreached, Unread, drill, furthest, furthest_with, left_behind, signed_end,
+    Disputed, Expected, Fork, Furthest, ReadAhead, Refuted, Search, Unreached, Unread, drill,
+    furthest, furthest_with, left_behind, signed_end,
 };
 pub use hidden::{PutBack, put_back};
 pub use history::holds;

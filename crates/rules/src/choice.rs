@@ -9,6 +9,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Completeness, Seqno, Term};
 
 use super::disks::{self, Attestation, LogSummaries, LogSummary, TooFew};
+use super::quorum::Quorum;
 use super::safeguards::Safeguard::{LossBeginsAtTheParting, VotersLogIsPreferred};
 
 /// The best log among the disks that count.
@@ -56,6 +57,17 @@ pub fn plausible(
     logs.into_iter().map(judge).collect()
 }
 
+/// The holder of the best log, if more than a bare majority of its voters have disks that count.
+pub fn of_most_voters(logs: &LogSummaries) -> Option<ReplicaId> {
+    let (holder, grounds) = lossless(logs, false)?;
+    matches!(grounds, Completeness::Quorum { .. }).then_some(holder)
+}
+
+/// Whether the best of `logs` holds all that the replicas ever committed, by a count of their disks.
+pub fn meet_every_majority(logs: &LogSummaries, disks_intact: bool) -> bool {
+    lossless(logs, disks_intact).is_some()
+}
+
 /// The holder of the best log and the grounds for it, if it holds all that was acknowledged.
 pub fn lossless(logs: &LogSummaries, disks_intact: bool) -> Option<(ReplicaId, Completeness)> {
     let (holder, log) = counted(logs)?;
@@ -85,7 +97,7 @@ pub fn with_loss(
     acceptable: RangeInclusive<Seqno>,
     accepted: Option<Seqno>,
 ) -> Option<Completeness> {
-    let ((disks, of), after) = (tally(logs, chosen), *acceptable.end());
+    let ((disks, of), after) = (tally(logs, &chosen.quorum), *acceptable.end());
     (acceptable.contains(&accepted?)).then_some(Completeness::LossAccepted { disks, of, after })
 }
 
@@ -115,9 +127,9 @@ pub fn lost_through(logs: &LogSummaries, chosen: &LogSummary) -> Option<Seqno> {
     without_loss(logs, chosen, false).err()?.lost_through
 }
 
-/// How many of `chosen`'s voters have a disk that counts, and how many voters there are.
-pub fn tally(logs: &LogSummaries, chosen: &LogSummary) -> (u32, u32) {
-    let voters = chosen.quorum.voters();
+/// How many of the `voters` have a disk that counts, and how many voters there are.
+pub fn tally(logs: &LogSummaries, voters: &Quorum) -> (u32, u32) {
+    let voters = voters.voters();
     let counts = |id: &&ReplicaId| logs.get(id).is_some_and(|log| log.counts);
     let disks = voters.iter().filter(counts).count();
     (disks as u32, voters.len() as u32)

@@ -26,6 +26,5 @@ pub mod removal;
 pub mod rights;
 pub mod roll_call;
 pub mod safeguards;
-pub mod sites;
 pub mod strength;
 pub mod succession;

@@ -3,7 +3,6 @@
 mod plan_file;
 mod unattended;
 
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +11,9 @@ use kedge_books::{Change, Member};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
 use kedge_peer::tls::{NodeKey, TlsNetwork};
 use kedge_peer::{DrillNetwork, Network};
-use kedge_recovery::{self as recovery, Attestation, Choices, Milestone, Outcome, Plan, Refused};
+use kedge_recovery::{
+    self as recovery, Attestation, Choices, Kind, Milestone, Outcome, Plan, Refused,
+};
 use kedge_restore::Warning;
 use kedge_trust::{Checkpoint, Code, Fingerprint, OwnKey, Seqno};
 use rustix::process::{Signal, getpid, kill_process};
@@ -63,19 +64,18 @@ pub struct Flags {
     /// Refuse unless the ledger holds the transactions of these receipts
     #[arg(long, value_name = "FILE", num_args = 1..)]
     pub receipts: Vec<PathBuf>,
-    /// Attest that no disk was restored or damaged, so that a bare majority is enough
+    /// Attest that no disk was restored or damaged, so that a bare majority of the keepers is enough
     #[arg(long)]
     pub disks_intact: bool,
     /// Accept losing what follows this seqno, and attest that the missing replicas will never
     /// start again with their data
     #[arg(long, value_name = "SEQNO")]
     pub accept_loss_after: Option<u64>,
-    /// With too few disks, plan for the loss of whatever follows the last seqno found, and attest
+    /// In the last resort, plan for the loss of whatever follows the last seqno found, and attest
     /// the same. The plan names that seqno
     #[arg(long, requires = "plan", conflicts_with_all = ["accept_loss_after", "approved"])]
     pub accept_loss: bool,
-    /// Go on although a configured archive cannot be read or has no marker; with enough disks, take
-    /// their word against it
+    /// Go on although a configured archive cannot be read or has no marker
     #[arg(long)]
     pub without_archive: bool,
     /// The last resort, when most keepers are gone: record a possible loss, and reopen with the
@@ -88,12 +88,6 @@ pub struct Flags {
     /// Where histories conflict, recover the one that holds this
     #[arg(long, value_name = "SEQNO:ROOT", value_parser = checkpoint, conflicts_with = "approved")]
     pub floor: Option<Checkpoint>,
-    /// How many sites must have a payment from now on [default: as before, or all that are left]
-    #[arg(long, value_name = "N")]
-    pub sites_needed: Option<NonZeroU32>,
-    /// The site in which a node stands now, where operator.toml and the ledger disagree
-    #[arg(long, value_name = "NODE=SITE", value_delimiter = ',', value_parser = placed)]
-    pub site: Vec<(String, String)>,
     /// Say what the recovery would do and whom it would stop, and change nothing
     #[arg(long)]
     pub dry_run: bool,
@@ -120,12 +114,6 @@ pub enum RecoverCommand {
 
 fn checkpoint(text: &str) -> Result<Checkpoint, &'static str> {
     kedge_wire::checkpoint_from_header(text.as_bytes()).ok_or("it is not SEQNO:ROOT")
-}
-
-fn placed(text: &str) -> Result<(String, String), String> {
-    let (name, site) = text.split_once('=').ok_or("write it as NODE=SITE")?;
-    kedge_books::limits::check_name("a site's name", site).map_err(|why| why.to_string())?;
-    Ok((name.into(), site.into()))
 }
 
 /// A recovery whose files have all been read.
@@ -188,8 +176,6 @@ impl Recovery {
         let note = read_note(&certificate, &identity)?.unwrap_or_default();
         let parents = published.parents()?;
         let nodes = operator.nodes().cloned().collect();
-        let placed = Vec::from_iter(flags.site.iter().map(|(name, _)| name.clone()));
-        named(&operator, &placed)?;
         let archive =
             node_lists::find_archive(&Folder::new(&config.with_file_name("."))?, &operator);
         let mut plan = Plan {
@@ -197,7 +183,6 @@ impl Recovery {
             own_key: Some(OwnKey::from_pem(&folder::read(&operator.key)?)?.into()),
             published: published.successors_of(identity, &parents)?,
             unfinished: published.unfinished_branch(identity, &parents)?,
-            parent: folder::anchor_in(&published.before(&identity)).ok(),
             parents,
             unreported: note.unreported,
             opening: note.opening,
@@ -215,13 +200,7 @@ impl Recovery {
             keepers: operator.keepers,
             succession: note.succession,
             removed: operator.removed,
-            sites: operator
-                .sites
-                .into_iter()
-                .chain(flags.site.clone())
-                .collect(),
-            placed: placed.into_iter().collect(),
-            sites_needed: flags.sites_needed.map(NonZeroU32::get),
+            sites: operator.sites,
             choices: Choices {
                 snapshot: snapshot.transpose()?,
                 full_replay: flags.full_replay,
@@ -236,7 +215,10 @@ impl Recovery {
             floor: flags.floor,
             archive,
             without_archive: flags.without_archive,
-            without_keepers: flags.without_keepers,
+            kind: match flags.without_keepers {
+                true => Kind::LAST_RESORT,
+                false => Kind::ThroughKeepers,
+            },
             supersedes: flags.supersede.iter().copied().collect(),
             plans_made: published.plans_made()?,
             passed: Arc::new(move |milestone| {
@@ -268,7 +250,7 @@ impl Recovery {
     /// Takes over another service's history, whose keys give way to `admissions`.
     pub fn import(&mut self, admissions: Vec<Change>) {
         self.plan.replicas = Some(self.plan.contacts.clone());
-        self.plan.import = Some(admissions);
+        self.plan.kind = Kind::Import(admissions);
         self.plan.notices.clear();
     }
 
@@ -286,7 +268,7 @@ impl Recovery {
     /// Makes it a drill on the replicas named, or else on the spares, or else on all that are listed.
     fn drill(&mut self) {
         let plan = &mut self.plan;
-        (plan.drill, plan.unreported, plan.opening) = (true, None, None);
+        (plan.kind, plan.unreported, plan.opening) = (Kind::Drill, None, None);
         plan.notices.clear();
         plan.keep = Arc::new(|_, _| Ok(()));
         let unnamed = if plan.spares.is_empty() {
@@ -300,7 +282,7 @@ impl Recovery {
 
     fn network(&self) -> Arc<dyn Network> {
         let network = Arc::new(TlsNetwork::new(&self.key));
-        match self.plan.drill {
+        match self.plan.is_drill() {
             true => Arc::new(DrillNetwork(network)),
             false => network,
         }
@@ -320,17 +302,17 @@ impl Recovery {
         let (mut outcome, handed_in) =
             (self.across_unattended_links(self.fresh_plan(), attempt)).await?;
         outcome.report.warnings.extend(handed_in);
-        if !self.plan.drill
+        if !self.plan.is_drill()
             && let Err(error) = node_lists::after_recovery(&self.config, &outcome)
         {
             let message = format!("{error:#}; list the new replicas there, and drop the lost ones");
             (outcome.report.warnings).push(Warning::new(Code::IoError, message));
         }
-        if !(self.plan.drill || self.plan.import.is_some() || outcome.is_archived) {
+        if !(self.plan.is_copy() || outcome.is_archived) {
             let kept = self.published.keep_opening(self.network(), &outcome.onto);
             outcome.report.warnings.extend(kept.await.err());
         }
-        if !self.plan.drill
+        if !self.plan.is_drill()
             && let Err(error) = self.published.mark_reported()
         {
             let message = format!("{error:#}; the next recovery will repeat these warnings");

@@ -24,7 +24,7 @@ pub struct MarksNote {
     /// The ledger at about that entry. Disks that forgot a term use its ids again, but not its roots.
     #[serde(default)]
     committed: Option<Checkpoint>,
-    /// The run that last left a token as it stopped, and the leader that took it.
+    /// Nothing reads this, but the notes of earlier releases end with it.
     #[serde(default)]
     token: Option<(u64, ReplicaId)>,
 }
@@ -83,16 +83,6 @@ impl Marks {
         (entry, committed): (EntryId, Option<Checkpoint>),
     ) -> Result<(), Refusal> {
         self.update(|note| (note.reached, note.committed) = (Some((identity, entry)), committed))
-    }
-
-    pub fn token_holder(&self, run: u64) -> Option<ReplicaId> {
-        let (left_by, holder) = self.note.load().token?;
-        (left_by == run).then_some(holder)
-    }
-
-    /// Blocks.
-    pub fn note_token(&self, run: u64, holder: ReplicaId) -> Result<(), Refusal> {
-        self.update(|note| note.token = Some((run, holder)))
     }
 
     pub fn is_fenced(&self, identity: &Fingerprint) -> bool {

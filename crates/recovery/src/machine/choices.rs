@@ -19,12 +19,11 @@ impl Machine {
         let (plan, looks) = (self.plan.clone(), self.rounds.looks.answered());
         // Without keepers, the holder's rehearsal has tried a full replay.
         let is_chosen = match plan.choices.full_replay {
-            true => choice.kept.is_some(),
+            true => choice.kept().is_some(),
             false => plan.choices.snapshot.is_some(),
         };
         // An import closes no service, and an earlier attempt's successor has another ledger.
-        if !is_chosen || self.has_tried_choices || plan.import.is_some() || choice.adopts.is_some()
-        {
+        if !is_chosen || self.has_tried_choices || plan.is_import() || choice.adopts.is_some() {
             return Ok(());
         }
         let step = TryChoices {

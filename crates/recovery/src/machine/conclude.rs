@@ -1,25 +1,21 @@
 //! From a successor that is stored on its replicas to an open service: record, publish, open.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_books::Plan::Recovery;
 use kedge_protocol::steps::{AwaitArchive, AwaitLineage, AwaitOpen, Deliver, Open, Record};
 use kedge_protocol::{DiskReport, Refusal, Successor};
-use kedge_rules::disks::Attestation;
 use kedge_rules::notice::{Served, merge};
-use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, BanksFollow, Code, DrillPass, Fingerprint, Lineage, Notice, Signed};
+use kedge_trust::{Anchor, Code, DrillPass, Fingerprint, Lineage, Notice, Signed};
 
 use super::choose::Choice;
 use super::successors::link_of;
-use super::{Action, Ending, Fenced, Machine, Phase, Step, Stop, Topic, require};
+use super::{Action, Ending, Fenced, Machine, Phase, Step, Stop, Topic};
 use crate::publication::{Minting, Opening};
 use crate::round::Obstacle;
 use crate::seats::are_enough;
-use crate::{Ids, Milestone, Publication, Timer, id_of, succession};
+use crate::{Ids, Milestone, Publication, Timer, id_of};
 
 #[derive(Clone)]
 pub struct Concluding {
@@ -28,7 +24,7 @@ pub struct Concluding {
     pub anchor: Anchor,
     /// `None` if it is an earlier attempt's or a bridge, which has to be recovered in turn.
     pub minted: Option<Minting>,
-    /// Its last steps with its succession, if enough replicas have signed that.
+    /// Its last steps with the keepers' succession, if they have signed one.
     pub signed: Option<Lineage>,
 }
 
@@ -47,22 +43,14 @@ impl Concluding {
         }))
     }
 
-    fn kept_succession(&self) -> Option<Lineage> {
-        self.signed
-            .clone()
-            .filter(|_| self.fenced.choice.kept.is_some())
-    }
-
     fn members(&self) -> Ids {
         self.successor.replicas.iter().map(id_of).collect()
     }
 }
 
 impl Machine {
-    /// Waits to learn that enough fences all stood at the same time.
-    ///
-    /// A fenced replica loses its disk, rejoins through the others and forgets its fence. They are
-    /// fenced later. Five have answered, and yet a payment was committed after the first report.
+    /// Waits to learn that no fenced machine has restarted. It would refuse its record, and leave a
+    /// successor that the next attempt had to finish.
     pub(super) fn confirm(&mut self, concluding: Arc<Concluding>) -> Step {
         let (fenced, round) = (&concluding.fenced, &mut self.rounds.confirmations);
         let restarted = round.answers.iter();
@@ -78,109 +66,37 @@ impl Machine {
             self.emit(Action::Passed(Milestone::Mint));
         }
         // A drill succeeds nothing, so a real recovery that meets its machines must find no record.
-        if !self.plan.drill {
-            self.ask_to_record(&concluding, fenced.reports.keys().copied());
+        for (id, report) in fenced.reports.iter() {
+            let step = Record {
+                ballot: fenced.ballot,
+                start: report.start,
+                successor: concluding.successor.clone(),
+                signed: Default::default(),
+            };
+            self.ask(Topic::Record, (!self.plan.is_drill()).then_some(*id), step);
         }
         Ok(Phase::Record(concluding))
     }
 
-    fn ask_to_record(&mut self, concluding: &Concluding, ids: impl IntoIterator<Item = ReplicaId>) {
-        let fenced = &concluding.fenced;
-        let signatures = Vec::from_iter(self.rounds.records.answers.values().flatten().cloned());
-        for id in ids {
-            let step = Record {
-                ballot: fenced.ballot,
-                start: fenced.reports[&id].start,
-                successor: concluding.successor.clone(),
-                reports: succession::signed_reports(fenced),
-                signatures: signatures.clone(),
-            };
-            self.ask(Topic::Record, [id], step);
-        }
-    }
-
     pub(super) fn record(&mut self, concluding: Arc<Concluding>) -> Step {
-        let Concluding {
-            fenced, successor, ..
-        } = &*concluding;
-        if !self.plan.drill {
-            let step = (&self.rounds.records, "record the new identity");
+        if !self.plan.is_drill() {
+            let (step, fenced) = (
+                (&self.rounds.records, "record the new identity"),
+                &concluding.fenced,
+            );
             self.await_enough(step, fenced, |ids| fenced.is_final(ids))?;
         }
-        // In mid-change a record can be final before the new voters have signed. Their roster, or a
-        // rerun, may also have fewer disks than the link claims, so that emptied ones must countersign.
-        if !succession::is_settled(successor, &self.rounds.records.answers) {
-            self.linger(Timer::Signatures, !self.rounds.records.pending.is_empty())?;
-            if !std::mem::replace(&mut self.has_countersigned, true) {
-                let unsigned = self
-                    .rounds
-                    .records
-                    .answers
-                    .iter()
-                    .filter(|(_, it)| it.is_err());
-                self.ask_to_record(&concluding, Ids::from_iter(unsigned.map(|(id, _)| *id)));
-                self.timers.remove(&Timer::Signatures);
-                return Ok(Phase::Record(concluding));
-            }
-            if concluding.minted.is_none() {
-                self.check_no_signer_is_missed(successor)?;
-            }
-        }
-        let signed = succession::signed(fenced, successor, &self.rounds.records.answers);
-        Ok(self.begin_delivery(concluding, signed))
+        self.begin_publication(concluding, None)
     }
 
-    /// Goes on from a record that is final, with its succession if enough have `signed` that.
-    pub(super) fn begin_delivery(
+    /// Goes on from a record that is final, with its succession if keepers have `signed` that.
+    pub(super) fn begin_publication(
         &mut self,
         mut concluding: Arc<Concluding>,
         signed: Option<Lineage>,
-    ) -> Phase {
+    ) -> Step {
         self.emit(Action::Passed(Milestone::Record));
-        // Keepers show banks the way themselves, and the replicas get their word with the anchor.
-        if let Some(lineage) = signed.as_ref().filter(|_| !self.goes_through_keepers()) {
-            self.ask(
-                Topic::Deliver,
-                concluding.members(),
-                Deliver(lineage.clone()),
-            );
-        }
         Arc::make_mut(&mut concluding).signed = signed;
-        Phase::Deliver(concluding)
-    }
-
-    /// Five replicas record a successor, and two lose power. The other three may finish the recovery,
-    /// but its link needs four signatures. Going on would halt every bank, where waiting need not.
-    fn check_no_signer_is_missed(&self, successor: &Successor) -> Result<(), Refusal> {
-        let (plan, verdicts) = (&self.plan, &self.rounds.records.answers);
-        let is_approved = matches!(
-            plan.approval.as_ref().map(|approved| &approved.plan),
-            Some(Recovery(planned)) if planned.banks_follow == BanksFollow::Approved
-        );
-        let is_attested = plan.attestation != Attestation::default();
-        if is_approved || is_attested || !succession::may_yet_settle(successor, verdicts) {
-            return Ok(());
-        }
-        let rosters = successor.grounds.iter().flat_map(|it| &it.rosters);
-        let missed = (rosters.flat_map(|roster| &roster.replicas))
-            .filter(|one| !verdicts.contains_key(&ReplicaId::of(&one.key)));
-        let names = BTreeSet::from_iter(missed.map(|one| one.name.as_str()));
-        let message = format!(
-            "an earlier attempt recorded a successor, which banks follow only once more replicas \
-             have signed for it. There is no word from {}: start them, on empty disks if need be, \
-             see that operator.toml lists them, and run the same command again.\n\
-             If their machines are gone, and no disk of the others was restored or damaged, add \
-             --disks-intact (with approvals, to a new plan), and hand the banks the new certificate",
-            Vec::from_iter(names).join(", ")
-        );
-        Err(Refusal::new(Code::TooFewReplicas, message))
-    }
-
-    /// The certificate is published only once its replicas can show banks the way to it.
-    pub(super) fn deliver(&mut self, mut concluding: Arc<Concluding>) -> Step {
-        let (voters, round) = (Quorum::new([concluding.members()]), &self.rounds.deliveries);
-        let is_kept = voters.may_commit(|id| round.answers.contains_key(id));
-        require(is_kept || round.pending.is_empty())?;
         let unreported = self.done_so_far(&concluding);
         if concluding.is_a_bridge() {
             if self.plan.anchor != self.held && self.may_be_a_bridge(&concluding.fenced) {
@@ -195,7 +111,7 @@ impl Machine {
         let plan = Arc::make_mut(&mut self.plan);
         plan.notices = merge(std::mem::take(&mut plan.notices), notice);
         let note = Publication {
-            succession: concluding.kept_succession(),
+            succession: concluding.signed.clone(),
             notices: plan.notices.clone(),
             link: link_of(&concluding.successor).cloned(),
             unreported: Some(unreported),
@@ -227,10 +143,9 @@ impl Machine {
         if concluding.minted.is_none() {
             // The plan's floor lies in the parent, whose end is now fixed.
             let plan = Arc::make_mut(&mut self.plan);
-            let parent = plan.anchor.clone();
             plan.move_to(concluding.anchor.clone());
-            (plan.parent, plan.floor) = (Some(parent), None);
-            plan.succession = concluding.kept_succession();
+            plan.floor = None;
+            plan.succession = concluding.signed.clone();
             (self.gap, self.has_keepers) = (None, false);
             return Ok(self.begin_again());
         }
@@ -296,7 +211,7 @@ impl Machine {
         let (identity, members) = (plan.anchor.fingerprint(), concluding.members());
         self.ask_under(identity, Topic::Opened, members.clone(), AwaitOpen);
         // If it was handed that anchor, it has never seen the keepers' word.
-        if let Some(lineage) = concluding.kept_succession() {
+        if let Some(lineage) = concluding.signed.clone() {
             self.ask(Topic::Announce, members.clone(), Deliver(lineage));
         }
         self.hand_over(&concluding, members);
@@ -312,7 +227,7 @@ impl Machine {
         let seats = |one: &&Member| {
             members
                 .iter()
-                .filter(|it| self.count_sites([*it, *one]) == 1)
+                .filter(|it| plan.site(it) == plan.site(one))
                 .count()
         };
         let first = members
@@ -338,7 +253,11 @@ impl Machine {
     }
 
     fn drill_pass(&self, concluding: &Concluding) -> Option<Signed<DrillPass>> {
-        let key = self.plan.own_key.as_ref().filter(|_| self.plan.drill)?;
+        let key = self
+            .plan
+            .own_key
+            .as_ref()
+            .filter(|_| self.plan.is_drill())?;
         let hosts = concluding
             .successor
             .replicas
@@ -352,7 +271,7 @@ impl Machine {
     /// A drill ends nothing, and an import leaves the service alone whose history it takes.
     fn notice(&self, concluding: &Concluding) -> Option<Served> {
         let plan = &self.plan;
-        let key = (plan.own_key.as_ref()).filter(|_| !plan.drill && plan.import.is_none())?;
+        let key = (plan.own_key.as_ref()).filter(|_| !plan.is_copy())?;
         let mut ended = &plan.supersedes | &concluding.fenced.choice.abandons;
         let successor = concluding.anchor.fingerprint();
         if self.unreported.as_ref().is_some_and(|it| it.loss.is_some()) {
@@ -415,18 +334,8 @@ impl Machine {
                 }
                 return Err(why.into());
             }
-            // One that was restarting just then may be needed for the others' roll call. And with a
-            // site down, nothing is acknowledged until the spares have the new anchor too.
-            let (fenced, members) = (
-                self.rounds.fences.answered(),
-                &concluding.successor.replicas,
-            );
-            let spares = fenced.into_iter().filter(|id| self.plan.is_spare(id));
-            let spares = Ids::from_iter(spares.filter(|id| !handovers.was_asked(id)));
-            let missed = &Ids::from_iter(handovers.refusals.keys().copied()) | &spares;
-            if self.sites_left(members) < self.sites_needed_after(members) {
-                self.hand_over(&concluding, spares);
-            }
+            // One that was restarting just then may be needed for the others' roll call.
+            let missed = Ids::from_iter(handovers.refusals.keys().copied());
             if !missed.is_empty() && self.has_elapsed(Timer::HandOver) {
                 self.timers.remove(&Timer::HandOver);
                 self.has_elapsed(Timer::HandOver);
@@ -445,7 +354,7 @@ impl Machine {
             .values()
             .any(|one| one.archive.is_some());
         // Keepers hold the opening, so with them nothing waits for the archive.
-        if has_archive && !self.plan.drill && !self.goes_through_keepers() {
+        if has_archive && !self.plan.is_drill() && !self.goes_through_keepers() {
             let installed = &self.rounds.installs.answered() | &opened;
             self.ask_under(identity, Topic::Archived, installed, AwaitArchive);
         }
@@ -477,7 +386,7 @@ impl Machine {
             .plan
             .mirrors
             .iter()
-            .filter(|_| !self.plan.drill)
+            .filter(|_| !self.plan.is_drill())
             .map(id_of)
             .collect();
         self.call_mirrors(&mirrors, Some(members));

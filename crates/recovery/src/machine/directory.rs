@@ -1,6 +1,6 @@
 //! The directory of the history that will be recovered, which the plan and the seats go by.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kedge_books::{Member, Principal};
@@ -8,12 +8,10 @@ use kedge_protocol::steps::{DiskDetails, Outlook, Rehearse, Settings, signed_pol
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::Warning;
 use kedge_rules::admission::{self, OperatorsAt};
-use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{BanksFollow, Code, Fingerprint, Lineage, Policy, Seqno};
+use kedge_trust::{BanksFollow, Code, Fingerprint, KeeperList, Lineage, Policy, Seqno, Signed};
 
-use super::choose::Choice;
-use super::keepers::Kept;
+use super::choose::{Basis, Choice};
 use super::{Machine, Step, Stop, Topic, require};
 use crate::id_of;
 use crate::round::Obstacle;
@@ -23,8 +21,9 @@ pub struct Recovered {
     end: Seqno,
     settings: Settings,
     outlook: Option<Outlook>,
-    /// Empty if they were not named.
     replicas: Vec<Member>,
+    /// Only from a rehearsal. Otherwise the machines' and the keepers' lineages have them.
+    keeper_lists: Vec<Signed<KeeperList>>,
 }
 
 /// As a minter would have them, if it heard these machines.
@@ -43,19 +42,20 @@ impl Machine {
     /// Takes the directory from a machine that has `choice` loaded, or else has the holder restore it.
     /// That also checks the receipts, and shows whether it can be restored at all.
     pub(super) fn learn_directory(&mut self, choice: &Choice, is_fenced: bool) -> Step<()> {
-        let (reports, end) = (&self.reports(is_fenced).answers, choice.log.seqno);
-        if let Some(holder) = choice.kept.as_deref().map(Kept::holder) {
+        let (reports, end) = (&self.reports(is_fenced).answers, choice.seqno());
+        if let Some(holder) = choice.kept().map(|it| it.holder()) {
             let (settings, outlook) = (holder.settings.clone(), Some(holder.outlook.clone()));
             self.recovered = Some(Recovered {
                 end,
                 settings,
                 outlook,
                 replicas: choice.replicas.clone(),
+                keeper_lists: Vec::new(),
             });
             return Ok(());
         }
         let has_it = |report: &&DiskReport| {
-            let same_end = (choice.signed).is_none_or(|it| Some(it.end.root) == report.root);
+            let same_end = (choice.signed()).is_none_or(|it| Some(it.end.root) == report.root);
             report.settings.is_some() && same_end
         };
         let holders = [choice.holder].into_iter().chain(choice.holders.clone());
@@ -65,24 +65,19 @@ impl Machine {
             settings: report.settings.clone().unwrap_or_default(),
             outlook: report.details().and_then(|it| it.outlook.clone()),
             replicas: report.replicas.clone(),
+            keeper_lists: Vec::new(),
         });
-        let has_absent = !(choice.replicas.iter()).all(|it| reports.contains_key(&id_of(it)));
-        // Where the replicas merely go on, the recovery's own restore is soon enough.
+        // A drill's own restore is soon enough, unless its plan or its seats go by the directory.
         let is_needed = self.is_dry_run
-            || choice.is_in_files
+            || choice.found().is_some()
             || self.plan.approval.is_some()
             || self.files_sites()
-            || reports.values().any(|it| it.named_by_root.is_some())
-            || (has_absent && self.plan.replicas.is_none());
+            || reports.values().any(|it| it.named_by_root.is_some());
         // A full replay that meets a gap behind the fence would close a service that was healthy.
-        let must_replay = self.plan.choices.full_replay && self.plan.import.is_none();
-        // With too few disks, any log may lack early history. So may what a killed run has made of a
-        // backup, once the machine with the backup is gone.
-        let is_rerun = self.plan.unreported.iter().any(|it| it.loss.is_some());
-        let may_lack_history =
-            (choice.signed.is_some() || (is_rerun && self.may_have_gaps())) && !self.plan.drill;
+        let must_replay = self.plan.choices.full_replay;
+        // Any log may lack early history, which the last resort must name.
         let is_due = must_replay
-            || may_lack_history
+            || self.is_last_resort()
             || !self.plan.choices.receipts.is_empty()
             || (loaded.is_none() && is_needed);
         self.recovered = loaded.or(self.recovered.take());
@@ -93,14 +88,10 @@ impl Machine {
         if self.sources.rehearsing != subject {
             require(self.rounds.rehearsals.pending.is_empty())?;
             (self.sources.rehearsing, self.rounds.rehearsals) = (subject, Default::default());
-            self.sources.rehearsed_with = self.sources.tips.len();
             let answered = self.rounds.looks.answers.keys();
             let sources = answered.filter_map(|id| self.plan.machine(id).cloned());
-            let mirrors = self.plan.mirrors.iter();
-            let mirrors = mirrors.filter(|it| self.sources.tips.contains_key(&id_of(it)));
-            let parent = self.plan.parent.as_ref().map(|it| it.pem().into());
             let step = Rehearse {
-                mirrors: Some((mirrors.cloned().collect(), parent)),
+                mirrors: Default::default(),
                 anchor: self.plan.anchor.pem().into(),
                 choices: self.plan.choices.clone(),
                 log: choice.end,
@@ -124,7 +115,7 @@ impl Machine {
                 return Err(Stop::Again(why.clone()));
             }
             // Without its directory, only unsigned bytes would say who the replicas are.
-            if choice.is_in_files && self.recovered.is_none() {
+            if choice.found().is_some() && self.recovered.is_none() {
                 let why = rehearsals.shortfall("restore the history");
                 return Err(match rehearsals.refused(Obstacle::Silent) {
                     Some(_) => Stop::Again(why),
@@ -143,12 +134,13 @@ impl Machine {
                     settings,
                     outlook,
                     replicas: rehearsed.replicas,
+                    keeper_lists: rehearsed.keeper_lists,
                 });
                 Ok(())
             }
             Err(gap) => {
                 let why = Self::beyond_gap(gap);
-                if choice.signed.is_none() || self.gap.is_some_and(|it| it.first <= gap.first) {
+                if self.gap.is_some_and(|it| it.first <= gap.first) {
                     return Err(why.into());
                 }
                 self.gap = Some(gap);
@@ -162,96 +154,44 @@ impl Machine {
     ///
     /// Nothing signs a membership. Whoever can write to the archive puts his own key in a dead
     /// replica's place. The plan keeps that seat, and he fetches the new service key.
-    pub(super) fn name_replicas(&self, choice: &mut Choice) -> Result<(), Refusal> {
-        let Some(recovered) = self.recovered.as_ref().filter(|_| !choice.log.counts) else {
-            return Ok(());
+    pub(super) fn name_replicas(&self, choice: &mut Choice) {
+        let Some(recovered) = self.recovered.as_ref().filter(|_| !choice.log().counts) else {
+            return;
         };
-        if !recovered.replicas.is_empty() {
-            choice.replicas.clone_from(&recovered.replicas);
-            choice.replicas.sort();
-        }
-        let Some(Outlook { roles, .. }) = &recovered.outlook else {
-            return Ok(());
-        };
-        let listed = roles.iter().filter_map(|(key, role)| match role {
-            Principal::Replica(name) => Some((key, name)),
-            _ => None,
-        });
-        let claimed = choice.replicas.iter().map(|it| (&it.key, &it.name));
-        if recovered.replicas.is_empty() && !listed.eq(BTreeSet::from_iter(claimed)) {
-            let message = format!(
-                "the log that was found names other replicas than its ledger does, and {} runs \
-                 0.4.0, which cannot put that right. Start it with this program, and run the command \
-                 again",
-                self.plan.name(&choice.holder)
-            );
-            return Err(Refusal::new(Code::BadRequest, message));
-        }
+        choice.replicas.clone_from(&recovered.replicas);
+        choice.replicas.sort();
         choice.members.clone_from(&choice.replicas);
-        choice.log.quorum = Quorum::new([choice.replicas.iter().map(id_of).collect()]);
-        Ok(())
+        let voters = choice.voters();
+        if let Basis::Furthest(found) = &mut choice.basis {
+            Arc::make_mut(found).log.quorum = voters;
+        }
     }
 
     /// Whether the sites are still the operator's file's, and not a plan's or a new service's.
     fn files_sites(&self) -> bool {
-        !self.plan.sites.is_empty() && self.plan.approval.is_none() && self.plan.import.is_none()
+        !self.plan.sites.is_empty() && self.plan.approval.is_none() && !self.plan.is_import()
     }
 
-    /// Takes each site that the directory names in place of the file's, unless the move may be in
-    /// what `choice` has lost.
-    ///
-    /// A replica moves, and the operator's folder is put back from before. The new identity would
-    /// count the replica for a site in which it is not, and acknowledge payments in too few.
-    pub(super) fn correct_sites(&mut self, choice: &Choice) {
+    /// Takes each site that the directory names in place of the file's, which may be from before a move.
+    pub(super) fn correct_sites(&mut self) {
         let recorded = BTreeMap::from_iter(self.settings().sites);
         let differs = |one: &Member| {
             let (filed, site) = (self.plan.sites.get(&one.name)?, recorded.get(&id_of(one))?);
-            (site != filed && *site != one.name && !self.plan.placed.contains(&one.name))
+            (site != filed && *site != one.name)
                 .then(|| (one.name.clone(), (filed.clone(), site.clone())))
         };
         let machines = self.plan.machines().filter(|_| self.files_sites());
         for (name, (filed, site)) in Vec::from_iter(machines.filter_map(differs)) {
-            if !choice.is_lossy() {
-                (Arc::make_mut(&mut self.plan).sites).insert(name.clone(), site.clone());
-            }
+            (Arc::make_mut(&mut self.plan).sites).insert(name.clone(), site.clone());
             self.misplaced.insert(name, (filed, site));
         }
     }
 
-    /// After a loss, nothing shows whether the file or the ledger has missed a move. A wrong guess
-    /// would count one site as two, so only the operator can place a node that stays.
-    pub(super) fn check_sites_are_known(
-        &self,
-        choice: &Choice,
-        members: &[Member],
-    ) -> Result<(), Refusal> {
-        let disputed = |Member { name, .. }: &Member| {
-            let (filed, site) = self.misplaced.get(name)?;
-            Some(format!(
-                "{name} is in site {site} by the recovered ledger, and in {filed} by operator.toml: \
-                 add --site {name}={site} or --site {name}={filed}"
-            ))
-        };
-        let staying = members.iter().chain(&self.seating.kept_spares);
-        let disputes = Vec::from_iter(BTreeSet::from_iter(staying.filter_map(disputed)));
-        if disputes.is_empty() || !choice.is_lossy() || self.plan.drill {
-            return Ok(());
-        }
-        let message = format!(
-            "the file may be older than the ledger, or a move may be in the part that is lost. Say \
-             where each machine stands now.\n{}",
-            disputes.join("\n")
-        );
-        Err(Refusal::new(Code::BadSettings, message))
-    }
-
-    /// The transactions of `choice` that no source has.
-    /// Takes the warning of a hole out of `choice`. A rehearsal of that very history has the last word,
-    /// since it fills what it can from the mirrors.
+    /// Takes the warning of a hole out of `choice`. A rehearsal of that very history has the last word.
     pub(super) fn take_hole(&self, choice: &mut Choice) -> Option<Warning> {
         let is_hole = |it: &mut Warning| it.code == Code::HistoryIncomplete;
         let searched = choice.warnings.extract_if(.., is_hole).last();
-        let is_rehearsed = self.sources.rehearsing == Some((choice.holder, choice.log.seqno));
+        let is_rehearsed = self.sources.rehearsing == Some((choice.holder, choice.seqno()));
         match self.rounds.rehearsals.answers.get(&choice.holder) {
             Some(rehearsed) if is_rehearsed || searched.is_none() => rehearsed.hole.clone(),
             _ => searched,
@@ -260,6 +200,10 @@ impl Machine {
 
     pub(super) fn outlook(&self) -> Option<&Outlook> {
         self.recovered.as_ref()?.outlook.as_ref()
+    }
+
+    pub(super) fn keeper_lists(&self) -> &[Signed<KeeperList>] {
+        self.recovered.as_ref().map_or(&[], |it| &it.keeper_lists)
     }
 
     /// The seqno up to which every history of this identity is the same.
@@ -283,7 +227,7 @@ impl Machine {
         let key = reports().find_map(|report| report.named_by_root);
         // Keepers take no word of root's.
         let key = key.filter(|_| !self.goes_through_keepers());
-        let key = key.filter(|_| !self.plan.drill && self.plan.import.is_none())?;
+        let key = key.filter(|_| !self.plan.is_copy())?;
         let is_listed = self.recorded_settings().operators.contains(&key);
         (!is_listed && reports().all(|report| report.threshold.is_none())).then_some(key)
     }
@@ -422,7 +366,7 @@ impl Machine {
     /// Refuses now what the minter would refuse behind the fence.
     pub(super) fn check_directory(&self, members: &[Member]) -> Result<(), Refusal> {
         let (plan, settings) = (&self.plan, self.settings());
-        if self.recovered.is_none() || plan.drill || plan.import.is_some() {
+        if self.recovered.is_none() || plan.is_copy() {
             return Ok(());
         }
         if let Some(key) = plan.operator.filter(|it| !settings.operators.contains(it)) {

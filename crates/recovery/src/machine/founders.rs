@@ -9,14 +9,14 @@ use kedge_protocol::steps::{AskLacking, Enlist, Enlisted, KeeperLook, Lacking};
 use kedge_protocol::{Call, RecoveryStep, Refusal};
 use kedge_restore::Warning;
 use kedge_store::ReplicaId;
-use kedge_trust::{Code, Term, majority};
+use kedge_trust::{Code, KeeperList, Term, majority};
 
 use super::conclude::Concluding;
 use super::{Action, Fenced, Machine, Step, Ticket, Topic, require};
 use crate::outcome::names;
 use crate::round::Obstacle;
 use crate::seats::are_enough;
-use crate::{Health, Ids, Timer, id_of};
+use crate::{Health, Ids, Kind, Timer, id_of};
 
 impl Concluding {
     pub fn founders(&self) -> &[Member] {
@@ -33,7 +33,10 @@ impl Machine {
     /// The changes that the command adds to the opening.
     pub(super) fn own_changes(&self) -> Vec<Change> {
         let keepers = self.new_keepers.iter().cloned().map(Change::AddKeeper);
-        self.plan.import.clone().unwrap_or(keepers.collect())
+        match &self.plan.kind {
+            Kind::Import(changes) => changes.clone(),
+            _ => keepers.collect(),
+        }
     }
 
     pub(super) fn founders(&self) -> Vec<Member> {
@@ -44,6 +47,15 @@ impl Machine {
         self.own_changes().into_iter().filter_map(keeper).collect()
     }
 
+    pub(super) fn check_import_has_keepers(&self) -> Result<(), Refusal> {
+        let message = "an import opens with three keepers or more, and operator.toml has fewer. Add \
+                       their [[keepers]] tables to cluster.toml, run `kedge init --add`, and start them";
+        match self.founders().len() >= KeeperList::FEWEST {
+            true => Ok(()),
+            false => Err(Refusal::new(Code::TooFewKeepers, message)),
+        }
+    }
+
     /// Whether the identity never opened, has no keepers, and enough of the new replicas have its key.
     /// They can then take its ledger to a format that names keepers.
     pub(super) fn may_be_a_bridge(&self, fenced: &Fenced) -> bool {
@@ -52,7 +64,7 @@ impl Machine {
         };
         !self.founders().is_empty()
             && self.plan.anchor.keepers().is_none()
-            && (fenced.choice.log.last).is_some_and(|last| last.term == Term(0))
+            && (fenced.choice.end.last()).is_some_and(|last| last.term == Term(0))
             && are_enough(&fenced.members, has_key)
     }
 
@@ -218,9 +230,9 @@ impl Machine {
                 );
             }
             require(done.len() + coming.len() < needed)?;
-            let way_on = match self.plan.import {
-                Some(_) => "wait until `kedge status` says that they hold it",
-                None => "run the same command again",
+            let way_on = match self.plan.is_import() {
+                true => "wait until `kedge status` says that they hold it",
+                false => "run the same command again",
             };
             let message = format!(
                 "the service is open, but too few of its new keepers hold its history, so a disaster \

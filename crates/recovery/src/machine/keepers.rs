@@ -1,7 +1,7 @@
 //! Whether an identity has keepers, and which of their logs its recovery takes.
 //!
 //! Invariant: once any source shows a list of keepers, the recovery goes through them, or records a
-//! possible loss. Otherwise seven good disks choose one successor while the keepers choose another.
+//! possible loss. The last resort is refused while enough of them answer.
 //!
 //! The decisions are those of [`kedge_rules::keepers`]. No mirror is asked, and no archive searched.
 
@@ -15,19 +15,16 @@ use std::sync::Arc;
 use kedge_books::Member;
 use kedge_protocol::steps::{KeeperLook, KeeperReport, Stage};
 use kedge_protocol::{Call, RecoveryStep, Refusal, Successor};
-use kedge_rules::disks::LogSummary;
 use kedge_rules::keepers::{self, PossibleLoss, Reports};
-use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Checkpoint, Code, Fingerprint, Lineage, Pins, Route};
+use kedge_trust::{Checkpoint, Code, Fingerprint, KeeperList, Lineage, Pins, Route, Signed};
 
-use super::choose::Choice;
-use super::mirrors::Tip;
+use super::choose::{Basis, Choice};
 use super::successors::link_of;
 use super::{Machine, Step, Stop, Topic, require};
 use crate::round::{Obstacle, Round};
 use crate::survey::Survey;
-use crate::{Health, Ids, Timer, id_of};
+use crate::{Health, Ids, Kind, Timer, id_of};
 
 /// The keepers' reports, and what was chosen from them.
 #[derive(Clone)]
@@ -64,13 +61,8 @@ impl Kept {
 }
 
 impl Machine {
-    /// A drill ends nothing, and an import leaves the service alone whose history it takes.
-    pub(super) fn heeds_keepers(&self) -> bool {
-        !self.plan.drill && self.plan.import.is_none()
-    }
-
     pub(super) fn goes_through_keepers(&self) -> bool {
-        self.has_keepers && !self.plan.without_keepers
+        matches!(self.plan.kind, Kind::ThroughKeepers | Kind::Unattended(_))
     }
 
     pub(super) fn keeper_reports(&self, is_fenced: bool) -> &Round<KeeperReport> {
@@ -85,7 +77,7 @@ impl Machine {
     /// Keepers are listed, and every replica is then restored from an image of the day before. Only the
     /// operator's file and the keepers themselves know of them.
     pub(super) fn find_keepers(&mut self) -> Step<()> {
-        if !self.heeds_keepers() {
+        if self.plan.is_copy() {
             return Ok(());
         }
         let identity = self.plan.anchor.fingerprint();
@@ -116,30 +108,59 @@ impl Machine {
         self.ask_keepers(Topic::KeeperLook, fresh, self.keeper_look(BTreeSet::new()));
 
         // No dark machine's answer could change that.
-        if !self.plan.without_keepers {
+        if self.goes_through_keepers() {
             self.check_keepers_are_current(false)?;
         }
-        let (all, looks) = (self.all_keepers(), &self.rounds.keeper_looks);
+        if self.has_keepers || self.is_last_resort() {
+            return Ok(());
+        }
+        self.hear_out(&self.rounds.looks)?;
+        self.check_current(false)?;
+        self.await_all_keepers(false)?;
+        self.ask_mirrors();
+        self.await_mirrors()?;
+        self.find_keepers_on_mirrors()?;
+        // A machine that was taken for dark may only be far away.
+        require(self.rounds.looks.pending.is_empty())?;
+        let looks = &self.rounds.keeper_looks;
         let is_unlisted = |id: &ReplicaId| {
             looks.answers.contains_key(id)
                 || (looks.refusals.get(id)).is_some_and(|why| Obstacle::Empty.is(why))
         };
-        let is_known = self.has_keepers || self.plan.without_keepers || all.is_empty();
         // The file may have many that were never added, and any two may be a majority of a list.
-        if is_known || all.iter().filter(|id| !is_unlisted(id)).count() < 2 {
-            return Ok(());
+        Err(
+            match self
+                .all_keepers()
+                .iter()
+                .filter(|id| !is_unlisted(id))
+                .count()
+            {
+                0 | 1 => self.no_keepers().into(),
+                _ => self.keepers_unheard().into(),
+            },
+        )
+    }
+
+    /// Begins again if the ledger that the last resort has found lists keepers that nobody has asked.
+    pub(super) fn find_keepers_in_the_ledger(&mut self) -> Step<()> {
+        let listed = listed_on(self.keeper_lists(), self.plan.anchor.fingerprint());
+        let is_news = listed
+            .iter()
+            .any(|it| self.plan.keeper(&id_of(it)).is_none());
+        self.note_keepers(listed);
+        let message = "only the restored ledger has shown who the identity's keepers are";
+        match is_news {
+            true => Err(Stop::Again(Refusal::new(Code::TooFewKeepers, message))),
+            false => Ok(()),
         }
-        self.await_all_keepers(false)?;
-        Err(self.keepers_unheard().into())
     }
 
     /// Begins again if a mirror proves that the identity has keepers, of whom no other source knows.
-    /// Mirrors may lie, so none is heard on this against enough disks.
     ///
-    /// Keepers are added, and the mirror drops its ledger. The replicas are lost, and the backup and the
+    /// Keepers are added. The replicas are lost, and the backup and the
     /// operator's file are from before. The recovery would drop all that the keepers hold.
     pub(super) fn find_keepers_on_mirrors(&mut self) -> Step<()> {
-        if self.has_keepers || !self.heeds_keepers() {
+        if self.has_keepers {
             return Ok(());
         }
         let anchor = &self.plan.anchor;
@@ -208,7 +229,7 @@ impl Machine {
         KeeperLook {
             succession: self.plan.succession.clone(),
             visitors: (self.plan.machines().map(|machine| machine.key))
-                .filter(|_| self.plan.without_keepers)
+                .filter(|_| self.is_last_resort())
                 .collect(),
             points,
         }
@@ -256,7 +277,6 @@ impl Machine {
         };
         self.check_not_outrun(&kept, is_fenced)?;
         self.check_floor_is_kept(&kept, is_fenced)?;
-        self.check_sites_are_left_alone()?;
         let (end, replicas) = (kept.choice.end, kept.holder().replicas.clone());
         let has_it = |(_, report): &(_, &KeeperReport)| report.end() == Some(end);
         let adopts = kept.adopted().and_then(|it| it.record.as_ref());
@@ -270,19 +290,7 @@ impl Machine {
                 .map(|(id, _)| *id)
                 .collect(),
             sole_holders: Ids::new(),
-            log: LogSummary {
-                last: Some(end.entry),
-                seqno: end.seqno,
-                committed: end.seqno,
-                loss: None,
-                quorum: Quorum::new([replicas.iter().map(id_of).collect()]),
-                counts: true,
-                cleared: true,
-            },
             end: end.into(),
-            signed: None,
-            is_in_files: false,
-            forks: Vec::new(),
             members: replicas.clone(),
             replicas,
             completeness: kept.choice.completeness(),
@@ -291,7 +299,7 @@ impl Machine {
             warnings: (absent.chain(self.moved_keepers(&kept)))
                 .chain(self.warning_of_branches(&kept))
                 .collect(),
-            kept: Some(kept.into()),
+            basis: Basis::Keepers(kept.into()),
         };
         self.check_loss_is_accepted(&choice, is_fenced)?;
         Ok(choice)
@@ -300,7 +308,7 @@ impl Machine {
     /// The service's full strength, by the keeper with `choice`, or else by the furthest that is left.
     pub(super) fn strength(&self, choice: &Choice) -> usize {
         let left = self.rounds.keeper_looks.answers.values();
-        let report = (choice.kept.as_deref().map(Kept::holder)).or(left.max_by_key(|it| it.end()));
+        let report = (choice.kept().map(|it| it.holder())).or(left.max_by_key(|it| it.end()));
         report.map_or(0, |it| it.strength as usize)
     }
 
@@ -310,7 +318,7 @@ impl Machine {
         choice: &Choice,
         successor: Option<Fingerprint>,
     ) -> Option<Survey> {
-        let kept = choice.kept.as_ref().filter(|_| !self.is_unattended())?;
+        let kept = choice.kept().filter(|_| !self.is_unattended())?;
         let (plan, looks) = (&self.plan, &self.rounds.looks.answers);
         let machines = plan.machines().filter_map(|machine| {
             let archive = looks.get(&id_of(machine))?.archive.clone();
@@ -335,7 +343,7 @@ impl Machine {
 
     /// What those of the new replicas `onto` that have no log could restore before the approval.
     pub(super) fn to_stage(&self, choice: &Choice, onto: &[Member]) -> Option<Stage> {
-        let (kept, choices) = (choice.kept.as_ref()?, &self.plan.choices);
+        let (kept, choices) = (choice.kept()?, &self.plan.choices);
         let is_empty = |one: &&Member| {
             (self.rounds.looks.answers.get(&id_of(one))).is_some_and(|it| it.log_summary.is_none())
         };
@@ -370,7 +378,7 @@ impl Machine {
         }
     }
 
-    /// Makes each keeper that is left a source of the history, like a mirror.
+    /// Makes each keeper that is left a source of the history.
     ///
     /// Three keepers are destroyed with the replicas. The recovery takes last night's backup, and drops
     /// the day's payments, although the other two keepers hold them.
@@ -387,27 +395,20 @@ impl Machine {
         });
         let ends = (looks.answers.iter().chain(&fences.answers)).map(|(id, it)| (id, it.end()));
         for (id, end) in unloaded.map(|(id, _)| (id, None)).chain(ends) {
-            let end = end.map(|end| (end.entry.term, end.checkpoint()));
-            self.sources.tips.insert(
-                *id,
-                Tip {
-                    end,
-                    committed: None,
-                },
-            );
+            (self.sources.keepers).insert(*id, end.map(|end| end.checkpoint()));
         }
     }
 
     /// The keepers whose files a recovery without keepers may read.
     pub(super) fn keepers_left(&self) -> impl Iterator<Item = Member> {
-        let has_answered = |one: &&Member| self.sources.tips.contains_key(&id_of(one));
+        let has_answered = |one: &&Member| self.sources.keepers.contains_key(&id_of(one));
         self.plan.keepers.iter().filter(has_answered).cloned()
     }
 
     /// Those of them that name no end, so that only a merge can show what they hold.
-    pub(super) fn unloaded_keepers(&self) -> Ids {
+    fn unloaded_keepers(&self) -> Ids {
         let left = self.keepers_left().map(|one| id_of(&one));
-        (left.filter(|id| self.sources.tips[id].end.is_none())).collect()
+        (left.filter(|id| self.sources.keepers[id].is_none())).collect()
     }
 
     pub(super) fn has_unread_keeper(&self) -> bool {
@@ -567,12 +568,13 @@ impl Machine {
     }
 }
 
-/// Everyone on the last two lists of `identity`, which are all that can be in force.
-pub(super) fn listed_in(lineage: &Lineage, identity: Fingerprint) -> Vec<Member> {
-    let lists = lineage.keeper_lists.iter().rev().map(|it| &it.statement);
+fn listed_in(lineage: &Lineage, identity: Fingerprint) -> Vec<Member> {
+    listed_on(&lineage.keeper_lists, identity)
+}
+
+/// Everyone on the last two `lists` of `identity`, which are all that can be in force.
+fn listed_on(lists: &[Signed<KeeperList>], identity: Fingerprint) -> Vec<Member> {
+    let lists = lists.iter().rev().map(|it| &it.statement);
     let lists = lists.filter(|list| list.identity == identity).take(2);
-    lists
-        .flat_map(|list| &list.keepers)
-        .map(Member::from)
-        .collect()
+    (lists.flat_map(|list| &list.keepers).map(Member::from)).collect()
 }

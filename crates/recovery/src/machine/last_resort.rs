@@ -19,39 +19,11 @@ use crate::outcome::names;
 use crate::publication::Minting;
 use crate::round::Obstacle;
 use crate::seats::are_enough;
-use crate::{Ids, id_of};
+use crate::{Ids, Kind, id_of};
 
 impl Machine {
     pub(super) fn is_last_resort(&self) -> bool {
-        self.plan.without_keepers && self.heeds_keepers()
-    }
-
-    /// Refuses a recovery that is not through keepers, unless it brings in new ones or is a drill.
-    pub(super) fn check_opens_with_keepers(&self) -> Result<(), Refusal> {
-        let plan = &self.plan;
-        let mut roles = self.outlook().into_iter().flat_map(|it| it.roles.values());
-        let message = match plan.import {
-            _ if plan.drill || plan.opens_without_keepers || self.is_last_resort() => return Ok(()),
-            Some(_) if self.founders().len() >= KeeperList::FEWEST => return Ok(()),
-            Some(_) => {
-                "an import opens with three keepers or more, and operator.toml has fewer. Add their \
-                 [[keepers]] tables to cluster.toml, run `kedge init --add`, and start them"
-            }
-            None if roles.any(|role| matches!(role, Principal::Keeper(_))) => {
-                "the ledger names keepers, and none of them answers with it. Nothing was changed.\n\
-                 Put their disks back, and nothing is lost. Otherwise take the last resort: start \
-                 three keepers or more on empty disks, and add --without-keepers, which records a \
-                 possible loss"
-            }
-            None => {
-                "the service has no keepers, and this release opens none without. Nothing was changed.\n\
-                 If its replicas still have their disks, run them and this command with release 0.5.0, \
-                 and add keepers there: that loses nothing, and halts no bank. Otherwise take the last \
-                 resort: start three keepers or more on empty disks, and add --without-keepers, which \
-                 records a possible loss"
-            }
-        };
-        Err(Refusal::new(Code::TooFewKeepers, message))
+        self.plan.is_last_resort()
     }
 
     /// Whether a last resort that did not live to report has published the identity.
@@ -75,10 +47,8 @@ impl Machine {
             }
             .into());
         }
-        (
-            Arc::make_mut(&mut self.plan).without_keepers,
-            self.is_finishing,
-        ) = (false, true);
+        Arc::make_mut(&mut self.plan).kind = Kind::ThroughKeepers;
+        self.is_finishing = true;
         Err(Stop::Again(refusal))
     }
 
@@ -139,11 +109,18 @@ impl Machine {
         })
     }
 
+    fn named_keepers(&self) -> Option<&Vec<Member>> {
+        match &self.plan.kind {
+            Kind::LastResort { new_keepers } => new_keepers.as_ref(),
+            _ => None,
+        }
+    }
+
     /// The plan's new keepers, or else all in the operator's file.
     fn candidates(&self) -> Vec<Member> {
         let filed = self.filed_keepers.iter();
         let filed = || Vec::from_iter(filed.filter_map(|id| self.plan.keeper(id)).cloned());
-        let mut all = self.plan.new_keepers.clone().unwrap_or_else(filed);
+        let mut all = self.named_keepers().cloned().unwrap_or_else(filed);
         all.sort();
         all
     }
@@ -159,7 +136,8 @@ impl Machine {
         let on_keepers = self.rounds.keeper_looks.answers.values();
         let lineages = (self.rounds.looks.answers.values().map(|it| &it.lineage))
             .chain(on_keepers.map(|it| &it.lineage));
-        let mut lists = lineages.flatten().flat_map(|it| &it.keeper_lists);
+        let mut lists =
+            (lineages.flatten().flat_map(|it| &it.keeper_lists)).chain(self.keeper_lists());
         !self.follows_a_last_resort()
             && (self.outlook()).is_some_and(|it| !it.roles.contains_key(&keeper.key))
             && lists.any(|list| list.statement.keys().contains(&keeper.key))
@@ -170,9 +148,8 @@ impl Machine {
         if !self.is_last_resort() {
             return Ok(());
         }
-        self.check_sites_are_left_alone()?;
         let mut keepers = self.candidates();
-        if self.plan.new_keepers.is_none() {
+        if self.named_keepers().is_none() {
             keepers.retain(|it| self.is_vacant(&id_of(it)) && !self.was_removed(it));
         }
         // New keepers wake each other, which takes one more than a majority.
@@ -206,7 +183,7 @@ impl Machine {
             [] => "none".into(),
             some => format!("only {}", names(some)),
         };
-        let message = match &self.plan.new_keepers {
+        let message = match self.named_keepers() {
             Some(named) if named.is_empty() => {
                 "the plan names no new keepers. Make a new one, with --without-keepers".into()
             }
@@ -268,7 +245,7 @@ impl Machine {
     /// Those of them that have answered.
     pub(super) fn survivors(&self) -> Vec<Member> {
         let mut left = self.keepers_left_behind();
-        left.retain(|it| self.sources.tips.contains_key(&id_of(it)));
+        left.retain(|it| self.sources.keepers.contains_key(&id_of(it)));
         left
     }
 

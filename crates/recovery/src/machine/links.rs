@@ -19,11 +19,11 @@ impl Machine {
     /// Waits until the identity could open around one of its replicas, and says whether it could. It
     /// waits for no more links than that one needs.
     pub(super) fn find_hub(&mut self, choice: &Choice, members: &[Member]) -> Step<bool> {
-        let (present, spares, holders) = self.to_be_linked(choice, members);
+        let (present, holders) = self.to_be_linked(choice, members);
         let keepers = self.keepers_to_reach(choice);
         for from in present.iter().map(id_of) {
             let holders = holders.iter().filter(|_| !choice.holders.contains(&from));
-            for to in present.iter().chain(&spares).chain(holders).chain(&keepers) {
+            for to in present.iter().chain(holders).chain(&keepers) {
                 self.probe(from, to);
             }
         }
@@ -57,11 +57,11 @@ impl Machine {
     /// Has the next attempt do without the keepers that hold `choice`, if too few of `members` reach any
     /// of them and the others are enough. Says whether it has.
     pub(super) fn pass_over_unreached(&mut self, choice: &Choice, members: &[Member]) -> bool {
-        let (present, _, holders) = self.to_be_linked(choice, members);
+        let (present, holders) = self.to_be_linked(choice, members);
         let may_get_log =
             |one: &&Member| (holders.iter()).any(|holder| self.reaches(one, holder) != Some(false));
         let supplied = Ids::from_iter(present.iter().filter(may_get_log).map(id_of));
-        choice.kept.is_some()
+        choice.kept().is_some()
             && !are_enough(members, |id| supplied.contains(id))
             && self.pass_over_keepers(&choice.holders, false)
     }
@@ -69,8 +69,7 @@ impl Machine {
     /// The new replicas around which the identity could open. With `hopes`, a link that is still being
     /// tried is taken to work.
     pub(super) fn hubs(&self, choice: &Choice, members: &[Member], hopes: bool) -> Ids {
-        let (present, spares, holders) = self.to_be_linked(choice, members);
-        let needed = self.sites_needed_after(members);
+        let (present, holders) = self.to_be_linked(choice, members);
         let reaches = |from: &Member, to: &Member| self.reaches(from, to).unwrap_or(hopes);
         let is_hub = |hub: &&Member| {
             let joins = |one: &&Member| {
@@ -79,9 +78,7 @@ impl Machine {
                     && holders.iter().any(|holder| reaches(one, holder))
             };
             let joined = Vec::from_iter(present.iter().filter(joins));
-            let fed = spares.iter().filter(|spare| reaches(hub, spare));
             are_enough(members, |id| joined.iter().any(|one| id_of(one) == *id))
-                && self.count_sites(joined.into_iter().chain(fed)) >= needed
                 && self.could_release(choice, hub, hopes)
         };
         present.iter().filter(is_hub).map(id_of).collect()
@@ -95,30 +92,23 @@ impl Machine {
         let mut reached = self.keepers_to_reach(choice);
         reached.retain(|keeper| self.reaches(node, keeper).unwrap_or(hopes));
         let is_reached = |id: &ReplicaId| reached.iter().any(|one| id_of(one) == *id);
-        (choice.kept.iter()).all(|kept| kept.choice.keepers.may_commit(is_reached))
+        (choice.kept().into_iter()).all(|kept| kept.choice.keepers.may_commit(is_reached))
     }
 
     /// One that has refused its look would hold no payment, whoever reached it.
     fn keepers_to_reach(&self, choice: &Choice) -> Vec<Member> {
-        let listed = (choice.kept.iter()).flat_map(|kept| kept.choice.keepers.voters());
+        let listed = (choice.kept().into_iter()).flat_map(|kept| kept.choice.keepers.voters());
         let refusals = &self.rounds.keeper_looks.refusals;
         let willing = listed.filter(|id| !refusals.contains_key(id));
         (willing.filter_map(|id| self.plan.keeper(&id).cloned())).collect()
     }
 
-    /// The `members` that have reported, the spares whose sites they may need, and the log's holders.
-    fn to_be_linked(
-        &self,
-        choice: &Choice,
-        members: &[Member],
-    ) -> (Vec<Member>, Vec<Member>, Vec<Member>) {
+    /// The `members` that have reported, and the log's holders.
+    fn to_be_linked(&self, choice: &Choice, members: &[Member]) -> (Vec<Member>, Vec<Member>) {
         let has_reported = |one: &&Member| self.rounds.looks.answers.contains_key(&id_of(one));
-        let needs_sites = self.sites_needed_after(members) > 1;
-        let spares = self.seating.kept_spares.iter().filter(has_reported);
         let holders = choice.holders.iter().filter_map(|id| self.plan.source(id));
         (
             members.iter().filter(has_reported).cloned().collect(),
-            spares.filter(|_| needs_sites).cloned().collect(),
             holders.cloned().collect(),
         )
     }
@@ -137,7 +127,7 @@ impl Machine {
     fn probe(&mut self, from: ReplicaId, to: &Member) {
         let is_asked = (self.rounds.probes.get(&id_of(to))).is_some_and(|it| it.was_asked(&from));
         let is_known = self.known_link(from, to).is_some();
-        if from != id_of(to) && !is_asked && !is_known && !self.plan.drill {
+        if from != id_of(to) && !is_asked && !is_known && !self.plan.is_drill() {
             self.ask(Topic::Reach(id_of(to)), [from], Reach(to.clone()));
         }
     }

@@ -9,7 +9,7 @@ use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
 use kedge_trust::Code;
 
-use super::choose::{Choice, enough_disks};
+use super::choose::{Choice, of_most_replicas};
 use super::{Action, Ending, Machine, Phase, Step, Stop, Topic, require};
 use crate::round::Obstacle;
 use crate::seats::{Seating, are_enough};
@@ -36,9 +36,7 @@ impl Machine {
 
     pub(super) fn look(&mut self) -> Step {
         self.find_keepers()?;
-        if !self.goes_through_keepers() {
-            self.ask_other_sources();
-        }
+        self.ask_other_sources();
         let is_hurried = self.await_looks()?;
         match self.judge() {
             Err(Stop::Refuse(_)) if self.goes_through_keepers() && self.heeds_hearsay => {
@@ -56,18 +54,16 @@ impl Machine {
         }
     }
 
+    /// The searches run while the dark machines are waited for.
     fn ask_other_sources(&mut self) {
-        // An import takes the history that it is offered, and a search would only slow its restore.
-        let is_short = self.is_last_resort()
-            || self.plan.import.is_none() && enough_disks(&self.rounds.looks.answers).is_none();
+        if !self.is_last_resort() && !self.plan.is_drill() {
+            return;
+        }
+        self.ask_mirrors();
         let expects_loss =
             self.plan.attestation.accept_loss_after.is_some() || self.plan.proposes_loss;
-        self.ask_mirrors();
-        // The searches run while the dark machines are waited for.
-        if is_short && (expects_loss || self.has_waited_for_disks()) {
+        if expects_loss || self.has_waited_for_disks() {
             self.start_searches();
-        } else if !is_short && self.has_waited_for_disks() {
-            self.ask_archives();
         }
     }
 
@@ -75,7 +71,7 @@ impl Machine {
     fn await_looks(&mut self) -> Step<bool> {
         let (plan, looks) = (self.plan.clone(), &self.rounds.looks);
         let has_reported = |id: &ReplicaId| looks.answers.contains_key(id);
-        let enough = enough_disks(&looks.answers).filter(|_| !self.is_last_resort());
+        let enough = of_most_replicas(&looks.answers).filter(|_| self.goes_through_keepers());
         let needs_no_more = match (enough, &plan.replicas) {
             _ if self.is_dry_run => false,
             (Some(_), Some(named)) => are_enough(named, has_reported),
@@ -105,7 +101,7 @@ impl Machine {
 
     fn judge(&mut self) -> Step {
         let choice = self.choose(false)?;
-        self.correct_sites(&choice);
+        self.correct_sites();
         let unfiled_dead = self.unfiled_dead(&choice)?;
         self.seating = self.seating_for(&choice);
         self.seating.dead.extend(unfiled_dead);
@@ -125,8 +121,7 @@ impl Machine {
         let is_disaster = self.may_list_lost_replicas(&choice)
             || gone.any(|old| members.iter().all(|one| one.key != old.key));
         // A plan places every spare that its dry run kept.
-        let is_planned =
-            |one: &Member| self.plan.approval.is_some() && self.plan.placed.contains(&one.name);
+        let is_planned = |one: &Member| self.plan.places(&one.name);
         let lost = (spares.iter()).filter(|one| is_disaster && is_gone(one) && !is_planned(one));
         self.seating.lost_spares = lost.map(|one| one.key).collect();
 
@@ -135,7 +130,6 @@ impl Machine {
         let kept = spares.iter().filter(|spare| !dismissed.contains(spare));
         self.seating.kept_spares = kept.cloned().collect();
         self.seating.planned.clone_from(&members);
-        self.check_sites_are_known(&choice, &members)?;
         self.check_running(&members)?;
         // Nobody has read that the service would shrink, so the missing get all their time.
         let shrinks = self.plan.replicas.is_none() && members.len() < choice.replicas.len();
@@ -183,7 +177,7 @@ impl Machine {
     /// Whether a recovery that started by itself may have made the identity. It lists the lost replicas
     /// as spares, since only operators may remove a node. Only the keepers are sure to know of it.
     fn may_list_lost_replicas(&self, choice: &Choice) -> bool {
-        let kept = choice.kept.as_ref();
+        let kept = choice.kept();
         kept.map_or(self.has_keepers, |it| !it.holder().continued.is_empty())
             && self
                 .plan
@@ -200,7 +194,7 @@ impl Machine {
         unfiled.retain(|one| {
             plan.machine(&id_of(one)).is_none() && plan.removed.iter().all(|it| it.key != one.key)
         });
-        if unfiled.is_empty() || plan.drill || plan.import.is_some() {
+        if unfiled.is_empty() || plan.is_copy() {
             return Ok(Ids::new());
         }
         // A sign of life is all that is needed. Its report may never come, if its disk hangs.
@@ -216,23 +210,17 @@ impl Machine {
         Ok(ids().filter(is_dead).collect())
     }
 
-    /// Waits to learn whether machines that have shown no sign of life are dark, if the new identity
-    /// depends on that: its sites, or which of the old `spares` it lists.
-    ///
-    /// Two sites are switched off, and answer no packet. The other five disks report at once. The run
-    /// would end the identity for a successor that needs those sites, where its dry run had waited.
+    /// Waits to learn whether machines that have shown no sign of life are dark, if that decides which of
+    /// the old `spares` the new identity lists.
     fn await_decisive(&self, choice: &Choice, spares: &[Member], members: &[Member]) -> Step<()> {
         let looks = &self.rounds.looks;
         let has_reported = |one: &&Member| looks.answers.contains_key(&id_of(one));
-        let sites = self.count_sites(members.iter().chain(spares).filter(has_reported));
         let loses_seat = |old: &Member| members.iter().all(|one| one.key != old.key);
         let may_lose_spares = (self.may_list_lost_replicas(choice)
             || choice.replicas.iter().any(loses_seat))
             && !spares.iter().all(|one| has_reported(&one));
         let is_unheard = |id| self.health_of(id) == Health::Unheard;
-        let wanted = self.plan.sites_needed.unwrap_or(self.sites_needed_before());
-        let is_decisive = may_lose_spares || sites < wanted;
-        require(!is_decisive || !looks.pending.iter().any(is_unheard))
+        require(!may_lose_spares || !looks.pending.iter().any(is_unheard))
     }
 
     pub(super) fn check(&mut self) -> Step {
@@ -279,7 +267,7 @@ impl Machine {
                 |why| matches!(Obstacle::of(why), Obstacle::Storage | Obstacle::Replaced);
             // The keepers' directory has lost no removal, and a node may have missed a return.
             let is_kept =
-                choice.kept.is_some() && listed.iter().any(|(id, _)| *id == id_of(member));
+                choice.kept().is_some() && listed.iter().any(|(id, _)| *id == id_of(member));
             let is_removed =
                 !is_kept && (looks.answers.values()).any(|it| it.departed.contains(&member.key));
             let is_listed = choice.replicas.iter().any(|one| one.key == member.key)
@@ -306,11 +294,11 @@ impl Machine {
         }
     }
 
-    /// Whether the dead replicas are given up: the operator has accepted a loss, or would have had to
-    /// but for the keepers.
+    /// Whether the dead replicas are given up: the operator has accepted a loss, or too few of the
+    /// others have their disks.
     pub(super) fn are_replicas_gone(&self, choice: &Choice) -> bool {
         choice.is_lossy()
-            || (choice.kept.is_some() && enough_disks(&self.rounds.looks.answers).is_none())
+            || (choice.kept().is_some() && of_most_replicas(&self.rounds.looks.answers).is_none())
     }
 
     /// Whether any source shows that the identity has had a leader.
@@ -326,11 +314,11 @@ impl Machine {
     fn check_approved(&self, choice: &Choice) -> Result<(), Refusal> {
         let (plan, threshold) = (&self.plan, self.settings().threshold);
         let is_drill = |it: &Proposal| matches!(it.plan, kedge_books::Plan::Drill(_));
-        if (plan.approval.as_ref()).is_some_and(|it| is_drill(it) != plan.drill) {
+        if (plan.approval.as_ref()).is_some_and(|it| is_drill(it) != plan.is_drill()) {
             let why = "a drill's plan goes with --drill, and no other plan does";
             return Err(Refusal::new(Code::NotApproved, why));
         }
-        let continued = (choice.kept.as_ref()).map_or(&[][..], |it| &it.holder().continued);
+        let continued = (choice.kept()).map_or(&[][..], |it| &it.holder().continued);
         let is_for_it = |proposal: &Proposal| {
             proposal.identity == plan.anchor.fingerprint() || continued.contains(&proposal.identity)
         };
@@ -341,7 +329,7 @@ impl Machine {
         {
             return Err(Refusal::new(Code::NotApproved, approvals::used(proposal)));
         }
-        if threshold.needed == 1 || (plan.drill && plan.approval.is_none()) {
+        if threshold.needed == 1 || (plan.is_drill() && plan.approval.is_none()) {
             return Ok(());
         }
         let is_current = self.recovered.is_some();

@@ -1,55 +1,26 @@
-//! What the command asks of mirrors, and how little of their answers it believes.
+//! What the command asks of mirrors. They hold no ledger, but may have heard of a later identity, of
+//! keepers, of a change of the operators, or from a bank.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_protocol::{AskSource, Call, SourceReport};
-use kedge_store::ReplicaId;
-use kedge_trust::{BlockHeader, Checkpoint, Term};
+use kedge_protocol::{AskSource, Call};
+use kedge_trust::Checkpoint;
 
 use super::{Machine, Step, Stop, Topic, require};
 use crate::outcome::names;
-use crate::{Health, Ids, Plan, id_of};
+use crate::round::Obstacle;
+use crate::{Health, Ids, id_of};
 
 /// A mirror cannot make the command compare more claims than this.
 pub const MOST_CLAIMS: usize = 256;
 const MOST_NAMED: usize = 8;
 
-/// What the identity signed, of all that a mirror says.
-#[derive(Clone, Copy)]
-pub struct Tip {
-    pub end: Option<(Term, Checkpoint)>,
-    pub committed: Option<Checkpoint>,
-}
-
-impl Tip {
-    pub fn of(plan: &Plan, report: &SourceReport) -> Self {
-        let header = (report.header.as_ref())
-            .and_then(|signed| BlockHeader::verify(signed, &plan.anchor.key()).ok());
-        let end = |BlockHeader {
-                       term, size, root, ..
-                   }| (term, Checkpoint { seqno: size, root });
-        Self {
-            end: header.map(end),
-            committed: (report.checkpoint.as_ref())
-                .and_then(|signed| Checkpoint::verify(signed, &plan.anchor).ok()),
-        }
-    }
-
-    pub fn points(self) -> impl Iterator<Item = Checkpoint> {
-        self.end
-            .map(|(_, end)| end)
-            .into_iter()
-            .chain(self.committed)
-    }
-}
-
 impl Machine {
-    /// Asks every mirror that has not been asked. A drill calls none, and keepers know more than any.
+    /// Asks every mirror that has not been asked. A drill calls none.
     pub(super) fn ask_mirrors(&mut self) {
-        let is_asked = !self.plan.drill && !self.goes_through_keepers();
-        let all = self.plan.mirrors.iter().filter(|_| is_asked);
+        let all = self.plan.mirrors.iter().filter(|_| !self.plan.is_drill());
         let fresh = Ids::from_iter(
             all.map(id_of)
                 .filter(|id| !self.rounds.mirrors.was_asked(id)),
@@ -57,7 +28,7 @@ impl Machine {
         self.call_mirrors(&fresh, None);
     }
 
-    /// Lets the machines read from the mirrors, or sends those to where a successor has `opened`.
+    /// Asks the mirrors what they have heard, or sends them to where a successor has `opened`.
     pub(super) fn call_mirrors(&mut self, ids: &Ids, opened: Option<Vec<Member>>) {
         let plan = self.plan.clone();
         let ask = AskSource {
@@ -74,15 +45,18 @@ impl Machine {
     }
 
     /// Asks the mirrors that a directory lists and the operator's file lacks, and has the
-    /// history chosen again. One that was added since the file was copied may hold the last payments.
+    /// history chosen again.
     pub(super) fn ask_listed_mirrors(&mut self) -> Step<()> {
         let known = BTreeSet::from_iter(self.plan.mirrors.iter().map(|it| it.key));
         let is_new = |one: &&Member| !known.contains(&one.key);
         let loaded =
             (self.rounds.looks.answers.values()).filter_map(|it| it.details()?.outlook.as_ref());
         let listed = (self.outlook().into_iter().chain(loaded)).flat_map(|it| &it.mirrors);
-        let unasked =
-            BTreeSet::from_iter(listed.filter(|it| !self.plan.drill && is_new(it)).cloned());
+        let unasked = BTreeSet::from_iter(
+            listed
+                .filter(|it| !self.plan.is_drill() && is_new(it))
+                .cloned(),
+        );
         if unasked.is_empty() {
             return Ok(());
         }
@@ -97,20 +71,15 @@ impl Machine {
         require(!self.rounds.mirrors.pending.iter().any(is_due))
     }
 
-    /// Whether the mirror has said what it holds, if only that it holds nothing.
-    pub(super) fn has_mirror_answered(&self, id: &ReplicaId) -> bool {
-        self.rounds.mirrors.answers.contains_key(id) || self.sources.blank.contains(id)
-    }
-
     /// What to say of the mirrors that run, and will not talk to this key. They hang up on a stranger.
     ///
     /// The operator's key is rotated, and every replica is lost before the archive has that. A run with the
-    /// old key would take the mirrors for dead, drop what they hold, and bring the key back.
+    /// old key would take the mirrors for dead, and bring the key back.
     pub(super) fn unwilling_mirrors(&self) -> Option<String> {
         let round = &self.rounds.mirrors;
-        let is_unwilling = |id: ReplicaId| {
-            round.refusals.contains_key(&id)
-                && !self.has_mirror_answered(&id)
+        let is_unwilling = |id| {
+            (round.refusals.get(&id)).is_some_and(|why| !Obstacle::Empty.is(why))
+                && !round.answers.contains_key(&id)
                 && matches!(self.health_of(&id), Health::Live | Health::Quiet)
         };
         let all = Vec::from_iter(
@@ -124,20 +93,12 @@ impl Machine {
         } else {
             ""
         };
-        let advice = match self.replacing_operator() {
-            Some(_) => {
-                "It may hold later payments. Start it with --new-operator and your certificate, \
-                 and try again. Failing that"
-            }
-            None => {
-                "It may know that the key is revoked, and hold later payments. Put another operator's \
-                 `certificate` and `key` in operator.toml, and try again. If it answers none"
-            }
-        };
-        (!all.is_empty()).then(|| {
+        // Root has put that key in the operators' place, so no mirror can know it.
+        (!all.is_empty() && self.replacing_operator().is_none()).then(|| {
             format!(
-                "{}{more}: this mirror RUNS, but does not answer this key. {advice}, go on without it \
-                 by naming the seqno with --accept-loss-after",
+                "{}{more}: this mirror RUNS, but does not answer this key. It may know that the key is \
+                 revoked. Put another operator's `certificate` and `key` in operator.toml, and try \
+                 again. If it answers none, go on without it by naming the seqno with --accept-loss-after",
                 names(all.into_iter().take(MOST_NAMED))
             )
         })

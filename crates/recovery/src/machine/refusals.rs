@@ -8,15 +8,13 @@ use kedge_protocol::{Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::choice;
 use kedge_rules::disks::LogSummary;
-use kedge_rules::planned_stop::is_fence_firm;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::safeguards::Safeguard::RemovedReplicasHaveNoVeto;
-use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Checkpoint, Code, Completeness, Seqno};
+use kedge_trust::{Anchor, Code, Completeness, Seqno};
 
 use super::Machine;
-use super::choose::{Choice, Reports, is_serving, keeps_pledges, log_summaries, with_tokens_out};
+use super::choose::{Choice, Reports, is_serving, log_summaries};
 use crate::outcome::{LossToAccept, names};
 use crate::round::Obstacle;
 use crate::seats::{FEWEST, are_enough};
@@ -102,16 +100,15 @@ impl Machine {
         let has_disks = |reports: &Reports| {
             let mut logs = log_summaries(reports);
             logs.retain(|id, _| is_willing(id));
-            choice::lossless(&logs, plan.attestation.disks_intact).is_some()
+            choice::meet_every_majority(&logs, plan.attestation.disks_intact)
         };
         // An unopened identity that is passed over needs the fences of its own disks.
         let mut of_unopened =
             (self.unopened.iter()).map(|it| &self.rounds.enquiries[&(*it, false)]);
         let can_do_without = !choice.is_lossy()
-            && (choice.kept.is_some() || has_disks(looks))
             && of_unopened.all(|seen| has_disks(&seen.answers))
             && are_enough(members, |id| looks.contains_key(id) && is_willing(id));
-        if stale.is_empty() || can_do_without || plan.drill || plan.import.is_some() {
+        if stale.is_empty() || can_do_without || plan.is_copy() {
             return Ok(());
         }
         let message = format!(
@@ -124,7 +121,7 @@ impl Machine {
         Err(Refusal::new(Code::NotApproved, message))
     }
 
-    /// With too few disks, refuses while any machine has one that could yet take part. No loss is
+    /// Refuses while any machine has a disk that could yet take part. No loss is
     /// offered or accepted then: the ledger on it may be whole.
     pub(super) fn check_nothing_is_withheld(
         &self,
@@ -146,7 +143,7 @@ impl Machine {
             return Ok(());
         }
         let message = format!(
-            "too few disks can take part, because these are full or failing: {}. Their ledgers may \
+            "these disks are full or failing: {}. Their ledgers may \
              be whole, so copy nothing over them. Free space or mend the mount, and run this command \
              again. To go on without a disk that cannot be mended, stop its replica",
             failing.join("; ")
@@ -181,19 +178,12 @@ impl Machine {
     pub(super) fn check_archives_read(&self, is_fenced: bool) -> Result<(), Refusal> {
         let mut unread = self.unread_archives(is_fenced);
         unread.extend(self.unset_archive());
-        if unread.is_empty() || self.plan.without_archive || self.plan.drill {
+        if unread.is_empty() || self.plan.without_archive || self.plan.is_drill() {
             return Ok(());
         }
-        let logs = log_summaries(&self.reports(is_fenced).answers);
-        let may_attest =
-            !self.plan.attestation.disks_intact && choice::lossless(&logs, false).is_none();
-        let or_attest = match choice::lossless(&logs, true).filter(|_| may_attest) {
-            Some(_) => "\nIf no disk was restored or damaged, --disks-intact needs no archive.",
-            None => "",
-        };
         let message = format!(
-            "too few disks count, and the archive may hold more than they do, so no loss is named.\n\
-             {}{or_attest}\nMend that and run this command again. If the archive is gone for good, \
+            "the archive may hold more than the machines do, so no loss is named.\n\
+             {}\nMend that and run this command again. If the archive is gone for good, \
              add --without-archive",
             unread.join("\n")
         );
@@ -217,20 +207,8 @@ impl Machine {
         let troubles = Vec::from_iter(troubles);
         let any = |obstacle: Obstacle| troubles.iter().find(|why| obstacle.is(why));
         // A machine on which the service itself runs turns a drill away.
-        if let Some(refusal) = any(Obstacle::Other).filter(|_| self.plan.drill) {
+        if let Some(refusal) = any(Obstacle::Other).filter(|_| self.plan.is_drill()) {
             return Err(refusal.clone());
-        }
-        let (needed, running) = (
-            self.sites_needed_after(members),
-            self.sites_running(members),
-        );
-        if needed > running && (self.plan.sites_needed.is_some() || are_enough(members, is_ready)) {
-            let message = format!(
-                "the plan needs {needed} sites to hold each payment, and its running replicas and \
-                 spares are in {running}; make a plan with a lower --sites-needed, or start more \
-                 machines"
-            );
-            return Err(Refusal::new(Code::TooFewReplicas, message));
         }
         if are_enough(members, is_ready) {
             return Ok(());
@@ -278,7 +256,7 @@ impl Machine {
                 || (!is_listed && reports.any(|it| it.departed.contains(&one.key)))
         };
         let removed = Vec::from_iter(members.iter().filter(is_removed));
-        if removed.is_empty() || plan.import.is_some() {
+        if removed.is_empty() || plan.is_import() {
             return Ok(());
         }
         let message = format!(
@@ -298,7 +276,7 @@ impl Machine {
         let plan = &self.plan;
         // Three of seven are being patched, and the others take payments. That is no disaster.
         let serves = |id: &ReplicaId| self.rounds.looks.answers.get(id).is_some_and(is_serving);
-        let is_open = !choice.is_lossy() && choice.log.quorum.may_commit(serves);
+        let is_open = !choice.is_lossy() && choice.voters().may_commit(serves);
         let are_gone = (self.are_replicas_gone(choice) && !is_open)
             || plan.attestation.disks_intact
             || plan.proposes;
@@ -341,8 +319,8 @@ impl Machine {
 
     pub(super) fn not_an_import(&self, holder: &ReplicaId) -> Refusal {
         let message = format!(
-            "{} holds a ledger of its own, and was not started with --from. An import counts no \
-             disks, so leave out --import",
+            "{} holds a ledger of its own, and was not started with --from. Leave out \
+             --import",
             self.plan.name(holder)
         );
         Refusal::new(Code::TooFewLedgers, message)
@@ -353,7 +331,7 @@ impl Machine {
         if let (Some(floor), false) = (self.plan.floor, self.offers(is_fenced).is_empty()) {
             let message = format!(
                 "no source that answers has the history of the plan, which reaches seqno {} with \
-                 the root {}. Start the machines and mirrors that the dry run found, or make a new \
+                 the root {}. Start the machines that the dry run found, or make a new \
                  plan",
                 floor.seqno, floor.root
             );
@@ -390,8 +368,8 @@ impl Machine {
         Refusal::new(cause.map_or(Code::TooFewLedgers, |why| why.code), message)
     }
 
-    /// Too few disks count, and the operator has not accepted a loss after `last`.
-    pub(super) fn too_few(
+    /// The operator has not accepted a loss after `last`.
+    pub(super) fn unaccepted(
         &self,
         found: &Choice,
         lost: Option<&Successor>,
@@ -400,12 +378,11 @@ impl Machine {
     ) -> Refused {
         let (plan, reports) = (&self.plan, &self.reports(is_fenced).answers);
         let logs = log_summaries(reports);
-        let (disks, of) = choice::tally(&logs, &found.log);
-        let is_absent = |member: &&Member| !logs.get(&id_of(member)).is_some_and(|log| log.counts);
+        let (disks, of) = choice::tally(&logs, &found.log().quorum);
         let absent = found
             .members
             .iter()
-            .filter(|one| found.log.quorum.contains(&id_of(one)));
+            .filter(|one| found.log().quorum.contains(&id_of(one)));
         let (mut lines, way_on);
         let accept = format!("--accept-loss-after {last}");
         if let Some(successor) = lost {
@@ -421,7 +398,7 @@ impl Machine {
                 "Start those replicas, and recover with its certificate. If they will never start \
                  again, accept the loss of all that it did with {accept}"
             );
-        } else if let Some(through) = choice::lost_through(&logs, &found.log) {
+        } else if let Some(through) = choice::lost_through(&logs, found.log()) {
             let knows =
                 |(_, log): &(_, &LogSummary)| log.loss.is_some() || log.committed >= through;
             let witnesses = Vec::from_iter(logs.iter().filter(knows).map(|(id, _)| plan.name(id)));
@@ -434,7 +411,7 @@ impl Machine {
                 "Copy every data directory first. Then reopen from the newest log, and tell the \
                  banks, with {accept}"
             );
-        } else if self.is_last_resort() {
+        } else {
             let silent = absent.filter(|one| !logs.contains_key(&id_of(one)));
             lines = vec!["without the keepers, nothing shows where the ledger ended.".into()];
             lines.push(self.absences(silent.collect(), is_fenced));
@@ -444,84 +421,6 @@ impl Machine {
                  them; or, if the others will never start again with their data, accept the loss \
                  with {accept}"
             );
-        } else {
-            lines = vec![match disks {
-                0 => format!("none of the {of} replicas' disks counts."),
-                _ => format!("only {disks} of the {of} replicas' disks count."),
-            }];
-            lines.push(self.absences(absent.filter(is_absent).collect(), is_fenced));
-            let attested = choice::lossless(&logs, true).map(|(best, _)| &logs[&best]);
-            let has_tokens_out =
-                |best: &LogSummary| !with_tokens_out(reports, &logs, best).is_empty();
-            let is_outrun = |best: &LogSummary| {
-                let is_beyond = |point: &Checkpoint| point.seqno > best.seqno;
-                self.witnessed(is_fenced).iter().any(is_beyond)
-                    || self.stranded_ends().any(|end| is_beyond(&end))
-            };
-            // To attest would not help, or has not.
-            let is_contradicted = |best: &LogSummary| {
-                (plan.attestation.disks_intact && !has_tokens_out(best)) || is_outrun(best)
-            };
-            way_on = match attested {
-                Some(best) if !is_outrun(best) && !keeps_pledges(reports, &logs, best) => {
-                    lines[0] = "disks were rolled back: their replicas acknowledged entries that \
-                         none of them has now, and those may have held payments."
-                        .into();
-                    lines.retain(|line| !line.is_empty());
-                    format!(
-                        "Bring back another replica or later disks, or reopen from the furthest \
-                         history with {accept}"
-                    )
-                }
-                Some(best)
-                    if choice::lossless(&logs, false).is_some()
-                        && !is_outrun(best)
-                        && self.forgoes_archive(best, is_fenced) =>
-                {
-                    lines = vec![
-                        "the machines have restarted, and without the archive nothing shows that \
-                         they were not put back from images."
-                            .into(),
-                    ];
-                    let damage = self.damage_beyond(best);
-                    lines.extend(damage.map(|why| format!("The archive may hold more: {why}.")));
-                    format!(
-                        "If no machine or disk was put back, attest to that with --disks-intact. \
-                         Otherwise record a possible loss with {accept}"
-                    )
-                }
-                Some(best) if choice::lossless(&logs, false).is_some() || is_contradicted(best) => {
-                    lines = vec![
-                        "another source, or the floor, shows payments that the disks lack: \
-                         several were rolled back, or a successor took them."
-                            .into(),
-                    ];
-                    let or_ignore = self.way_past_the_archive();
-                    format!("{or_ignore}Reopen from the furthest history with {accept}")
-                }
-                Some(best) if has_tokens_out(best) => {
-                    format!(
-                        "That is a bare majority, and one of them stopped while a leader that may not be \
-                     here needed it. An image of that machine could revive the old service.\nBring another \
-                     replica back; or, if the others will never start again, go on with {accept}"
-                    )
-                }
-                Some(_) => "That is a bare majority, which is enough only if none of these \
-                     disks was restored from a backup or damaged.\nBring another replica back, or \
-                     attest to that with --disks-intact"
-                    .into(),
-                None => format!(
-                    "{}\nBring more replicas back; or, if the others will never start again with \
-                     their data, accept the loss with {accept}",
-                    match self.have_whole_sites(is_fenced) {
-                        true =>
-                            "Every node of enough sites is here, by the last settings that they know.\n\
-                             Later payments may have been acknowledged only if one of their disks was \
-                             rolled back, or if the others lowered sites_needed without them.",
-                        false => "Later payments may have been acknowledged.",
-                    }
-                ),
-            };
         }
         lines.extend(
             found
@@ -530,7 +429,7 @@ impl Machine {
                 .map(|note| format!("{}.", note.message)),
         );
         lines.extend(self.unwilling_mirrors().map(|why| format!("{why}.")));
-        lines.extend(found.forks.iter().map(|Fork { place, end, .. }| {
+        lines.extend(found.forks().iter().map(|Fork { place, end, .. }| {
             let (seqno, root) = (end.seqno, end.root);
             format!("To recover the history in {place} instead, add --floor {seqno}:{root}.")
         }));
@@ -544,7 +443,7 @@ impl Machine {
         let given = given.map_or_else(String::new, |given| format!(", not {given}"));
         lines.extend([
             findings.to_string(),
-            match found.log.seqno {
+            match found.seqno() {
                 end if end == last => format!("The last seqno found is {last}{given}."),
                 end => format!(
                     "The history found reaches seqno {end}, and all of it would be kept. The last \
@@ -565,23 +464,6 @@ impl Machine {
             refusal: Refusal::new(code, lines.join("\n")),
             loss: Some(LossToAccept { last, findings }.into()),
         }
-    }
-
-    /// Whether `sites_needed` let nothing be acknowledged without one of the logs that are here, nor
-    /// will once they are fenced. A voter that is listed no more may count for any site.
-    fn have_whole_sites(&self, is_fenced: bool) -> bool {
-        let (settings, reports) = (self.settings(), &self.reports(is_fenced).answers);
-        let logs = log_summaries(reports);
-        let mut nodes = BTreeMap::from_iter(settings.sites);
-        for voter in logs.values().flat_map(|log| log.quorum.voters()) {
-            nodes.entry(voter).or_insert_with(|| voter.0.to_string());
-        }
-        let is_shut = |id: &ReplicaId| {
-            logs.get(id).is_some_and(|log| log.counts)
-                && is_fence_firm(reports[id].token_holder, |it| reports.contains_key(it))
-        };
-        let nodes = nodes.iter().map(|(id, site)| (*id, site.as_str()));
-        Sites::new(nodes, settings.sites_needed).meet_every_release(is_shut)
     }
 
     /// The successor that an interrupted run recorded has a bare majority of its disks left.
@@ -625,17 +507,6 @@ impl Machine {
         Refusal::new(Code::UnknownNode, message)
     }
 
-    /// The operator expects to keep more than the disks hold.
-    pub(super) fn ends_sooner(&self, last: Seqno) -> Refusal {
-        let message = format!(
-            "the disks end at seqno {last}, not {}. Enough of them count, so if the ledger went \
-             further, it did so under a newer certificate or on other disks: find those. To recover \
-             what is here, leave out the loss",
-            self.plan.attestation.accept_loss_after.unwrap_or_default()
-        );
-        Refusal::new(Code::TooFewLedgers, message)
-    }
-
     /// Says how the new replicas' states differ, if they do.
     pub(super) fn disagreement(&self) -> Option<Refusal> {
         let restored = &self.rounds.restores.answers;
@@ -673,8 +544,7 @@ impl Machine {
         let failed = self
             .search_failures()
             .filter(|why| !Obstacle::Empty.is(why));
-        let tips = (self.sources.tips.iter()).filter_map(|(id, tip)| Some((id, tip.committed?)));
-        let unheld = (tips.chain(self.marked(is_fenced)))
+        let unheld = (self.marked(is_fenced))
             .filter(|(_, point)| self.holds(best.signed.end, *point) == Some(false));
         let unread = unheld.max_by_key(|(_, point)| *point).map(|(id, point)| {
             let message = format!(

@@ -6,21 +6,19 @@ use kedge_books::Member;
 use kedge_protocol::steps::{
     Install, KeptSuccessor, Mint, NOTED_STEPS, PrepareBridge, Prepared, Watch, Witnessed,
 };
-use kedge_protocol::{DiskReport, Prepare, Refusal, Successor};
+use kedge_protocol::{Prepare, Refusal, Successor};
 use kedge_rules::fence::Ballot;
 use kedge_rules::safeguards::Safeguard;
-use kedge_rules::{choice, disks};
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Completeness};
 
-use super::choose::{Choice, Reports, enough_disks, log_summaries};
+use super::choose::{Choice, Reports};
 use super::conclude::Concluding;
-use super::keepers::listed_in;
 use super::{Action, Machine, Phase, Step, Stop, Topic, require};
 use crate::publication::Minting;
 use crate::round::Obstacle;
 use crate::seats::are_enough;
-use crate::{Ids, Milestone, Timer, id_of, succession};
+use crate::{Ids, Milestone, Timer, id_of};
 
 /// The old identity's disks once they can take nothing more, and what was chosen from them.
 #[derive(Clone)]
@@ -33,16 +31,13 @@ pub struct Fenced {
 }
 
 impl Fenced {
-    /// The one test of "enough" among the old disks: a step that `done` have taken binds every later
-    /// recovery.
+    /// Whether a step that `done` have taken binds every later recovery that has no keepers to go by.
     ///
-    /// With a loss, the old disks may all be gone, and two runs of one plan would open two services.
-    /// So the new replicas must be bound too, and every machine that was fenced.
+    /// The old disks may all be gone, and two runs of one plan would open two services. So the new
+    /// replicas must be bound, and every machine that was fenced.
     pub fn is_final(&self, done: &Ids) -> bool {
         let has_done = |id: &ReplicaId| done.contains(id);
-        let binds_all = self.reports.keys().all(has_done) && are_enough(&self.members, has_done);
-        let logs = log_summaries(&self.reports);
-        (binds_all || !self.choice.is_lossy()) && disks::is_final(&logs, &self.choice.log, done)
+        self.reports.keys().all(has_done) && are_enough(&self.members, has_done)
     }
 }
 
@@ -51,10 +46,8 @@ impl Machine {
         let (looks, fences) = (&self.rounds.looks, &self.rounds.fences);
         // A machine that was silent a moment ago is not waited for a second time.
         let awaits_some = (fences.pending.iter()).any(|id| looks.answers.contains_key(id));
-        let has_enough = match self.goes_through_keepers() {
-            true => are_enough(&self.seating.planned, |id| fences.answers.contains_key(id)),
-            false => !self.is_last_resort() && enough_disks(&fences.answers).is_some(),
-        };
+        let has_enough = self.goes_through_keepers()
+            && are_enough(&self.seating.planned, |id| fences.answers.contains_key(id));
         if has_enough {
             self.linger(Timer::SlowFences, awaits_some)?;
         } else if awaits_some || fences.answers.len() < looks.answers.len() {
@@ -70,7 +63,7 @@ impl Machine {
             self.plan.name(&choice.holder),
             self.rounds.fences.answers.len(),
         );
-        let last = choice.log.seqno;
+        let last = choice.seqno();
         tracing::info!("fenced {count} machines; {holder} has the best log, up to seqno {last}");
         let mut fenced = Fenced {
             ballot: self.sources.ballot,
@@ -78,7 +71,7 @@ impl Machine {
             members: self.seating.seat(&self.plan, &choice.replicas),
             choice,
         };
-        if let Some(kept) = &fenced.choice.kept
+        if let Some(kept) = fenced.choice.kept()
             && let Some(resumed) = self.resume_or_prepare_keepers(&fenced, kept)?
         {
             return Ok(resumed);
@@ -93,8 +86,7 @@ impl Machine {
                 None,
             )?));
         }
-        self.ask_mirrors();
-        if fenced.choice.is_lossy() && fenced.choice.kept.is_none() && !self.plan.drill {
+        if self.is_last_resort() {
             self.search_archives_again();
         }
         self.prepare(&fenced, &fenced.members);
@@ -108,7 +100,7 @@ impl Machine {
         } = fenced;
         // Keepers have executed all that they report, so no block of theirs may be dropped as false.
         // Nor may one that was found in files: these disks do not show who else had it.
-        let may_drop = choice.kept.is_none() && !choice.is_in_files;
+        let may_drop = choice.kept().is_none() && choice.found().is_none();
         let others = (reports.iter()).filter(|(id, _)| **id != choice.holder && may_drop);
         let sources = self.suppliers(choice, reports);
         let step = Prepare {
@@ -116,8 +108,8 @@ impl Machine {
             ballot: fenced.ballot,
             holder: sources[0].clone(),
             log: choice.end,
-            root: (choice.signed.map(|signed| signed.end.root))
-                .or(choice.kept.as_ref().map(|kept| kept.choice.end.root))
+            root: (choice.signed().map(|signed| signed.end.root))
+                .or(choice.kept().map(|kept| kept.choice.end.root))
                 .or_else(|| reports.get(&choice.holder)?.root),
             found: choice.found(),
             shared: (others.filter_map(|(_, report)| report.log_summary.as_ref()?.last)).max(),
@@ -138,8 +130,8 @@ impl Machine {
         sources.sort_by_key(|id| (**id != choice.holder, !choice.holders.contains(id)));
         let sources = sources.iter().filter_map(|id| self.plan.machine(id));
         let keepers = choice
-            .kept
-            .iter()
+            .kept()
+            .into_iter()
             .flat_map(|kept| self.keeper_sources(kept));
         Vec::from_iter(keepers.chain(sources.cloned()).chain(self.keepers_left()))
     }
@@ -176,16 +168,12 @@ impl Machine {
                 self.is_live(id),
                 self.hubs(&fenced.choice, members, false).contains(id),
                 *id == holder,
-                self.plan.unattended.iter().any(|it| it.runner == *id),
+                self.plan.unattended().iter().any(|it| it.runner == *id),
             )
         }) else {
             return Err(self.unrestored(fenced));
         };
         self.emit(Action::Passed(Milestone::Choose));
-        if fenced.choice.is_lossy() {
-            let answered = &self.rounds.mirrors.answered() - &self.rounds.mirrors.pending;
-            self.call_mirrors(&answered, None);
-        }
         let fenced = Fenced {
             members,
             ..fenced.clone()
@@ -231,9 +219,7 @@ impl Machine {
     /// Takes in what has come since the choice. Nothing that comes later can change it.
     pub(super) fn recheck(&mut self, fenced: &Fenced, minter: ReplicaId) -> Step {
         let mut fenced = fenced.clone();
-        let is_unchanged = if fenced.choice.kept.is_some() {
-            true
-        } else if fenced.choice.is_lossy() {
+        let is_unchanged = if fenced.choice.furthest().is_some() {
             self.hear_out(&self.rounds.fences)?;
             self.await_mirrors()?;
             require(
@@ -245,18 +231,14 @@ impl Machine {
                     .any(|id| self.is_live(id)),
             )?;
             let now = self.choose(true)?;
-            let is_unchanged = now.log.seqno == fenced.choice.log.seqno
-                && now.signed.map(|it| it.end) == fenced.choice.signed.map(|it| it.end)
+            let is_unchanged = now.seqno() == fenced.choice.seqno()
+                && now.signed().map(|it| it.end) == fenced.choice.signed().map(|it| it.end)
                 && now.adopts.is_none();
             fenced.reports.clone_from(&self.rounds.fences.answers);
             fenced.choice.completeness = now.completeness;
             is_unchanged
         } else {
-            self.check_current(true)?;
-            let late = &self.rounds.fences.answers;
-            widen(&mut fenced, late);
-            choice::lost_through(&log_summaries(late), &fenced.choice.log).is_none()
-                && (self.plan.import.is_some() || self.is_borne_out(&fenced.choice, true)?)
+            true
         };
         if !is_unchanged {
             let message = "the sources' histories keep changing, so some replicas still serve. Stop \
@@ -276,7 +258,11 @@ impl Machine {
         }
         let mut lineages =
             Vec::from_iter(fenced.reports.values().filter_map(|it| it.lineage.clone()));
-        let keepers = fenced.choice.kept.iter().flat_map(|it| it.reports.values());
+        let keepers = fenced
+            .choice
+            .kept()
+            .into_iter()
+            .flat_map(|it| it.reports.values());
         lineages.extend(keepers.filter_map(|it| it.lineage.clone()));
         // Nodes that were handed the identity's certificate have never seen the keepers' word for it.
         lineages.extend(self.plan.succession.clone());
@@ -286,10 +272,10 @@ impl Machine {
             ballot: fenced.ballot,
             completeness: fenced.choice.completeness,
             sites: self.sites_of(&fenced.members),
-            sites_needed: self.sites_needed(&fenced.members),
+            sites_needed: Default::default(),
             replicas: fenced.members.clone(),
             changes: self.own_changes(),
-            replace_keys: self.plan.import.is_some(),
+            replace_keys: self.plan.is_import(),
             lineages,
             witnessed: Some(Witnessed {
                 mirrored: self.mirrored_policy().map(|(lineage, _)| lineage.clone()),
@@ -297,7 +283,9 @@ impl Machine {
             }),
         };
         self.ask(Topic::Mint, [minter], step);
-        self.ask(Topic::Confirm, fenced.reports.keys().copied(), Watch);
+        if !self.goes_through_keepers() {
+            self.ask(Topic::Confirm, fenced.reports.keys().copied(), Watch);
+        }
         Ok(Phase::Mint(fenced.into(), minter))
     }
 
@@ -305,21 +293,8 @@ impl Machine {
         let mints = &self.rounds.mints;
         self.await_enough((mints, "mint a key"), &fenced, |ids| !ids.is_empty())?;
         tracing::info!("restored the state, and minted a new identity");
-        let listed = listed_in(
-            &mints.answers[&minter].lineage,
-            self.plan.anchor.fingerprint(),
-        );
-        if !listed.is_empty() && !self.has_keepers && self.heeds_keepers() {
-            self.note_keepers(listed);
-            let message = "only the restored ledger has shown that the identity has keepers";
-            return Err(Stop::Again(Refusal::new(Code::TooFewKeepers, message)));
-        }
-        // A statement is given up to 18:00, and the service moves to machines whose clocks read 17:00.
-        let is_listed = |id: &ReplicaId| fenced.choice.members.iter().any(|it| id_of(it) == *id);
-        let reports = (fenced.reports.iter()).filter(|(id, _)| is_listed(id));
-        let floors = reports.filter_map(|(_, report)| report.details()?.time_floor);
         let step = Install {
-            time_floor: floors.max(),
+            time_floor: Default::default(),
             ballot: fenced.ballot,
             minted: mints.answers[&minter].clone(),
             minter: self.plan.machine(&minter).expect("it was asked").clone(),
@@ -347,7 +322,7 @@ impl Machine {
         require(!restores.pending.iter().any(lacks_log))?;
         let minted = self.rounds.mints.answers[&minter].clone();
         let attested = Vec::from_iter(installs.answers.values().flatten().cloned());
-        if let Some(kept) = fenced.choice.kept.clone() {
+        if let Some(kept) = fenced.choice.kept().cloned() {
             let mut installation = minted.installation;
             installation.signatures.extend(attested);
             let successor = KeptSuccessor {
@@ -364,7 +339,7 @@ impl Machine {
             certificate: minted.certificate.clone(),
             replicas: fenced.members.clone(),
             lineage: Some(minted.lineage.last(NOTED_STEPS)),
-            grounds: succession::grounds(&fenced, &minted, attested),
+            grounds: None,
         };
         Ok(Phase::Confirm(Concluding::new(
             fenced,
@@ -383,20 +358,5 @@ impl Machine {
             survivors: self.survivors(),
             opened_at: minted.opening.tail().last_seqno(),
         })
-    }
-}
-
-/// Takes in those of the `late` reports that would have left the choice as it is. They can then
-/// stand in for a replica that fails before it has recorded the successor.
-fn widen(fenced: &mut Fenced, late: &Reports) {
-    let changes_nothing = |(_, report): &(&ReplicaId, &DiskReport)| {
-        let is_covered = |log: &disks::LogSummary| log.last <= fenced.choice.log.last;
-        let is_unrecorded = (report.fence.as_ref()).is_none_or(|fence| fence.record.is_none());
-        is_unrecorded && report.log_summary.as_ref().is_some_and(is_covered)
-    };
-    if matches!(fenced.choice.completeness, Completeness::Quorum { .. }) {
-        let fitting = late.iter().filter(changes_nothing);
-        let fitting = Vec::from_iter(fitting.map(|(id, report)| (*id, report.clone())));
-        fenced.reports.extend(fitting);
     }
 }

@@ -2,25 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_books::{Change, Member};
-use kedge_local::changes_in;
+use kedge_books::Member;
 use kedge_protocol::steps::Prepared;
 use kedge_restore::Warning;
 use kedge_rules::admission::dismissed_spares;
-use kedge_store::ReplicaId;
 use kedge_trust::{
     Anchor, Checkpoint, Code, Completeness, Fingerprint, Lineage, Pins, Route, Seqno,
 };
 
 use super::Machine;
-use super::choose::{Choice, log_summaries};
+use super::choose::Choice;
 use super::conclude::Concluding;
 use super::successors::link_of;
 use crate::outcome::{Claim, Source, SourceKind, names};
 use crate::round::Obstacle;
-use crate::{
-    Findings, Following, Grounds, Ids, Outcome, Preview, ReplicaWork, Unreported, id_of, succession,
-};
+use crate::{Findings, Following, Grounds, Ids, Outcome, Preview, ReplicaWork, Unreported, id_of};
 
 impl Machine {
     /// The site of each of `members` that names one, and of each spare that stays and has been placed.
@@ -28,89 +24,15 @@ impl Machine {
         let (plan, mut sites) = (&self.plan, self.plan.sites.clone());
         sites.retain(|name, _| {
             let is_among = |nodes: &[Member]| nodes.iter().any(|one| one.name == *name);
-            let stays = plan.approval.is_some() || is_among(&self.seating.kept_spares);
-            is_among(members)
-                || is_among(&self.new_keepers)
-                || (stays && plan.placed.contains(name))
+            is_among(members) || is_among(&self.new_keepers) || plan.places(name)
         });
         sites
-    }
-
-    /// The new number, if the operator sets it, or if too few sites are left for the old one.
-    pub(super) fn sites_needed(&self, members: &[Member]) -> Option<u32> {
-        if self.plan.approval.is_some() || self.plan.sites_needed.is_some() {
-            return self.plan.sites_needed;
-        }
-        let left = self.sites_running(members);
-        let before = self.sites_needed_before();
-        (left < before).then_some(left)
-    }
-
-    pub(super) fn sites_needed_before(&self) -> u32 {
-        if self.plan.import.is_some() || self.is_last_resort() {
-            return 1;
-        }
-        let restored = self.rounds.restores.answers.values();
-        let recorded = restored.map(|one| one.sites_needed).max();
-        recorded.unwrap_or(self.settings().sites_needed)
-    }
-
-    /// The number that the opening has set. A minter of release 0.4.0 counts no spare's site.
-    fn minted_sites_needed(&self) -> Option<u32> {
-        let opening = &self.rounds.mints.answers.values().next()?.opening;
-        changes_in(&opening.entries)
-            .into_iter()
-            .rev()
-            .find_map(|(_, change)| match change {
-                Change::SitesNeeded(needed) => Some(needed),
-                _ => None,
-            })
-    }
-
-    /// The number under the new identity, as the minter works it out.
-    pub(super) fn sites_needed_after(&self, members: &[Member]) -> u32 {
-        match self.plan.sites_needed {
-            Some(named) => named,
-            None => (self
-                .sites_needed(members)
-                .unwrap_or(self.sites_needed_before()))
-            .min(self.count_sites(members.iter().chain(&self.seating.kept_spares))),
-        }
-    }
-
-    /// The sites of those of `members` that are not dead.
-    pub(super) fn sites_left(&self, members: &[Member]) -> u32 {
-        let is_live = |one: &&Member| !self.seating.dead.contains(&id_of(one));
-        self.count_sites(members.iter().filter(is_live))
-    }
-
-    /// The sites that could hold the new identity's first payment. A listed spare holds it too.
-    pub(super) fn sites_running(&self, members: &[Member]) -> u32 {
-        let is_ready = |one: &&Member| self.seating.ready.iter().any(|(it, _)| it.key == one.key);
-        let spares = self.seating.kept_spares.iter().filter(is_ready).cloned();
-        let with_spares = Vec::from_iter(members.iter().cloned().chain(spares));
-        self.sites_left(&with_spares)
-    }
-
-    /// Counts as the minter will: by the operator's file, or else by the directory.
-    ///
-    /// The sites were named after the file was written. The plan counts each replica as a site, and
-    /// names no new number. The minter lowers it all the same, and nobody knows to raise it again.
-    pub(super) fn count_sites<'a>(&self, nodes: impl IntoIterator<Item = &'a Member>) -> u32 {
-        let recorded = BTreeMap::from_iter(self.settings().sites);
-        let sites = nodes.into_iter().map(|member| {
-            let named = self.plan.sites.get(&member.name);
-            named
-                .or(recorded.get(&id_of(member)))
-                .unwrap_or(&member.name)
-        });
-        BTreeSet::from_iter(sites).len() as u32
     }
 
     /// The spares that the history lists. Where that is not known, the operator's file stands in.
     /// An import keeps none.
     pub(super) fn listed_spares(&self) -> Vec<Member> {
-        if self.plan.import.is_some() {
+        if self.plan.is_import() {
             return Vec::new();
         }
         let listed = BTreeMap::from_iter(self.settings().sites);
@@ -120,7 +42,7 @@ impl Machine {
     }
 
     /// Whether the banks cannot be led to the identity that the command began with. Only its own plan's
-    /// approvals lead them through a step that the replicas did not sign, and only once it opens.
+    /// approvals lead them through a step that no keepers signed, and only once it opens.
     pub(super) fn strands_banks(&self) -> bool {
         let is_new_plan =
             (self.plan.approval.as_ref()).is_none_or(|it| it.identity == self.held.fingerprint());
@@ -154,22 +76,16 @@ impl Machine {
     }
 
     /// How banks would come by the certificate of a recovery on these grounds.
-    fn following(&self, choice: &Choice, completeness: Completeness) -> Following {
-        let answers = |id: &ReplicaId| self.rounds.looks.answers.contains_key(id);
-        let logs = log_summaries(&self.rounds.looks.answers);
-        let has_signers =
-            (choice.adopts.as_ref()).is_none_or(|it| succession::would_settle(it, &logs, answers));
+    fn following(&self, completeness: Completeness) -> Following {
         let settings = self.settings();
         let is_rerun = !self.have_banks_come();
         let needs_plan = is_rerun && self.plan.unreported.iter().any(Unreported::needs_plan);
         let is_stranded = is_rerun && self.strands_banks();
         match (self.unreported_loss().filter(|_| is_rerun)).unwrap_or(completeness) {
-            _ if self.held.roster().is_none() || self.plan.import.is_some() => Following::ByHand,
+            _ if self.held.roster().is_none() || self.plan.is_import() => Following::ByHand,
             _ if self.replacing_operator().is_some() || is_stranded => Following::ByHand,
-            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. }
-                if has_signers && !needs_plan =>
-            {
-                signers_of(choice)
+            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } if !needs_plan => {
+                Following::Keepers
             }
             Completeness::Drill { .. } => Following::ByHand,
             _ if settings.follows_approved => Following::Approved,
@@ -213,21 +129,16 @@ impl Machine {
                 note(SourceKind::Keeper, plan.name(id), end.seqno);
             }
         }
-        for (id, tip) in &self.sources.tips {
-            if let Some((_, end)) = tip.end.filter(|_| plan.keeper(id).is_none()) {
-                note(SourceKind::Mirror, plan.name(id), end.seqno);
-            }
-        }
         let source = |((kind, name), last): ((_, &str), _)| Source {
             name: name.into(),
             kind,
             last,
         };
         let claim = |(name, seen): (&str, Checkpoint)| {
-            let held = match choice.signed {
+            let held = match choice.signed() {
                 Some(_) if seen.seqno > choice.ending().0 => Some(false),
                 Some(signed) => self.compared(signed.end, seen).flatten(),
-                None => (is_fenced && seen.seqno > choice.log.seqno).then_some(false),
+                None => (is_fenced && seen.seqno > choice.seqno()).then_some(false),
             };
             Claim {
                 name: name.into(),
@@ -236,17 +147,11 @@ impl Machine {
                 found: held.filter(|is_held| !is_held),
             }
         };
-        // Where the disks suffice, a real run waits for no mirror.
-        let mirrors = &self.rounds.mirrors;
-        let is_silent = |id: &ReplicaId| mirrors.was_asked(id) && !self.has_mirror_answered(id);
-        let silent = plan.mirrors.iter().filter(|one| is_silent(&id_of(one)));
-        let silent = silent.filter(|_| self.is_dry_run || choice.signed.is_some());
         Findings {
-            following: self.following(choice, how),
-            silent_mirrors: silent.map(|mirror| mirror.name.clone()).collect(),
+            following: self.following(how),
             sources: last.into_iter().map(source).collect(),
             banks: self.claims(is_fenced).into_iter().map(claim).collect(),
-            may_lose: choice.signed.is_some(),
+            may_lose: choice.signed().is_some(),
             searches: self.sources.costs.clone(),
         }
     }
@@ -289,7 +194,7 @@ impl Machine {
             members,
             (choice.completeness, &self.seating.lost_spares),
         );
-        if self.is_dry_run && !plan.drill {
+        if self.is_dry_run && !plan.is_drill() {
             warn(
                 Code::TooFewReplicas,
                 dismissed.clone(),
@@ -302,7 +207,7 @@ impl Machine {
                 .get(&id)
                 .map(|report| report.archive.is_some())
         };
-        if !plan.drill
+        if !plan.is_drill()
             && looks
                 .answers
                 .values()
@@ -323,16 +228,6 @@ impl Machine {
                 members.len()
             );
             all.push(Warning::new(Code::TooFewReplicas, message));
-        }
-        let earlier = self.unreported.as_ref().map(|it| it.sites_needed);
-        let before = self.sites_needed_before().max(earlier.unwrap_or_default());
-        let now = (self.minted_sites_needed()).unwrap_or(self.sites_needed_after(members));
-        if now < before && !plan.drill {
-            let message = format!(
-                "sites_needed falls from {before} to {now}, so fewer sites hold each payment. Once \
-                 the sites are rebuilt, raise it with `kedge policy --sites-needed {before}`"
-            );
-            all.push(Warning::new(Code::SitesLowered, message));
         }
         if let Some(key) = self
             .replacing_operator()
@@ -361,13 +256,9 @@ impl Machine {
         let staying = || members.iter().chain(&self.seating.kept_spares);
         let misplaced = (self.misplaced.iter()).filter(|it| staying().any(|one| one.name == *it.0));
         all.extend(misplaced.map(|(name, (filed, site))| {
-            let (taken, other) = match plan.sites.get(name) == Some(site) {
-                true => (site, filed),
-                false => (filed, site),
-            };
             let message = format!(
                 "{name} is in site {site} by the recovered ledger, and in {filed} by operator.toml. It \
-                 is taken to be in {taken}. If that is wrong, run `kedge policy --site {name}={other}` \
+                 is taken to be in {site}. If that is wrong, run `kedge policy --site {name}={filed}` \
                  as soon as the service is open"
             );
             Warning::new(Code::BadSettings, message)
@@ -387,7 +278,7 @@ impl Machine {
         let threshold = self.settings().threshold;
         let (seqno, completeness) = choice.ending();
         // It is never below the seqno that the plan takes to be committed.
-        let floor = choice.signed.map(|signed| match completeness {
+        let floor = choice.signed().map(|signed| match completeness {
             Completeness::LossAccepted { after, .. } if after > signed.committed.seqno => {
                 let is_held = |it: &_| self.compared(signed.end, *it) == Some(Some(true));
                 let mut held = self.witnessed(false).into_iter().filter(is_held);
@@ -409,8 +300,8 @@ impl Machine {
                 },
                 None => floor,
             };
-        let branch = (choice.kept.as_ref().filter(|_| choice.is_lossy()))
-            .map(|kept| kept.choice.end.checkpoint());
+        let branch =
+            (choice.kept().filter(|_| choice.is_lossy())).map(|kept| kept.choice.end.checkpoint());
         let identity = self.plan.anchor.fingerprint();
         let (subject, version) = self
             .unfinished_subject()
@@ -425,7 +316,7 @@ impl Machine {
             holder: self.plan.name(&choice.holder).into(),
             // An earlier loss has its warning.
             grounds: Grounds::new(
-                choice.kept.is_some(),
+                choice.kept().is_some(),
                 (self.weakest([completeness].into_iter()))
                     .filter(|how| lost_after(*how).is_none() && !self.has_opened())
                     .unwrap_or(completeness),
@@ -436,9 +327,9 @@ impl Machine {
                 .filter_map(lost_after)
                 .min(),
             // Where histories conflict, only its end is sure to tell this one from the others.
-            floor: match choice.forks.is_empty() {
+            floor: match choice.forks().is_empty() {
                 true => floor.max(self.plan.floor).max(branch),
-                false => choice.signed.map(|signed| signed.end),
+                false => choice.signed().map(|signed| signed.end),
             }
             .map(within_adopted)
             .map(within_subject),
@@ -450,8 +341,11 @@ impl Machine {
             kept_spares: self.seating.kept_spares.clone(),
             removed: self.removed(choice, &onto),
             to_survey: self.to_survey(choice, None),
-            sites_needed: self.sites_needed(&onto),
-            operators_needed: if self.plan.drill { 1 } else { threshold.needed },
+            operators_needed: if self.plan.is_drill() {
+                1
+            } else {
+                threshold.needed
+            },
             version,
             settings: self.settings(),
             to_stage: self.to_stage(choice, &onto),
@@ -483,7 +377,7 @@ impl Machine {
 
     /// The weakest grounds among `steps` and those of the runs that were killed.
     ///
-    /// A run rests on the operator's word for four disks of seven, and is killed. All seven hold what it
+    /// A run rests on the operator's word for three keepers of five, and is killed. All five hold what it
     /// minted. By that count the rerun would call it proven that nothing is lost.
     fn weakest(&self, steps: impl Iterator<Item = Completeness>) -> Option<Completeness> {
         let earlier = (self.unreported.iter()).flat_map(|it| [it.loss, it.bare_majority]);
@@ -508,7 +402,7 @@ impl Machine {
             (how, &self.seating.lost_spares),
         );
         // The real service keeps the spares that a drill's copy drops.
-        let dismissed = dismissed.into_iter().filter(|_| !self.plan.drill);
+        let dismissed = dismissed.into_iter().filter(|_| !self.plan.is_drill());
         let keepers = self.keepers_left_behind();
         // Another service's node may have the name of one of the importer's own.
         let lost = (replicas
@@ -516,7 +410,7 @@ impl Machine {
             .filter(is_silent)
             .chain(dismissed)
             .chain(&keepers))
-        .filter(|_| self.plan.import.is_none());
+        .filter(|_| !self.plan.is_import());
         let mut done = self.unreported.clone().unwrap_or_else(|| Unreported {
             origin: self.held.pem().into(),
             version: self.plan.approval.as_ref().map(|it| it.version),
@@ -533,14 +427,16 @@ impl Machine {
             warnings: Vec::new(),
             lost: Vec::new(),
             joined: BTreeSet::new(),
-            sites_needed: self.sites_needed_before(),
         });
         // The note may be an old one, from a run that was killed once its identity had opened.
         (done.lost).retain(|name| replicas.iter().chain(&spares).all(|one| one.name != *name));
         let is_new = |name: &String| !done.lost.contains(name);
         let lost = Vec::from_iter(lost.map(|one| one.name.clone()).filter(is_new));
         done.lost.extend(lost);
-        let kept = choice.kept.iter().flat_map(|it| &it.holder().keepers);
+        let kept = choice
+            .kept()
+            .into_iter()
+            .flat_map(|it| &it.holder().keepers);
         let staying = Vec::from_iter(members.iter().chain(&self.new_keepers).chain(kept));
         (done.lost).retain(|name| staying.iter().all(|one| one.name != *name));
         done.is_last_resort |= self.is_last_resort();
@@ -619,20 +515,15 @@ impl Machine {
             && (lineage.opened.iter()).any(|it| it.statement.certificate == lineage.certificate);
         findings.following = match since.verify(&held, &Pins::default()) {
             Ok(Route::Signed(_)) if is_approved => Following::Approved,
-            Ok(Route::Signed(_)) => signers_of(choice),
+            Ok(Route::Signed(_)) => Following::Keepers,
             Ok(Route::Approved(_)) => Following::Approved,
             Err(_) if completeness.is_drill() => Following::ByHand,
             Err(unfollowed) => {
-                let doubts = self.rounds.records.answers.iter();
-                let doubt = (doubts.filter(|_| concluding.successor.grounds.is_some()))
-                    .find_map(|(id, verdict)| Some((self.plan.name(id), verdict.as_ref().err()?)));
-                let doubt = doubt.map(|(name, doubt)| format!(" ({name} says: {doubt})"));
                 let message = format!(
                     "as it stands, banks and mirrors cannot follow this recovery by themselves: \
-                     {}{}. Hand them the new certificate, and have each bank run \
+                     {}. Hand them the new certificate, and have each bank run \
                      `kedge follow --once --accept`",
                     unfollowed.halt,
-                    doubt.unwrap_or_default()
                 );
                 warn(Code::HandOutCertificate, message);
                 Following::ByHand
@@ -677,9 +568,9 @@ impl Machine {
             })
         };
         Outcome {
-            is_archived: !archivings.answers.is_empty() || choice.kept.is_some(),
+            is_archived: !archivings.answers.is_empty() || choice.kept().is_some(),
             report,
-            grounds: Grounds::new(choice.kept.is_some(), completeness),
+            grounds: Grounds::new(choice.kept().is_some(), completeness),
             followed: findings.following != Following::ByHand,
             findings,
             replicas: members.iter().filter_map(work).collect(),
@@ -699,7 +590,7 @@ impl Machine {
 
     /// The nodes that an identity on `members` lists no more, with those that a killed run has dropped.
     fn removed(&self, choice: &Choice, members: &[Member]) -> Vec<String> {
-        if self.plan.drill || self.plan.import.is_some() || self.is_unattended() {
+        if self.plan.is_copy() || self.is_unattended() {
             return Vec::new();
         }
         let (spares, lost) = (self.listed_spares(), &self.seating.lost_spares[..]);
@@ -718,13 +609,6 @@ impl Machine {
     fn names_of(&self, ids: &Ids) -> Vec<String> {
         let sorted = BTreeSet::from_iter(ids.iter().map(|id| self.plan.name(id).to_owned()));
         Vec::from_iter(sorted)
-    }
-}
-
-fn signers_of(choice: &Choice) -> Following {
-    match choice.kept {
-        Some(_) => Following::Keepers,
-        None => Following::Replicas,
     }
 }
 

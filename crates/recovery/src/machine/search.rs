@@ -1,39 +1,34 @@
-//! With too few disks: the furthest history that the identity signed, on any source.
+//! The furthest history that the identity signed, on any source: for the last resort, or a drill.
 //!
-//! The machines say how far their own files and the archive lead, and every mirror what it claims.
-//! Nearly always one machine's history holds all the others, which it shows by their roots. If it
-//! does not, that machine reads the sources itself, and ranks them by [`kedge_rules::histories`].
-//! A mirror's word only ever starts such a merge, so a lie costs time and nothing else.
+//! The machines say how far their own files and the archive lead, and the keepers that are left where
+//! their logs end. Nearly always one machine's history holds all the others, which it shows by their
+//! roots. If it does not, that machine reads every source itself, and ranks them by
+//! [`kedge_rules::histories`].
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
-use kedge_protocol::steps::{CompareRoots, Found, Merge, Prefetch, SearchTerms, Searched};
+use kedge_protocol::steps::{CompareRoots, Found, Merge, Prefetch, Searched};
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
 use kedge_trust::{Checkpoint, Code, Seqno};
 
 use super::choose::Choice;
-use super::mirrors::{MOST_CLAIMS, Tip};
-use super::searchers::has_served;
+use super::mirrors::MOST_CLAIMS;
 use super::successors::Fate;
 use super::{Machine, Phase, Step, Stop, Ticket, Topic, require};
 use crate::outcome::SearchCost;
 use crate::round::Obstacle;
 use crate::{Ids, id_of};
 
-/// A merge reads from this many mirrors at most.
-const MIRRORS_READ: usize = 3;
-
 /// What the command has learnt of the sources in this attempt.
 #[derive(Clone, Default)]
 pub struct Sources {
     pub ballot: Ballot,
-    pub tips: BTreeMap<ReplicaId, Tip>,
-    /// The mirrors that have said that they hold nothing, and know no keys.
-    pub blank: Ids,
+    /// The old keepers that are left, each with its end if it can load its ledger.
+    pub keepers: BTreeMap<ReplicaId, Option<Checkpoint>>,
     /// Whether the history with the first end holds the second checkpoint, if that can be read.
     pub held: BTreeMap<(Checkpoint, Checkpoint), Option<bool>>,
     /// The machines whose last search left their disks out.
@@ -43,19 +38,9 @@ pub struct Sources {
     /// What each of them last answered before the fence. It stands while that one is asked again,
     /// and a later word would only leave a healthy service closed.
     pub archived: BTreeMap<ReplicaId, Searched>,
-    /// Those that were last asked on behalf of enough disks.
-    pub lenient: Ids,
-    /// Those that ever were.
-    pub were_lenient: Ids,
-    /// The mirrors that were read only beside others, with a fixed time.
-    hurried: Ids,
-    /// Each of those that was then given a merge of its own, the last one last.
-    favoured: Vec<ReplicaId>,
     pub costs: Vec<SearchCost>,
     /// The holder and the end of the history that was last rehearsed.
     pub rehearsing: Option<(ReplicaId, Seqno)>,
-    /// How many mirrors had answered by then.
-    pub rehearsed_with: usize,
     /// What the comparison that is under way asks.
     comparing: Vec<(Checkpoint, Checkpoint)>,
     /// Each source's point that a merge has taken into account.
@@ -87,13 +72,6 @@ impl Machine {
             .archived
             .extend(archived.map(|it| (node, it.clone())));
         match topic {
-            Topic::Mirror => {
-                let tip = (rounds.mirrors.answers.get(&node)).map(|one| Tip::of(&self.plan, one));
-                sources.tips.extend(tip.map(|tip| (node, tip)));
-                if (rounds.mirrors.refusals.get(&node)).is_some_and(|why| Obstacle::Empty.is(why)) {
-                    sources.blank.insert(node);
-                }
-            }
             Topic::Compare => {
                 // Without an answer nothing is shown to be held, and a merge decides.
                 let mut held = (rounds.comparisons.answers.remove(&node).into_iter()).flatten();
@@ -157,11 +135,10 @@ impl Machine {
         }
         // An approved plan has its floor. The mirrors are heard before the mint.
         let has_floor = self.plan.approval.is_some() && self.plan.floor.is_some();
-        if !has_floor || self.may_have_gaps() {
+        if !has_floor {
             self.await_mirrors()?;
         }
 
-        self.favour_a_slow_mirror();
         let offers = self.offers(is_fenced);
         let (holder, best) = match self.best_of(&offers) {
             Some(best) => best,
@@ -172,11 +149,6 @@ impl Machine {
         let holds_all = self.holds_all((holder, &best), &required, is_fenced)?;
         let is_shown = |floor| self.compared(best.signed.end, floor) == Some(Some(true));
         let lacks_floor = !self.plan.floor.is_none_or(is_shown);
-        if lacks_floor && self.plan.choices.receipts.is_empty() {
-            // The dry run may have found it on a mirror that only this history's directory names.
-            self.learn_directory(&Choice::of_found(holder, best.clone()), is_fenced)?;
-            self.ask_listed_mirrors()?;
-        }
         // The archive's reader may have had no disk to set against a history that is disputed.
         let is_disputed = self.sources.best_merge.is_none()
             && !best.is_on_disk
@@ -184,7 +156,7 @@ impl Machine {
                 .warnings
                 .iter()
                 .any(|it| it.code == Code::HistoryDiverged)
-            && (!self.sources.tips.is_empty()
+            && (!self.sources.keepers.is_empty()
                 || (offers.iter()).any(|(id, one)| one.is_on_disk && *id != holder));
         // The floor names a history that the best one may merely go on from.
         let wants_fork = self.sources.best_merge.is_none()
@@ -216,47 +188,9 @@ impl Machine {
         Ok(Choice {
             sole_holders: (same().filter(|_| on_disks).map(|(id, _)| *id)).collect(),
             holders,
-            forks,
             warnings,
-            ..Choice::of_found(holder, best)
+            ..Choice::of_found(holder, Found { forks, ..best })
         })
-    }
-
-    /// Whether there are only backups, the archive, or what a killed run has left. No
-    /// upkeep has seen to it that those are whole.
-    pub(super) fn may_have_gaps(&self) -> bool {
-        !self.rounds.looks.answers.values().any(has_served)
-    }
-
-    /// Has a history with a hole rehearsed again if more mirrors have answered since, for any may fill it.
-    pub(super) fn fill_hole(&mut self, choice: &Choice) -> Step<()> {
-        self.await_mirrors()?;
-        if self.sources.rehearsed_with < self.sources.tips.len() {
-            self.sources.rehearsing = None;
-        }
-        self.learn_directory(choice, false)
-    }
-
-    /// Once every mirror that leads beyond the merges has been tried, has the best be read again by
-    /// itself. So a slow one is waited for only if no other has what it holds.
-    fn favour_a_slow_mirror(&mut self) {
-        let sources = &mut self.sources;
-        let reached = (sources.best_merge.as_ref()).map(|(_, found)| found.signed.end.seqno);
-        let is_beyond =
-            |(_, tip): &(&ReplicaId, &Tip)| tip.points().any(|it| Some(it.seqno) > reached);
-        let is_tried = |(id, tip): (&ReplicaId, &Tip)| {
-            tip.points().all(|it| sources.merged.contains(&(*id, it)))
-        };
-        let beyond = || sources.tips.iter().filter(is_beyond);
-        let hurried = beyond().filter(|(id, _)| sources.hurried.contains(id));
-        if let Some((&id, _)) = hurried.max_by_key(|(_, tip)| (tip.committed, tip.end))
-            && beyond().all(is_tried)
-            && sources.favoured.len() < MIRRORS_READ
-        {
-            sources.hurried.remove(&id);
-            sources.merged.retain(|(source, _)| *source != id);
-            sources.favoured.push(id);
-        }
     }
 
     /// Sets the machines that have no log fetching and restoring the history, while the operators approve.
@@ -325,10 +259,8 @@ impl Machine {
     ) -> impl Iterator<Item = (ReplicaId, Checkpoint)> {
         let ends = offers.iter().map(|(id, found)| (*id, found.signed.end));
         let merge = self.sources.best_merge.iter();
-        let tips = self.sources.tips.iter();
-        let tips = tips.flat_map(|(id, tip)| tip.points().map(|point| (*id, point)));
         (ends
-            .chain(tips)
+            .chain(self.keepers_ends())
             .filter(|pair| !self.sources.merged.contains(pair)))
         .chain(merge.map(|(id, found)| (*id, found.signed.end)))
     }
@@ -386,85 +318,40 @@ impl Machine {
         self.compared(end, point).map(|held| held != Some(false))
     }
 
-    /// Has one machine read every disk that offers a history, the archive and the best mirrors that
-    /// have not been read. It never returns a history: the next search takes up the answer.
+    /// Has one machine read every disk that offers a history, the keepers that are left and the
+    /// archive. It never returns a history: the next search takes up the answer.
     fn merge<T>(
         &mut self,
         holder: Option<ReplicaId>,
         offers: &[(ReplicaId, Found)],
         is_fenced: bool,
     ) -> Step<T> {
-        self.await_mirrors()?;
         let known = self.sources.best_merge.as_ref().map(|(_, found)| found);
-        let is_read = |id: &ReplicaId, tip: &Tip| {
-            let is_held =
-                |point| known.is_some_and(|it| self.holds(it.signed.end, point) == Some(true));
-            (tip.points())
-                .all(|point| self.sources.merged.contains(&(*id, point)) || is_held(point))
-        };
-        let mut tips = Vec::from_iter(
-            self.sources
-                .tips
-                .iter()
-                .filter(|(id, tip)| !is_read(id, tip)),
-        );
-        tips.sort_by_key(|(_, tip)| Reverse((tip.committed, tip.end)));
-        match tips
-            .iter()
-            .find(|(id, _)| self.sources.favoured.last() == Some(id))
-        {
-            Some(favoured) => tips = vec![*favoured],
-            None => tips.truncate(MIRRORS_READ),
-        }
-        let of_tips = tips
-            .iter()
-            .flat_map(|(id, tip)| tip.points().map(|it| (**id, it)));
+        let is_held =
+            |point| known.is_some_and(|it| self.holds(it.signed.end, point) == Some(true));
+        let of_keepers = self.keepers_ends().filter(|(_, end)| !is_held(*end));
         let of_offers = offers.iter().map(|(id, found)| (*id, found.signed.end));
-        let covered = BTreeSet::from_iter(of_tips.chain(of_offers));
+        let covered = BTreeSet::from_iter(of_keepers.chain(of_offers));
         let reports = &self.reports(is_fenced).answers;
         let reader = holder.or(reports.keys().copied().find(|id| self.is_live(id)));
         let has_news = !covered.is_subset(&self.sources.merged) || self.has_unread_keeper();
         let Some(reader) = reader.filter(|_| has_news) else {
-            self.check_not_succeeded(&Fate::NoneRecorded, false)?;
+            self.await_mirrors()?;
+            self.check_not_succeeded(&Fate::NoneRecorded)?;
             return Err(self.no_ledger(is_fenced).into());
         };
-        let mirrors = Vec::from_iter(tips.iter().map(|(id, _)| **id));
-        let is_patient = mirrors.len() == 1;
-        (self.sources.hurried).extend(mirrors.iter().filter(|_| !is_patient));
         self.sources.merged.extend(covered);
         self.sources.merged_keepers = self.keepers_left().map(|one| id_of(&one)).collect();
-        self.read_sources(reader, offers, mirrors, is_patient)
-    }
-
-    /// Asks for a merge of `offers`, the archive, the `wanted` mirrors and the one on which the last merge ended. That
-    /// one comes last, unless it is among them.
-    fn read_sources<T>(
-        &mut self,
-        reader: ReplicaId,
-        offers: &[(ReplicaId, Found)],
-        wanted: Vec<ReplicaId>,
-        is_patient: bool,
-    ) -> Step<T> {
-        let plan = self.plan.clone();
-        let has_end = |mirror: &Member| self.has_merged_end(mirror);
-        let rank = |mirror: &Member| wanted.iter().position(|id| *id == id_of(mirror));
-        let is_wanted = |mirror: &&Member| rank(mirror).is_some() || has_end(mirror);
-        let mut mirrors = Vec::from_iter(plan.mirrors.iter().filter(is_wanted).cloned());
-        mirrors.sort_by_key(|mirror| rank(mirror).unwrap_or(usize::MAX));
         let mut disks = Vec::from_iter(offers.iter().filter(|(_, one)| one.is_on_disk));
         disks.dedup_by_key(|(_, found)| found.signed);
-        let disks = disks.iter().filter_map(|(id, _)| plan.machine(id).cloned());
-        let merge = Merge {
+        let disks = disks
+            .iter()
+            .filter_map(|(id, _)| self.plan.machine(id).cloned());
+        let step = self.search_step(Some(Merge {
             disks: self.keepers_left().chain(disks).collect(),
-            mirrors,
-            floor: plan.floor,
-        };
-        let terms = SearchTerms {
-            is_patient,
-            fills_gaps: self.may_have_gaps(),
-            ..SearchTerms::default()
-        };
-        let step = self.search_step(Some(merge), terms);
+            floor: self.plan.floor,
+            ..Merge::default()
+        }));
         self.ask(Topic::Merge, [reader], step);
         require(self.rounds.merges.pending.is_empty())?;
         Err(Stop::Again(
@@ -472,8 +359,8 @@ impl Machine {
         ))
     }
 
-    fn has_merged_end(&self, mirror: &Member) -> bool {
-        (self.sources.best_merge.as_ref()).is_some_and(|(_, found)| found.place == mirror.name)
+    pub(super) fn keepers_ends(&self) -> impl Iterator<Item = (ReplicaId, Checkpoint)> {
+        (self.sources.keepers.iter()).filter_map(|(id, end)| Some((*id, (*end)?)))
     }
 
     /// Why each search or merge found nothing.

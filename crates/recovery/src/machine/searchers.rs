@@ -20,13 +20,9 @@ impl Machine {
             let searches = &self.rounds.searches;
             // Its log was in memory when it searched, and is no longer.
             let has_missed = self.sources.skipped.contains(&id) && !self.skips_disk(&id);
-            let is_due = !searches.was_asked(&id)
-                || has_missed
-                || readers.contains(&id)
-                || self.sources.lenient.contains(&id);
+            let is_due = !searches.was_asked(&id) || has_missed || readers.contains(&id);
             if is_due && !searches.pending.contains(&id) {
                 self.sources.archive_readers.extend(readers.get(&id));
-                self.sources.lenient.remove(&id);
                 self.rounds.searches.answers.remove(&id);
                 self.ask_to_search(id);
             }
@@ -103,14 +99,10 @@ impl Machine {
             true => self.sources.skipped.insert(id),
             false => self.sources.skipped.remove(&id),
         };
-        let terms = SearchTerms {
-            has_disks: self.sources.lenient.contains(&id),
-            ..SearchTerms::default()
-        };
         let step = Search {
             skips_disk,
             reads_archive: self.sources.archive_readers.contains(&id),
-            ..self.search_step(None, terms)
+            ..self.search_step(None)
         };
         self.ask(Topic::Search, [id], step);
     }
@@ -130,7 +122,7 @@ impl Machine {
         machines.chain(self.keepers_left()).collect()
     }
 
-    pub(super) fn search_step(&self, merge: Option<Merge>, terms: SearchTerms) -> Search {
+    pub(super) fn search_step(&self, merge: Option<Merge>) -> Search {
         let served = (self.rounds.looks.answers.iter()).filter(|(_, report)| has_served(report));
         let servers = served.filter_map(|(id, _)| self.plan.machine(id));
         Search {
@@ -143,7 +135,8 @@ impl Machine {
             gap: self.gap.map(|gap| gap.first),
             terms: Some(SearchTerms {
                 servers: servers.map(|member| member.key).collect(),
-                ..terms
+                only_descendants: self.goes_through_keepers(),
+                ..SearchTerms::default()
             }),
         }
     }

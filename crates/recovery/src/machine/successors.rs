@@ -64,7 +64,7 @@ fn recorded_earlier(
         "an interrupted recovery recorded identity {identity}, which ends this one at seqno {last}, \
          and the sources reach seqno {}. {way_on}\nTo abandon it and keep what they hold, add \
          --supersede {identity}",
-        chosen.log.seqno
+        chosen.seqno()
     );
     Refusal::new(Code::StaleIdentity, message)
 }
@@ -75,7 +75,7 @@ impl Machine {
         let (plan, reports) = (self.plan.clone(), &self.reports(is_fenced).answers);
         let fences = reports.values().filter_map(|report| report.fence.as_ref());
         // A drill ends nothing, and a record in its backup is the real service's.
-        let Some(successor) = fence::adopted(fences).filter(|_| !plan.drill).cloned() else {
+        let Some(successor) = fence::adopted(fences).filter(|_| !plan.is_drill()).cloned() else {
             return Ok(Fate::NoneRecorded);
         };
         let anchor = Anchor::from_pem(successor.certificate.as_bytes()).map_err(Refusal::from)?;
@@ -90,14 +90,14 @@ impl Machine {
         if plan.supersedes.contains(&anchor.fingerprint()) && !has_opened {
             return Ok(Fate::Lost(successor));
         }
-        if !has_opened && choice::lossless(&logs, plan.attestation.disks_intact).is_some() {
+        if !has_opened && choice::meet_every_majority(&logs, plan.attestation.disks_intact) {
             return Ok(Fate::Unopened(successor));
         }
         // A replica that turned the key away still has its disk, which is no loss to accept.
         if let Some(refusal) = seen.refused(Obstacle::TurnedAway) {
             return Err(refusal.clone().into());
         }
-        match !has_opened && choice::lossless(&logs, true).is_some() {
+        match !has_opened && choice::meet_every_majority(&logs, true) {
             true if plan.attestation.accept_loss_after.is_none() => Err(self.bare(&anchor).into()),
             _ => Ok(Fate::Lost(successor)),
         }
@@ -110,7 +110,7 @@ impl Machine {
     /// identity is the only one that has paid, and must not be called stale for a certificate.
     pub(super) fn ask_unfinished(&mut self, is_fenced: bool) -> Step<()> {
         let plan = self.plan.clone();
-        if plan.drill || plan.import.is_some() || (is_fenced && self.unopened.is_empty()) {
+        if plan.is_copy() || (is_fenced && self.unopened.is_empty()) {
             return Ok(());
         }
         let (machines, mut is_shown) = (Vec::from_iter(plan.machines().cloned()), true);
@@ -124,11 +124,12 @@ impl Machine {
             // Only a fence keeps it from opening later.
             let mut bound = seen.answers.clone();
             bound.retain(|_, it| !is_fenced || it.fence.is_some());
-            let counted = choice::lossless(&log_summaries(&bound), plan.attestation.disks_intact);
-            if counted.is_none() {
+            let would_show =
+                choice::meet_every_majority(&log_summaries(&bound), plan.attestation.disks_intact);
+            if !would_show {
                 self.hear_out(&seen)?;
             }
-            is_shown &= !show_opened(&seen.answers) && counted.is_some();
+            is_shown &= !show_opened(&seen.answers) && would_show;
         }
         let unopened = plan.unfinished.iter().filter(|_| is_shown);
         self.unopened = unopened.map(Anchor::fingerprint).collect();
@@ -167,8 +168,8 @@ impl Machine {
     /// Refuses to finish an earlier attempt's `successor` if it lacks what has been found since, or what
     /// the operator requires. The floor and the receipts were checked against `chosen` alone.
     ///
-    /// A recovery from the archive is killed after its record. A mirror returns with later payments,
-    /// or the other disks do, and take more. The rerun finishes that attempt, and drops them all.
+    /// A recovery from the archive is killed after its record. A disk returns with later payments.
+    /// The rerun finishes that attempt, and drops them all.
     pub(super) fn check_not_outlived(
         &self,
         successor: &Successor,
@@ -178,16 +179,15 @@ impl Machine {
             return Ok(());
         };
         let (claims, identity) = (link.claims(), link.signer().fingerprint());
-        let signed = chosen.signed.map(|it| it.committed.seqno);
-        // Where enough disks were counted, a longer tail was never acknowledged.
-        let found = match claims.lost_after() {
-            Some(_) => chosen.log.seqno,
-            None => signed.unwrap_or(chosen.log.committed),
+        // Where an earlier release counted enough disks, a longer tail was never acknowledged.
+        let found = match (claims.lost_after(), chosen.signed()) {
+            (None, Some(signed)) => signed.committed.seqno,
+            _ => chosen.seqno(),
         };
         let receipts = self.plan.choices.receipts.iter();
         let receipts = receipts.filter_map(|(_, it)| Some(Receipt::from_bytes(it).ok()?.size()));
         let mut required = receipts.chain(self.plan.floor.map(|it| it.seqno));
-        let is_another = (chosen.forks.iter()).any(|fork| fork.end.root == claims.root);
+        let is_another = (chosen.forks().iter()).any(|fork| fork.end.root == claims.root);
         if found <= claims.last && required.all(|it| it <= claims.last) && !is_another {
             return Ok(());
         }
@@ -209,9 +209,7 @@ impl Machine {
         let accepted = match chosen.completeness {
             Completeness::LossAccepted { after, .. } if self.plan.proposes_loss => Some(after),
             // It has come this far with no seqno, as the run that it finishes did.
-            _ if self.is_last_resort() && self.plan.attestation.accept_loss_after.is_none() => {
-                claims.lost_after()
-            }
+            _ if self.plan.attestation.accept_loss_after.is_none() => claims.lost_after(),
             _ => self.plan.attestation.accept_loss_after,
         };
         let unaccepted =
@@ -271,7 +269,7 @@ impl Machine {
             first.claims().previous == self.plan.anchor.key()
                 && !(matches!(fate, Fate::Unopened(_)) && Some(first) == fate.link())
         };
-        (on_mirrors.chain(noted.filter(|_| !self.plan.drill)))
+        (on_mirrors.chain(noted.filter(|_| !self.plan.is_drill())))
             .filter(move |(_, lineage, _)| lineage.links.first().is_some_and(is_other))
             .map(|(id, lineage, has_stopped)| (self.plan.name(id), lineage, has_stopped))
     }
@@ -283,7 +281,7 @@ impl Machine {
     /// The successors in the operator's folder, but for the recorded one and any that never opened.
     fn published<'a>(&'a self, fate: &Fate) -> Vec<(&'a Fingerprint, Option<&'a Link>)> {
         let recorded = fate.link().map(|link| link.signer().fingerprint());
-        let is_real = !self.plan.drill && self.plan.import.is_none();
+        let is_real = !self.plan.is_copy();
         let all = (self.plan.published.iter()).filter(|(it, _)| !self.unopened.contains(it));
         let others = all.filter(|(identity, _)| is_real && Some(**identity) != recorded);
         others.map(|(it, link)| (it, link.as_ref())).collect()
@@ -306,11 +304,8 @@ impl Machine {
         &first | &later
     }
 
-    /// Refuses an identity whose successor a node has followed, by the replicas' own word.
-    ///
-    /// The replicas are off while the service moves on and takes payments. They return, and all their
-    /// disks count. A recovery from the old certificate would record that nothing is lost.
-    pub(super) fn check_not_succeeded(&self, fate: &Fate, is_whole: bool) -> Result<(), Refusal> {
+    /// Refuses an identity whose successor a node has followed, unless the operators abandon that.
+    pub(super) fn check_not_succeeded(&self, fate: &Fate) -> Result<(), Refusal> {
         let anchor = &self.plan.anchor;
         let mut followed = self
             .gone_on(fate)
@@ -320,10 +315,7 @@ impl Machine {
             let later = lineage.links.last()?.signer().fingerprint();
             is_sure.then(|| (later, format!("{name} knows")))
         });
-        // With the disks gone, the earlier certificate is the way back, and records a loss anyway.
-        let mut published = self.published(fate).into_iter().map(|(it, _)| *it);
-        let published = published.find(|it| is_whole && !self.plan.supersedes.contains(it));
-        self.check_no_later(later, published)
+        self.check_no_later(later, None)
     }
 
     /// Takes account of the operator's folder in a recovery through keepers, which know nothing of a
@@ -358,7 +350,7 @@ impl Machine {
             fence.is_some_and(|it| it.record.iter().any(|(_, own)| own == successor))
         };
         let identity = link_of(successor).map(|link| link.signer().fingerprint());
-        let later = identity.filter(|_| chosen.log.quorum.may_elect(has_it));
+        let later = identity.filter(|_| chosen.voters().may_elect(has_it));
         let later = later.map(|it| (it, "most replicas have recorded".into()));
         Ok(self.check_no_later(later, None)?)
     }
@@ -403,12 +395,6 @@ impl Machine {
         })
     }
 
-    /// Whether anything speaks of a successor, so that the archive must be heard too.
-    pub(super) fn suspects_successor(&self, fate: &Fate) -> bool {
-        let is_named = !self.plan.supersedes.is_empty() && !matches!(fate, Fate::Unopened(_));
-        is_named || self.gone_on(fate).next().is_some()
-    }
-
     /// Anyone can mint a successor, so one that nobody vouches for stops nothing.
     pub(super) fn unvouched_successor(&self, fate: &Fate) -> Option<Warning> {
         let (name, lineage, _) = (self.gone_on(fate)).find(|(_, it, _)| !self.is_superseded(it))?;
@@ -437,7 +423,7 @@ impl Machine {
                 || (plan.plans_made.get(it)).is_some_and(|made| self.would_show(made))
                 || self.unreported.iter().any(|done| done.plans.contains(it))
         };
-        let is_real = !plan.drill && plan.import.is_none() && self.has_opened();
+        let is_real = !plan.is_copy() && self.has_opened();
         (plan.supersedes.iter().copied())
             .filter(|it| is_real && !is_known(it))
             .collect()

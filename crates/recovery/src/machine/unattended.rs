@@ -44,11 +44,15 @@ fn failures<T>(round: &Round<T>, is_late: bool) -> Ids {
 
 impl Machine {
     pub(super) fn is_unattended(&self) -> bool {
-        self.plan.unattended.is_some()
+        self.plan.unattended().is_some()
     }
 
     pub(super) fn take_reported_looks(&mut self) {
-        let fresh = self.plan.unattended.iter().filter(|_| self.setbacks == 0);
+        let fresh = self
+            .plan
+            .unattended()
+            .into_iter()
+            .filter(|_| self.setbacks == 0);
         let keyed = |look: &KeeperReport| (look.word.statement.report.answer.keeper, look.clone());
         (self.rounds.keeper_looks.answers).extend(fresh.flat_map(|it| &it.looks).map(keyed));
     }
@@ -193,7 +197,10 @@ impl Machine {
     /// Waits for the keepers' fence, and stops the other nodes on their word.
     pub(super) fn await_mandate(&mut self) -> Step {
         let choice = self.choose_among_keepers(true)?;
-        let reports = choice.kept.iter().flat_map(|kept| kept.reports.values());
+        let reports = choice
+            .kept()
+            .into_iter()
+            .flat_map(|kept| kept.reports.values());
         let step = MandatedFence {
             anchor: self.plan.anchor.pem().into(),
             ballot: self.sources.ballot,

@@ -1,4 +1,4 @@
-//! A history that cannot be compared with a disk, a backup or a mirror is not known to go on from it.
+//! A history that cannot be compared with a disk, a backup or a keeper is not known to go on from it.
 //!
 //! A clone writes 1,200 payments to the archive, and the segment in which it parts from the service is
 //! lost. One real disk is left, with 50 payments of its own. It looks just like a disk that is behind.
@@ -26,7 +26,7 @@ enum Kind {
     /// An earlier log among a backup's files.
     Leftover,
     Backup,
-    Mirror,
+    Keeper,
     /// A disk that has served the identity.
     Served,
 }
@@ -54,14 +54,12 @@ impl Machine {
                 }),
             })
         });
-        // A mirror is fed only what is committed.
-        let on_mirrors = self.sources.tips.iter().filter_map(|(id, tip)| {
-            Some(LedgerCopy {
-                node: *id,
-                kind: Kind::Mirror,
-                committed: tip.points().max()?,
-                end: None,
-            })
+        // A keeper is fed only what is committed.
+        let on_keepers = self.keepers_ends().map(|(node, committed)| LedgerCopy {
+            node,
+            kind: Kind::Keeper,
+            committed,
+            end: None,
         });
         let left = (self.rounds.searches.answers.iter()).flat_map(|(id, searched)| {
             searched.leftovers.iter().map(|signed| LedgerCopy {
@@ -71,13 +69,13 @@ impl Machine {
                 end: Some(signed.end),
             })
         });
-        on_disks.chain(on_mirrors).chain(left).collect()
+        on_disks.chain(on_keepers).chain(left).collect()
     }
 
     /// The furthest copy at whose commit point `found` cannot be read, unless one that goes as far bears
     /// `found` out. A backup speaks neither for a disk that has served, nor for its own earlier log.
     pub(super) fn uncompared(&self, found: &Choice, is_fenced: bool) -> Option<LedgerCopy> {
-        let (end, copies) = (found.signed?.end, self.copies(is_fenced));
+        let (end, copies) = (found.signed()?.end, self.copies(is_fenced));
         let is_held = |point: &Checkpoint| self.compared(end, *point) == Some(Some(true));
         let is_borne_out = |copy: &LedgerCopy| {
             let may_speak = |it: &&LedgerCopy| {
@@ -116,7 +114,7 @@ impl Machine {
                 .is_none_or(|it| it.seqno <= copy.committed.seqno)
         };
         let undecided = self.uncompared(found, is_fenced).filter(is_undecided);
-        let Some((copy, signed)) = undecided.zip(found.signed) else {
+        let Some((copy, signed)) = undecided.zip(found.signed()) else {
             return Ok(());
         };
         let (name, own, end) = (self.plan.name(&copy.node), copy.committed, signed.end);
@@ -131,7 +129,7 @@ impl Machine {
                  begin at or before seqno {at} out of its ledger/ and set-aside/, and run this command again. \
                  If the later files are a clone's, drop them with {shorter}"
             ),
-            Kind::Backup | Kind::Mirror | Kind::Served => format!(
+            Kind::Backup | Kind::Keeper | Kind::Served => format!(
                 "{name}'s disk is committed up to seqno {at}. A longer history reaches seqno {reach}, \
                  but its segment with seqno {at} is missing or damaged, so it may be a clone's.\nPut \
                  that segment back, or choose. To keep the longer history, add {longer}. To keep \

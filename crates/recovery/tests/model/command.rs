@@ -1,6 +1,6 @@
 //! One run of the product's own [`Machine`], whose driver is the model checker.
 //!
-//! The checker orders the calls that change a disk or confirm a fence, and the saving of the
+//! The checker orders the calls that change a disk, and the saving of the
 //! certificate. The rest are answered at once, and timers elapse as soon as they start.
 
 use std::collections::BTreeMap;
@@ -27,8 +27,7 @@ pub struct Command {
     calls: Unhashed<BTreeMap<Ticket, (usize, Arc<Call>)>>,
     publishing: Option<usize>,
     restored: Option<Log>,
-    first_tip: Option<Log>,
-    fenced_starts: Unhashed<BTreeMap<usize, u64>>,
+    first_upload: Option<Log>,
     pub ending: Unhashed<Option<Ending>>,
 }
 
@@ -59,10 +58,11 @@ fn is_open(call: &Call) -> bool {
 
 /// With keepers, nothing rests on the other nodes' fences.
 fn is_ordered(call: &Call, world: &World) -> bool {
-    use RecoveryStep::{Fence, KeeperFence, KeeperRecord, Open, Record, Watch};
+    use RecoveryStep::{Fence, KeeperFence, KeeperRecord, Open, Record};
     match step_of(call) {
-        Some(Fence(_) | Watch(_) | Record(_)) => world.keepers.is_empty(),
-        step => matches!(step, Some(Open(_) | KeeperFence(_) | KeeperRecord(_))),
+        Some(Fence(_) | Record(_)) => world.keepers.is_empty(),
+        Some(KeeperFence(_) | KeeperRecord(_)) => !world.keepers.is_empty(),
+        step => matches!(step, Some(Open(_))),
     }
 }
 
@@ -80,8 +80,7 @@ impl Command {
             calls: Unhashed::default(),
             publishing: None,
             restored: None,
-            first_tip: None,
-            fenced_starts: Unhashed::default(),
+            first_upload: None,
             ending: Unhashed(None),
         };
         command.settle(world, without);
@@ -94,7 +93,7 @@ impl Command {
 
     pub fn kill(&mut self) {
         (self.machine.0, self.trace, self.publishing) = (None, (0, 0), None);
-        (self.restored, self.first_tip) = (None, None);
+        (self.restored, self.first_upload) = (None, None);
         self.calls.0.clear();
     }
 
@@ -132,8 +131,7 @@ impl Command {
             world,
             without,
             restored: &mut self.restored,
-            first_tip: &mut self.first_tip,
-            fenced_starts: &mut self.fenced_starts.0,
+            first_upload: &mut self.first_upload,
         };
         let reply = match self.dark.contains(&at) {
             true => Err(Refusal::new(Code::Unreachable, "dark")),
@@ -181,7 +179,9 @@ impl Command {
                 self.trace.1 = digest((self.trace.1, setbacks));
                 self.calls.0.clear();
                 timers.clear();
-                for at in (0..world.nodes.len()).chain(KEEPER..KEEPER + world.keepers.len()) {
+                for at in
+                    (0..world.nodes.len()).chain(KEEPER..KEEPER + world.keeper_members().len())
+                {
                     let health = if self.dark.contains(&at) {
                         Health::Dark
                     } else {
@@ -191,15 +191,13 @@ impl Command {
                 }
             }
             Action::Call(ticket, to, call) => {
-                if place_of(&to.key) == MIRROR {
-                    self.handle(Event::Health(ticket.node, Health::Live), ());
-                }
                 let bytes = postcard::to_stdvec(&*call).expect("calls have a postcard form");
                 self.trace.1 = digest((self.trace.1, ticket, bytes));
                 self.calls.0.insert(ticket, (place_of(&to.key), call));
             }
-            // These two wait for live replicas, which always answer here.
-            Action::Start(Timer::Signatures | Timer::HandOver) | Action::Passed(_) => {}
+            // These repeat until live nodes answer, which they always do here.
+            Action::Start(Timer::HandOver | Timer::Founders | Timer::Survivors | Timer::News) => {}
+            Action::Passed(_) => {}
             Action::Start(Timer::SlowKeepers(_)) if world.has_prompt_keepers => {}
             Action::Start(timer) => timers.push(timer),
             Action::CheckCertificate => self.handle(Event::Saved(Ok(())), ()),

@@ -18,8 +18,8 @@ use crate::Safeguard::*;
 use crate::nodes::{Nodes, id, refusal};
 use crate::world::*;
 
-/// The place of the first keeper.
-pub const KEEPER: usize = MIRROR + 1;
+/// The place of the first keeper, after every replica's and spare's.
+pub const KEEPER: usize = 10;
 
 pub static KEEPER_KEYS: LazyLock<Vec<(OwnKey, Member)>> = LazyLock::new(|| {
     let keeper = |number: u8| {
@@ -81,7 +81,7 @@ impl World {
     }
 
     pub fn keeper_members(&self) -> Vec<Member> {
-        (0..self.keepers.len())
+        (0..self.keepers.len().max(KeeperList::FEWEST))
             .map(|at| member(KEEPER + at))
             .collect()
     }
@@ -151,8 +151,27 @@ fn choice_by(identity: usize, grounds: &KeeperGrounds) -> Result<Choice, Refusal
         .map_err(|_| refusal(Code::OpeningInvalid))
 }
 
+pub fn nothing_lacking() -> Lacking {
+    Lacking {
+        seqnos: Default::default(),
+        is_settled: true,
+        is_in_vain: false,
+    }
+}
+
+fn answer_as_new_keeper(step: &RecoveryStep) -> Reply {
+    match step {
+        RecoveryStep::AskVacancy(_) => AskVacancy::reply(Ok(Vacancy { has_lapsed: false })),
+        RecoveryStep::Enlist(_) => Enlist::reply(Ok(Enlisted::Holds(nothing_lacking()))),
+        _ => Err(refusal(Code::UnknownIdentity)),
+    }
+}
+
 impl Nodes<'_> {
     pub fn answer_as_keeper(&mut self, at: usize, identity: usize, step: RecoveryStep) -> Reply {
+        if self.world.keepers.is_empty() {
+            return answer_as_new_keeper(&step);
+        }
         match &step {
             RecoveryStep::Deliver(Deliver(lineage)) => {
                 self.follow(at, lineage);

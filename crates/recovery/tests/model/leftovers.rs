@@ -37,21 +37,6 @@ fn assert_nothing_happens(scenario: &Scenario) {
     assert!(sound.discoveries().is_empty(), "nothing may happen");
 }
 
-/// The leader was voted out, and has appended `x`, which it alone holds.
-#[test]
-fn a_recovery_just_after_the_leader_was_replaced_is_followed() {
-    let logs = ["ab", "ab", "a"].map(|text| Some(log(1, text, 1)));
-    let mut world = beside_a_removed_replica(logs, log(1, "abx", 2));
-    world.acknowledged.push("ab".into());
-    let replaced = Scenario {
-        world,
-        runs: vec![&[]],
-        must_be_followed: true,
-        ..Scenario::default()
-    };
-    check(&replaced, &[(Rule(VotersLogIsPreferred), BANKS_FOLLOW)]);
-}
-
 /// It missed its removal and a change of the operator's key. Either a disk or only the archive knows.
 #[test]
 fn a_removed_replica_that_turns_the_key_away_has_no_veto() {

@@ -22,24 +22,17 @@ use crate::world::{World, log};
 /// Each is named for what holds while it is on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Safeguard {
-    FencesAreConfirmed,
     LowerBallotsAreRefused,
     RecordsAreAdopted,
     RecordsAreDurable,
     /// The history chosen holds the highest signed commit point, and only then do terms rank.
     CommitPointsRankFirst,
-    RootsAreCompared,
-    MirrorsAreAskedAgain,
+    TheArchiveIsAskedAgain,
     UnreadIsNotEmpty,
     /// A loss is recorded from where an abandoned successor left the history.
     LossBeginsAtTheParting,
     /// And no later than what is known to be committed.
     LossBeginsAtTheCommit,
-    EmptiedDisksCountersign,
-    /// A disk has kept running since it installed an identity.
-    InstallingClears,
-    /// Or since it reported to the attempt whose record is adopted.
-    UnrestartedDisksCount,
     /// A keeper on another branch gives that up only once it follows the successor.
     BranchesStayUntilTheEnd,
     /// One that is left out of the product's own rules.
@@ -93,7 +86,7 @@ fn disaster(world: World, dark: &'static [usize], must_keep: &'static str) -> Sc
 }
 
 #[test]
-fn rival_runs_agree_on_one_successor() {
+fn rival_last_resorts_agree_on_one_successor() {
     let rivals = Scenario {
         world: three_replicas(),
         runs: vec![&[], &[]],
@@ -105,24 +98,7 @@ fn rival_runs_agree_on_one_successor() {
 }
 
 #[test]
-fn no_run_adopts_a_successor_that_rests_on_a_forgotten_fence() {
-    let mut world = World::of(&[(); 3].map(|()| Some(log(1, "a", 1))), &[None]);
-    world.acknowledged.push("a".into());
-    let forgetful = Scenario {
-        world,
-        runs: vec![&[0], &[]],
-        budget: Budget {
-            payments: 1,
-            emptyings: 1,
-            ..Budget::default()
-        },
-        ..Scenario::default()
-    };
-    check(&forgetful, &[(FencesAreConfirmed, NOTHING_LOST)]);
-}
-
-#[test]
-fn a_run_that_dies_anywhere_before_a_disk_is_lost_is_still_followed() {
+fn a_last_resort_that_dies_anywhere_is_finished_after_a_disk_is_lost() {
     let interrupted = Scenario {
         world: three_replicas(),
         runs: vec![&[], &[]],
@@ -131,30 +107,12 @@ fn a_run_that_dies_anywhere_before_a_disk_is_lost_is_still_followed() {
             losses: 1,
             ..Budget::default()
         },
-        must_be_followed: true,
+        accepts_loss_after: Some(1),
+        must_keep: "a",
+        must_open: true,
         ..Scenario::default()
     };
-    let needed = [EmptiedDisksCountersign, InstallingClears];
-    check(&interrupted, &needed.map(|one| (one, BANKS_FOLLOW)));
-}
-
-#[test]
-fn a_record_made_by_restarted_replicas_is_still_followed_after_one_loses_its_disk() {
-    let mut world = three_replicas();
-    (0..3).for_each(|at| world.disk(at, 0).cleared = false);
-    let interrupted = Scenario {
-        world,
-        runs: vec![&[], &[]],
-        budget: Budget {
-            kills: 1,
-            losses: 1,
-            ..Budget::default()
-        },
-        must_be_followed: true,
-        dies_after_a_record: true,
-        ..Scenario::default()
-    };
-    check(&interrupted, &[(UnrestartedDisksCount, BANKS_FOLLOW)]);
+    check(&interrupted, &[]);
 }
 
 #[test]
@@ -170,13 +128,13 @@ fn two_runs_of_one_plan_open_one_successor() {
 
 /// Figure 8 of the Raft paper. The leader of term 4 committed `b`, which is of term 2.
 #[test]
-fn a_deposed_leaders_entries_on_a_spare_give_way_to_a_mirrors_commit_point() {
+fn a_deposed_leaders_entries_on_a_spare_give_way_to_the_archives_commit_point() {
     let mut world = World::of(&[None, None, None], &[Some(log(3, "axy", 1)), None, None]);
-    (world.mirror, world.acknowledged) = (Some(log(2, "ab", 2)), vec!["ab".into()]);
-    let needed = [CommitPointsRankFirst, RootsAreCompared];
+    world.archive = Some((log(2, "ab", 2), true));
+    world.acknowledged = vec!["ab".into()];
     check(
         &disaster(world, &[0, 1, 2], "ab"),
-        &needed.map(|one| (one, ALL_FOUND_IS_KEPT)),
+        &[(CommitPointsRankFirst, ALL_FOUND_IS_KEPT)],
     );
 }
 
@@ -191,29 +149,14 @@ fn a_loss_begins_before_a_deposed_leaders_tail() {
     );
 }
 
-/// Every disk counts, and has been rolled back since the mirror saw `b`.
 #[test]
-fn no_count_of_disks_outweighs_a_mirror_with_another_root() {
-    let mut world = World::of(&[(); 3].map(|()| Some(log(2, "axy", 3))), &[]);
-    (world.mirror, world.acknowledged) = (Some(log(1, "ab", 2)), vec!["ab".into()]);
-    let rolled_back = Scenario {
-        world,
-        runs: vec![&[]],
-        ..Scenario::default()
-    };
-    let sound = search(rolled_back.clone(), HasDiscoveries::All);
-    assert!(sound.discoveries().is_empty(), "nothing may happen");
-    check_needed(&rolled_back, &[(RootsAreCompared, NOTHING_LOST)]);
-}
-
-#[test]
-fn what_reaches_a_mirror_after_the_plan_is_kept_under_the_same_approvals() {
+fn what_reaches_the_archive_after_the_plan_is_kept_under_the_same_approvals() {
     let mut world = World::of(&[None, None, None], &[]);
-    world.archive = Some((log(1, "a", 1), true));
-    (world.mirror, world.relayed) = (Some(log(1, "ab", 2)), Some(log(1, "abc", 3)));
+    world.archive = Some((log(1, "ab", 2), true));
+    world.late_upload = Some(log(1, "abc", 3));
     check(
         &disaster(world, &[], "ab"),
-        &[(MirrorsAreAskedAgain, ALL_FOUND_IS_KEPT)],
+        &[(TheArchiveIsAskedAgain, ALL_FOUND_IS_KEPT)],
     );
 }
 
@@ -223,10 +166,12 @@ fn a_clones_history_in_the_archive_gives_way_to_a_real_disk() {
     world.archive = Some((log(9, "axyzw", 5), true));
     // Had the two been one rolled-back service, banks would have been told of both.
     world.acknowledged = vec!["abc".into(), "axyzw".into()];
-    let needed = [ALL_FOUND_IS_KEPT, NOTHING_LOST];
     check(
         &disaster(world, &[], "abc"),
-        &needed.map(|one| (RootsAreCompared, one)),
+        &[(
+            Rule(kedge_rules::safeguards::Safeguard::LossBeginsAtTheParting),
+            NOTHING_LOST,
+        )],
     );
 }
 
@@ -248,6 +193,7 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
     let first = Scenario {
         world: World::of(&logs, &[None, None, None]),
         runs: vec![&[0]],
+        accepts_loss_after: Some(2),
         ..Scenario::default()
     };
     let opened = search(first, HasDiscoveries::AnyOf([OPENS].into())).discovery(OPENS);

@@ -2,27 +2,23 @@
 //!
 //! A safeguard of the command is left out by hiding from it what it goes by.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use kedge_books::Signer;
-use kedge_protocol::statements::{FencedDisk, Installation};
+use kedge_protocol::statements::Installation;
 use kedge_protocol::steps::*;
-use kedge_protocol::{AskSource, Call, Refusal, Reply, Request, SourceReport, Start};
+use kedge_protocol::{Call, Refusal, Reply, Request, Start};
 use kedge_restore::{FirstSegment, Fork, Path, Report};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::Ballot;
-use kedge_rules::histories::{self, SignedEnd};
+use kedge_rules::histories;
 use kedge_rules::quorum::Quorum;
-use kedge_rules::succession::{self, Case, FenceReport, FenceReports, Recorded};
 use kedge_store::{EntryId, Index, Membership, ReplicaId};
-use kedge_trust::{
-    BlockHeader, Code, Endorsement, Epoch, Hash, Lineage, Link, OwnKey, Roster, Seqno, Signature,
-    Signed, Term,
-};
+use kedge_trust::{Code, Endorsement, Epoch, Hash, Lineage, Link, Roster, Seqno, Signed, Term};
 
 use crate::Safeguard::{self, *};
-use crate::keepers::KEEPER;
+use crate::keepers::{KEEPER, nothing_lacking};
 use crate::world::*;
 
 /// One command's view of the nodes.
@@ -31,10 +27,8 @@ pub struct Nodes<'a> {
     pub without: Option<Safeguard>,
     /// The history that its attempt has restored.
     pub restored: &'a mut Option<Log>,
-    /// The first answer that the mirror gave it.
-    pub first_tip: &'a mut Option<Log>,
-    /// The run of each node's process that it fenced.
-    pub fenced_starts: &'a mut BTreeMap<usize, u64>,
+    /// What the archive held when it was first read.
+    pub first_upload: &'a mut Option<Log>,
 }
 
 static OPENING: LazyLock<FirstSegment> = LazyLock::new(|| {
@@ -46,12 +40,6 @@ static OPENING: LazyLock<FirstSegment> = LazyLock::new(|| {
     FirstSegment::genesis(&signer, Membership::of([member(0)]), Vec::new()).unwrap()
 });
 
-/// Nobody here checks a signature, so its key says only whose it is.
-static SIGNATURES: LazyLock<Vec<Signature>> = LazyLock::new(|| {
-    let sign = |at| OwnKey::from_seed([at; 32]).sign(&roster(None, 0, &[]));
-    (0..MIRROR as u8).map(sign).collect()
-});
-
 pub fn id(at: usize) -> ReplicaId {
     ReplicaId::of(&member(at).key)
 }
@@ -59,11 +47,6 @@ pub fn id(at: usize) -> ReplicaId {
 fn roster(previous: Option<&Roster>, identity: usize, members: &[usize]) -> Roster {
     let entries = members.iter().map(|at| (&member(*at)).into()).collect();
     Roster::after(previous, LEDGER, KEYS[identity].1.fingerprint(), entries)
-}
-
-fn signers(signatures: &[Signature]) -> BTreeSet<ReplicaId> {
-    let signed = (0..MIRROR).filter(|at| signatures.contains(&SIGNATURES[*at]));
-    signed.map(id).collect()
 }
 
 fn last_id(log: &Log) -> Option<EntryId> {
@@ -84,7 +67,7 @@ impl Nodes<'_> {
 
     pub fn answer(&mut self, at: usize, call: &Call) -> Reply {
         let Call::Recovery(identity, step) = call else {
-            return AskSource::reply(Ok(self.tip()));
+            unreachable!("there are no mirrors");
         };
         if let Some(keeper) = at.checked_sub(KEEPER) {
             return self.answer_as_keeper(keeper, identity_of(*identity), (**step).clone());
@@ -101,15 +84,28 @@ impl Nodes<'_> {
             (fence.unwrap_or_default().admit(ballot)).map_err(|_| Refusal::superseded())?;
         }
         match (**step).clone() {
-            RecoveryStep::Look(_) => Look::reply(Ok(self.report(at, identity, None))),
+            RecoveryStep::Look(_) => Look::reply(Ok(self.report(at, identity))),
             RecoveryStep::Search(step) => Search::reply(Ok(self.search(at, identity, &step))),
             RecoveryStep::Compare(step) => CompareRoots::reply(Ok(self.compare(identity, &step))),
             RecoveryStep::Prefetch(_) => Prefetch::reply(Ok(())),
             RecoveryStep::Rehearse(_) => Rehearse::reply(Ok(Rehearsed {
                 settings: Settings::default(),
-                outlook: None,
+                outlook: Some(Ok(Outlook {
+                    inherited: Seqno(
+                        identity
+                            .checked_sub(1)
+                            .map_or(0, |at| self.world.successors[at].endorsed.len() as u64),
+                    ),
+                    ..Outlook::default()
+                })),
                 hole: None,
-                replicas: Vec::new(),
+                replicas: self
+                    .world
+                    .members(identity)
+                    .into_iter()
+                    .map(member)
+                    .collect(),
+                keeper_lists: Vec::new(),
             })),
             RecoveryStep::Fence(RaiseFence { ballot, .. }) => {
                 self.world
@@ -117,15 +113,11 @@ impl Nodes<'_> {
                     .fence
                     .get_or_insert_default()
                     .ballot = ballot;
-                self.fenced_starts.insert(at, self.world.nodes[at].start);
-                RaiseFence::reply(Ok(self.report(at, identity, Some(ballot))))
+                RaiseFence::reply(Ok(self.report(at, identity)))
             }
             RecoveryStep::Prepare(step) => Prepare::reply(self.prepare(identity, &step)),
             RecoveryStep::Watch(_) => Watch::reply(Ok(Vitals {
-                start: Start(match self.keeps(FencesAreConfirmed) {
-                    true => self.world.nodes[at].start,
-                    false => self.fenced_starts[&at],
-                }),
+                start: Start(self.world.nodes[at].start),
                 progress: None,
             })),
             RecoveryStep::Mint(step) => {
@@ -141,18 +133,13 @@ impl Nodes<'_> {
                 *self.world.disk(at, successor) = Disk {
                     log: Some(log(0, &text, 0)),
                     counts: true,
-                    cleared: self.keeps(InstallingClears),
+                    cleared: true,
                     ..Disk::default()
                 };
-                Install::reply(Ok(Some(SIGNATURES[at].clone())))
+                Install::reply(Ok(None))
             }
             RecoveryStep::Record(step) => Record::reply(self.record(at, identity, step)),
-            RecoveryStep::Deliver(Deliver(lineage)) => {
-                self.world
-                    .successor(identity_in(&lineage.certificate))
-                    .is_signed = true;
-                Deliver::reply(Ok(()))
-            }
+            RecoveryStep::AskLacking(_) => AskLacking::reply(Ok(nothing_lacking())),
             RecoveryStep::Open(_) => Open::reply(Ok(())),
             RecoveryStep::AwaitOpen(_) => AwaitOpen::reply(self.open(at, identity)),
             _ => Err(refusal(Code::NotFound)),
@@ -174,7 +161,7 @@ impl Nodes<'_> {
         }
     }
 
-    fn report(&mut self, at: usize, identity: usize, fenced: Option<Ballot>) -> DiskReport {
+    fn report(&mut self, at: usize, identity: usize) -> DiskReport {
         let (disk, start) = (
             self.world.disk(at, identity).clone(),
             self.world.nodes[at].start,
@@ -188,29 +175,9 @@ impl Nodes<'_> {
             stored
                 .lineage
                 .take_if(|_| !self.keeps(LossBeginsAtTheParting));
-            if !self.keeps(UnrestartedDisksCount) {
-                let reports = stored.grounds.iter_mut().flat_map(|it| &mut it.reports);
-                reports.for_each(|one| one.statement.report.start = u64::MAX);
-            }
             (ballot, stored)
         };
         let members = Vec::from_iter(self.world.members(identity).into_iter().map(member));
-        let signed = log.zip(fenced).map(|(log, ballot)| FencedDisk {
-            identity: KEYS[identity].1.fingerprint(),
-            members: [member(at).key].into(),
-            report: FenceReport {
-                ballot,
-                start,
-                log: self.summary(identity, &disk, log),
-                root: checkpoint(&log.text).root,
-                voted: Term(log.term),
-                record: record.map(|(ballot, successor)| Recorded {
-                    ballot,
-                    successor: Hash([successor as u8; 32]),
-                    was_checked: disk.checked == Some(ballot),
-                }),
-            },
-        });
         DiskReport {
             start: Start(start),
             log_summary: log.map(|log| self.summary(identity, &disk, log)),
@@ -234,9 +201,9 @@ impl Nodes<'_> {
             fetched_from: None,
             claims: Vec::new(),
             trouble: disk.replaced_by.map(|_| refusal(Code::StaleIdentity)),
-            signed: signed.map(Signed::new),
+            signed: Default::default(),
             lineage: None,
-            token_holder: None,
+            token_holder: Default::default(),
             details: Some(DiskDetails {
                 is_own: log.is_some(),
                 ..DiskDetails::default()
@@ -244,41 +211,10 @@ impl Nodes<'_> {
         }
     }
 
-    fn tip(&mut self) -> SourceReport {
-        let now = self.world.mirror.clone().expect("only a mirror is asked");
-        let first = self.first_tip.get_or_insert(now.clone()).clone();
-        let log = if self.keeps(MirrorsAreAskedAgain) {
-            now
-        } else {
-            first
-        };
-        let (
-            SignedEnd {
-                term,
-                end,
-                committed,
-            },
-            key,
-        ) = (log.signed(), &KEYS[0].0);
-        let header = BlockHeader {
-            ledger: LEDGER,
-            epoch: Epoch(0),
-            term,
-            size: end.seqno,
-            root: end.root,
-            commit: Seqno(0),
-        };
-        SourceReport {
-            header: Some(header.sign(key)),
-            checkpoint: Some(committed.sign(key, LEDGER, Epoch(0))),
-            ..SourceReport::default()
-        }
-    }
-
     fn search(&mut self, at: usize, identity: usize, step: &Search) -> Searched {
         let (world, merge) = (&*self.world, step.merge.as_ref());
         let on_disk = |node: &kedge_books::Member| {
-            let disk = world.nodes[place_of(&node.key)].disks.get(&identity)?;
+            let disk = world.nodes.get(place_of(&node.key))?.disks.get(&identity)?;
             Some((node.name.clone(), disk.log.clone()?))
         };
         let mut logs = Vec::from_iter(merge.iter().flat_map(|it| &it.disks).filter_map(on_disk));
@@ -286,14 +222,11 @@ impl Nodes<'_> {
             .archive
             .clone()
             .filter(|(_, is_readable)| *is_readable && step.reads_archive);
-        logs.extend(
-            archive
-                .iter()
-                .map(|(log, _)| ("archive".into(), log.clone())),
-        );
-        let mirror =
-            (world.mirror.clone()).filter(|_| merge.is_some_and(|it| !it.mirrors.is_empty()));
-        logs.extend(mirror.map(|log| (member(MIRROR).name, log)));
+        logs.extend(archive.iter().map(|(now, _)| {
+            let first = self.first_upload.get_or_insert(now.clone()).clone();
+            let is_fresh = self.without != Some(TheArchiveIsAskedAgain);
+            ("archive".into(), if is_fresh { now.clone() } else { first })
+        }));
         logs.sort_by_key(|(_, log)| {
             merge
                 .and_then(|it| it.floor)
@@ -360,16 +293,14 @@ impl Nodes<'_> {
         let world = &*self.world;
         let on_disks =
             (world.nodes.iter()).filter_map(|node| node.disks.get(&identity)?.log.as_ref());
-        let mut all = on_disks
-            .chain(&world.mirror)
-            .chain(world.archive.iter().map(|(log, _)| log));
+        let mut all = on_disks.chain(world.archive.iter().map(|(log, _)| log));
         let found = all.find(|log| log.holds(end))?;
         Some(log(found.term, &found.text[..end.seqno.0 as usize], 0))
     }
 
     fn compare(&self, identity: usize, step: &CompareRoots) -> Vec<Option<bool>> {
         let log = self.history(identity, step.end).expect("it was offered");
-        let holds = |point: &_| Some(log.holds(*point) || !self.keeps(RootsAreCompared));
+        let holds = |point: &_| Some(log.holds(*point));
         step.points.iter().map(holds).collect()
     }
 
@@ -430,11 +361,11 @@ impl Nodes<'_> {
             endorsed: log.text.clone(),
             completeness: step.completeness,
             members,
-            mirrored: (self.world.mirror.iter())
-                .map(|log| log.text.clone())
+            uploaded: (self.world.archive.iter())
+                .filter(|(log, _)| Some(log) == self.world.late_upload.as_ref())
+                .map(|(log, _)| log.text.clone())
                 .collect(),
             is_published: false,
-            is_signed: false,
             has_opened: false,
             recorded: Unhashed(None),
             kept: Unhashed(None),
@@ -474,18 +405,12 @@ impl Nodes<'_> {
         }
     }
 
-    fn record(
-        &mut self,
-        at: usize,
-        identity: usize,
-        step: Record,
-    ) -> Result<SignatureOrDoubt, Refusal> {
+    fn record(&mut self, at: usize, identity: usize, step: Record) -> Result<(), Refusal> {
         let start = self.world.nodes[at].start;
         if step.start != Start(start) {
             return Err(refusal(Code::NoReply));
         }
         let successor = identity_in(&step.successor.certificate);
-        let (is_checked, signs) = self.judge((id(at), start), &step);
         self.world
             .successor(successor)
             .recorded
@@ -503,50 +428,9 @@ impl Nodes<'_> {
             .unwrap_or_default();
         (fence.record(step.ballot, successor)).map_err(|_| Refusal::superseded())?;
         if is_durable {
-            (disk.fence, disk.checked) = (Some(fence), is_checked.then_some(step.ballot));
+            disk.fence = Some(fence);
         }
-        Ok(signs
-            .then(|| SIGNATURES[at].clone())
-            .ok_or_else(String::new))
-    }
-
-    /// Whether the replica has no doubt of the successor itself, and whether it signs.
-    fn judge(&self, own: (ReplicaId, u64), step: &Record) -> (bool, bool) {
-        let Some(grounds) = &step.successor.grounds else {
-            return (false, false);
-        };
-        let reports = |signed: &[Signed<FencedDisk>]| -> FenceReports<Hash> {
-            let owner = |disk: &FencedDisk| ReplicaId::of(disk.members.first().expect("its own"));
-            let is_in_roster = |disk: &&FencedDisk| {
-                (grounds.rosters.iter()).any(|roster| roster.keys().is_superset(&disk.members))
-            };
-            let reports = signed.iter().map(|one| &one.statement);
-            reports
-                .filter(is_in_roster)
-                .map(|disk| (owner(disk), disk.report.clone()))
-                .collect()
-        };
-        let ids = |roster: &Roster| roster.keys().iter().map(ReplicaId::of).collect();
-        let (claims, installed) = (grounds.link.claims(), &grounds.installation.statement);
-        let case = Case {
-            successor: installed.certificate,
-            completeness: claims.completeness,
-            end: (claims.last, claims.root),
-            rosters: grounds.rosters.iter().map(ids).collect(),
-            reports: reports(&grounds.reports),
-            new_roster: ids(&grounds.new_roster),
-            minter: ReplicaId::of(&installed.minter),
-            attesters: signers(&grounds.installation.signatures),
-            restored: (installed.log.last(), claims.last),
-        };
-        let now = reports(&step.reports);
-        let doubts = succession::doubts(own, step.ballot, &now, &case);
-        let countersigns = self.keeps(EmptiedDisksCountersign)
-            && succession::may_countersign(&doubts, &signers(&step.signatures), &now, &case);
-        (
-            succession::is_checked(&doubts),
-            doubts.is_empty() || countersigns,
-        )
+        Ok(())
     }
 
     fn open(&mut self, at: usize, identity: usize) -> Result<(), Refusal> {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use kedge_recovery::{Attestation, Ending, Plan};
+use kedge_recovery::{Attestation, Ending, Kind, Plan};
 use kedge_trust::{Completeness, Seqno};
 use stateright::{Model, Property};
 
@@ -14,7 +14,6 @@ use crate::world::*;
 pub const NOTHING_LOST: &str = "no acknowledgement is lost unless the link says so";
 pub const ALL_FOUND_IS_KEPT: &str = "all that a source shows to be committed is kept";
 pub const ONE_SUCCESSOR: &str = "no identity has two published successors";
-pub const BANKS_FOLLOW: &str = "the last run opens, and every step to it is signed";
 pub const NO_DEAD_END: &str = "the runbook leads to a successor that opens";
 pub const OPENS: &str = "a successor opens";
 
@@ -33,19 +32,14 @@ pub struct Scenario {
     pub budget: Budget,
     /// What no link may lack, although it accepts a loss.
     pub must_keep: &'static str,
-    pub must_be_followed: bool,
     pub must_open: bool,
-    /// A run is killed only once the first replica, which keeps its disk, has its record.
-    pub dies_after_a_record: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Budget {
     pub payments: u8,
     pub kills: u8,
-    /// Of the second replica, at any time before the last run.
-    pub emptyings: u8,
-    /// Emptyings that come only while no command runs.
+    /// Of a replica's disk, before the last run.
     pub losses: u8,
 }
 
@@ -62,15 +56,10 @@ pub enum Action {
     Run,
     Step(usize, Step),
     Kill(usize),
-    /// The first replica leads, and commits a payment with all that serve but this one.
-    Pay {
-        without: usize,
-    },
     /// A leader has a payment acknowledged by three of five keepers, from this one on.
     PayThrough(usize),
     Empty(usize),
-    Rejoin(usize),
-    MirrorCatchesUp,
+    UploadLands,
 }
 
 impl Scenario {
@@ -85,14 +74,16 @@ impl Scenario {
         let spares = (world.replicas..world.nodes.len()).filter(|at| Some(*at) != world.removed);
         Plan {
             spares: spares.map(member).collect(),
-            mirrors: world.mirror.iter().map(|_| member(MIRROR)).collect(),
             without_archive: world.archive.is_none(),
             keepers: world.keeper_members(),
             attestation: Attestation {
                 disks_intact: false,
                 accept_loss_after: self.accepts_loss_after.map(Seqno),
             },
-            opens_without_keepers: true,
+            kind: match world.keepers.is_empty() {
+                true => Kind::LAST_RESORT,
+                false => Kind::ThroughKeepers,
+            },
             ..Plan::new(
                 KEYS[world.newest].1.clone(),
                 (0..world.replicas)
@@ -112,10 +103,9 @@ impl Scenario {
                 .ending
                 .0
         };
-        let Ending::Refused(refused) = dry_run(&plan)? else {
-            panic!("a plan for a disaster that loses nothing");
-        };
-        plan.attestation.accept_loss_after = Some(refused.loss?.last);
+        if let Ending::Refused(refused) = dry_run(&plan)? {
+            plan.attestation.accept_loss_after = Some(refused.loss?.last);
+        }
         let Ending::Previewed(preview) = dry_run(&plan)? else {
             panic!("the loss that was named is refused");
         };
@@ -156,34 +146,16 @@ impl Model for Scenario {
                     .into_iter()
                     .map(|step| Action::Step(number, step)),
             );
-            let fence = (world.nodes[0].disks.get(&0)).and_then(|disk| disk.fence.as_ref());
-            let is_recorded = fence.is_some_and(|fence| fence.record.is_some());
-            let may_die = command.is_running()
-                && (is_recorded || !self.dies_after_a_record)
-                && budget.kills > 0
-                && runs_left > 0;
+            let may_die = command.is_running() && budget.kills > 0 && runs_left > 0;
             actions.extend(may_die.then_some(Action::Kill(number)));
         }
         if budget.payments > 0 && !is_idle {
             actions.extend((0..world.keepers.len()).map(Action::PayThrough));
         }
-        let serving = world.serving();
-        let commits = |count: usize| serving.contains(&0) && count > world.replicas / 2;
-        for at in 1..world.replicas {
-            let others = serving.iter().filter(|other| **other != at).count();
-            if budget.payments > 0 && runs_left > 0 && commits(others) {
-                actions.push(Action::Pay { without: at });
-            }
-            if (budget.emptyings > 0 && runs_left > 0 && at == 1)
-                || (budget.losses > 0 && is_idle && runs_left == 1)
-            {
-                actions.push(Action::Empty(at));
-            }
-            if world.nodes[at].disks.is_empty() && commits(others) {
-                actions.push(Action::Rejoin(at));
-            }
+        if budget.losses > 0 && is_idle && runs_left == 1 {
+            actions.extend((1..world.replicas).map(Action::Empty));
         }
-        actions.extend(world.relayed.as_ref().map(|_| Action::MirrorCatchesUp));
+        actions.extend(world.late_upload.as_ref().map(|_| Action::UploadLands));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -206,31 +178,16 @@ impl Model for Scenario {
                 budget.kills -= 1;
                 next.commands[number].kill();
             }
-            Action::Pay { without } => {
-                budget.payments -= 1;
-                let mut log = world.disk(0, 0).log.clone()?;
-                log.text.push('p');
-                world.acknowledged.push(log.text.clone());
-                for at in world.serving().into_iter().filter(|at| *at != without) {
-                    world.disk(at, 0).log = Some(log.clone());
-                }
-            }
             Action::PayThrough(first) => {
                 budget.payments -= 1;
                 world.pay_through(&[0, 1, 2].map(|next| (first + next) % world.keepers.len()))?;
             }
             Action::Empty(at) => {
-                let left = if budget.emptyings > 0 {
-                    &mut budget.emptyings
-                } else {
-                    &mut budget.losses
-                };
-                *left -= 1;
+                budget.losses -= 1;
                 world.nodes[at].disks.clear();
                 world.nodes[at].start += 1;
             }
-            Action::Rejoin(at) => *world.disk(at, 0) = world.disk(0, 0).clone(),
-            Action::MirrorCatchesUp => world.mirror = world.relayed.take(),
+            Action::UploadLands => world.archive = Some((world.late_upload.clone()?, true)),
         }
         Some(next)
     }
@@ -250,16 +207,12 @@ impl Model for Scenario {
             Property::always(ALL_FOUND_IS_KEPT, |scenario: &Self, state: &State| {
                 let keeps = |one: &Identity| {
                     one.endorsed.starts_with(scenario.must_keep)
-                        && one.endorsed.starts_with(&one.mirrored)
+                        && one.endorsed.starts_with(&one.uploaded)
                 };
                 state.published(0).all(keeps)
             }),
             Property::always(ONE_SUCCESSOR, |_, state: &State| {
                 (0..=state.world.successors.len()).all(|parent| state.published(parent).count() < 2)
-            }),
-            Property::always(BANKS_FOLLOW, |scenario: &Self, state: &State| {
-                let is_over = state.commands.len() == scenario.runs.len() && state.is_idle();
-                !(scenario.must_be_followed && is_over) || state.is_followed()
             }),
             Property::always(NO_DEAD_END, |scenario: &Self, state: &State| {
                 let is_over = state.commands.len() == scenario.runs.len() && state.is_idle();
@@ -283,13 +236,6 @@ impl State {
 
     fn published(&self, parent: usize) -> impl Iterator<Item = &Identity> {
         (self.world.successors.iter()).filter(move |one| one.is_published && one.parent == parent)
-    }
-
-    fn is_followed(&self) -> bool {
-        let successor = |identity: usize| self.world.successors.get(identity.checked_sub(1)?);
-        let newest = successor(self.world.newest);
-        let mut steps = std::iter::successors(newest, |one| successor(one.parent));
-        newest.is_some_and(|one| one.has_opened) && steps.all(|one| one.is_signed)
     }
 
     fn digest(&self) -> u64 {

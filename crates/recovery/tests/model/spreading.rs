@@ -7,7 +7,7 @@ use kedge_recovery::{Action, Ending, Event, Health, Machine, Plan};
 use kedge_store::ReplicaId;
 use kedge_trust::Code;
 
-use crate::slow_searches::sound_answer;
+use crate::slow_searches::{last_resort, sound_answer};
 use crate::world::{KEYS, World, log, member, place_of};
 
 #[test]
@@ -33,7 +33,7 @@ fn a_machine_that_goes_dark_in_mid_command_is_looked_for_again_and_then_waited_f
 #[test]
 fn receipts_are_not_blamed_while_disks_that_answered_are_silent() {
     let mut world = World::of(&["a", "abc", "abc"].map(|it| Some(log(1, it, 1))), &[]);
-    let mut plan = Plan::new(KEYS[0].1.clone(), (0..3).map(member).collect(), 1);
+    let mut plan = last_resort();
     plan.choices.receipts.push(Default::default());
     let (mut machine, mut has_lost_power) = (Machine::new(plan, true), false);
     let (mut prompt, mut timers) = (VecDeque::new(), VecDeque::new());
@@ -48,7 +48,7 @@ fn receipts_are_not_blamed_while_disks_that_answered_are_silent() {
                         prompt.push_back(Event::Health(ticket.node, Health::Quiet));
                         continue;
                     }
-                    (true, 1.., _) => Err(Refusal::new(Code::Unreachable, "refused")),
+                    (true, 1..3, _) => Err(Refusal::new(Code::Unreachable, "refused")),
                     (true, _, true) => Err(Refusal::new(Code::ReceiptNotInLedger, "beyond")),
                     (_, _, false) => sound_answer(&mut world, at, &call),
                 };

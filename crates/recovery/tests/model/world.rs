@@ -7,17 +7,16 @@ use std::sync::{Arc, LazyLock};
 use kedge_books::Member;
 use kedge_protocol::Successor;
 use kedge_protocol::steps::KeptSuccessor;
-use kedge_rules::fence::{Ballot, Fence};
+use kedge_rules::fence::Fence;
 use kedge_rules::histories::SignedEnd;
 use kedge_trust::{
-    Anchor, Checkpoint, Completeness, Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, Term,
+    Anchor, Checkpoint, Completeness, Epoch, Fingerprint, KeeperList, LedgerId, Roster, Seqno,
+    ServiceKey, Term,
 };
 
 use crate::keepers::{KEEPER, KEEPER_KEYS, Keeper};
 
 pub const LEDGER: LedgerId = LedgerId([7; 16]);
-/// The place of the one mirror, after every replica's and spare's.
-pub const MIRROR: usize = 9;
 
 /// A history: a letter for each transaction, the term of its last, and how many are signed as
 /// committed.
@@ -36,7 +35,6 @@ pub struct Disk {
     /// Its process has run since it last caught up.
     pub cleared: bool,
     pub fence: Option<Fence<usize>>,
-    pub checked: Option<Ballot>,
     pub replaced_by: Option<usize>,
 }
 
@@ -66,10 +64,9 @@ pub struct Identity {
     pub endorsed: String,
     pub completeness: Completeness,
     pub members: Vec<usize>,
-    /// What the mirror had executed when this was minted.
-    pub mirrored: String,
+    /// The late upload, if the archive had it when this was minted.
+    pub uploaded: String,
     pub is_published: bool,
-    pub is_signed: bool,
     pub has_opened: bool,
     pub recorded: Unhashed<Option<Arc<Successor>>>,
     pub kept: Unhashed<Option<Arc<KeptSuccessor>>>,
@@ -80,14 +77,14 @@ pub struct World {
     /// The replicas, and then the spares.
     pub nodes: Vec<Node>,
     pub replicas: usize,
+    /// With none, they are all gone, and three empty ones run.
     pub keepers: Vec<Keeper>,
     /// Otherwise any may be too slow for each of a run's attempts.
     pub has_prompt_keepers: bool,
     /// A node among the spares' places that was a replica, and is still in the operator's file.
     pub removed: Option<usize>,
-    pub mirror: Option<Log>,
-    /// What the mirror's parent has yet to pass on.
-    pub relayed: Option<Log>,
+    /// What a replica that was taken for lost may yet upload.
+    pub late_upload: Option<Log>,
     /// With whether it can be read.
     pub archive: Option<(Log, bool)>,
     pub later_epoch: Option<LaterEpoch>,
@@ -187,21 +184,16 @@ impl World {
             _ => self.successors[identity - 1].members.clone(),
         }
     }
-
-    /// The replicas of the first identity that would still take an entry.
-    pub fn serving(&self) -> Vec<usize> {
-        let serves =
-            |disk: &Disk| disk.cleared && disk.fence.is_none() && disk.replaced_by.is_none();
-        let serves = |at: &usize| self.nodes[*at].disks.get(&0).is_some_and(serves);
-        (0..self.replicas).filter(serves).collect()
-    }
 }
 
 /// Each identity's key and certificate.
 pub static KEYS: LazyLock<Vec<(ServiceKey, Anchor)>> = LazyLock::new(|| {
     let identity = |number: u8| {
         let key = ServiceKey::from_seed([number + 1; 32]);
-        let anchor = key.anchor(LEDGER, Epoch(number.into()));
+        let (identity, epoch) = (key.public().fingerprint(), Epoch(number.into()));
+        let roster = Roster::after(None, LEDGER, identity, Vec::new());
+        let keepers = KeeperList::after(None, LEDGER, identity, Vec::new());
+        let anchor = key.anchor_with_keepers(&roster, None, Some(&keepers), epoch);
         (key, anchor)
     };
     (0..16).map(identity).collect()

@@ -9,7 +9,6 @@ use kedge_trust::merkle::Frontier;
 use kedge_trust::{Anchor, BlockHeader, Checkpoint, Seqno, TrustedRoot};
 
 use super::known::Known;
-use super::mirror_snapshot::MirrorSnapshot;
 use super::scan::{Offer, Origin, Scan};
 use super::{Cure, Fork, Search, is_before};
 use crate::Error;
@@ -17,7 +16,6 @@ use crate::history::History;
 
 pub(super) struct Chosen {
     pub tail: Tail,
-    pub snapshot: Option<MirrorSnapshot>,
     pub signed: SignedEnd,
     pub place: String,
     /// The file in which it ends.
@@ -62,20 +60,14 @@ pub(super) fn choose(
             signed,
         } = ranked.remove(best);
         let scan = &mut scans[scan];
-        let read = offer.read(scan.source, known, gap).and_then(|mut tail| {
-            let read = || MirrorSnapshot::read(scan.source, anchor, &mut tail);
-            let snapshot = offer.is_on_snapshot().then(read).transpose()?;
-            Ok((tail, snapshot))
-        });
-        match read {
-            Ok((tail, snapshot)) => {
+        match offer.read(scan.source, known, gap) {
+            Ok(tail) => {
                 let closes = tail.segments[tail.segments.len() - 1].next_head().is_some();
                 return Some(Chosen {
                     lacks_open_segment: offer.log().is_none() && closes,
                     place: scan.source.label(),
                     file: offer.file,
                     tail,
-                    snapshot,
                     signed,
                     forks,
                     ends,
@@ -96,8 +88,7 @@ fn grounded(
     gap: Option<Seqno>,
 ) -> Vec<Ranked> {
     let offers = scans.iter().flat_map(|scan| &scan.offers);
-    let joined = offers.filter(|offer| !offer.is_on_snapshot());
-    let logs = Vec::from_iter(joined.filter_map(|offer| offer.log().cloned()));
+    let logs = Vec::from_iter(offers.filter_map(|offer| offer.log().cloned()));
     let commits = Vec::from_iter(scans.iter().flat_map(|scan| scan.committed.clone()));
     let listed = scans.iter().flat_map(|scan| &scan.snapshots);
     let cuts = Vec::from_iter(listed.map(|snapshot| snapshot.seqno));
@@ -108,7 +99,7 @@ fn grounded(
             let adrift = (ground(&mut offer, (&logs, &cuts), reader, gap).err())
                 .filter(|_| is_archived)
                 .map(|cause| Error::adrift(&offer.file, offer.head(), cause));
-            if !offer.is_on_snapshot() && !is_before(gap, offer.head()) {
+            if !is_before(gap, offer.head()) {
                 if let Some(error) = adrift {
                     scan.reject(&offer, anchor, error);
                 }
@@ -116,7 +107,7 @@ fn grounded(
             }
             match last_header(&offer, reader, anchor) {
                 Ok(last) => {
-                    // Only a restore can tell whether a snapshot, a peer or a mirror makes up for it.
+                    // Only a restore can tell whether a snapshot or a peer makes up for it.
                     if let Some(error) = adrift {
                         scan.fault(error, Cure::Unneeded);
                     }
@@ -238,18 +229,9 @@ fn ground(
         _ => reader.last_segment(&Tree::committed(head)).map(drop),
     };
     let is_grounded = |head: &Head| is_before(gap, head) && follows_sealed(head).is_ok();
-    // Another mirror may hold what this one lacks, and then history need have no hole.
-    if let Origin::OnSnapshot(log) = &mut offer.origin
-        && (logs.iter()).any(|other| is_before(gap, other.head()) && log.extend_back(other))
-    {
-        offer.origin = Origin::Open(log.clone());
-    }
     let is_archived = matches!(offer.origin, Origin::Runs(_) | Origin::Unconfirmed(_));
     let log = match &mut offer.origin {
-        Origin::Open(log)
-        | Origin::Runs(log)
-        | Origin::Unconfirmed(log)
-        | Origin::OnSnapshot(log) => log,
+        Origin::Open(log) | Origin::Runs(log) | Origin::Unconfirmed(log) => log,
         Origin::Sealed(..) => return Ok(()),
     };
     let (own, mut needed) = (log.segments.len(), log.segments.len());
@@ -274,13 +256,12 @@ fn ground(
 
 fn last_header(offer: &Offer, reader: &Reader, anchor: &Anchor) -> Result<BlockHeader, Error> {
     match &offer.origin {
-        Origin::Open(log)
-        | Origin::Runs(log)
-        | Origin::Unconfirmed(log)
-        | Origin::OnSnapshot(log) => (headers(log).next_back()).map_or_else(
-            || signed_before(reader, anchor, log.head(), &offer.file),
-            Ok,
-        ),
+        Origin::Open(log) | Origin::Runs(log) | Origin::Unconfirmed(log) => {
+            (headers(log).next_back()).map_or_else(
+                || signed_before(reader, anchor, log.head(), &offer.file),
+                Ok,
+            )
+        }
         Origin::Sealed(_, last) => Ok(*last),
     }
 }

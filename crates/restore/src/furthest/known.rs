@@ -115,15 +115,6 @@ impl Known {
         })
     }
 
-    /// The open segment `name` as far as it can be read, if it goes on from what is known or ends
-    /// within that. It is yet to be checked.
-    pub fn read(&self, source: &dyn FileSource, name: &str) -> Option<OpenSegment> {
-        let (mut segment, mut rest) = self.split(source, name)?;
-        let entries = Vec::from_iter(std::iter::from_fn(|| Entry::take(&mut rest).ok()));
-        segment.extend(entries).ok()?;
-        Some(segment)
-    }
-
     /// `source`, on which a whole open segment is read only as far as it is not known.
     pub fn spare(self: &Arc<Self>, source: &Arc<dyn FileSource>) -> Arc<dyn FileSource> {
         Arc::new(Spared(source.clone(), self.clone()))

@@ -1,6 +1,6 @@
 //! Copies that a search has taken, and that then did not execute.
 //!
-//! A mirror adds a blank entry to a segment whose evidence is recorded. Every signature holds, so its
+//! Whoever can write to the archive adds a blank entry to a segment whose evidence is recorded. Every signature holds, so its
 //! log wins each search, and each recovery fails beside an honest copy.
 
 use kedge_store::{Entry, OpenSegment, Tail};

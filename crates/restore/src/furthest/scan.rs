@@ -13,9 +13,8 @@ use kedge_trust::{Anchor, BlockHeader, Checkpoint, Code, Seqno};
 
 use super::choose::{headers, signed_end};
 use super::known::Known;
-use super::mirror::Mirrored;
 use super::runs::{self, Runs};
-use super::{Cure, Fault, Unreached, is_before, joining, leftovers, unconfirmed};
+use super::{Cure, Fault, is_before, joining, leftovers, unconfirmed};
 use crate::branches::Trunk;
 use crate::history::History;
 use crate::identities::{Identity, names_on, open_names};
@@ -42,8 +41,6 @@ pub(super) enum Origin {
     Runs(Tail),
     /// The same, and then entries that may never have been committed.
     Unconfirmed(Tail),
-    /// A mirror's open segments, verified, which follow only a snapshot there. That is yet to be read.
-    OnSnapshot(Tail),
     /// Only the header in its summary is verified.
     Sealed(Box<Sealed>, BlockHeader),
 }
@@ -56,11 +53,10 @@ pub(super) struct Scan<'a> {
     /// The note and the snapshots are read before the log, which a running node only lengthens.
     pub mark: Option<HighWaterMark>,
     pub snapshots: Vec<Listed>,
-    /// A mirror's signed commit point, or the ends of an archive's rival runs.
+    /// The ends of an archive's confirmed runs, and of its rival ones.
     pub committed: Vec<Checkpoint>,
     /// How far the open segments go that lie before its log.
     pub leftovers: Vec<SignedEnd>,
-    pub is_mirror: bool,
     /// Whether an offer failed, and older names that were not listed may give another.
     pub needs_listing: bool,
     /// All of the source's segments, or those from where its log begins.
@@ -69,7 +65,7 @@ pub(super) struct Scan<'a> {
     has_log: bool,
     other_runs: Vec<UnsealedName>,
     /// The signed ends of the runs that could not be joined to their segments.
-    stranded: Vec<Checkpoint>,
+    pub stranded: Vec<Checkpoint>,
 }
 
 impl<'a> Scan<'a> {
@@ -87,30 +83,11 @@ impl<'a> Scan<'a> {
         scan
     }
 
-    /// What `mirror` adds to the sealed ledger and to the other sources' `logs`.
-    pub fn of_mirror(
-        mirror: &'a dyn FileSource,
-        trusted: (&Anchor, &Known),
-        reader: &Reader,
-        logs: (&[Tail], Option<Seqno>),
-    ) -> Self {
-        let found = Mirrored::read(mirror, trusted, reader, logs);
-        let warn = |problem: Error| Warning::new(Code::SourceUnread, problem);
-        Scan {
-            offers: found.offers,
-            warnings: found.problems.into_iter().take(1).map(warn).collect(),
-            committed: Vec::from_iter(found.committed),
-            is_mirror: true,
-            ..Scan::empty(mirror)
-        }
-    }
-
     fn empty(source: &'a dyn FileSource) -> Self {
         Scan {
             source,
             committed: Vec::new(),
             leftovers: Vec::new(),
-            is_mirror: false,
             offers: Vec::new(),
             faults: Vec::new(),
             warnings: Vec::new(),
@@ -377,30 +354,9 @@ impl<'a> Scan<'a> {
     /// Notes why an offer did not hold up. In place of a source's own segment, it offers the one before.
     pub fn reject(&mut self, offer: &Offer, anchor: &Anchor, error: Error) {
         self.needs_listing |= !self.has_all_names;
-        if !self.is_mirror {
-            self.fault(error, Cure::Reaching(offer.last()));
-        } else if offer.is_on_snapshot() {
-            self.warnings.push(Warning::new(Code::SourceUnread, error));
-        }
-        if !self.is_mirror && matches!(offer.origin, Origin::Sealed(..) | Origin::Open(_)) {
+        self.fault(error, Cure::Reaching(offer.last()));
+        if matches!(offer.origin, Origin::Sealed(..) | Origin::Open(_)) {
             self.offer_sealed(anchor, self.sealed_before(&[offer.head().first()]), None);
-        }
-    }
-
-    /// Adds what this source shows, or may hide, beyond `tail`.
-    pub fn note_unreached(&self, tail: &Tail, unreached: &mut Unreached) {
-        unreached.ends.extend(&self.stranded);
-        for Fault { error, cure } in &self.faults {
-            match error {
-                Error::CutShort { known, .. } => unreached.doubt(Cure::Reaching(*known), error),
-                _ => unreached.doubt(*cure, error),
-            }
-        }
-        let mut later = (self.other_runs.iter()).filter(|run| run.epoch > tail.head().epoch);
-        if let Some(run) = later.find(|run| Identity::of_run(self.source, run).is_none()) {
-            let file = place(self.source, run);
-            let problem = format!("{file} is damaged, and by its name is a later identity's");
-            unreached.doubt(Cure::Impossible, problem);
         }
     }
 
@@ -438,44 +394,30 @@ impl<'a> Scan<'a> {
 impl Offer {
     pub fn log(&self) -> Option<&Tail> {
         match &self.origin {
-            Origin::Open(log)
-            | Origin::Runs(log)
-            | Origin::Unconfirmed(log)
-            | Origin::OnSnapshot(log) => Some(log),
+            Origin::Open(log) | Origin::Runs(log) | Origin::Unconfirmed(log) => Some(log),
             Origin::Sealed(..) => None,
         }
     }
 
-    pub fn is_on_snapshot(&self) -> bool {
-        matches!(self.origin, Origin::OnSnapshot(_))
-    }
-
     pub fn history<'a>(&'a self, reader: &'a Reader) -> History<'a> {
         match &self.origin {
-            Origin::Open(log)
-            | Origin::Runs(log)
-            | Origin::Unconfirmed(log)
-            | Origin::OnSnapshot(log) => History::of_log(reader, log),
+            Origin::Open(log) | Origin::Runs(log) | Origin::Unconfirmed(log) => {
+                History::of_log(reader, log)
+            }
             Origin::Sealed(sealed, _) => History::of_sealed(reader, Tree::after(sealed)),
         }
     }
 
     fn last(&self) -> Seqno {
         match &self.origin {
-            Origin::Open(log)
-            | Origin::Runs(log)
-            | Origin::Unconfirmed(log)
-            | Origin::OnSnapshot(log) => log.last_seqno(),
+            Origin::Open(log) | Origin::Runs(log) | Origin::Unconfirmed(log) => log.last_seqno(),
             Origin::Sealed(sealed, _) => sealed.last(),
         }
     }
 
     pub fn head(&self) -> &Head {
         match &self.origin {
-            Origin::Open(log)
-            | Origin::Runs(log)
-            | Origin::Unconfirmed(log)
-            | Origin::OnSnapshot(log) => log.head(),
+            Origin::Open(log) | Origin::Runs(log) | Origin::Unconfirmed(log) => log.head(),
             Origin::Sealed(sealed, _) => sealed.head(),
         }
     }
@@ -489,10 +431,7 @@ impl Offer {
         gap: Option<Seqno>,
     ) -> Result<Tail, Error> {
         let (sealed, last) = match &self.origin {
-            Origin::Open(log)
-            | Origin::Runs(log)
-            | Origin::Unconfirmed(log)
-            | Origin::OnSnapshot(log) => {
+            Origin::Open(log) | Origin::Runs(log) | Origin::Unconfirmed(log) => {
                 return Ok(log.clone());
             }
             Origin::Sealed(sealed, last) => (sealed, *last),

@@ -1,12 +1,6 @@
 //! What an archive shows beyond the history that could be put together from it.
-//!
-//! Every machine is put back from an image, and the archive's next run has rotted. What can be read of
-//! the archive ends where the disks do. Taken for agreement, that records the loss of nothing.
 
-use std::cmp::Reverse;
-use std::mem::discriminant;
-
-use kedge_store::{EntryId, Index, Tail};
+use kedge_store::{Index, Tail};
 use kedge_trust::{Checkpoint, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct Unreached {
     /// The signed ends of sound runs that follow a damaged or missing one.
     pub ends: Vec<Checkpoint>,
-    /// What is wrong with the files that may hold more. Of each kind, the furthest is kept.
+    /// Only release 0.5.0 gives or reads these.
     doubts: Vec<(Cure, String)>,
 }
 
@@ -29,31 +23,13 @@ pub(super) enum Cure {
     Impossible,
 }
 
-impl Unreached {
-    /// Why the archive may hold more than a log that ends with this entry and seqno.
-    pub fn beyond(&self, last: Option<EntryId>, seqno: Seqno) -> Option<&str> {
-        let is_open = |(cure, _): &&(Cure, _)| !cure.is_met(Seqno(0), last, seqno);
-        self.doubts.iter().find(is_open).map(|(_, why)| &why[..])
-    }
-
-    pub(super) fn doubt(&mut self, cure: Cure, problem: impl ToString) {
-        self.doubts.push((cure, problem.to_string()));
-        self.doubts.sort_by_key(|(cure, _)| Reverse(*cure));
-        self.doubts.dedup_by_key(|(cure, _)| discriminant(cure));
-    }
-}
-
 impl Cure {
     pub fn is_met_by(self, tail: &Tail) -> bool {
-        self.is_met(tail.head().first(), tail.last_id(), tail.last_seqno())
-    }
-
-    fn is_met(self, open_from: Seqno, last: Option<EntryId>, end: Seqno) -> bool {
         match self {
             Cure::Unneeded => true,
-            Cure::Reaching(seqno) => end >= seqno,
-            Cure::ReachingEntry(index) => Index::after(last) > index,
-            Cure::Sealing(first) => open_from > first,
+            Cure::Reaching(seqno) => tail.last_seqno() >= seqno,
+            Cure::ReachingEntry(index) => Index::after(tail.last_id()) > index,
+            Cure::Sealing(first) => tail.head().first() > first,
             Cure::Impossible => false,
         }
     }

@@ -28,11 +28,9 @@ pub fn adopt(plan: &mut Plan, path: &Path, proposal: Proposal) -> anyhow::Result
     };
     let agrees = (approved.disks_intact || !plan.attestation.disks_intact)
         && plan.attestation.accept_loss_after.is_none_or(repeats_loss)
-        && (approved.is_without_keepers() || !plan.without_keepers)
+        && (approved.is_without_keepers() || !plan.is_last_resort())
         && (approved.without_archive || !plan.without_archive)
         && approved.supersedes.is_superset(&plan.supersedes)
-        && (plan.sites_needed.is_none() || plan.sites_needed == approved.sites_needed)
-        && (plan.placed.iter()).all(|name| approved.sites.get(name) == plan.sites.get(name))
         && plan.replicas.as_ref().is_none_or(is_onto)
         && !onto.iter().any(has_moved);
     ensure!(agrees, approve::differs(path, &proposal));

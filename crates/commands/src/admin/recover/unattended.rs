@@ -28,7 +28,7 @@ impl Recovery {
             };
             let may_have_moved =
                 [Code::StaleIdentity, Code::RecoverySuperseded].contains(&refused.refusal.code);
-            if !may_have_moved || plan.import.is_some() {
+            if !may_have_moved || plan.is_import() {
                 return Err(refused);
             }
             let newest = self.unattended_successor(&plan).await.ok_or(refused)?;

@@ -127,60 +127,32 @@ fn going_back_to_an_earlier_certificate_loses_all_that_followed_the_parting() {
 }
 
 #[test]
-fn a_mirrors_segments_are_joined_to_the_archives_and_a_bad_mirror_blocks_nothing() {
+fn a_disks_segments_are_joined_to_the_archives_and_a_bad_disk_blocks_nothing() {
     let history = history();
-    let [archive, mirror, gapped, false_one] =
-        ["archive", "a", "b", "c"].map(|it| history.path(it));
+    let [archive, sound, gapped, false_one] = ["archive", "a", "b", "c"].map(|it| history.path(it));
     let mut service = Branch::of(&history);
     service.open(50, "x", 10, 1).upload(&archive);
     let archived = service.end();
     for _ in 0..5 {
         service.open(50, "x", 130, 1);
     }
-    for folder in [&mirror, &gapped, &false_one] {
+    for folder in [&sound, &gapped, &false_one] {
         service.write_log(folder);
     }
     let first_file = service.tail.head().open_name().to_string();
     remove(gapped.join(&first_file));
     fs::write(false_one.join(&first_file), "junk").unwrap();
 
-    let with = |mirrors: &[&Path]| {
-        let search = Search {
-            mirrors: folders(mirrors),
-            ..Search::default()
-        };
-        let found = furthest_with(&folders(&[&archive]), &service.anchor, &search).unwrap();
-        found.whole(None).unwrap()
+    let with = |disks: &[&Path]| {
+        furthest(&folders(&[disks, &[&archive]].concat()), &service.anchor).unwrap()
     };
     assert_eq!(with(&[&gapped, &false_one]).signed.end, archived);
-    let found = with(&[&gapped, &false_one, &mirror]);
+    let found = with(&[&gapped, &false_one, &sound]);
     assert_eq!(
         (found.signed.end, &found.tail),
         (service.end(), &service.tail)
     );
     assert!(found.forks.is_empty());
-}
-
-#[test]
-fn a_commit_point_on_a_mirror_beats_a_deposed_leaders_later_term() {
-    let history = history();
-    let (spare, mirror) = (history.path("data"), history.path("mirror"));
-    let (mut committed, mut deposed) = (Branch::of(&history), Branch::of(&history));
-    committed.open(50, "paid", 3, 1).write_log(&mirror);
-    deposed.open(51, "never", 8, 1).write_log(&spare);
-    let signer = &committed.signer;
-    let signed = committed
-        .end()
-        .sign(&signer.key, signer.ledger, signer.epoch);
-    fs::write(mirror.join("commit"), signed).unwrap();
-
-    let search = Search {
-        mirrors: folders(&[&mirror]),
-        ..Search::default()
-    };
-    let found = furthest_with(&folders(&[&spare]), &committed.anchor, &search).unwrap();
-    assert_eq!(found.signed.end, committed.end());
-    assert_eq!(found.forks, [], "an election explains it");
 }
 
 #[test]
@@ -298,7 +270,7 @@ fn an_audit_passes_over_the_snapshots_of_a_branch_whose_loss_was_accepted() {
 #[test]
 fn what_a_search_knows_already_is_not_read_again_and_a_clone_still_shows() {
     let history = History::synth("--size 600KB --accounts 50 --snapshot-every 1000000");
-    let [archive, mirror] = ["archive", "mirror"].map(|name| history.path(name));
+    let [archive, disk] = ["archive", "disk"].map(|name| history.path(name));
     let (mut service, mut clone) = (Branch::of(&history), Branch::of(&history));
     let (mut logs, mut uploaded) = (Vec::new(), service.tail.segments[0].entries.len());
     service.upload(&archive);
@@ -312,35 +284,31 @@ fn what_a_search_knows_already_is_not_read_again_and_a_clone_still_shows() {
         logs.push(service.tail.clone());
     }
     let archived = service.end();
-    service.open(50, "last", 10, 1).write_log(&mirror);
-    let whole = fs::metadata(mirror.join(service.tail.head().open_name().to_string()));
+    service.open(50, "last", 10, 1).write_log(&disk);
+    let whole = fs::metadata(disk.join(service.tail.head().open_name().to_string()));
     let whole = whole.unwrap().len();
 
-    let search = |known: &[Tail], mirrors: &[&Path]| {
+    let search = |known: &[Tail], disks: &[&Path]| {
         let meter = Meter::default();
         let metered = |Sources { sources }| Sources {
             sources: sources.iter().map(|source| meter.on(source)).collect(),
         };
         let search = Search {
             known: known.to_vec(),
-            mirrors: metered(folders(mirrors)),
             ..Search::default()
         };
-        let found = furthest_with(&metered(folders(&[&archive])), &service.anchor, &search);
+        let sources = metered(folders(&[disks, &[&archive]].concat()));
+        let found = furthest_with(&sources, &service.anchor, &search);
         (found.unwrap().signed.end, 100 * meter.bytes() / whole)
     };
     let expect = |(end, percent), due, most| assert!(end == due && percent <= most, "{percent}%");
-    expect(search(&[], &[&mirror]), service.end(), 110);
+    expect(search(&[], &[&disk]), service.end(), 110);
     expect(search(&[service.tail.clone()], &[]), archived, 5);
-    expect(search(&logs[39..], &[&mirror]), service.end(), 8);
+    expect(search(&logs[39..], &[&disk]), service.end(), 8);
     expect(search(&logs[37..38], &[]), archived, 8);
     // Of another history, longer or shorter, nothing is taken for the archive's.
     for blocks in [3, 200] {
         (0..blocks).for_each(|_| _ = clone.open(50, "clone", 5, 1));
-        expect(
-            search(&[clone.tail.clone()], &[&mirror]),
-            service.end(),
-            320,
-        );
+        expect(search(&[clone.tail.clone()], &[&disk]), service.end(), 320);
     }
 }

@@ -63,28 +63,6 @@ fn a_search_asks_a_bucket_all_at_once_what_the_last_one_asked_and_believes_only_
 }
 
 #[test]
-fn three_mirrors_with_the_same_open_segment_cost_little_more_than_one() {
-    let history = History::synth("--size 600KB --accounts 50 --snapshot-every 1000000");
-    let [archive, mirror] = ["archive", "mirror"].map(|name| history.path(name));
-    let mut service = Branch::of(&history);
-    service.upload(&archive);
-    (0..160).for_each(|_| _ = service.open(50, "a-rather-long-name-for-an-account", 500, 1));
-    service.write_log(&mirror);
-    let open = |path: &Path| Arc::new(LocalDisk::new(path)) as Arc<dyn FileSource>;
-    let meters = [(); 3].map(|()| Meter::default());
-    let sources = meters.iter().map(|it| it.on(&open(&mirror))).collect();
-    let search = Search {
-        mirrors: Sources { sources },
-        head_start: std::time::Duration::MAX,
-        ..Search::default()
-    };
-    let found = furthest_with(&Sources::one(open(&archive)), &service.anchor, &search);
-    assert_eq!(found.unwrap().signed.end, service.end());
-    let [first, second, third] = meters.map(|meter| meter.bytes());
-    assert!(second + third < first / 10, "{first}, {second}, {third}");
-}
-
-#[test]
 fn a_run_or_a_sealed_segment_that_lands_in_mid_recovery_is_read_only_where_it_is_new() {
     let history = History::synth("--size 200KB --accounts 50 --snapshot-every 25000");
     let (archive, mut service) = (history.path("archive"), Branch::of(&history));

@@ -8,7 +8,7 @@ use kedge_books::{Change, Member, Plan, Proposal, Threshold};
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{LogEnd, Mint, Open};
 use kedge_protocol::{CallRoll, Request as _, Roll};
-use kedge_protocol::{Minted, RecoveryStep, Successor};
+use kedge_protocol::{Minted, RecoveryStep};
 use kedge_restore::Finished;
 use kedge_rules::admission::OperatorsView;
 use kedge_rules::approvals::{self, Subject};
@@ -173,26 +173,6 @@ impl Replica {
         Some(engine.core.directory.load().threshold())
     }
 
-    /// Whether this replica may put its name to `successor`. One that it has recorded before was
-    /// judged then, by the plan of its own attempt.
-    pub(crate) fn may_sign_for(&self, identity: &Fingerprint, successor: &Successor) -> bool {
-        let (state, proposal) = (self.host.durable_state.get(), self.approved(identity));
-        let recorded = (state.fences.get(identity)).and_then(|fence| fence.record.as_ref());
-        let was_judged = |(ballot, earlier): &(_, Successor)| {
-            earlier == successor && state.checked.get(identity) == Some(ballot)
-        };
-        let (Some(Plan::Recovery(plan)), Some(grounds)) =
-            (proposal.map(|one| one.plan), &successor.grounds)
-        else {
-            return true;
-        };
-        approvals::is_as_planned(
-            &plan,
-            &successor.replicas,
-            grounds.link.claims().completeness,
-        ) || recorded.is_some_and(was_judged)
-    }
-
     /// Checks `step` against the recovered ledger's own rule, and gives what its opening keeps of the
     /// approval.
     pub(crate) fn approval_for(
@@ -241,7 +221,7 @@ impl Replica {
         // A rerun goes through the keepers that its plan has brought in.
         let adds_nothing = (step.changes.is_empty() || step.changes.iter().cloned().eq(keepers))
             && !step.replace_keys
-            && (&step.sites, step.sites_needed) == (&plan.placements(), plan.sites_needed);
+            && step.sites == plan.placements();
         let leaves_keepers = !step.changes.is_empty();
         if !adds_nothing
             || (leaves_keepers && !plan.is_without_keepers())

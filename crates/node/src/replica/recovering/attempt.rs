@@ -135,7 +135,6 @@ impl Attempt {
             }
             replica.release();
             let mut report = replica.disk_report(&anchor);
-            report.signed = replica.sign_report(identity, ballot, &report);
             report.lineage = (replica.host.durable_state.get().lineages.get(&identity)).cloned();
             Ok(report)
         });

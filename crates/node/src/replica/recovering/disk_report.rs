@@ -7,11 +7,10 @@ use kedge_local::Summary;
 use kedge_protocol::steps::{DiskDetails, Outlook, Settings};
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::{intact_log, own_log, signed_end};
-use kedge_rules::clearance::{Candidacy, Clearance};
+use kedge_rules::clearance::Clearance;
 use kedge_rules::discard;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::histories::SignedEnd;
-use kedge_rules::marks::Pledge;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, EntryId, Membership, ReplicaId, Tail};
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Term};
@@ -69,7 +68,7 @@ impl Replica {
             members: Vec::new(),
             replicas: Vec::new(),
             voted: vote.map_or(Term(0), |(_, vote)| vote.term),
-            token_holder: None,
+            token_holder: Default::default(),
             fence: durable_state.fences.get(&identity).cloned(),
             replaced_by: durable_state.opened.filter(|_| trouble.is_some()),
             threshold: (self.known_operators().map(|view| view.threshold))
@@ -95,7 +94,7 @@ impl Replica {
                 .claims
                 .highest(&identity, self.known_directory().as_deref()),
             trouble,
-            signed: None,
+            signed: Default::default(),
             lineage: None,
             details: None,
         };
@@ -118,7 +117,6 @@ impl Replica {
             is_import: self.import.lock().is_some(),
             is_own: durable_state.opened == Some(identity),
             marked: self.host.marks.committed(&identity).filter(|_| is_suspect),
-            time_floor: None,
             links: self.known_links(),
             former_archive: kedge_history::former_archive(&*self.host.setup.disk),
             ..DiskDetails::default()
@@ -127,8 +125,6 @@ impl Replica {
             report.details = Some(details);
             return report;
         }
-        // Read before the log, which may be growing.
-        let pledge = self.host.pledged.under(&identity);
         let loaded = self.ledger.loaded(&identity);
         let summary = match &loaded {
             Some(open) => Ok(open.summary()),
@@ -140,16 +136,6 @@ impl Replica {
         match summary {
             Ok(summary) => {
                 let (log, members, replicas) = self.describe(&identity, &summary);
-                let is_broken = pledge.last > log.last.unwrap_or(Pledge::NONE.last);
-                details.broken_pledge = (is_suspect && is_broken).then_some(pledge);
-                // Release 0.3.0 noted no holder. If a later vote has replaced the one for that leader,
-                // the holder is then no known replica.
-                let is_leaders =
-                    |vote: &Candidacy| summary.last.is_some_and(|last| last.term == vote.term);
-                let leader = vote.map(|(_, vote)| vote).filter(is_leaders);
-                let inferred = leader.map_or(ReplicaId(0), |vote| vote.replica);
-                report.token_holder = (vote.and(durable_state.planned_stop))
-                    .map(|run| self.host.marks.token_holder(run).unwrap_or(inferred));
                 (report.log_summary, report.root) = (Some(log), summary.root);
                 (report.members, report.replicas) = (members, replicas);
                 if let Some((open, applied)) = loaded.zip(summary.directory.as_deref()) {

@@ -1,6 +1,5 @@
 //! Minting and installing a new identity on a restored state.
 
-use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
@@ -133,7 +132,6 @@ fn uninherited(old: &Directory, own: &[Change]) -> impl Iterator<Item = Change> 
         amount: None,
     });
     let defaults = [
-        Change::SitesNeeded(1),
         Change::BanksFollow(BanksFollow::default()),
         Change::ForgetIdsAfter(None),
     ];
@@ -143,7 +141,7 @@ fn uninherited(old: &Directory, own: &[Change]) -> impl Iterator<Item = Change> 
         .chain(defaults.into_iter().filter(alters))
 }
 
-/// Ends `changes` with the replicas' sites, and with a `sites_needed` that they and the spares can meet.
+/// Ends `changes` with the replicas' sites, and removes the spares that are lost.
 fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
     let imported = step.replace_keys.then(|| changed(old, changes));
     let old = imported.as_ref().unwrap_or(old);
@@ -172,14 +170,8 @@ fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
     changes.extend(dismissed.iter().map(|spare| Change::RemoveSpare {
         name: spare.name.clone(),
     }));
-    let site = |one: &Member| match step.sites.get(&one.name) {
-        Some(site) => site.clone(),
-        None => old.site_of(&one.name).to_owned(),
-    };
-    let kept = spares.iter().filter(|spare| !dismissed.contains(spare));
-    let sites = BTreeSet::from_iter(step.replicas.iter().chain(kept).map(site)).len() as u32;
-    let needed = step.sites_needed.unwrap_or(old.sites_needed()).min(sites);
-    changes.extend((needed != old.sites_needed()).then_some(Change::SitesNeeded(needed)));
+    // An earlier release's ledger would refuse to have nodes in fewer sites than it needed.
+    changes.extend((old.sites_needed() > 1).then_some(Change::SitesNeeded(1)));
 }
 
 /// The changes that give the seats to `replicas`, and keep every other listed node as a spare.

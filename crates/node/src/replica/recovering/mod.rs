@@ -11,7 +11,6 @@ pub(super) mod prefetch;
 mod rehearsal;
 pub(super) mod search;
 pub(super) mod shared_archive;
-pub(super) mod signing;
 pub(super) mod sources;
 mod staging;
 pub(super) mod steps;

@@ -1,5 +1,4 @@
-//! Shows before the fence whether a history can be restored, and what it lacks. It writes only the
-//! segments that mirrors alone have.
+//! Shows before the fence whether a history can be restored, and what it lacks. It writes nothing.
 
 use std::sync::Arc;
 
@@ -7,22 +6,22 @@ use kedge_books::Directory;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Gap, Outlook, Rehearse, Rehearsed, Settings};
 use kedge_restore::{
-    Error, Lacking, Options, Refuted, Sources, check_unbroken, last_gap, last_gap_after,
-    missing_history, restore,
+    Error, Options, Refuted, Sources, check_unbroken, last_gap, last_gap_after, missing_history,
+    restore,
 };
-use kedge_store::{SegmentName, Tail, write_atomic};
+use kedge_store::Tail;
 use kedge_trust::{Anchor, Code};
 
 use super::choices::unusable_snapshot;
 use super::disk_report::foreseen;
 use super::search::beginning;
-use crate::replica::{Replica, serving::files};
+use crate::replica::Replica;
 
 impl Replica {
     /// Restores a log as a recovery would, for its directory and the operator's receipts. Blocks.
     ///
     /// A disk that has served is looked at too. A replica gets a new disk, and serves at once. The
-    /// others are lost before it has fetched their history, which only a mirror then has.
+    /// others are lost before it has fetched their history, which may then be nowhere.
     pub(crate) fn rehearse(&self, step: Rehearse) -> Result<Rehearsed, Refusal> {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
         let sources = self.near_and(step.sources.as_deref().unwrap_or_default());
@@ -34,67 +33,21 @@ impl Replica {
         let log = (log.filter(|log| log.last_id() >= step.log.last()))
             .ok_or_else(|| Refusal::catching_up("this disk holds less than was looked at"))?;
         let loaded = self.loaded_rehearsal(&anchor, &step);
-        let rehearse = || {
-            std::thread::scope(|scope| {
-                let looking = scope.spawn(|| missing_history(&sources, log.head()));
-                let restore = || self.rehearse_from(&sources, (&anchor, Tail::clone(&log)), &step);
-                let (rehearsed, is_longer) =
-                    loaded.clone().map_or_else(restore, |it| Ok((it, false)))?;
-                let hole = looking.join().expect("a listing does not panic");
-                let restores = matches!(rehearsed.outlook, Some(Ok(_)));
-                Ok(Rehearsed {
-                    hole: if is_longer {
-                        rehearsed.hole
-                    } else {
-                        hole.filter(|_| restores)
-                    },
-                    ..rehearsed
-                })
+        std::thread::scope(|scope| {
+            let looking = scope.spawn(|| missing_history(&sources, log.head()));
+            let restore = || self.rehearse_from(&sources, (&anchor, Tail::clone(&log)), &step);
+            let (rehearsed, is_longer) = loaded.map_or_else(restore, |it| Ok((it, false)))?;
+            let hole = looking.join().expect("a listing does not panic");
+            let restores = matches!(rehearsed.outlook, Some(Ok(_)));
+            Ok(Rehearsed {
+                hole: if is_longer {
+                    rehearsed.hole
+                } else {
+                    hole.filter(|_| restores)
+                },
+                ..rehearsed
             })
-        };
-        let Some((mirrors, parent)) = step.mirrors.as_ref().filter(|(all, _)| !all.is_empty())
-        else {
-            return rehearse();
-        };
-        // A run does not read again what its dry run found sound.
-        let subject = loaded
-            .is_some()
-            .then(|| (log.head().clone(), mirrors.clone()));
-        if subject.is_some()
-            && *self.searches.read_through.lock() == subject
-            && let whole @ Ok(Rehearsed { hole: None, .. }) = rehearse()
-        {
-            return whole;
-        }
-        let [hurried, patient] = [false, true].map(|is_patient| {
-            let open = |it| files::of_mirror(&self.host, it, &self.stopping, is_patient);
-            Vec::from_iter(mirrors.iter().map(open))
-        });
-        let find = || Lacking::find(&sources, (&anchor, &log), &hurried);
-        let (rehearsed, lacking) = std::thread::scope(|scope| {
-            let finding = scope.spawn(find);
-            (rehearse(), finding.join().expect("a check does not panic"))
-        });
-        let parent = parent.as_ref().map(|it| Anchor::from_pem(it.as_bytes()));
-        let parent = parent.transpose()?;
-        let keep = |name: SegmentName, bytes: &[u8]| {
-            let _no_sweep_meanwhile = self.searches.handed_in.lock();
-            write_atomic(&*self.host.setup.disk, &name.to_string(), bytes)
-        };
-        let fill = |lacking: Result<Lacking, _>| {
-            let ledger = (&anchor, &*log, parent.as_ref());
-            (lacking.and_then(|it| it.fill(&sources, ledger, &patient, keep)))
-                .inspect_err(|why| tracing::warn!("could not take segments from a mirror: {why}"))
-                .unwrap_or(false)
-        };
-        let is_sound = lacking.as_ref().is_ok_and(Lacking::is_nothing);
-        *self.searches.read_through.lock() = subject.filter(|_| is_sound);
-        if !fill(lacking) {
-            return rehearsed;
-        }
-        // What a gap kept from being proved may be lacking too.
-        fill(find());
-        rehearse()
+        })
     }
 
     /// The answer from the state in memory, if this replica has served it and a recovery would use it.
@@ -107,6 +60,7 @@ impl Replica {
             settings: report.settings?,
             hole: None,
             replicas: report.replicas,
+            keeper_lists: report.lineage.map(|it| it.keeper_lists).unwrap_or_default(),
         })
     }
 
@@ -174,6 +128,7 @@ impl Replica {
                         .then(|| missing_history(sources, log.head()))
                         .flatten(),
                     replicas: directory.replicas().cloned().collect(),
+                    keeper_lists: directory.lineage().keeper_lists().to_vec(),
                 }
             }
             Err(error) => {
@@ -183,6 +138,7 @@ impl Replica {
                     outlook: Some(Err(Gap { first, last })),
                     hole: None,
                     replicas: Vec::new(),
+                    keeper_lists: Vec::new(),
                 }
             }
         };

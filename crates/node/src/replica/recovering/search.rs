@@ -1,8 +1,8 @@
-//! A replica's search for the furthest history, when too few disks count. It writes nothing.
+//! A replica's search for the furthest history, in the last resort or a drill. It writes nothing.
 //!
-//! What it finds may be nobody's own log: the archive's runs, say, and a mirror's entries after
+//! What it finds may be nobody's own log: the archive's runs, say, and a keeper's entries after
 //! them. So it is kept in memory, and the other new replicas fetch it from here. They thereby agree
-//! on the parts that nothing signs, whatever a mirror tells each of them.
+//! on the parts that nothing signs, whatever a source tells each of them.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use kedge_protocol::steps::{CompareRoots, Cost, FetchFound, Found, Search, Searc
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_reader::Meter;
 use kedge_restore::{
-    Backup, Disputed, Expected, Furthest, MirrorSnapshot, ReadAhead, Refuted, Sources, Unread,
-    furthest_with, holds, left_behind, verify_blocks,
+    Backup, Disputed, Expected, Furthest, ReadAhead, Refuted, Sources, Unread, furthest_with,
+    holds, left_behind, verify_blocks,
 };
 use kedge_store::{Conflict, Entry, FileSource, Head, LostLogs, ReplicaId, SegmentName, Tail};
 use kedge_tasks::offload;
@@ -30,16 +30,12 @@ const KEPT: usize = 3;
 const MOST_REFUTED: usize = 8;
 /// A part of a history ends with the entry that takes it past this.
 const PART_BYTES: usize = 8 << 20;
-/// The best mirror is read alone for this long, so that the others need send only their ends.
-const MIRROR_HEAD_START: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Searches {
     /// The newest first, each with its signed end.
     found: Mutex<VecDeque<(Checkpoint, Arc<Tail>)>>,
-    /// The mirror's snapshot on which the last such history rests.
-    snapshot: Mutex<Option<Arc<MirrorSnapshot>>>,
     /// The machines of the operator's last search.
     readers: Mutex<BTreeSet<Fingerprint>>,
     /// What the last search of the archive asked it, if there was one.
@@ -48,8 +44,6 @@ pub(crate) struct Searches {
     pub rehearsed: Mutex<Option<(Head, Arc<Directory>)>>,
     /// The last history of those found that a rehearsal has executed, by its [`beginning`].
     pub executed: Mutex<Option<Hash>>,
-    /// The last log of its own whose older segments it has read for rot, and the mirrors that could mend them.
-    pub read_through: Mutex<Option<(Head, Vec<Member>)>>,
     /// Those that did not execute.
     refuted: Mutex<Vec<Refuted>>,
     /// The holder that the last dry run named.
@@ -63,8 +57,8 @@ pub(crate) struct Searches {
 
 type PartOfFile = (SegmentName, Vec<u8>);
 
-/// The disks to search in place of this one's alone, and the mirrors.
-type Merged = Option<(Vec<Arc<dyn FileSource>>, Sources)>;
+/// The disks to search in place of this one's alone.
+type Merged = Vec<Arc<dyn FileSource>>;
 
 impl Searches {
     pub fn may_read(&self, key: &Fingerprint) -> bool {
@@ -75,19 +69,6 @@ impl Searches {
         self.expected.lock().is_some()
     }
 
-    /// A mirror's snapshot that a restore of what was found may need.
-    pub fn snapshot(&self) -> Option<Arc<dyn FileSource>> {
-        self.snapshot.lock().clone().map(|it| it as _)
-    }
-
-    /// What other machines may read of this one's, which has `disk`.
-    pub fn shared(&self, disk: Arc<dyn FileSource>) -> Arc<dyn FileSource> {
-        match self.snapshot.lock().clone() {
-            Some(snapshot) => snapshot.beside(disk),
-            None => disk,
-        }
-    }
-
     pub fn forget(&self) {
         self.expected.lock().take();
         self.forget_rehearsals();
@@ -96,14 +77,12 @@ impl Searches {
         self.handed_in.lock().take();
         self.forget_fetched();
         self.found.lock().clear();
-        self.snapshot.lock().take();
         self.readers.lock().clear();
     }
 
     pub fn forget_rehearsals(&self) {
         self.rehearsed.lock().take();
         self.executed.lock().take();
-        self.read_through.lock().take();
     }
 
     pub fn forget_fetched(&self) {
@@ -172,18 +151,11 @@ impl Replica {
             true => self.offered(),
             false => files::of_peer(&self.host, node, &self.stopping),
         };
-        let merge = step.merge.as_ref()?;
-
-        let is_patient = step.terms.as_ref().is_some_and(|it| it.is_patient);
-        let of_mirror = |(place, mirror): (usize, &Member)| {
-            files::of_mirror(&self.host, mirror, &self.stopping, is_patient && place == 0)
-        };
-        let sources = merge.mirrors.iter().enumerate().map(of_mirror).collect();
-        Some((merge.disks.iter().map(open).collect(), Sources { sources }))
+        (step.merge.iter().flat_map(|it| &it.disks).map(open)).collect()
     }
 
     /// Blocks.
-    pub(crate) fn search(&self, step: Search, merged: Merged) -> Result<Searched, Refusal> {
+    pub(crate) fn search(&self, step: Search, mut disks: Merged) -> Result<Searched, Refusal> {
         let (anchor, disk) = (Anchor::from_pem(step.anchor.as_bytes())?, self.offered());
         let (began, meter) = (Instant::now(), Meter::default());
         let archive = (self.host.setup.archive.as_ref()).filter(|_| step.reads_archive);
@@ -197,20 +169,17 @@ impl Replica {
         let watch = Meter::default();
         let archive = archive.map(|archive| watch.on(&archive));
         let identity = anchor.fingerprint();
-        let (mut disks, mut mirrors) = merged.unwrap_or_default();
         let others = disks.iter_mut().filter(|one| one.label() != disk.label());
-        (others.chain(&mut mirrors.sources)).for_each(|other| *other = meter.on(other));
+        others.for_each(|other| *other = meter.on(other));
         if !step.skips_disk && disks.iter().all(|one| one.label() != disk.label()) {
             disks.push(disk.clone());
         }
         let machines = Vec::from_iter(step.merge.iter().flat_map(|it| it.disks.clone()));
         let wanted = kedge_restore::Search {
-            mirrors,
-            head_start: MIRROR_HEAD_START,
             floor: step.merge.and_then(|merge| merge.floor),
             supersedes: step.supersedes,
             gap: step.gap,
-            only_descendants: step.terms.as_ref().is_some_and(|it| it.has_disks),
+            only_descendants: step.terms.as_ref().is_some_and(|it| it.only_descendants),
             known: self.verified_logs(&anchor),
             own_disk: Some(disk.clone()),
             refuted: self.searches.refuted.lock().clone(),
@@ -329,16 +298,10 @@ impl Replica {
 
     fn keep_found(&self, identity: &Fingerprint, found: Furthest) -> Found {
         // The same end may have been found with a start that cannot be restored, or beyond a hole.
-        let (head, is_on_snapshot) = (found.tail.head(), found.snapshot.is_some());
-        let is_spent = |(end, log): &(_, Arc<Tail>)| {
-            *end == found.signed.end
-                && log.head() != head
-                && (is_on_snapshot || head.first() < log.head().first())
-        };
+        let first = found.tail.head().first();
+        let is_spent =
+            |(end, log): &(_, Arc<Tail>)| *end == found.signed.end && first < log.head().first();
         self.searches.found.lock().retain(|it| !is_spent(it));
-        if let Some(snapshot) = found.snapshot {
-            *self.searches.snapshot.lock() = Some(snapshot);
-        }
         let log = self.searches.keep(found.signed.end, found.tail);
         let (mut summary, members, replicas) = self.describe(identity, &Summary::from(&*log));
         summary.counts = false;
@@ -438,12 +401,7 @@ impl Replica {
 
     fn near(&self) -> Sources {
         let own = [self.offered()].into_iter();
-        let others = self
-            .searches
-            .snapshot()
-            .into_iter()
-            .chain(self.host.archive_source());
-        let sources = own.chain(others).collect();
+        let sources = own.chain(self.host.archive_source()).collect();
         Sources { sources }
     }
 }

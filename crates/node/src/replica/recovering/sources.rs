@@ -98,9 +98,7 @@ impl Replica {
             own: [disk].into_iter().chain(import).collect(),
             archive: host.archive_source(),
             archive_reader: self.shared_archive(&step.sources, &job.cancelled),
-            peers: (peers.map(|peer| files::of_peer(host, peer, &job.cancelled)))
-                .chain(self.searches.snapshot())
-                .collect(),
+            peers: (peers.map(|peer| files::of_peer(host, peer, &job.cancelled))).collect(),
             needs_peer: false,
             restored: Arc::new(restored.into()),
             keep_on: host.setup.disk.clone(),

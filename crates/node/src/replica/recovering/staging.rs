@@ -57,7 +57,6 @@ impl Replica {
         let sources = |cancelled: &CancellationToken| {
             let peers = peers.iter().filter(|it| it.key != self.host.setup.key);
             let peers = peers.map(|peer| files::of_peer(&self.host, peer, cancelled));
-            let peers = self.searches.snapshot().into_iter().chain(peers);
             let archive = self.shared_archive(relays, cancelled);
             match has_archive {
                 true => archive.into_iter().chain(peers).collect(),

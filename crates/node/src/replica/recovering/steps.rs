@@ -12,8 +12,8 @@ use kedge_history::Coverage;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{
     AskLacking, AwaitArchive, AwaitLineage, AwaitOpen, CompareRoots, Deliver, EndDrill, Lacking,
-    ListArchive, Look, Open, Prefetch, Reach, Record, Rehearse, Search, SignatureOrDoubt, Stage,
-    TryChoices, Vitals, Watch, WatchStaging,
+    ListArchive, Look, Open, Prefetch, Reach, Record, Rehearse, Search, Stage, TryChoices, Vitals,
+    Watch, WatchStaging,
 };
 use kedge_protocol::{RecoveryStep, Reply, Request, Successor};
 use kedge_rules::clearance::Clearance;
@@ -269,23 +269,14 @@ impl Replica {
         Ok(replied.map(|reply| reply.unwrap_or(Err(gone))).boxed())
     }
 
-    /// Records the successor whether or not it can be signed, so that no doubt stalls a recovery.
-    fn record(&self, identity: Fingerprint, step: Record) -> Result<SignatureOrDoubt, Refusal> {
+    fn record(&self, identity: Fingerprint, step: Record) -> Result<(), Refusal> {
         if step.start != self.host.start {
             return Err(interrupted(&self.host));
-        }
-        let judgement = self.sign_succession(identity, &step);
-        if let (Err(doubt), Some(_)) = (&judgement.signature, &step.successor.grounds) {
-            tracing::info!("recording a successor without signing for it: {doubt}");
         }
         self.host.durable_state.update(|durable_state| {
             durable_state.check_current(&identity)?;
             let fence = durable_state.fences.entry(identity).or_default();
-            fence.record(step.ballot, step.successor)?;
-            if judgement.was_checked {
-                durable_state.checked.insert(identity, step.ballot);
-            }
-            Ok(judgement.signature)
+            Ok(fence.record(step.ballot, step.successor)?)
         })?
     }
 }

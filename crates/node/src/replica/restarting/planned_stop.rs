@@ -141,7 +141,6 @@ pub async fn leave(engine: &Engine) -> Option<()> {
         leader.name
     );
     offload(move || {
-        host.marks.note_token(token.run, token.vote.replica).ok()?;
         host.setup.vault.put_planned_stop(Some(token.run)).ok()?;
         host.durable_state
             .update(|state| state.planned_stop = Some(token.run))

@@ -176,7 +176,7 @@ impl Replica {
     }
 
     fn send_file(&self, reader: FileReader, call: FileCall) -> Work {
-        let source = self.searches.shared(self.offered());
+        let source = self.offered();
         match call {
             FileCall::Replay(_) => done(AskReplay::reply(Ok(self.replay.status()))),
             FileCall::Tally(call) => done(self.replay.read_tally(call)),
@@ -189,7 +189,7 @@ impl Replica {
     #[cfg(feature = "faults")]
     pub fn answer_in_place(&self, caller: Fingerprint, call: FileCall) -> Reply {
         let reader = (self.file_reader(caller)).ok_or_else(|| self.stranger(&caller))?;
-        files::answer(reader, &*self.searches.shared(self.offered()), call)
+        files::answer(reader, &*self.offered(), call)
     }
 
     fn hear_of_loss(

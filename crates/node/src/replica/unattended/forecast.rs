@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_peer::Network;
-use kedge_recovery::{Plan, Unattended, foresee_unattended};
+use kedge_recovery::{Kind, Plan, Unattended, foresee_unattended};
 use kedge_rules::keepers::unattended::FEWEST_SEATS;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -52,7 +52,7 @@ impl Replica {
         Some(Plan {
             spares: directory.spares().cloned().collect(),
             keepers: keepers.iter().map(Member::from).collect(),
-            unattended: Some(Unattended {
+            kind: Kind::Unattended(Unattended {
                 runner: self.host.id,
                 silences: Vec::new(),
                 looks: Vec::new(),

@@ -11,7 +11,7 @@ use kedge_peer::Network;
 use kedge_protocol::Connections;
 use kedge_protocol::keeper::Silent;
 use kedge_protocol::steps::{Contact, KeeperReport};
-use kedge_recovery::{Plan, Unattended, recover_unattended};
+use kedge_recovery::{Kind, Plan, Unattended, recover_unattended};
 use kedge_rules::keepers::unattended::{FEWEST_SEATS, RUN_PATIENCE, backoff};
 use kedge_store::ReplicaId;
 use kedge_trust::Anchor;
@@ -50,7 +50,7 @@ impl Replica {
             if self.lasting.lock().open_since.is_none() && !self.host.is_fenced(&identity) {
                 self.look_for_recovery(Duration::ZERO).await;
             }
-            let mut looks = plan.unattended.iter().flat_map(|it| &it.looks);
+            let mut looks = plan.unattended().into_iter().flat_map(|it| &it.looks);
             if let Err(why) = self.check_not_ended(&identity, looks.any(|it| it.record.is_some())) {
                 self.note_failure(&why.message);
                 continue;
@@ -149,7 +149,7 @@ impl Replica {
             keepers: BTreeSet::from_iter(look.keepers.clone())
                 .into_iter()
                 .collect(),
-            unattended: Some(Unattended {
+            kind: Kind::Unattended(Unattended {
                 runner: self.host.id,
                 silences: silences.cloned().collect(),
                 looks: reports.iter().map(|it| it.look.clone()).collect(),

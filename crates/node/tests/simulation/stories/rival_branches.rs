@@ -45,7 +45,7 @@ impl World {
     /// A first run is killed after a step that `seed` picks, if any.
     fn recover_beside_rivals(&mut self, seed: u64, flags: impl Fn(&mut Plan)) {
         let refusal = self
-            .recover(|plan| plan.without_keepers = true)
+            .recover(|plan| plan.kind = kedge_recovery::Kind::LAST_RESORT)
             .unwrap_err();
         assert!(refusal.message.contains("rival histories"), "{refusal}");
         if let Some(step) = [Fence, Choose, Mint, Record, Publish].get(seed as usize % 6) {

@@ -145,7 +145,7 @@ fn recover_beside_a_removed_replica(seed: u64, wait: Duration) -> Result<(), Cod
     }
 
     let plan = world.operator.plan();
-    match plan.without_keepers {
+    match plan.is_last_resort() {
         true => world.recover_with_loss(plan).map(drop)?,
         false => world.recover(|_| {}).map(drop).map_err(|why| why.code)?,
     }

@@ -33,7 +33,7 @@ use rand::{Rng, SeedableRng};
 pub use machine::Machine;
 pub use network::Net;
 pub use node::Node;
-pub use operator::{Ending, Operator, Run};
+pub use operator::{Ending, Operator, Run, kind};
 pub use policy::{approved, approvers, plan_of, signed};
 pub use process::{Outcome, Process, Task};
 

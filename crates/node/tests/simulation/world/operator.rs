@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_recovery::{self as recovery, Choices, Milestone, Plan, Publication, Refused};
+use kedge_recovery::{self as recovery, Choices, Kind, Milestone, Plan, Publication, Refused};
 use kedge_restore::Report;
 use kedge_trust::{Anchor, Code, Fingerprint};
 use parking_lot::Mutex;
@@ -36,6 +36,13 @@ pub struct Operator {
     commands: Vec<Command>,
     /// Whether a command may have fenced an identity that no command has replaced since.
     is_unfinished: bool,
+}
+
+pub fn kind(is_last_resort: bool) -> Kind {
+    match is_last_resort {
+        true => Kind::LAST_RESORT,
+        false => Kind::ThroughKeepers,
+    }
 }
 
 /// Names one run of the recover command.
@@ -93,7 +100,7 @@ impl Operator {
                 Ok(())
             }),
             keepers: self.keepers.clone(),
-            without_keepers: self.takes_the_last_resort,
+            kind: kind(self.takes_the_last_resort),
             without_archive: !self.has_archive,
             succession,
             ..Plan::new(anchor, contacts, self.random.random())

@@ -83,7 +83,7 @@ impl Machine {
         choice: &Choice,
         is_fenced: bool,
     ) -> Result<(), Refused> {
-        let kept = choice.kept.as_ref().filter(|_| choice.adopts.is_none());
+        let kept = choice.kept().filter(|_| choice.adopts.is_none());
         let Some((kept, last)) = kept.and_then(|kept| Some((kept, kept.choice.loss_after?))) else {
             return Ok(());
         };

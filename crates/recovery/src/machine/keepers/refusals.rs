@@ -126,24 +126,32 @@ impl Machine {
         Refusal::new(Code::TooFewKeepers, message)
     }
 
-    /// Refuses a history from files whose directory names keepers that nobody has asked.
-    pub(in crate::machine) fn check_no_keeper_is_unfiled(&self) -> Result<(), Refusal> {
-        let roles = self.outlook().into_iter().flat_map(|it| &it.roles);
-        let unfiled = Vec::from_iter(roles.filter_map(|(key, role)| match role {
-            Principal::Keeper(name) if self.plan.keeper(&ReplicaId::of(key)).is_none() => {
-                Some(format!("{name} (key {key})"))
-            }
-            _ => None,
-        }));
-        if unfiled.is_empty() || self.plan.without_keepers || !self.heeds_keepers() {
-            return Ok(());
-        }
-        let message = format!(
-            "the ledger names the keepers {}, and operator.toml does not. Add their [[keepers]] \
-             tables, and nothing is lost. If they are gone for good, {LAST_RESORT}",
-            unfiled.join(", ")
-        );
-        Err(Refusal::new(Code::TooFewKeepers, message))
+    /// Nothing that answers shows a list of the identity's keepers.
+    pub(super) fn no_keepers(&self) -> Refusal {
+        let outlooks =
+            (self.rounds.looks.answers.values()).filter_map(|it| it.details()?.outlook.as_ref());
+        let roles = Vec::from_iter(outlooks.flat_map(|it| it.roles.values()));
+        let message = if roles.iter().any(|it| matches!(it, Principal::Keeper(_))) {
+            format!(
+                "the ledger names keepers, and none of them answers with it. Nothing was changed.\n\
+                 Put their disks back, and nothing is lost. Otherwise {LAST_RESORT}"
+            )
+        } else {
+            let (found, or_else) = match roles.is_empty() {
+                true => (
+                    "nothing that answers shows that the service has keepers",
+                    "If it has, see that they run and that operator.toml has their [[keepers]] \
+                     tables, and nothing is lost. If it has none, and its",
+                ),
+                false => ("the service has no keepers", "If its"),
+            };
+            format!(
+                "{found}, and this release opens none without. Nothing was changed.\n{or_else} replicas \
+                 still have their disks, run them and this command with release 0.5.0, and add keepers \
+                 there: that loses nothing, and halts no bank. Otherwise {LAST_RESORT}"
+            )
+        };
+        Refusal::new(Code::TooFewKeepers, message)
     }
 
     /// Most keepers are restored from one night's images, and agree with each other. A replica has the
@@ -199,14 +207,6 @@ impl Machine {
             );
             Err(Refusal::new(Code::TooFewKeepers, message))
         })
-    }
-
-    /// The keepers would refuse such an opening, but only behind the fence.
-    pub(in crate::machine) fn check_sites_are_left_alone(&self) -> Result<(), Refusal> {
-        let message = "with keepers, sites_needed is 1; leave out --sites-needed";
-        (self.plan.sites_needed.is_none_or(|needed| needed == 1))
-            .then_some(())
-            .ok_or_else(|| Refusal::new(Code::BadSettings, message))
     }
 
     pub(super) fn check_floor_is_kept(&self, kept: &Kept, is_fenced: bool) -> Result<(), Refusal> {

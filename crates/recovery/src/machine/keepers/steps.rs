@@ -34,7 +34,7 @@ impl Machine {
             approval: self.plan.approval.clone(),
             silences: (self
                 .plan
-                .unattended
+                .unattended()
                 .iter()
                 .flat_map(|it| it.silences.clone()))
             .collect(),
@@ -114,15 +114,15 @@ impl Machine {
         let kept = concluding
             .fenced
             .choice
-            .kept
-            .clone()
+            .kept()
+            .cloned()
             .expect("keepers were asked");
         let round = &self.rounds.keeper_records;
         let answers = round.answers.values().map(|it| it.answer.clone());
         if kept.choice.is_final(answers)
             && let Some(lineage) = self.signed_by_keepers(&kept, successor)
         {
-            return Ok(self.begin_delivery(concluding, Some(lineage)));
+            return self.begin_publication(concluding, Some(lineage));
         }
         if round
             .refused(Obstacle::Outbid)

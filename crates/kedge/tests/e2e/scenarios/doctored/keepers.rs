@@ -132,7 +132,7 @@ impl Intruder {
             completeness,
             replicas: self.seats(),
             sites: Default::default(),
-            sites_needed: None,
+            sites_needed: Default::default(),
             changes,
             replace_keys: self.imports,
             lineages: Vec::new(),
@@ -143,7 +143,7 @@ impl Intruder {
             ballot: BALLOT,
             minted: minted.clone(),
             minter: member(&replicas[0]),
-            time_floor: None,
+            time_floor: Default::default(),
         };
         let signatures = replicas
             .iter()

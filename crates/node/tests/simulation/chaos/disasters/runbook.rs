@@ -111,7 +111,7 @@ impl Disasters {
         let mut plan = self.world.operator.plan();
         self.world.operator.recall(&mut plan);
         command.office.fill_in(&mut plan);
-        plan.without_keepers = command.is_last_resort;
+        plan.kind = crate::world::kind(command.is_last_resort);
         (plan.attestation, plan.replicas) = (command.attestation, command.onto.clone());
         if let Some(approved) = command.approved.clone() {
             plan.adopt(approved);
