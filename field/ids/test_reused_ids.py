@@ -6,7 +6,7 @@ import pytest
 
 from rigs.clocks import clocks_off_by
 from rigs.holds import HOUR, add_payee, answer, decide, hold, pay, payment, statuses
-from rigs.service import LONG, expect, known_issue, require, within
+from rigs.service import LONG, expect, require, within
 
 DAY = 86_400_000
 
@@ -80,7 +80,6 @@ def test_an_id_is_free_only_once_no_held_return_names_it(site):
     expect(told == ["settled"], "the first return of the new payment to settle", told)
 
 
-@known_issue("a channel's resend does not know that a held return had barred an id")
 def test_a_resend_beside_a_held_return_gets_its_first_results(site):
     service = forgotten_beside_its_held_return(site)
     request = {"channel": "one", "sequence": 1, "payments": [payment("X", 7), payment("Y", 7)]}

@@ -5,7 +5,7 @@
 //!
 //! Invariant: every id that is used after `floor`, up to `end`, is here.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use kedge_trust::Seqno;
 
 use crate::id_check::IdUse;
@@ -26,6 +26,9 @@ pub(super) struct RecentIds {
     /// How far the look-up has seen that was joined last.
     joined: Seqno,
     end: Seqno,
+    /// The ids that an open hold kept from channels' requests, each with its request's first seqno.
+    /// No leaf shows that, and the hold may end before the request is sent again.
+    barred: HashSet<(IdKey, Seqno)>,
 }
 
 impl RecentIds {
@@ -71,6 +74,17 @@ impl RecentIds {
     #[inline]
     pub fn since_lookup(&self, key: &IdKey) -> Option<IdUse> {
         self.get(key).filter(|used| used.placed.seqno > self.joined)
+    }
+
+    pub fn note_barred(&mut self, key: IdKey, request: Seqno) {
+        if self.barred.len() >= GENERATION {
+            self.barred.clear();
+        }
+        self.barred.insert((key, request));
+    }
+
+    pub fn was_barred(&self, key: IdKey, request: Seqno) -> bool {
+        self.barred.contains(&(key, request))
     }
 
     #[inline]

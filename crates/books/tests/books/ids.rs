@@ -267,3 +267,84 @@ fn every_way_to_a_state_agrees_on_random_requests_and_no_id_is_used_twice() {
         assert_eq!(digests, [leader.executor.digest(); 3], "seed {seed}");
     }
 }
+
+/// Sends `request` as if the id "x" were forgotten.
+fn ask_without_x(leader: &mut Leader, request: &Request) -> Reply {
+    let (mut lookup, forgotten) = (request.lookup(), cancel("x").lookup().claims[0].key);
+    lookup.through = leader.executor.committed().seqno();
+    for claim in lookup.claims.iter_mut().filter(|it| it.key != forgotten) {
+        let mut leaves = leader.blocks.iter().flat_map(Block::leaves);
+        let used = leaves.find(|leaf| IdEntry::in_leaf(leaf).any(|id| id.key() == claim.key));
+        used.into_iter().for_each(|leaf| claim.found(leaf));
+    }
+    leader.ask(request.clone().looked_up(Arc::new(lookup)))
+}
+
+#[test]
+fn a_resend_gets_its_first_results_though_a_hold_had_barred_a_forgotten_id() {
+    let held = |payment| Payment {
+        hold: Some(Hold {
+            ms: 3_600_000,
+            decider: Some("north".into()),
+        }),
+        ..payment
+    };
+    let back = held(Payment {
+        id: Some("back".parse().unwrap()),
+        returns: Some(Box::new(PaymentName {
+            bank: "north".into(),
+            id: "x".parse().unwrap(),
+        })),
+        ..payment("s1", "n1", 5)
+    });
+    for case in 0..16 {
+        let [is_return, is_atomic, has_ended, has_new_leader] =
+            [1, 2, 4, 8].map(|it| case & it > 0);
+        let mut leader = small(Format::V4);
+        let (bank, id) = if is_return {
+            ask(&mut leader, send(&[named("x", 5)]));
+            let batch = Batch::on("south", None, [back.borrowed()].into_iter());
+            ask(&mut leader, Request::Payments(batch.unwrap()));
+            ("south", "back")
+        } else {
+            ask(&mut leader, send(&[held(named("x", 5))]));
+            ("north", "x")
+        };
+        let payments = [held(named("x", 5)), named("y", 7)];
+        let (turn, payments) = (Some(("gw", 1)), payments.iter().map(Payment::borrowed));
+        let request = Request::Payments(match is_atomic {
+            true => Batch::atomic("north", turn, payments).unwrap(),
+            false => Batch::on("north", turn, payments).unwrap(),
+        });
+        let mut first = fates(&ask_without_x(&mut leader, &request));
+        assert_eq!(first[0], CONFLICT, "case {case}");
+        if has_ended {
+            let release = Decision {
+                bank: bank.into(),
+                id: id.parse().unwrap(),
+                confirm: false,
+                was_settled: false,
+            };
+            let ended = ask(
+                &mut leader,
+                Request::decisions("north", vec![release], false).unwrap(),
+            );
+            assert!(matches!(ended[..], [Fate::New(_)]), "case {case}");
+        }
+        if has_new_leader {
+            leader.executor = leader.follower();
+        }
+        let again = ask_without_x(&mut leader, &request);
+        if has_ended && has_new_leader {
+            assert!(
+                matches!(again, Reply::Forgotten(_)),
+                "case {case}: {again:?}"
+            );
+            continue;
+        }
+        if !is_atomic {
+            first[1] = repeated(first[1]);
+        }
+        assert_eq!(fates(&again), first, "case {case}");
+    }
+}

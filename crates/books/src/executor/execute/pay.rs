@@ -172,6 +172,11 @@ impl Draft<'_> {
                 Some(Atomic::Judged(_)) => None,
             };
             if let Some(fate) = answer {
+                if let (Some(own), true) = (claims.own, origin.has_channel())
+                    && self.barred_since(&claims, time).is_some()
+                {
+                    self.recent.note_barred(own.key, first);
+                }
                 fates.push(told(fate));
                 continue;
             }
@@ -264,8 +269,12 @@ impl Draft<'_> {
         let mut leaves = leaves.peekable();
         let members = Vec::from_iter(members);
         let seqnos = last.first..Seqno(last.first.0 + last.outcomes.len() as u64);
+        let was_barred = |claims: &PaymentClaims<'_>| {
+            (claims.own).is_some_and(|own| self.recent.was_barred(own.key, last.first))
+                || (self.barred_since(claims, last.time)).is_some_and(|since| since < last.first)
+        };
         let (mut unclaimed, mut old_ids) = (last.outcomes.len(), 0);
-        for (_, claims) in &members {
+        for (_, claims) in members.iter().filter(|(_, claims)| !was_barred(claims)) {
             match claims.own.map(|claim| (claim, self.use_of(claim))) {
                 Some((_, Some(used))) if !seqnos.contains(&used.placed.seqno) => {}
                 Some((claim, None)) if claim.is_too_old || claim.date.is_none() => old_ids += 1,
@@ -277,6 +286,9 @@ impl Draft<'_> {
             let Some(claim) = claims.own else {
                 return leaves.next().map(Fate::New);
             };
+            if was_barred(&claims) {
+                return Some(Fate::Refused(Reason::IdConflict));
+            }
             // An unused id was refused for its date or its group, or else it has been forgotten. The
             // leaves that no other member has tell which, if the same holds for all such ids.
             let Some(used) = self.use_of(claim) else {
@@ -298,7 +310,9 @@ impl Draft<'_> {
             self.judge(&claims)
                 .filter(|_| unclaimed == 0 || used.placed.seqno < seqnos.end)
         });
-        fates.collect()
+        // Some member stopped the group. If none shows that now, its first result is forgotten.
+        let has_cause = |fate: &Fate| *fate != Fate::Refused(Reason::GroupFailed);
+        (fates.collect::<Option<Vec<_>>>()).filter(|fates| fates.iter().any(has_cause))
     }
 
     fn cancel(&mut self, cancel: &Cancel, bank: BankNumber) -> Result<Reply, Reply> {
@@ -341,26 +355,34 @@ impl Draft<'_> {
     fn judge(&self, claims: &PaymentClaims<'_>) -> Option<Fate> {
         let own = claims.own?;
         let fate = own.judge(self.use_of(own), self.time().unwrap_or_default());
-        // A return is held, and its original's id is forgotten. If that id were used again, the new
-        // payment would pass for returned.
-        if fate.is_none() && self.books.open_hold(&own.key.to(IdRole::Return)).is_some() {
-            return Some(Fate::Refused(Reason::IdConflict));
-        }
-        let Some(ending) = claims.ending else {
-            return fate;
-        };
-        match fate {
-            Some(Fate::Repeated(first)) => {
+        match (fate, claims.ending) {
+            (Some(Fate::Repeated(first)), Some(ending)) => {
                 let ending = self.use_of(ending).map(|used| used.placed);
                 let ending = ending.filter(|ending| ending.seqno > first.seqno);
                 Some(Fate::Repeated(ending.unwrap_or(first)))
             }
-            // A hold that has waited for days may outlast the memory of its id.
-            None if self.books.open_hold(&own.key).is_some() => {
-                Some(Fate::Refused(Reason::IdConflict))
-            }
+            (None, _) => (self.bar(claims)).map(|_| Fate::Refused(Reason::IdConflict)),
             _ => fate,
         }
+    }
+
+    /// The seqno of an open hold that keeps a forgotten id in use.
+    ///
+    /// It may be a return of that id's payment: if the id were used again, the new payment would pass
+    /// for returned. Or it has waited for days, and outlasted the memory of its own id.
+    #[inline]
+    fn bar(&self, claims: &PaymentClaims<'_>) -> Option<Seqno> {
+        let key = claims.own?.key;
+        let held = (self.books.open_hold(&key.to(IdRole::Return)))
+            .or_else(|| claims.ending.and_then(|_| self.books.open_hold(&key)));
+        held.map(|hold| hold.seqno)
+    }
+
+    /// The same, if nothing else stands against the id at that time.
+    fn barred_since(&self, claims: &PaymentClaims<'_>, time: Option<Time>) -> Option<Seqno> {
+        let own = claims.own?;
+        (self.bar(claims))
+            .filter(|_| (own.judge(self.use_of(own), time.unwrap_or_default())).is_none())
     }
 
     /// Where the next leaf will stand.
