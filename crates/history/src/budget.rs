@@ -58,6 +58,10 @@ pub fn note_payments() {
     BUDGET.lock().busy_until = Instant::now() + BUSY_FOR;
 }
 
+pub(crate) fn is_busy() -> bool {
+    Instant::now() < BUDGET.lock().busy_until
+}
+
 /// On a background thread, pays for the work since the last call. Call it every few milliseconds,
 /// with no lock held.
 pub fn give_way() {

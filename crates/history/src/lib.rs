@@ -3,12 +3,14 @@
 //! Both read sealed segments through `kedge-ledger`, and so believe only what hashes to the
 //! committed root. All calls block.
 
+mod bandwidth;
 pub mod budget;
 mod index;
 mod maintenance;
 mod seqnos;
 mod view;
 
+pub use bandwidth::Purpose;
 pub use index::{AccountIndex, FILE_CHANNELS, Shape, Sought, compared};
 pub use kedge_reader::Error;
 pub use maintenance::{

@@ -73,6 +73,8 @@ pub struct Settings {
     pub disk_budget: Option<u64>,
     /// Whether the disk counted for this identity when the engine started.
     pub counts: bool,
+    /// Whether it counted for this identity, or for the last one that it saw open.
+    pub is_intact: bool,
     /// Whether the ledger has had no recovery, so that a disk which counts has seen all of it.
     pub is_first_epoch: bool,
     /// For a keeper: it writes nothing to the archive, and takes no peer's word for what is there.

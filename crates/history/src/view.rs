@@ -38,6 +38,7 @@ pub use vetted::Vetted;
 
 pub use self::impatient::Impatient;
 use crate::Error;
+use crate::bandwidth::{Bandwidth, Purpose};
 
 const TRACES_KEPT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// Several seconds' worth under any load.
@@ -74,6 +75,7 @@ struct Files {
     impatient_reader: RwLock<Reader>,
     chain: Chain,
     vetted: Vetted,
+    bandwidth: Bandwidth,
     /// The times of the sealed transactions that searches have lately met.
     times: Mutex<LruCache<Seqno, Option<Time>>>,
     /// The checkpoints that views have lately given.
@@ -113,6 +115,7 @@ impl History {
             archive,
             chain,
             vetted,
+            bandwidth: Bandwidth::default(),
             times: Mutex::new(LruCache::new(TIMES_KEPT)),
             roots: Mutex::new(LruCache::new(ROOTS_KEPT)),
             traces: Mutex::new(LruCache::new(TRACES_KEPT)),
@@ -273,6 +276,18 @@ impl History {
             .clone()
         };
         self.reader().sources().skip(1).map(in_haste).collect()
+    }
+
+    /// The same files, read with what the links have to spare.
+    pub fn spare(&self, source: Arc<dyn FileSource>, purpose: Purpose) -> Arc<dyn FileSource> {
+        match std::ptr::addr_eq(Arc::as_ptr(&source), Arc::as_ptr(self.disk())) {
+            true => source,
+            false => self.bandwidth().spare(source, purpose),
+        }
+    }
+
+    pub(crate) fn bandwidth(&self) -> &Bandwidth {
+        &self.files.bandwidth
     }
 
     pub fn disk(&self) -> &Arc<dyn Disk> {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
 use kedge_books::{IdKey, IdRunRoot};
-use kedge_history::History;
+use kedge_history::{History, Purpose};
 use kedge_store::ids::{SealedIds, TOP_LEVEL, lists_in};
 use kedge_trust::Seqno;
 use parking_lot::RwLock;
@@ -74,6 +74,14 @@ impl View {
 
     pub fn files(&self) -> Files {
         files_of(&self.history)
+    }
+
+    /// The same for the upkeep, which takes what the links have to spare.
+    pub fn spare_files(&self) -> Files {
+        let Files { disk, others } = self.files();
+        let spare = |source| self.history.spare(source, Purpose::Fetch);
+        let others = others.into_iter().map(spare).collect();
+        Files { disk, others }
     }
 
     /// The seqno after which some run has yet to be written for the first time, or to have its root

@@ -67,7 +67,7 @@ impl Ids {
             } else {
                 view.stored_to()
             };
-            let step = move || (upkeep.step(&view.files(), &view.sealed, now), upkeep);
+            let step = move || (upkeep.step(&view.spare_files(), &view.sealed, now), upkeep);
             (has_worked, upkeep) = in_background(step).await;
             *self.0.problem.lock() = upkeep.problem().map(String::from);
             self.0.view.send_modify(|shown| {

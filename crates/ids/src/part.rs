@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use kedge_store::ids::{Buckets, IdPrint};
-use kedge_store::{Result, write_atomic};
+use kedge_store::{Result, ThrottledDisk, write_atomic};
 use kedge_trust::Hash;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -200,7 +200,8 @@ impl Part {
 
     /// Writes it to this disk, from memory or from another source.
     pub fn store(&self, files: &Files) -> Result<()> {
-        write_atomic(&*files.disk, &self.name, &self.or_lost(self.file(files))?)?;
+        let disk = ThrottledDisk(files.disk.clone());
+        write_atomic(&disk, &self.name, &self.or_lost(self.file(files))?)?;
         *self.place.lock() = Place::Disk;
         Ok(())
     }

@@ -44,7 +44,7 @@ pub use excerpt::Excerpt;
 pub use freed::FREED;
 pub use meter::Meter;
 pub use names::segment_names;
-pub use prefetch::{Window, Windows, prefetch, read_all, sources_are_in_memory};
+pub use prefetch::{Window, Windows, is_all_in_memory, prefetch, read_all, sources_are_in_memory};
 pub use reader::{Fault, Reader};
 pub use segment::ProvenSegment;
 pub use spread::{Spread, Turns};

@@ -19,6 +19,11 @@ pub fn sources_are_in_memory() {
     IS_ALL_IN_MEMORY.store(true, Relaxed);
 }
 
+/// Whether [`sources_are_in_memory`] has been said.
+pub fn is_all_in_memory() -> bool {
+    IS_ALL_IN_MEMORY.load(Relaxed)
+}
+
 /// How far reading may run ahead of its consumer.
 #[derive(Clone, Copy, Debug)]
 pub struct Window {

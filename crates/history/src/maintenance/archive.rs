@@ -8,7 +8,7 @@ use kedge_trust::Seqno;
 
 use super::backlog::{Backlog, Batch, Wanted};
 use super::census::Census;
-use super::check::{Found, examine_own};
+use super::check::{Found, examine, examine_own};
 use super::footing::Footing;
 use super::recognise::GuardedArchive;
 use super::scrub::{self, Scrub};
@@ -16,7 +16,7 @@ use super::snapshots::Snapshots;
 use super::state::{Recognition, State};
 use super::{Pace, Worker};
 use crate::seqnos::Seqnos;
-use crate::{Error, History};
+use crate::{Error, History, Purpose};
 
 const BATCH: Batch = Batch {
     segments: 64,
@@ -67,6 +67,7 @@ impl Worker for ArchiveWorker {
         let is_ready = {
             let mut state = self.archive.state();
             let is_ready = state.disk.work.is_listed
+                && state.unproved_note.is_none()
                 && state.peers.is_some()
                 && state.archive().recognition == Recognition::Recognised;
             state.archive().work.is_scrubbing &= is_ready;
@@ -142,7 +143,12 @@ impl ArchiveWorker {
         }
         let archive = self.archive.clone();
         let weight = |wanted: &Wanted| wanted.segment.length();
-        let examine = |wanted: &Wanted| archive.examine(history, wanted);
+        let purpose = match job {
+            Job::Doubted | Job::Drop => Purpose::Fetch,
+            _ => Purpose::Check,
+        };
+        let source = history.spare(archive.archive.clone(), purpose);
+        let examine = |wanted: &Wanted| examine(history, wanted, source.clone());
         let mut done = Vec::new();
         prefetch(&batch, WINDOW, weight, examine, |results| {
             for (wanted, found) in batch.iter().zip(results) {

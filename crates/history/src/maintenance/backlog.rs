@@ -18,6 +18,10 @@ use crate::{Error, History};
 const EVIDENCE_LAG: usize = 16;
 const FIRST_WAIT: Duration = Duration::from_millis(500);
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
+/// A step's work counts only once it ends, and more urgent jobs wait for that. So when little of a
+/// link is left, it takes on only what it can do in this time, or so many bytes.
+const STEP_TIME: Duration = Duration::from_secs(5);
+const SHORT_STEP_BYTES: u64 = 128 << 20;
 
 /// A segment to work on.
 pub(crate) struct Wanted {
@@ -59,6 +63,8 @@ pub(super) struct Backlog {
     /// The waits before further tries, once one has been made.
     waits: Option<ExponentialBackoff>,
     retry_at: Option<Duration>,
+    /// When the last batch was taken, and its size.
+    last_batch: (Duration, u64),
 }
 
 impl Backlog {
@@ -87,16 +93,19 @@ impl Backlog {
         }
         self.read_ahead(batch.segments + EVIDENCE_LAG);
         let (mut taken, mut bytes) = (Vec::new(), 0);
+        let (then, size) = self.last_batch;
+        let feasible = (size as f64 * STEP_TIME.div_duration_f64(now.saturating_sub(then))) as u64;
         let mut own_part = wanted.count().div_ceil(parts as u64);
         while taken.len() < batch.segments
             && (parts == 1 || own_part > 0)
-            && bytes < batch.bytes
+            && bytes < batch.bytes.min(feasible.max(SHORT_STEP_BYTES))
             && let Some(segment) = self.ahead.pop_front_if(|next| is_wanted(next))
         {
             bytes += segment.length();
             own_part = own_part.saturating_sub(segment.last().0 - segment.start().seqno().0);
             taken.push(segment);
         }
+        self.last_batch = (now, bytes);
         Some(with_evidence(history, reader, taken, &self.ahead))
     }
 

@@ -16,7 +16,7 @@ use kedge_trust::{BlockHeader, Chain, Evidence, Hash, Seqno};
 
 use super::backlog::Wanted;
 use crate::budget::give_way_to_all;
-use crate::{Error, History};
+use crate::{Error, History, Purpose};
 
 /// Where a copy goes wrong, and how.
 type Fault = (Seqno, String);
@@ -62,7 +62,8 @@ pub(super) fn fetch(
 ) -> Result<Bytes, Error> {
     let reader = history.reader().over(sources);
     reader.first_good(wanted.segment.name(), |copy| {
-        read_checked(history, wanted, copy)
+        let source = history.spare(copy.source.clone(), Purpose::Check);
+        read_checked(history, wanted, &SegmentCopy { source, ..*copy })
     })
 }
 

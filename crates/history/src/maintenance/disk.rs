@@ -79,6 +79,9 @@ impl Worker for DiskWorker {
         }
         self.maintenance.state.lock().take_doubts(history);
         let reader = self.reader(history, now);
+        if let Some(pace) = self.maintenance.prove_note(history, &reader, now) {
+            return pace;
+        }
         let pace = (self.check_doubted(history, &reader, now))
             .or_else(|| self.obtain(history, &reader, now))
             .or_else(|| self.salvage.step(&self.maintenance, history, now))

@@ -3,6 +3,7 @@
 //! Nothing is ever deleted from an archive, so snapshots go there sparingly: each identity's first,
 //! and one whenever the ledger has grown by a quarter. Their number grows with its logarithm.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use kedge_trust::{Evidence, Hash, leaf};
 
 use super::inventory::ArchivedSnapshot;
 use super::recognise::{GuardedArchive, cause};
-use crate::{Error, History};
+use crate::{Error, History, Purpose};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -39,7 +40,7 @@ impl Snapshots {
             return;
         }
         let failure = self
-            .check(archive, now)
+            .check(archive, history, now)
             .and_then(|()| self.renew(archive, history))
             .err();
         if failure.is_some() {
@@ -49,25 +50,24 @@ impl Snapshots {
     }
 
     /// Takes back this replica's word for its last upload, unless that is still there.
-    fn check(&mut self, archive: &GuardedArchive, now: Duration) -> Result<(), Error> {
+    fn check(
+        &mut self,
+        archive: &GuardedArchive,
+        history: &History,
+        now: Duration,
+    ) -> Result<(), Error> {
         let own = archive.state().inventory.archive.snapshot;
         let Some(own) = own.filter(|_| self.is_doubted || now >= self.next_look) else {
             self.is_doubted = false;
             return Ok(());
         };
-        let name = snapshot::name(own.seqno);
-        let bytes = archive.read(&name, LONGEST_FILE)?;
-        let bytes = bytes.filter(|bytes| Hash::sha256(bytes) == own.file);
-        let file = bytes.and_then(|bytes| SnapshotFile::decode(&name, bytes).ok());
-        let source: &dyn FileSource = &*archive.archive;
+        let source = history.spare(archive.archive.clone(), Purpose::Check);
         let has_pieces = |file: SnapshotFile| {
-            let outline = file.packing.read_outline(&[source]);
-            let pieces = outline.map(|outline| Vec::from_iter(file.packing.files(&outline)));
-            pieces
-                .and_then(|pieces| for_each(archive, &pieces, |piece| piece.read(source).map(drop)))
+            pieces_of(archive, &file)
+                .and_then(|all| for_each(archive, &all, |piece| piece.read(&*source).map(drop)))
                 .is_ok()
         };
-        if !file.is_some_and(|file| !self.is_doubted || has_pieces(file)) {
+        if !file_of(archive, own)?.is_some_and(|file| !self.is_doubted || has_pieces(file)) {
             archive.state().inventory.archive.snapshot = None;
         }
         (self.is_doubted, self.next_look) = (false, now + LOOK_INTERVAL);
@@ -118,6 +118,22 @@ impl Snapshots {
     }
 }
 
+/// The file of an earlier upload, if it is still there.
+fn file_of(
+    archive: &GuardedArchive,
+    held: ArchivedSnapshot,
+) -> Result<Option<SnapshotFile>, Error> {
+    let name = snapshot::name(held.seqno);
+    let bytes = archive.read(&name, LONGEST_FILE)?;
+    let bytes = bytes.filter(|bytes| Hash::sha256(bytes) == held.file);
+    Ok(bytes.and_then(|bytes| SnapshotFile::decode(&name, bytes).ok()))
+}
+
+fn pieces_of(archive: &GuardedArchive, file: &SnapshotFile) -> kedge_store::Result<Vec<PieceFile>> {
+    let outline = file.packing.read_outline(&[&*archive.archive])?;
+    Ok(file.packing.files(&outline).collect())
+}
+
 /// Stores the pieces that the archive has no good copy of, then the file. Gives the file's hash.
 fn upload(archive: &GuardedArchive, history: &History, evidence: &Evidence) -> Result<Hash, Error> {
     let name = snapshot::name(evidence.seqno);
@@ -135,12 +151,23 @@ fn upload(archive: &GuardedArchive, history: &History, evidence: &Evidence) -> R
         .packing
         .read_outline(&sources)
         .map_err(|error| unusable(&error))?;
+    // Most pieces never change. Those of its last upload were verified then, and are scrubbed daily.
+    let last = archive.state().inventory.archive.snapshot;
+    let last = last.map_or(Ok(None), |last| file_of(archive, last))?;
+    let verified = last.and_then(|last| pieces_of(archive, &last).ok());
+    let verified = HashSet::<_>::from_iter(verified.unwrap_or_default());
+    let [reads, writes] = [Purpose::Fetch, Purpose::Upload]
+        .map(|purpose| history.bandwidth().lane(&*archive.archive, purpose));
     let upload_piece = |piece: &PieceFile| {
-        if has_piece(archive, piece)? {
+        let is_there = archive.read(&piece.name(), 0)?.is_some();
+        if is_there
+            && (verified.contains(piece)
+                || reads.carry(piece.size(), || has_piece(archive, piece))?)
+        {
             return Ok(());
         }
         let bytes = piece.read(sources[0]).map_err(|error| unusable(&error))?;
-        archive.put_confirmed(&piece.name(), bytes)
+        writes.carry(piece.size(), || archive.put_confirmed(&piece.name(), bytes))
     };
     for batch in Vec::from_iter(file.packing.files(&outline)).chunks(BATCH) {
         if archive.maintenance.disk.is_released() {

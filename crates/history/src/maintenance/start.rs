@@ -1,12 +1,18 @@
 //! Reads the note at a start, and believes as much of it as a few reads bear out.
 
-use kedge_store::{Archive, FileSource, read_note};
-use kedge_trust::Seqno;
+use std::time::Duration;
 
-use super::inventory::{Arrival, Inventory, NOTE};
+use kedge_reader::Reader;
+use kedge_store::{Archive, FileSource, read_note};
+use kedge_trust::{Hash, Seqno};
+
+use super::inventory::{Arrival, DiskInventory, Inventory, NOTE};
 use super::state::State;
-use super::{Maintenance, Settings, former};
+use super::{Maintenance, Pace, Settings, former};
 use crate::History;
+
+/// The sources have this long after the start to prove a note. Then all is verified again.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Maintenance {
     pub(super) fn start(&self, history: &History) {
@@ -18,7 +24,7 @@ impl Maintenance {
             .inspect_err(|error| tracing::warn!("all history will be verified again: {error}"));
         let note = note.ok().flatten().filter(|note| note.owner == fresh.owner);
         let is_newcomer = note.is_none() && !(settings.counts && settings.is_first_epoch);
-        let inventory = recall(history, note, fresh, settings);
+        let (inventory, unproved_note) = recall(history, note, fresh, settings);
         if !history.chain().is_drill() {
             let former = former::former_archive(&**history.disk());
             if let Some(archive) = history.archive() {
@@ -38,47 +44,87 @@ impl Maintenance {
             archive.was_used = was_used;
         }
         (state.inventory, state.has_started) = (inventory, true);
+        state.unproved_note = unproved_note;
         state.learn_from_peers();
+    }
+
+    /// Asks the archive and the peers about a note that this disk could not prove, if there is one.
+    ///
+    /// A replica returns through a snapshot, so its disk has a gap after the note's tree. If it went
+    /// by the disk alone, it would verify all history again.
+    pub(super) fn prove_note(
+        &self,
+        history: &History,
+        reader: &Reader,
+        now: Duration,
+    ) -> Option<Pace> {
+        let tree = self.state.lock().unproved_note.as_ref()?.tree;
+        let is_ours = has_tree(history, reader, tree);
+        if is_ours.is_none() && now < PROOF_TIMEOUT {
+            return Some(Pace::Idle);
+        }
+        let mut state = self.state.lock();
+        if let Some(note) = state.unproved_note.take().filter(|_| is_ours == Some(true)) {
+            state.inventory.add(note);
+            state.disk.work.is_listed = false;
+        }
+        Some(Pace::Hurry)
     }
 }
 
+impl Inventory {
+    /// Adds what an earlier note says of the same history.
+    fn add(&mut self, Self { disk, archive, .. }: Self) {
+        self.disk = DiskInventory {
+            verified: disk.verified | &self.disk.verified,
+            bytes: disk.bytes + self.disk.bytes,
+            first_file: disk.first_file.or(self.disk.first_file.take()),
+            scrub: disk.scrub,
+        };
+        let own = &mut self.archive;
+        if (&archive.place, archive.generation()) == (&own.place, own.generation()) {
+            own.archived |= &archive.archived;
+            own.leaned_on |= &archive.leaned_on;
+            (own.snapshot, own.scrub) = (own.snapshot.or(archive.snapshot), archive.scrub);
+        }
+    }
+}
+
+/// Whether `history` passed through that tree at a cut. `None` if `reader` cannot tell.
+fn has_tree(history: &History, reader: &Reader, (size, root): (Seqno, Hash)) -> Option<bool> {
+    let top = history.sealed_top();
+    let tree = reader.tree_at(&top, size.min(top.seqno())).ok()?;
+    Some((tree.seqno(), tree.frontier().root()) == (size, root))
+}
+
+/// The inventory to begin with, and the part of `note` that waits for its proof.
 fn recall(
     history: &History,
     note: Option<Inventory>,
     mut inventory: Inventory,
     settings: Settings,
-) -> Inventory {
+) -> (Inventory, Option<Inventory>) {
     let (disk, top) = (history.disk(), history.sealed_top());
-    let local = history.reader().over(vec![disk.clone()]);
     inventory.tree = (top.seqno(), top.frontier().root());
-    let mut arrival = Arrival::Whole;
-    if let Some(note) = note {
-        let (size, root) = note.tree;
-        let tree = (size <= top.seqno())
-            .then(|| local.tree_at(&top, size).ok())
-            .flatten();
-        let is_same =
-            tree.is_some_and(|tree| (tree.seqno(), tree.frontier().root()) == (size, root));
-        let has_files = note
-            .disk
-            .first_file
-            .iter()
-            .all(|name| disk.length(name).is_ok());
-        arrival = note.arrival;
-        if note.archive.place == inventory.archive.place {
-            match is_same {
-                true => inventory.archive = note.archive,
-                false => inventory.archive.known = note.archive.known,
-            }
-        }
-        if is_same && has_files && settings.counts {
-            inventory.disk = note.disk;
-        }
-    }
-    inventory.arrival = if settings.counts {
-        arrival
-    } else {
-        Arrival::Emptied
+    inventory.arrival = match settings.counts {
+        true => note.as_ref().map_or(Arrival::Whole, |note| note.arrival),
+        false => Arrival::Emptied,
     };
-    inventory
+    let Some(mut note) = note else {
+        return (inventory, None);
+    };
+    let has_files = (note.disk.first_file.iter()).all(|name| disk.length(name).is_ok());
+    if !has_files || !settings.is_intact {
+        note.disk = DiskInventory::default();
+    }
+    if note.archive.place == inventory.archive.place {
+        inventory.archive.known = note.archive.known.clone();
+    }
+    let local = history.reader().over(vec![disk.clone()]);
+    match has_tree(history, &local, note.tree) {
+        Some(true) => inventory.add(note),
+        Some(false) => {}
+        None => return (inventory, Some(note)),
+    }
+    (inventory, None)
 }

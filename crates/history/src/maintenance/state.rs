@@ -29,6 +29,9 @@ pub(super) struct State {
     pub inventory: Inventory,
     /// Whether the note has been read. Until then the inventory is empty, and no other job begins.
     pub has_started: bool,
+    /// A note whose tree this disk alone could not prove. No old segment is read until others have
+    /// been asked about it.
+    pub unproved_note: Option<Inventory>,
     /// `None` until they have been asked once.
     pub peers: Option<Vec<Peer>>,
     pub leader: Option<ReplicaId>,
@@ -175,6 +178,7 @@ impl State {
             },
             settings,
             has_started: false,
+            unproved_note: None,
             peers: None,
             leader: None,
             recent_tops: [head.start.seqno(); 2],

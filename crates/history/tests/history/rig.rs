@@ -33,6 +33,7 @@ impl Rig {
             id: ReplicaId(id),
             disk_budget,
             counts: true,
+            is_intact: true,
             is_first_epoch: true,
             only_reads_archive: false,
         };
@@ -45,6 +46,7 @@ impl Rig {
             id: ReplicaId(7),
             disk_budget: Some(0),
             counts: true,
+            is_intact: true,
             is_first_epoch: true,
             only_reads_archive: true,
         };
@@ -61,6 +63,7 @@ impl Rig {
             id: ReplicaId(id),
             disk_budget: None,
             counts: false,
+            is_intact: false,
             is_first_epoch: true,
             only_reads_archive: false,
         };

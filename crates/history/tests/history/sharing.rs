@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_history::Peer;
 
 use crate::archive::{disk_and_its_archive, mark};
-use crate::fixture::{LEDGER, LONG};
+use crate::fixture::{FORGERY, LEDGER, LONG};
 use crate::rig::{Rig, run_together};
 
 #[test]
@@ -87,4 +87,38 @@ fn a_keeper_gives_the_replicas_time_to_mark_a_new_archive() {
     assert!(alarm.unwrap().contains("marker is missing"));
     Rig::new(&LEDGER.disk(|_| true), Some(&archive), None).settle();
     assert_eq!(keeper.settle().archive_alarm, None);
+}
+
+#[test]
+fn a_replica_that_returns_with_a_gap_verifies_only_what_is_new_to_it() {
+    use kedge_store::{FileSource, write_atomic};
+
+    let (archive, disk) = (LONG.disk(|_| true), LONG.disk(|_| false));
+    mark(&archive, 1, 0);
+    let start = |history| Rig::of(0, &disk, history, Some(u64::MAX));
+    let left_at = LONG.files.len() * 3 / 4;
+    let head = LONG.sealed(left_at).head().clone();
+    let (whole, new) = (LONG.history(&disk, Some(&archive)), head.first());
+    let mut before = start(whole.at(kedge_store::OpenPart::new(head)));
+    before.settle();
+    assert!(before.is_complete());
+    let note = disk.read("verified", 0..u64::MAX).unwrap();
+
+    let mut returned = start(whole);
+    returned.settle();
+    assert!(returned.is_complete());
+    let checked = returned.maintenance.checked();
+    assert_eq!(checked.runs().next().map(|run| *run.start()), Some(new));
+
+    // The same note says nothing of another history, though the disk cannot tell them apart.
+    let (archive, disk) = (FORGERY.disk(|_| true), FORGERY.disk(|_| false));
+    mark(&archive, 1, 0);
+    write_atomic(&*disk, "verified", &note).unwrap();
+    let mut other = Rig::of(
+        0,
+        &disk,
+        FORGERY.history(&disk, Some(&archive)),
+        Some(u64::MAX),
+    );
+    assert_eq!(other.settle().sealed, other.maintenance.checked().count());
 }

@@ -26,6 +26,7 @@ impl Keeper {
             id: self.host.id,
             disk_budget: setup.disk_budget,
             counts: self.stance().note.standing.disk == Disk::Whole,
+            is_intact: self.stance().note.standing.disk == Disk::Whole,
             is_first_epoch: ledger.chain.links().is_empty(),
             only_reads_archive: true,
         };

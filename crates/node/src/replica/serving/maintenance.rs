@@ -51,6 +51,7 @@ impl MaintenanceHandle {
             id: host.id,
             disk_budget: setup.disk_budget,
             counts: engine.log_summary().counts,
+            is_intact: !host.durable_state.get().counts_for.is_empty(),
             is_first_epoch: engine.core.chain.links().is_empty(),
             only_reads_archive: false,
         };

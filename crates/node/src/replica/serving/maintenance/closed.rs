@@ -131,6 +131,7 @@ impl Replica {
             id: self.host.id,
             disk_budget: None,
             counts: true,
+            is_intact: true,
             is_first_epoch: true,
             only_reads_archive: false,
         };
