@@ -205,6 +205,12 @@ impl Block {
     /// Reads a block that fills `bytes`, without copying. Checks the framing, and that the leaves
     /// carry the seqnos that the block claims; the signature is the caller's business.
     pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        let block = Self::decode_unchecked(bytes)?;
+        block.check_framing().map(|()| block)
+    }
+
+    /// Takes whatever follows the other fields for the records.
+    pub(crate) fn decode_unchecked(bytes: Bytes) -> Result<Self, Malformed> {
         let mut reader = Reader::new(&bytes);
         let (first, count) = (Seqno(reader.u64()?), reader.u32()?);
         let stamp = (count & STAMPED != 0).then(|| Stamp::read(&mut reader));
@@ -219,7 +225,6 @@ impl Block {
             },
             records: bytes.slice_ref(reader.rest()),
         };
-        block.check_framing()?;
         Ok(block)
     }
 

@@ -15,6 +15,7 @@ mod attachment;
 mod batch;
 mod bits;
 mod block;
+mod block_start;
 mod cache;
 mod directory;
 mod effects;
@@ -47,6 +48,7 @@ pub use approvals::{FORCE_IS_PLANNED, Plan, Proposal, Threshold, outdated};
 pub use attachment::Attachment;
 pub use batch::Batch;
 pub use block::{Block, HashedBlock, Records, TILE};
+pub use block_start::BlockStart;
 pub use directory::{Change, Directory, Member, Principal};
 pub use effects::Effects;
 pub use executor::{

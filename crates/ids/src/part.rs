@@ -3,7 +3,7 @@
 //! The head is the filter, and then each bucket's end and hash. The run's header has the head's hash.
 //! So every byte that a look-up relies on is checked as it is read.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -163,8 +163,14 @@ impl Part {
         Some(filter::may_hold(filter, self.shape.bits, fingerprint))
     }
 
-    /// Appends the prints of some of its buckets.
-    pub fn prints(&self, files: &Files, buckets: Range<u64>, out: &mut Vec<IdPrint>) -> Result<()> {
+    /// Appends the prints of some of its buckets, whose fingerprints are `wanted`.
+    pub fn prints(
+        &self,
+        files: &Files,
+        buckets: Range<u64>,
+        wanted: &RangeInclusive<u64>,
+        out: &mut Vec<IdPrint>,
+    ) -> Result<()> {
         let head = self.load(files)?;
         let start = self.extent(head, buckets.start).0.start;
         let range = start as u64..self.extent(head, buckets.end - 1).0.end as u64;
@@ -173,11 +179,8 @@ impl Part {
         })?;
         for bucket in buckets {
             let (at, _) = self.extent(head, bucket);
-            out.extend(
-                self.shape
-                    .buckets
-                    .unpack(bucket, &bytes[at.start - start..at.end - start]),
-            );
+            let (layout, packed) = (self.shape.buckets, &bytes[at.start - start..at.end - start]);
+            out.extend(layout.unpack(bucket, layout.narrow(bucket, packed, wanted)));
         }
         Ok(())
     }

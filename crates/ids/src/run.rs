@@ -218,9 +218,8 @@ impl Run {
         let mut prints = Vec::new();
         for part in &self.parts[self.shape.part_of(first)..=self.shape.part_of(last)] {
             let buckets = first.max(part.buckets.start)..part.buckets.end.min(last + 1);
-            part.prints(files, buckets, &mut prints)?;
+            part.prints(files, buckets, &wanted, &mut prints)?;
         }
-        prints.retain(|print| wanted.contains(&print.fingerprint));
         Ok(prints)
     }
 }

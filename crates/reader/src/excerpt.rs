@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::Block;
-use kedge_store::{Entry, SegmentIndex};
+use kedge_store::{Entry, SegmentIndex, Stripe};
 use kedge_trust::merkle::{self, CompactRange, Frontier, Nodes};
 use kedge_trust::{Hash, Seqno};
 
@@ -16,6 +16,11 @@ use crate::description::Derived;
 use crate::in_flight::Flight;
 use crate::rebuild::Rebuilt;
 use crate::{Error, ProvenSegment, Reader, SegmentCopy, Tree};
+
+/// A stripe longer than this is read in part, if little of it is wanted.
+const LONG_STRIPE: u64 = 128 << 10;
+/// A stripe's last entry begins within 32 KiB, and its records soon after.
+const STRIPE_START: u64 = 36 << 10;
 
 /// The verified leaves of some whole tiles.
 pub struct Excerpt {
@@ -211,10 +216,48 @@ impl Indexed<'_> {
     fn excerpt(&self, seqnos: &RangeInclusive<Seqno>) -> Result<Excerpt, Error> {
         let (tiles, bytes) = self.place(seqnos)?;
         let (start, end) = (tiles[0].start(), tiles[tiles.len() - 1].end());
+        let guessed = self.guess_leaves(Seqno(start + 1)..Seqno(end + 1));
+        if let Some(excerpt) = guessed.and_then(|leaves| self.verify(tiles, leaves).ok()) {
+            return Ok(excerpt);
+        }
         let entries = self.entries_at(bytes)?;
-        let leaves = leaves_in(&entries, Seqno(start + 1)..=Seqno(end));
+        self.verify(tiles, leaves_in(&entries, Seqno(start + 1)..=Seqno(end)))
+    }
+
+    /// What seem to be the leaves of `seqnos`, if those are a small part of their blocks. One request can
+    /// make a block of a megabyte. That takes a second read, which costs an object store more than bytes do.
+    fn guess_leaves(&self, seqnos: Range<Seqno>) -> Option<Vec<Bytes>> {
+        let stripes = self.index.stripes.from_seqno(seqnos.start, None);
+        let stripes = Vec::from_iter(stripes.take_while(|it| it.seqnos.start < seqnos.end));
+        let count = |seqnos: &Range<Seqno>| seqnos.end.0.saturating_sub(seqnos.start.0);
+        let is_long = |stripe: &&Stripe| {
+            stripe.bytes.end.saturating_sub(stripe.bytes.start) > LONG_STRIPE
+                && count(&stripe.seqnos) > 2 * count(&seqnos)
+        };
+        (stripes.iter().any(is_long) && !self.copy.source.is_object_store()).then_some(())?;
+        let (mut leaves, wanted) = (Vec::new(), seqnos.start..=Seqno(seqnos.end.0 - 1));
+        for stripe in &stripes {
+            let Range { start, end } = stripe.bytes;
+            if !is_long(stripe) {
+                leaves.extend(leaves_in(
+                    &self.entries_at(start..end).ok()?,
+                    wanted.clone(),
+                ));
+                continue;
+            }
+            let first_bytes = self.copy.read(start..start + STRIPE_START).ok()?;
+            let (whole, block, records) = Entry::decode_start(first_bytes)?;
+            leaves.extend(leaves_in(&whole, wanted.clone()));
+            let read = |bytes| self.copy.read(bytes).ok();
+            leaves.extend(block.leaves(&seqnos, start + records as u64..end, read)?);
+        }
+        Some(leaves)
+    }
+
+    fn verify(&self, tiles: &[CompactRange], leaves: Vec<Bytes>) -> Result<Excerpt, Error> {
+        let (start, end) = (tiles[0].start(), tiles[tiles.len() - 1].end());
         if leaves.len() as u64 != end - start {
-            return Err(self.misplaced(*seqnos.start()));
+            return Err(self.misplaced(Seqno(start + 1)));
         }
         let hashes: Vec<Hash> = leaves.iter().map(|leaf| merkle::leaf_hash(leaf)).collect();
         for tile in tiles {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes};
-use kedge_books::{Block, Member};
+use kedge_books::{Block, BlockStart, Member};
 use kedge_trust::{BlockHeader, Fingerprint, Hash, Term, merkle::Frontier};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -255,6 +255,17 @@ impl Entry {
         };
         let mut runs = starts.take(TRIES).map(from);
         runs.find(|run| !run.is_empty()).unwrap_or_default()
+    }
+
+    /// The whole entries with which `bytes` begin, the start of the block that they end in, and where
+    /// that block's records begin. No checksum covers that start.
+    pub fn decode_start(mut bytes: Bytes) -> Option<(Vec<Self>, BlockStart, usize)> {
+        const BLOCK_AT: usize = frame::HEADER + size_of::<EntryId>() + size_of_val(&BLOCK);
+        let length = bytes.len();
+        let whole = Vec::from_iter(std::iter::from_fn(|| Self::take(&mut bytes).ok()));
+        (*bytes.get(BLOCK_AT - 1)? == BLOCK).then_some(())?;
+        let (start, records) = BlockStart::read(bytes.slice(BLOCK_AT..))?;
+        Some((whole, start, length - records))
     }
 
     /// Takes the first frame off `bytes`.

@@ -246,7 +246,11 @@ impl Ledger {
                         reference: "x".repeat(1024),
                         ..Default::default()
                     };
-                    let batch = Batch::new("busy", "bulky", 1, &vec![bulky; 8192]);
+                    let mut bulky = vec![bulky; 8192];
+                    bulky[4000..4300]
+                        .iter_mut()
+                        .for_each(|it| it.reference.clear());
+                    let batch = Batch::new("busy", "bulky", 1, &bulky);
                     writer.execute(epoch, Request::Payments(batch.unwrap()));
                 }
                 if seed == 4 && round == 250 {

@@ -180,7 +180,7 @@ fn an_archive_that_is_down_fails_only_the_reads_that_need_it() {
 }
 
 #[test]
-fn readers_of_a_large_block_take_turns_whatever_they_want_of_it() {
+fn readers_of_a_whole_large_block_take_turns_and_others_read_only_their_part() {
     let index = BULKY
         .leaves
         .iter()
@@ -199,10 +199,26 @@ fn readers_of_a_large_block_take_turns_whatever_they_want_of_it() {
         });
         archive.most_large_reads.load(Ordering::SeqCst)
     });
-    assert!(
-        at_once.iter().all(|most| (1..=2).contains(most)),
-        "{at_once:?}"
-    );
+    assert!(matches!(at_once, [0, 0, 1..=2]), "{at_once:?}");
+}
+
+#[test]
+fn a_leaf_of_a_large_uneven_block_costs_a_small_part_of_it_and_is_still_verified() {
+    let is_bulky = |leaf: &bytes::Bytes| leaf.windows(1024).any(|it| it == [b'x'; 1024]);
+    let first = BULKY.leaves.iter().position(is_bulky).unwrap();
+    let disk = BULKY.disk(|_| true);
+    let history = BULKY.history(&disk, None);
+    for index in (first - 1..first + 8200).step_by(205) {
+        let leaf = history.leaf(Seqno(index as u64 + 1)).unwrap();
+        assert_eq!(leaf.as_ref(), Some(&BULKY.leaves[index]));
+        let read = disk.take_bytes_read();
+        assert!(read < 2 << 20, "{read} bytes for leaf {index}");
+    }
+    let (name, file) = BULKY.files.iter().max_by_key(|it| it.1.len()).unwrap();
+    let record = &BULKY.leaves[first + 1000];
+    let at = file.windows(8).position(|it| it == &record[..8]).unwrap();
+    disk.disk.flip_bit(name, 8 * (at as u64 + 500)).unwrap();
+    assert!(history.leaf(Seqno(first as u64 + 1001)).is_err());
 }
 
 #[test]

@@ -74,6 +74,29 @@ impl Buckets {
         }
     }
 
+    /// The part of a packed bucket whose fingerprints are in `wanted`.
+    pub fn narrow<'a>(
+        self,
+        bucket: u64,
+        packed: &'a [u8],
+        wanted: &RangeInclusive<u64>,
+    ) -> &'a [u8] {
+        let width = self.width();
+        let first_where = |is_reached: &dyn Fn(u64) -> bool| {
+            let (mut low, mut high) = (0, packed.len() / width);
+            while low < high {
+                let middle = low.midpoint(high);
+                let mut prints = self.unpack(bucket, &packed[middle * width..]);
+                match prints.next().is_some_and(|it| is_reached(it.fingerprint)) {
+                    true => high = middle,
+                    false => low = middle + 1,
+                }
+            }
+            low * width
+        };
+        &packed[first_where(&|it| it >= *wanted.start())..first_where(&|it| it > *wanted.end())]
+    }
+
     pub fn unpack(self, bucket: u64, packed: &[u8]) -> impl Iterator<Item = IdPrint> {
         let leading = bucket.unbounded_shl(u64::BITS - self.bits);
         packed.chunks_exact(self.width()).map(move |bytes| {
