@@ -86,6 +86,23 @@ int open64(const char *path, int flags, int mode) {
 }
 """
 
+# Listing the runs of ids lasts until the file $HOLD_RUNS is gone. A node does that before it gets any.
+RUNS = r"""
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+DIR *opendir(const char *path) {
+    DIR *(*next)(const char *) = dlsym(RTLD_NEXT, "opendir");
+    const char *name = strrchr(path, '/');
+    while (name && !strcmp(name, "/ids") && !access(getenv("HOLD_RUNS"), F_OK)) usleep(20000);
+    return next(path);
+}
+"""
+
 
 def library(site, name, source):
     """Builds a library to preload."""
@@ -118,6 +135,14 @@ def slow_notices(site, service, name):
 def slow_first_segment(site, service, name):
     """Once that node is started again."""
     service.environments[name] = {"LD_PRELOAD": str(library(site, "first", FIRST_SEGMENT))}
+
+
+def hold_back_runs(site, service, *names):
+    """Once those nodes are started again, they have no run of ids until the file that it gives is gone."""
+    (hold := site.dir / "hold-runs").touch()
+    settings = {"LD_PRELOAD": str(library(site, "runs", RUNS)), "HOLD_RUNS": str(hold)}
+    service.environments |= dict.fromkeys(names, settings)
+    return hold
 
 
 def watch_pledges(site):

@@ -12,6 +12,7 @@ use kedge_trust::{Seqno, Time};
 use parking_lot::Mutex;
 
 use crate::Files;
+use crate::part::Place;
 use crate::run::Run;
 
 /// Before any large filter, a node reads the lists of the last minute, up to this many. Those answer
@@ -95,11 +96,12 @@ pub(crate) enum Want {
 }
 
 /// Where an id may be.
+#[derive(Clone)]
 pub(crate) enum Lead {
     At(Seqno),
     In(Arc<Run>, u64),
-    /// In a part of the ledger whose filter is not here.
-    Unknown,
+    /// In a part of the ledger whose filter is not here, and which ends at this seqno.
+    Unknown(Seqno),
 }
 
 /// Stretches that together hold every list up to some mark, newest first.
@@ -169,11 +171,9 @@ impl Cover {
         self.stretches.iter().flat_map(|stretch| &stretch.run)
     }
 
-    /// Whether a UUIDv7 of that date may have been used and forgotten.
-    pub fn may_have_forgotten(&self, date: Time) -> bool {
-        self.forgotten
-            .dates
-            .is_some_and(|(_, greatest)| date.millis() <= greatest)
+    /// A UUIDv7 up to this date may have been used and forgotten.
+    pub fn newest_forgotten(&self) -> Option<Time> {
+        (self.forgotten.dates).map(|(_, greatest)| Time::from_millis(greatest))
     }
 
     /// Whether it is expected to answer for any id.
@@ -195,13 +195,13 @@ impl Cover {
         let mut known = None;
         stretches.filter_map(move |stretch| {
             let Some(run) = &stretch.run else {
-                return Some(Lead::Unknown);
+                return Some(Lead::Unknown(stretch.last));
             };
             run.span.totals.may_hold(date).then_some(())?;
             let fingerprint = *known.get_or_insert_with(&fingerprint);
             match run.may_hold(fingerprint) {
                 Some(may) => may.then(|| Lead::In(run.clone(), fingerprint)),
-                None => Some(Lead::Unknown),
+                None => Some(Lead::Unknown(stretch.last)),
             }
         })
     }
@@ -221,6 +221,18 @@ impl Cover {
 }
 
 impl Lead {
+    /// Where its part of the ledger ends, if this node cannot follow it by itself.
+    pub fn is_far_until(&self) -> Option<Seqno> {
+        match self {
+            Self::At(_) => None,
+            Self::In(run, fingerprint) => {
+                let place = run.part_with(*fingerprint).place.lock();
+                matches!(*place, Place::Elsewhere | Place::Lost).then(|| *run.span.seqnos().end())
+            }
+            Self::Unknown(last) => Some(*last),
+        }
+    }
+
     pub fn seqnos(&self, files: &Files) -> Result<Vec<Seqno>> {
         match self {
             Self::At(seqno) => Ok(vec![*seqno]),
@@ -228,7 +240,7 @@ impl Lead {
                 let prints = run.prints(files, *fingerprint..=*fingerprint)?;
                 Ok(prints.iter().map(|print| print.seqno).collect())
             }
-            Self::Unknown => Err(kedge_store::Error::Io {
+            Self::Unknown(_) => Err(kedge_store::Error::Io {
                 file: kedge_store::ids::IDS.into(),
                 source: std::io::Error::other("the filters of earlier ids are not loaded yet"),
             }),

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use kedge_books::{IdKey, IdRunRoot};
 use kedge_history::{History, Purpose};
 use kedge_store::ids::{SealedIds, TOP_LEVEL, lists_in};
-use kedge_trust::Seqno;
+use kedge_trust::{Checkpoint, Seqno};
 use parking_lot::RwLock;
 
 use crate::part::Place;
@@ -17,6 +17,8 @@ use crate::{Cover, Files, Shelf};
 #[derive(Clone)]
 pub struct View {
     pub history: History,
+    /// Where the sealed segments end.
+    pub cut: Checkpoint,
     /// With the roots that the open segment records, too.
     pub sealed: Arc<SealedIds>,
     pub cover: Arc<Cover>,
@@ -65,6 +67,7 @@ impl View {
         }
         let expected = before.map_or(0, |before| before.open.read().len());
         Self {
+            cut: Checkpoint::of(&history.open().head().start),
             cover: Arc::new(shelf.cover(&sealed)),
             sealed: Arc::new(sealed),
             open: Arc::new(HashMap::with_capacity_and_hasher(expected, Default::default()).into()),

@@ -3,21 +3,24 @@
 //! Each look-up is its caller's own task. It waits for a disk only if a filter matches, and for
 //! another machine only if this disk fails it, and those two kinds of wait have separate threads.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use kedge_books::{BankId, IdRole, IdRunRoot, Lookup, Request, hold_parties};
 use kedge_protocol::Refusal;
 use kedge_tasks::{offload, watch};
-use kedge_trust::{Seqno, leaf};
+use kedge_trust::{Seqno, Time, leaf};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Shelf;
 use crate::cover::Lead;
 use crate::follow::View;
+use crate::keepers::{HEAD_START, Question};
 use crate::search::{Found, Leads, Reach, Sought};
 
 /// Up to this many ids take less time to hash and screen than to hand to another thread.
@@ -27,6 +30,30 @@ const WAITING: usize = 64;
 /// How long a look-up waits for filters that are on their way, and how long it may take in all.
 const FILTERS_TIMEOUT: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(8);
+const KEEPERS_RETRY: Duration = Duration::from_millis(50);
+
+/// The position of an id that was neither found nor ruled out, and why.
+type Doubt = (usize, String);
+
+/// What a search found.
+pub struct Searched {
+    /// How far it reached.
+    pub through: Seqno,
+    pub found: Found,
+    /// A UUIDv7 up to this date may have been used and forgotten.
+    pub forgotten: Option<Time>,
+}
+
+impl Searched {
+    /// A node that lacks runs does not know what was forgotten before them, so a keeper tells it.
+    fn by(view: &View, found: Found, forgotten: Option<Time>) -> Self {
+        Self {
+            through: view.history.seqno(),
+            found,
+            forgotten: forgotten.max(view.cover.newest_forgotten()),
+        }
+    }
+}
 
 /// Cloning is cheap.
 #[derive(Clone)]
@@ -36,7 +63,9 @@ pub(crate) struct Shared {
     pub shelf: Arc<Shelf>,
     /// `None` until [`Ids::run`] has begun.
     pub view: watch::Sender<Option<Arc<View>>>,
-    near: Arc<Semaphore>,
+    /// For the keepers, once [`Ids::consult`] has begun.
+    pub questions: Mutex<Option<mpsc::Sender<Question>>>,
+    pub near: Arc<Semaphore>,
     far: Arc<Semaphore>,
     pub problem: Mutex<Option<String>>,
 }
@@ -46,6 +75,7 @@ impl Ids {
         Self(Arc::new(Shared {
             shelf,
             view: watch::Sender::new(None),
+            questions: Mutex::default(),
             near: Arc::new(Semaphore::new(WAITING)),
             far: Arc::new(Semaphore::new(WAITING)),
             problem: Mutex::default(),
@@ -62,18 +92,16 @@ impl Ids {
     pub async fn extend(&self, lookup: &mut Lookup, at_least: Seqno) -> Result<(), Refusal> {
         let ids = lookup.claims.iter().map(|claim| (claim.key, claim.date));
         let item = |position: usize| lookup.claims[position].item.into();
-        let (view, found) = self
+        let searched = self
             .search(ids.collect(), item, lookup.through, at_least)
             .await?;
-        for (position, leaf) in found {
+        for (position, leaf) in searched.found {
             lookup.claims[position].found(leaf);
         }
         for claim in &mut lookup.claims {
-            claim.is_too_old = claim
-                .date
-                .is_some_and(|date| view.cover.may_have_forgotten(date));
+            claim.is_too_old |= claim.date.is_some() && claim.date <= searched.forgotten;
         }
-        lookup.through = view.history.seqno();
+        lookup.through = searched.through;
         Ok(())
     }
 
@@ -98,7 +126,7 @@ impl Ids {
                 .iter()
                 .map(|&at| (ids[at].key().to(role), ids[at].date()))
                 .collect();
-            let (_, found) = self
+            let Searched { found, .. } = self
                 .search(sought, |position| before + items[position], Seqno(0), end)
                 .await?;
             for (position, leaf) in found {
@@ -117,39 +145,102 @@ impl Ids {
         Ok(leaves)
     }
 
-    /// What was found after `after`, and in which view. `item` gives each id's place in its request.
+    /// What became of `ids` after `after`. `item` gives each id's place in its request.
     async fn search(
         &self,
         ids: Arc<[Sought]>,
         item: impl Fn(usize) -> usize,
         after: Seqno,
         at_least: Seqno,
-    ) -> Result<(Arc<View>, Found), Refusal> {
+    ) -> Result<Searched, Refusal> {
         let searching = async {
-            let (began, mut view) = (Instant::now(), self.reaching(at_least).await);
-            loop {
-                let (screened, ids) = (view.clone(), ids.clone());
-                let leads = briefly(ids.len(), move || {
-                    screened.screen(ids.iter().copied(), after)
-                })
-                .await;
-                let (position, why) = match self.resolve(&view, leads).await {
-                    Ok(found) => return Ok((view, found)),
-                    Err(doubt) => doubt,
-                };
-                // A filter may be about to arrive, or a merge may just have replaced the run.
-                let changed = self.next_cover(&view);
-                let left = FILTERS_TIMEOUT.checked_sub(began.elapsed());
-                view = (timeout(left.unwrap_or_default(), changed).await.ok())
-                    .filter(|_| left.is_some())
-                    .ok_or_else(|| unknown(&format!("id number {}", item(position) + 1), &why))?;
-            }
+            let view = self.reaching(at_least).await;
+            let leads = screen(&view, &ids, after).await;
+            let searched = match leads.iter().any(|(.., lead)| lead.is_far_until().is_some()) {
+                true => Box::pin(self.search_far(view, leads, &ids, after)).await,
+                false => self.search_alone(view, leads, &ids, after).await,
+            };
+            searched.map_err(|(at, why)| unknown(&format!("id number {}", item(at) + 1), &why))
         };
         let searched = timeout(TIMEOUT, searching).await;
         searched.unwrap_or_else(|_| Err(unknown("an id", "the search took too long")))
     }
 
-    async fn resolve(&self, view: &Arc<View>, leads: Leads) -> Result<Found, (usize, String)> {
+    async fn search_alone(
+        &self,
+        mut view: Arc<View>,
+        mut leads: Leads,
+        ids: &Arc<[Sought]>,
+        after: Seqno,
+    ) -> Result<Searched, Doubt> {
+        let began = Instant::now();
+        loop {
+            let doubt = match self.resolve(&view, leads).await {
+                Ok(found) => return Ok(Searched::by(&view, found, None)),
+                Err(doubt) => doubt,
+            };
+            // A filter may be about to arrive, or a merge may just have replaced the run.
+            let changed = self.next_cover(&view);
+            let left = FILTERS_TIMEOUT.checked_sub(began.elapsed());
+            view = (timeout(left.unwrap_or_default(), changed).await.ok())
+                .filter(|_| left.is_some())
+                .ok_or(doubt)?;
+            leads = screen(&view, ids, after).await;
+        }
+    }
+
+    /// Asks the keepers about the leads that this node cannot follow. If they fail or are slow, it
+    /// also tries by itself.
+    async fn search_far(
+        &self,
+        view: Arc<View>,
+        leads: Leads,
+        ids: &Arc<[Sought]>,
+        after: Seqno,
+    ) -> Result<Searched, Doubt> {
+        let (mut near, mut far, mut through) = (Leads::new(), Vec::new(), Seqno(0));
+        for lead in &leads {
+            match lead.2.is_far_until() {
+                Some(last) => {
+                    far.push(lead.0);
+                    through = through.max(last);
+                }
+                None => near.push(lead.clone()),
+            }
+        }
+        far.dedup();
+        let (began, failed) = (Instant::now(), Notify::new());
+        let with_keepers = async {
+            let sought = || far.iter().map(|position| ids[*position]).collect();
+            let matches = loop {
+                match self.ask_keepers(&view, sought(), through).await {
+                    Some(matches) => break matches,
+                    None => failed.notify_one(),
+                }
+                sleep(KEEPERS_RETRY).await;
+                (began.elapsed() < FILTERS_TIMEOUT).then_some(())?;
+            };
+            // The keeper may have come further. The executor answers for that part.
+            for (at, seqno) in matches.seqnos {
+                if (after.next()..=view.history.seqno()).contains(&seqno) {
+                    near.push((far[at], ids[far[at]].0, Lead::At(seqno)));
+                }
+            }
+            let found = self.resolve(&view, near).await.ok()?;
+            Some(Searched::by(&view, found, matches.forgotten))
+        };
+        let alone = async {
+            let _either_way = timeout(HEAD_START, failed.notified()).await;
+            self.search_alone(view.clone(), leads, ids, after).await
+        };
+        match select(pin!(with_keepers), pin!(alone)).await {
+            Either::Left((Some(searched), _)) | Either::Right((Ok(searched), _)) => Ok(searched),
+            Either::Left((None, alone)) => alone.await,
+            Either::Right((Err(doubt), with_keepers)) => with_keepers.await.ok_or(doubt),
+        }
+    }
+
+    async fn resolve(&self, view: &Arc<View>, leads: Leads) -> Result<Found, Doubt> {
         if leads.is_empty() {
             return Ok(Vec::new());
         }
@@ -182,7 +273,7 @@ impl Ids {
         self.0.view.borrow().clone()
     }
 
-    async fn reaching(&self, seqno: Seqno) -> Arc<View> {
+    pub(crate) async fn reaching(&self, seqno: Seqno) -> Arc<View> {
         self.until(|view| view.history.seqno() >= seqno).await
     }
 
@@ -199,6 +290,11 @@ impl Ids {
             .await;
         (view.expect("this holds the sender").clone()).expect("it was waited for")
     }
+}
+
+async fn screen(view: &Arc<View>, ids: &Arc<[Sought]>, after: Seqno) -> Leads {
+    let (view, ids) = (view.clone(), ids.clone());
+    briefly(ids.len(), move || view.screen(ids.iter().copied(), after)).await
 }
 
 /// Does `work` on that many ids, here if they are few.

@@ -8,6 +8,8 @@
 //! Invariant: an id is called unused only if every part of the ledger that could hold it was searched
 //! in bytes whose hash is known. Whatever is missing, damaged or unread makes the look-up fail.
 //!
+//! A node that lacks runs asks a keeper that has them.
+//!
 //! `docs/internals/ids.md` has the design, and `docs/formats/ids.md` the files.
 
 mod copies;
@@ -17,6 +19,7 @@ mod filter;
 mod follow;
 mod index;
 mod jobs;
+mod keepers;
 mod merge;
 mod part;
 mod run;

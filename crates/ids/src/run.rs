@@ -209,7 +209,12 @@ impl Run {
     /// `None` if the filter that would tell is not in memory.
     #[inline]
     pub fn may_hold(&self, fingerprint: u64) -> Option<bool> {
-        self.parts[self.shape.part_of(self.shape.buckets.of(fingerprint))].may_hold(fingerprint)
+        self.part_with(fingerprint).may_hold(fingerprint)
+    }
+
+    #[inline]
+    pub fn part_with(&self, fingerprint: u64) -> &Part {
+        &self.parts[self.shape.part_of(self.shape.buckets.of(fingerprint))]
     }
 
     /// Its prints with a fingerprint in `wanted`, in order.

@@ -46,6 +46,16 @@ impl View {
         leads
     }
 
+    /// The seqnos that the leads give, each with its id's position. Blocks, but only for this disk.
+    pub fn matches(&self, leads: &Leads) -> kedge_store::Result<Vec<(usize, Seqno)>> {
+        let (files, mut all) = (self.files().near(), Vec::new());
+        for ((position, ..), seqnos) in leads.iter().zip(read_each(leads, |it| it.2.seqnos(&files)))
+        {
+            all.extend(seqnos?.into_iter().map(|seqno| (*position, seqno)));
+        }
+        Ok(all)
+    }
+
     /// Follows every lead to its end. Fails, with its position, if an id was neither found nor ruled
     /// out. Blocks.
     pub fn resolve(&self, leads: &Leads, reach: Reach) -> Result<Found, (usize, String)> {

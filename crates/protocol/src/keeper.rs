@@ -10,7 +10,7 @@ use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, Index, ReplicaId, outline};
 use kedge_trust::{
     Checkpoint, Committed, Fingerprint, KeeperList, Lineage, PublicKey, Seqno, ServiceKey,
-    Signature, Signed, Silence,
+    Signature, Signed, Silence, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,7 @@ requests! {
         AwaitSilence(AwaitSilence) -> Awaited,
         Plead(Plea) -> (),
         VouchForPolicy(VouchForPolicy) -> Signature,
+        FindIds(FindIds) -> IdMatches,
     }
 }
 
@@ -195,4 +196,23 @@ pub struct Introduce(pub Box<Lineage>);
 pub struct AskEntries {
     pub first: Index,
     pub last: Index,
+}
+
+/// A node that lacks runs asks where some payment ids may have been used. From version 4 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindIds {
+    /// Each id's key, with its date if it is a UUIDv7.
+    pub ids: Vec<([u8; 16], Option<Time>)>,
+    /// The keeper must search at least this far,
+    pub through: Seqno,
+    /// in a history that has passed this point.
+    pub history: Checkpoint,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IdMatches {
+    /// Each transaction that may have used an id, after that id's position.
+    pub seqnos: Vec<(usize, Seqno)>,
+    /// A UUIDv7 up to this date may have been used and forgotten.
+    pub forgotten: Option<Time>,
 }

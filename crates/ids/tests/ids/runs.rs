@@ -232,9 +232,7 @@ fn ids_are_forgotten_after_their_days_but_not_by_a_leap_of_the_time() {
     const HOUR: u64 = 3_600_000;
     let mut node = Node::after(8 + 25, 10, |list| Some(list * HOUR));
     let is_forgotten = |node: &Node, hour| {
-        node.shelf
-            .cover(&node.sealed)
-            .may_have_forgotten(Time::from_millis(hour * HOUR))
+        node.shelf.cover(&node.sealed).newest_forgotten() >= Some(Time::from_millis(hour * HOUR))
     };
     assert!(!is_forgotten(&node, 0));
     seal(

@@ -56,8 +56,19 @@ impl Engine {
     }
 }
 
-/// Has the ledger vouch for each new run, so that a node on an empty disk can fetch it.
 pub async fn run(engine: Arc<Engine>) {
+    let core = &engine.core;
+    // A drill has no keepers, though its directory names the service's.
+    let named = || {
+        let directory = core.directory.load();
+        Vec::from_iter((directory.keepers().filter(|_| !core.chain.is_drill())).cloned())
+    };
+    let asking = (core.ledger.ids).consult(core.host.setup.network.clone(), core.identity, named);
+    tokio::join!(biased; asking, record_roots(&engine));
+}
+
+/// Has the ledger vouch for each new run, so that a node on an empty disk can fetch it.
+async fn record_roots(engine: &Engine) {
     let mut recorded = Seqno(0);
     loop {
         engine

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::keeper::{
-    AskEntries, AskLineage, AwaitSilence, Greet, HasHistory, Introduce, Keep, KeeperCall, Plea,
-    Probe, SignList, VouchForPolicy,
+    AskEntries, AskLineage, AwaitSilence, FindIds, Greet, HasHistory, Introduce, Keep, KeeperCall,
+    Plea, Probe, SignList, VouchForPolicy,
 };
 use kedge_protocol::{
     AskHoldings, Call, FetchEntries, Refusal, ReplicaCall, Reply, Request, files,
@@ -114,6 +114,16 @@ impl Keeper {
             }
             KeeperCall::AwaitSilence(asked) => {
                 AwaitSilence::reply(self.await_silence(caller, identity, asked).await)
+            }
+            KeeperCall::FindIds(asked) => {
+                self.until_gone_on(&identity).await;
+                let held = self.held(&identity)?;
+                if !held.has_replica(&caller) && !held.has_node(&caller) && !self.is_fellow(&caller)
+                {
+                    return Err(self.stranger(&caller));
+                }
+                let holds = |point| held.holds_at_hand(point).map(|it| it == Some(true));
+                FindIds::reply(held.log.ledger.ids.find(asked, holds).await)
             }
             _ => Err(self.stranger(&caller)),
         }

@@ -40,7 +40,9 @@ impl Keeper {
 
     pub(super) async fn tend(&self, held: &Held, job: &Job) -> Infallible {
         let working = held.upkeep.run(None, &self.host.setup.secret);
-        tokio::join!(biased; self.listen(held), working, self.tidy_after_recovery(held, job)).0
+        let (ledger, network) = (&held.log.ledger, self.host.setup.network.clone());
+        let asking = (ledger.ids).consult(network, ledger.identity, || self.fellows());
+        tokio::join!(biased; self.listen(held), working, asking, self.tidy_after_recovery(held, job)).0
     }
 
     async fn listen(&self, held: &Held) -> Infallible {
