@@ -178,6 +178,7 @@ fn serves_only_the_true_history(sample: &Sample, disk: Arc<MemoryDisk>) {
         id: ReplicaId(0),
         disk_budget: None,
         counts: true,
+        is_intact: true,
     };
     let (maintenance, now) = (Maintenance::new(&history, settings), Duration::ZERO);
     maintenance.hear(&history, Vec::new(), None, now);

@@ -111,8 +111,10 @@ fn a_replica_that_returns_with_a_gap_verifies_only_what_is_new_to_it() {
     assert_eq!(checked.runs().next().map(|run| *run.start()), Some(new));
 
     // The same note says nothing of another history, though the disk cannot tell them apart.
-    let (archive, disk) = (FORGERY.disk(|_| true), FORGERY.disk(|_| false));
-    mark(&archive, 1, 0);
+    let disk = FORGERY.disk(|_| false);
+    for (name, bytes) in &FORGERY.files {
+        write_atomic(&*archive, name, bytes).unwrap();
+    }
     write_atomic(&*disk, "verified", &note).unwrap();
     let mut other = Rig::of(
         0,
