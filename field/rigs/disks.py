@@ -86,19 +86,23 @@ int open64(const char *path, int flags, int mode) {
 }
 """
 
-# Listing the runs of ids lasts until the file $HOLD_RUNS is gone. A node does that before it gets any.
+# The upkeep lists the runs of ids before it gets any. That lasts until the file $HOLD_RUNS is gone.
 RUNS = r"""
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 DIR *opendir(const char *path) {
     DIR *(*next)(const char *) = dlsym(RTLD_NEXT, "opendir");
     const char *name = strrchr(path, '/');
-    while (name && !strcmp(name, "/ids") && !access(getenv("HOLD_RUNS"), F_OK)) usleep(20000);
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    if (name && !strcmp(name, "/ids") && !strcmp(thread, "background"))
+        while (!access(getenv("HOLD_RUNS"), F_OK)) usleep(20000);
     return next(path);
 }
 """
