@@ -142,7 +142,7 @@ def slow_first_segment(site, service, name):
 
 
 def hold_back_runs(site, service, *names):
-    """Once those nodes are started again, they have no run of ids until the file that it gives is gone."""
+    """Once those nodes are started again, they have no runs of ids until the given file goes."""
     (hold := site.dir / "hold-runs").touch()
     settings = {"LD_PRELOAD": str(library(site, "runs", RUNS)), "HOLD_RUNS": str(hold)}
     service.environments |= dict.fromkeys(names, settings)

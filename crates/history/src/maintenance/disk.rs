@@ -15,7 +15,7 @@ use super::check::{Found, examine_own, fetch};
 use super::inventory::Arrival;
 use super::salvage::Salvage;
 use super::scrub::{self, Scrub};
-use super::state::{ArchiveState, Recognition, State, seqnos_of};
+use super::state::{Recognition, State, seqnos_of};
 use super::{Maintenance, Pace, Worker};
 use crate::seqnos::Seqnos;
 use crate::{Error, History, budget};
@@ -89,10 +89,7 @@ impl Worker for DiskWorker {
         self.save(now);
         let mut state = self.maintenance.state.lock();
         // What only the archive has is not missed before the archive has been asked.
-        let is_unasked = |archive: &ArchiveState| {
-            archive.recognition(now) == Recognition::Unknown && !archive.has_answered
-        };
-        if state.archive.as_ref().is_some_and(is_unasked) {
+        if state.has_yet_to_ask_archive(now) {
             self.missing.excuse();
         }
         let work = &mut state.disk.work;

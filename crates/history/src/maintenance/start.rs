@@ -60,10 +60,10 @@ impl Maintenance {
     ) -> Option<Pace> {
         let tree = self.state.lock().unproved_note.as_ref()?.tree;
         let is_ours = has_tree(history, reader, tree);
-        if is_ours.is_none() && now < PROOF_TIMEOUT {
+        let mut state = self.state.lock();
+        if is_ours.is_none() && (now < PROOF_TIMEOUT || state.has_yet_to_ask_archive(now)) {
             return Some(Pace::Idle);
         }
-        let mut state = self.state.lock();
         if let Some(note) = state.unproved_note.take().filter(|_| is_ours == Some(true)) {
             state.inventory.add(note);
             state.disk.work.is_listed = false;

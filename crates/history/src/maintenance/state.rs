@@ -219,6 +219,11 @@ impl State {
         Seqnos::up_to(self.inventory.tree.0)
     }
 
+    pub fn has_yet_to_ask_archive(&self, now: Duration) -> bool {
+        (self.archive.as_ref())
+            .is_some_and(|it| it.recognition(now) == Recognition::Unknown && !it.has_answered)
+    }
+
     /// Whether the archive may stand in for the disk.
     pub fn may_lean(&self) -> bool {
         self.settings.disk_budget.is_some() && self.archive.is_some()
