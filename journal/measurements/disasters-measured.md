@@ -5,7 +5,7 @@
 Release 0.2.0 was timed with five disks alive, from the last command. A disaster that forces a recovery leaves fewer. Then the
 dry run took 6 s, a loss had to be accepted, and every bank halted. So the clock now starts at the first command and stops at
 the last bank, with machines dark, sites apart and banks that hold only the old certificate. The figures that stand are in
-[the manual](../../docs/performance/without-keepers.md).
+[a page of their own](without-keepers.md).
 
 ## The default
 
@@ -22,7 +22,7 @@ With 1, we made 28 runs of each kind. Those left out of the table did not report
 machines' scripts had slipped. One exception was a fault. A merge hung for 17 s on mirrors that were ahead of every disk, which we
 could not reproduce, and stalled mirrors are now passed over after a second.
 
-Repeated at 10 million accounts, [the result](../../docs/performance/without-keepers.md#what-sites_needed-buys) was the same, but that no sudden loss cost a payment
+Repeated at 10 million accounts, [the result](without-keepers.md#what-sites_needed-buys) was the same, but that no sudden loss cost a payment
 with 1, and that 3 added only 2 to 3 ms to a typical p50. The twentieth cut with 1 was not read before its machines went.
 
 ## What the time went to

@@ -29,7 +29,7 @@ requests! {
         Evidence(OwnEvidence) -> Option<Evidence>,
         SignRoster(SignRoster) -> Signature,
         Dismiss(Dismiss) -> (),
-        SignPolicy(SignPolicy) -> Signature,
+        SignPolicy,
         SignOpened(SignOpened) -> Signature,
         Certify(Certify) -> Vec<u8>,
         SignEvidence(Inclusion) -> Vec<u8>,
@@ -176,10 +176,6 @@ pub struct SignRoster(pub Roster);
 /// The same for the first list of keepers of an identity that began with none. From format 4 on.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SignFirstList(pub kedge_trust::KeeperList);
-
-/// Asks the replica to sign the policy that its committed directory calls for.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct SignPolicy(pub kedge_trust::Policy);
 
 /// Asks for the replica's word that this identity has opened. It is answered once it has.
 #[derive(Debug, Serialize, Deserialize)]

@@ -47,12 +47,11 @@ impl Cluster {
     /// Returns once a leader takes writes, and the other nodes have opened or had `grace` to.
     pub(super) async fn until_open(&self, grace: Duration) -> anyhow::Result<()> {
         let (listing, operator) = (self.listing()?, self.operator()?);
-        let has_keepers = listing.with_role(NodeRole::Keeper).next().is_some();
         let leads = |status: &Status| status.serves() && status.role == Role::Leader;
         let watches = listing
             .with_role(NodeRole::Replica)
             // An unattended recovery may have seated them.
-            .chain(listing.with_role(NodeRole::Spare).filter(|_| has_keepers))
+            .chain(listing.with_role(NodeRole::Spare))
             .map(|node| Box::pin(self.watch(&operator, node, leads)));
         let leader = match select_ok(watches).await {
             Ok((leader, _)) => leader,

@@ -1,17 +1,17 @@
 //! Keeps the signed policy in step with the committed directory.
 //!
 //! Any leader can pick this up at any point, since the policy that is due is worked out afresh from
-//! the directory. The keepers, or without them the replicas, sign only the one that their own
-//! directory calls for.
+//! the directory. The keepers sign only the one that their own directory calls for. A drill has
+//! none, and no bank follows it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Change, Request};
+use kedge_protocol::Refusal;
 use kedge_protocol::keeper::VouchForPolicy;
-use kedge_protocol::{Refusal, SignPolicy};
 use kedge_rules::clearance::Clearance;
-use kedge_trust::{Policy, Signature, Signed};
+use kedge_trust::{Policy, Signed};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
@@ -91,18 +91,14 @@ impl Engine {
     /// Says whether none is due any more.
     async fn try_to_commit_policy(&self) -> bool {
         let _one_at_a_time = self.policy.signing.lock().await;
-        let (Some(due), Some(roster)) = (self.due_policy(), self.roster()) else {
+        let directory = self.core.directory.load_full();
+        let (Some(due), Some(list)) = (
+            self.due_policy(),
+            directory.keeper_list(&self.core.identity),
+        ) else {
             return true;
         };
-        let directory = self.core.directory.load_full();
-        let signatures = match directory.keeper_list(&due.identity) {
-            Some(list) => self.ask_keepers(list, VouchForPolicy(due.clone())).await,
-            None => {
-                let own = self.core.host.setup.own_key.sign(&due);
-                (self.ask_majority(&roster, SignPolicy(due.clone()), Ok(own))).await
-            }
-        };
-        let Some(signatures) = signatures else {
+        let Some(signatures) = self.ask_keepers(list, VouchForPolicy(due.clone())).await else {
             return false;
         };
         let signed = Signed {
@@ -115,17 +111,5 @@ impl Engine {
     fn due_policy(&self) -> Option<Policy> {
         let directory = self.core.directory.load();
         directory.due_policy(self.core.identity)
-    }
-
-    pub async fn sign_policy(&self, policy: &Policy) -> Result<Signature, Refusal> {
-        let is_due = || {
-            self.core.clearance() == Clearance::Cleared
-                && self.due_policy().as_ref() == Some(policy)
-        };
-        if !is_due() {
-            self.catch_up().await?;
-        }
-        (is_due().then(|| self.core.host.setup.own_key.sign(policy)))
-            .ok_or_else(|| Refusal::catching_up("this replica has not committed that change"))
     }
 }

@@ -41,9 +41,9 @@ impl<'a> Goal<'a> {
         if cluster.replicas.is_empty() {
             return Err(bad("it lists no replica".into()));
         }
-        if keepers < fewest && keepers + now.keepers.len() > 0 {
+        if keepers < fewest {
             return Err(bad(format!(
-                "a service with keepers needs at least {fewest}, and it lists {keepers}"
+                "a service needs at least {fewest} keepers, and it lists {keepers}"
             )));
         }
         let (listed, filed) = (listed(now), filed(prepared));
@@ -55,9 +55,6 @@ impl<'a> Goal<'a> {
                 None => "has not been prepared; run `kedge init --add`, and start it".into(),
                 _ if listed.zip(filed).is_some_and(|(a, b)| a.1.key != b.1.key) => {
                     "has another key in operator.toml than in the service; get the newest copy of this folder".into()
-                }
-                Some((Replica, _)) if role == Spare && listed.is_some() && now.listed_keepers.is_empty() => {
-                    "is a replica, and only a service with keepers can make a spare of one".into()
                 }
                 Some((was, _)) if was != role && !(may_vote(was) && may_vote(role)) => {
                     format!("is a {}; give a {} a new name", word(was), word(role))

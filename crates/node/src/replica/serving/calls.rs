@@ -12,8 +12,7 @@ use kedge_protocol::{
     CannotSend, Certify, CommitTime, Compare, Confirm, CouldRelease, Dismiss, FetchEntries,
     FetchKey, FileCall, Inclusion, LeaveToken, LogEnd, LogStart, MayBeVouchedFor, OwnEvidence,
     Permit, Ping, PreVote, Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll,
-    ServiceCall, SignFirstList, SignOpened, SignPolicy, SignRoster, Submit, TakeOver, VoteAsked,
-    Vouch,
+    ServiceCall, SignFirstList, SignOpened, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
@@ -302,16 +301,12 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::SignFirstList(SignFirstList(first)) => {
             SignFirstList::reply(engine.sign_first_list(&first))
         }
-        ServiceCall::SignPolicy(SignPolicy(due)) => {
-            SignPolicy::reply(engine.sign_policy(&due).await)
-        }
+        ServiceCall::SignPolicy(never) => match never {},
         ServiceCall::MayBeVouchedFor(_) => MayBeVouchedFor::reply(Ok(engine.may_be_vouched_for())),
         ServiceCall::SignOpened(SignOpened(word)) => {
             SignOpened::reply(engine.sign_opened(&word).await)
         }
-        ServiceCall::Dismiss(Dismiss(rosters)) => {
-            replica.hear_dismissal((engine, peer.key()), &rosters).await
-        }
+        ServiceCall::Dismiss(Dismiss(rosters)) => replica.hear_dismissal(engine, &rosters).await,
         ServiceCall::Certify(Certify(spki)) => Certify::reply(engine.certify(&spki, &peer.key())),
         ServiceCall::SignEvidence(inclusion) => Inclusion::reply(engine.sign_evidence(inclusion)),
         ServiceCall::LogEnd(_) => LogEnd::reply(Ok(engine.log_summary().last)),

@@ -25,17 +25,10 @@ impl Replica {
     /// Answers a [`Dismiss`] under the identity that it serves.
     pub(super) async fn hear_dismissal(
         &self,
-        (engine, caller): (&Engine, Fingerprint),
+        engine: &Engine,
         rosters: &[Signed<Roster>],
     ) -> Reply {
-        let (quorum, mut others) = (engine.log_summary().quorum, engine.membership().members);
-        others.retain(|id, _| *id != self.host.id && quorum.after_change().contains(id));
-        // Under a certificate from 0.1.0 there are no rosters.
-        let is_dropped = match self.anchor.load().roster() {
-            Some(_) => engine.is_dropped_by(rosters),
-            None => self.is_dismissed_by_most(caller, others.values().map(|it| it.key).collect()),
-        };
-        match is_dropped {
+        match engine.is_dropped_by(rosters) {
             true => self.leave(engine.core.identity, &self.contacts()).await,
             false => Dismiss::reply(Ok(())),
         }

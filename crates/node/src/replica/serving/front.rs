@@ -202,11 +202,6 @@ impl Service for Replica {
             Some(running) => running.describe(&mut status),
             None => status.progress = self.restore_progress(),
         }
-        if self.running().is_some() && self.anchor.load().roster().is_none() {
-            let why = "the certificate is from release 0.1.0 and names no replicas, so the next \
-                recovery halts every bank until it is handed the new one; run it at a quiet time";
-            status.recovery_due = Some(why.into());
-        }
         let is_spare = self.is_spare();
         if is_spare {
             status.role = Role::Spare;

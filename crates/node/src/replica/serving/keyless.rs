@@ -44,13 +44,12 @@ impl Replica {
         self.certify(None);
     }
 
-    /// Whether this node has been listed as a spare, or removed before it came to vote or under a
-    /// certificate from 0.1.0. No roster shows those, so nobody dismisses it.
-    /// If it errs, it is only sent the key again.
+    /// Whether this node has been listed as a spare, or removed before it came to vote. No roster shows
+    /// that, so nobody dismisses it. If it errs, it is only sent the key again.
     async fn has_no_right_to_key(&self, engine: &Engine) -> bool {
         let (own, identity) = (&self.host.setup.key, engine.core.identity);
         if engine.log_summary().quorum.contains(&self.host.id) {
-            return self.anchor.load().roster().is_none() && self.has_lost_its_vote(engine).await;
+            return false;
         }
         match engine.catch_up().await {
             Ok(_) => engine.is_spare(own),
@@ -58,17 +57,6 @@ impl Replica {
                 !engine.was_rostered() && self.is_turned_away(identity, &self.contacts()).await
             }
         }
-    }
-
-    /// Whether the voters of its own log have gone on without it. The change need not have reached it.
-    async fn has_lost_its_vote(&self, engine: &Engine) -> bool {
-        let (quorum, mut others) = (engine.log_summary().quorum, engine.membership().members);
-        others.retain(|id, _| *id != self.host.id && quorum.contains(id));
-        let (identity, others) = (engine.core.identity, Vec::from_iter(others.into_values()));
-        // One that is being replaced is unlisted while it still votes, so any leader is heard last.
-        engine.catch_up().await.is_err()
-            && self.is_still_out(identity, &others).await
-            && self.is_turned_away(identity, &self.contacts()).await
     }
 
     /// Has a replica issue this node's certificate, if it has none and is a listed spare.
