@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from rigs.gaps import sealed
 from rigs.imports import import_from, importer
 from rigs.operators import APPROVALS, await_archive, killed_recovery, planned
 from rigs.releases import STATE, expect_kept_whole, released_service, state, take_the_last_resort
@@ -21,6 +22,14 @@ from rigs.service import (
 )
 
 VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
+
+
+def unbroken_end(archive):
+    """0.1.0 may upload a segment before the one that precedes it."""
+    end = 0
+    for last, file in sealed(archive).items():
+        end = last if int(file.name.split("-")[0]) == end + 1 else end
+    return end
 
 
 @pytest.mark.parametrize("source", ["disks", "backup", "archive"])
@@ -41,7 +50,7 @@ def test_the_last_resort_brings_back_a_released_service(site, version, keepers, 
         if source == "archive" and version == "0.1.0":  # It archived only sealed segments.
             last = service.seqno
             service.pay(1000)
-            require(within(LONG, lambda: max(sealed_ends(archive), default=0) >= last), "no upload")
+            require(within(LONG, lambda: unbroken_end(archive) >= last), "no upload")
         elif source == "archive":
             await_archive(service)
         service.stop()
