@@ -181,6 +181,15 @@ fn stopped(replicas: &[&Witness]) -> String {
     let advice = answered.clone().filter(|status| status.message.is_some());
     let advice = advice.min_by_key(|status| status.role != Role::Leader);
     let advice = advice.and_then(|status| status.message.as_ref());
+    // Release 0.1.0 speaks to no later one and confirms nothing, yet it may well be taking payments.
+    let old = answered.clone().filter(|status| status.version.is_empty());
+    if old.clone().next().is_some() {
+        return format!(
+            "An upgrade is under way, and whether payments commit cannot be told: {} still run \
+             release 0.1.0. Finish it as docs/upgrading.md says. No recovery is needed.",
+            names(old.map(|status| status.name.as_str()))
+        );
+    }
     let words = match (answered.clone().count(), replicas.len()) {
         (0, _) => "No payment can commit from here: no replica answered.".into(),
         (answered, asked) => format!(
