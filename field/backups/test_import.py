@@ -102,7 +102,7 @@ def test_an_import_forgets_no_more_ids_and_takes_no_forgotten_uuid7_for_new(site
     """Under this clock an hour takes 36 ms."""
     old = site.service(snapshot_every=5, names=["replica1"])
     send(old, forgotten := [uuid7(), "early"])
-    old.stop("replica1")
+    old.stop()
     with clocks_off_by("+0 x100000"):
         old.start()
     old.operate("policy", "--forget-ids-after", 1)
@@ -118,7 +118,6 @@ def test_an_import_forgets_no_more_ids_and_takes_no_forgotten_uuid7_for_new(site
     new.init(banks=["bank"], snapshot_every=5)
     for name in new.names:
         empty(new.data(name))
-    new.start(*new.keepers)
     with clocks_off_by("+10y x100000"):
         new.start(flags=["--hold", "--from", old.data("replica1")])
     imported = new.recover("--import", site.dir / "new.toml", "--identity", old.identity)

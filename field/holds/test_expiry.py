@@ -72,6 +72,7 @@ def test_a_lost_confirmation_can_be_given_again_after_its_deadline(site, service
     assert statuses(decide(service, ["confirmed"])) == ["settled"]
     with clocks_off_by("+2h"):
         service.restore(backup)
+        service.add_empty_keepers()
     require((recovered := service.recover_as_advised()).ok, recovered)
     epoch = answer(service, "/v1/recoveries")["recoveries"][-1]["epoch"]
 

@@ -21,9 +21,9 @@ def test_a_rejected_leg_fails_its_group(site, case):
         within(LONG, lambda: fill() and time.monotonic() > until)
 
     service = add_payee(site.service(snapshot_every=5, names=["replica1"]), 10**6)
-    service.stop("replica1")
+    service.stop()
     with clocks_off_by("+0 x4000"):  # A day takes 22 s.
-        service.start("replica1")
+        service.start()
         pay(service, [hold("H", 100, DAY)])
         fill_for(6 if case == "late ending" else 0)
         require(statuses(decide(service, ["H"])) == ["settled"], "the first H")
@@ -52,9 +52,9 @@ def forgotten_beside_its_held_return(site):
 
     service = add_payee(site.service(snapshot_every=5, names=["replica1"]), 10**6)
     pay(service, [payment("X", 100)])
-    service.stop("replica1")
+    service.stop()
     with clocks_off_by("+0 x100000"):  # Some days pass.
-        service.start("replica1")
+        service.start()
         for _ in range(60):
             fill()
             time.sleep(0.05)

@@ -29,9 +29,27 @@ pub struct HashedBlock<'a> {
     pub(crate) tiles: Vec<CompactRange>,
 }
 
+/// What a [`HashedBlock`] has besides its block, for a caller that executes that later.
+pub struct BlockHashes(Vec<Hash>, Vec<CompactRange>);
+
+impl BlockHashes {
+    /// `block` must be the one that was hashed.
+    pub fn of(self, block: &Block) -> HashedBlock<'_> {
+        HashedBlock {
+            block,
+            leaf_hashes: self.0,
+            tiles: self.1,
+        }
+    }
+}
+
 impl HashedBlock<'_> {
+    pub fn into_hashes(self) -> BlockHashes {
+        BlockHashes(self.leaf_hashes, self.tiles)
+    }
+
     /// Adds the leaves to `tree`, which ends just before them.
-    pub(crate) fn grow(&self, tree: &mut Frontier) {
+    pub fn grow(&self, tree: &mut Frontier) {
         for tile in &self.tiles {
             tree.append(tile).expect("the tiles are consecutive");
         }
@@ -232,7 +250,8 @@ impl Block {
         self.closes.as_ref().map(wire::pack).unwrap_or_default()
     }
 
-    pub(crate) fn check_framing(&self) -> Result<(), Malformed> {
+    /// Checks that the records are as many as it says, and carry its seqnos.
+    pub fn check_framing(&self) -> Result<(), Malformed> {
         // No leaf would vouch for the stamp.
         if self.count == 0 && self.stamp.is_some() {
             return Err(Malformed("an empty block has a stamp"));

@@ -47,7 +47,7 @@ pub use account::{
 pub use approvals::{FORCE_IS_PLANNED, Plan, Proposal, Threshold, outdated};
 pub use attachment::Attachment;
 pub use batch::Batch;
-pub use block::{Block, HashedBlock, Records, TILE};
+pub use block::{Block, BlockHashes, HashedBlock, Records, TILE};
 pub use block_start::BlockStart;
 pub use directory::{Change, Directory, Member, Principal};
 pub use effects::Effects;

@@ -105,6 +105,31 @@ impl Ids {
         Ok(())
     }
 
+    /// The leaves that use any of `ids` in what this node has committed, which reaches `at_least`. The
+    /// time is that before which it may have forgotten ids.
+    pub async fn used(
+        &self,
+        ids: Arc<[Sought]>,
+        at_least: Seqno,
+    ) -> Result<(Found, Option<Time>), Refusal> {
+        let Searched { found, .. } = self.search(ids, |it| it, Seqno(0), at_least).await?;
+        Ok((
+            found,
+            self.view().and_then(|it| it.sealed.forgotten_before()),
+        ))
+    }
+
+    /// The roots of the runs that this node goes by.
+    pub fn roots(&self) -> Vec<IdRunRoot> {
+        let of = |view: Arc<View>| view.cover.runs().map(|run| run.record()).collect();
+        self.view().map(of).unwrap_or_default()
+    }
+
+    /// How far a look-up that begins now will see.
+    pub fn seen(&self) -> Seqno {
+        self.view().map_or(Seqno(0), |view| view.history.seqno())
+    }
+
     /// Whether extending `lookup` would now take nothing but memory.
     pub fn is_quick(&self, lookup: &Lookup) -> bool {
         let ids = lookup.claims.iter().map(|claim| (claim.key, claim.date));

@@ -32,4 +32,5 @@ pub use copies::{Unheld, first_unheld, is_sound_file};
 pub use cover::{Cover, Shelf};
 pub use files::Files;
 pub use index::Ids;
+pub use search::{Found, Sought};
 pub use upkeep::Upkeep;

@@ -29,7 +29,7 @@ use kedge_protocol::Refusal;
 use kedge_store::EntryId;
 use kedge_trust::{Chain, Fingerprint, Seqno};
 
-pub use append_only::{AppendOnly, Reach};
+pub use append_only::{AppendOnly, Fault, Reach};
 pub use changes::changes_in;
 pub use end::Goal;
 pub use ledger::{LocalLedger, Summary};

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kedge_books::{Committed, Divergence, Executor, Reply, Request, Signer, Stamp};
+use kedge_books::{BlockHashes, Committed, Divergence, Executor, Reply, Request, Signer, Stamp};
 use kedge_protocol::Acknowledgement;
 use kedge_protocol::Refusal;
 use kedge_store::{Entry, EntryId, Index, Payload};
@@ -99,6 +99,15 @@ impl Machine {
 
     /// Executes a leader's entry, unless that is done. The entry before it must have been passed.
     pub fn follow(&mut self, entry: &Entry) -> Result<(), Divergence> {
+        self.follow_hashed(entry, None)
+    }
+
+    /// The same, with the `hashes` of its block if the caller has made them.
+    pub fn follow_hashed(
+        &mut self,
+        entry: &Entry,
+        hashes: Option<BlockHashes>,
+    ) -> Result<(), Divergence> {
         let Some(offset) = self.offset(entry.id.index) else {
             return Ok(());
         };
@@ -110,8 +119,10 @@ impl Machine {
             "entries are followed in order"
         );
         self.roll_back_to(offset);
-        if let Some(block) = entry.block() {
-            self.executor.replay(block)?;
+        match (entry.block(), hashes) {
+            (Some(block), Some(hashes)) => self.executor.replay_ahead(hashes.of(block))?,
+            (Some(block), None) => self.executor.replay(block)?,
+            (None, _) => {}
         }
         self.executed.push_back(Executed {
             entry: entry.clone(),

@@ -9,7 +9,7 @@ use kedge_rules::keepers::End;
 use kedge_rules::quorum::Quorum;
 use kedge_store::bounds::Fill;
 use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
-use kedge_trust::{BlockHeader, Fingerprint, Hash, Seqno};
+use kedge_trust::{BlockHeader, Fingerprint, Hash, Seqno, Time};
 
 use crate::OwnSegment;
 
@@ -89,6 +89,21 @@ impl Window {
         let sealed = self.sealed_end.map(|(_, seqno)| seqno);
         let known = signed.map(|header| header.commit).max(sealed);
         known.unwrap_or_default().max(self.cut_commit)
+    }
+
+    /// The entries from `first` to the next block with transactions, and where that ends.
+    pub fn next_block(&self, first: Index) -> Option<(Vec<Entry>, End)> {
+        let mut entries = Vec::new();
+        let end = (self.range(first.0..u64::MAX))
+            .inspect(|entry| entries.push((*entry).clone()))
+            .find_map(end_of)?;
+        Some((entries, end))
+    }
+
+    /// The time of the first block with transactions after the entry `index`, if that is in memory.
+    pub fn time_after(&self, index: Index) -> Option<Time> {
+        let mut later = self.range(index.0.saturating_add(1)..u64::MAX);
+        later.find_map(|entry| Some(entry.block()?.stamp?.time))
     }
 
     /// The end of the block of this epoch that holds `seqno`, if that is here.

@@ -4,7 +4,7 @@
 //! is unknown, so nothing more is confirmed and the node stops.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kedge_protocol::Refusal;
@@ -26,11 +26,14 @@ pub enum Write {
     Flush,
     /// Fails if the log's file has gone, which otherwise only the next write would show.
     Check,
+    /// Nothing, but it makes a round, after which the [sequel](Writer::after_each_round) runs.
+    Nudge,
     /// Notes exactly how far the log reaches, and ends the task.
     Close,
 }
 
 type Waiter = Box<dyn FnOnce() + Send>;
+type Sequel = Box<dyn Fn() -> Result<(), Refusal> + Send + Sync>;
 
 /// The queue is bounded by consensus, which has only so many entries in flight.
 #[derive(Clone)]
@@ -38,6 +41,7 @@ pub struct Writer {
     queue: mpsc::UnboundedSender<(Write, Waiter)>,
     /// When the write that is under way began.
     began: Arc<Mutex<Option<Instant>>>,
+    sequel: Arc<OnceLock<Sequel>>,
 }
 
 fn stopped() -> io::Error {
@@ -52,7 +56,9 @@ impl Writer {
         log: Log,
     ) -> Self {
         let (sender, queue) = mpsc::unbounded_channel();
+        let sequel = Arc::default();
         let files = Files {
+            sequel: Arc::clone(&sequel),
             disk,
             owner,
             identity,
@@ -63,7 +69,13 @@ impl Writer {
         Self {
             queue: sender,
             began,
+            sequel,
         }
+    }
+
+    /// Has the thread that syncs call `sequel` once it has confirmed a round of writes.
+    pub(crate) fn after_each_round(&self, sequel: Sequel) {
+        assert!(self.sequel.set(sequel).is_ok(), "a log has one borrower");
     }
 
     /// For how long the disk has kept the present write waiting.
@@ -103,7 +115,8 @@ async fn run(
             // Confirming from this thread saves waking one more on the way to a commit.
             let result = files
                 .write(writes)
-                .map(|()| waiters.into_iter().for_each(|confirm| confirm()));
+                .map(|()| waiters.into_iter().for_each(|confirm| confirm()))
+                .and_then(|()| files.sequel.get().map_or(Ok(()), |sequel| sequel()));
             (files, result)
         })
         .await;
@@ -122,6 +135,7 @@ struct Files {
     owner: Arc<dyn Owner>,
     identity: Fingerprint,
     log: Log,
+    sequel: Arc<OnceLock<Sequel>>,
 }
 
 impl Files {
@@ -130,7 +144,7 @@ impl Files {
         if writes.iter().any(is_check) {
             self.log.check_in_place()?;
         }
-        if writes.iter().all(is_check) {
+        if (writes.iter()).all(|write| matches!(write, Write::Check | Write::Nudge)) {
             return Ok(());
         }
         let mut appended = None;
@@ -145,7 +159,7 @@ impl Files {
                     self.log.sync()?;
                     write()?;
                 }
-                Write::Flush | Write::Check => {}
+                Write::Flush | Write::Check | Write::Nudge => {}
                 Write::Close => {
                     self.log.sync()?;
                     let mark = HighWaterMark {

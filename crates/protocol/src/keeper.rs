@@ -42,6 +42,7 @@ requests! {
         Plead(Plea) -> (),
         VouchForPolicy(VouchForPolicy) -> Signature,
         FindIds(FindIds) -> IdMatches,
+        KeepTimed(KeepTimed) -> (Answer, Time),
     }
 }
 
@@ -54,6 +55,10 @@ pub struct Keep {
     pub delivery: Option<Delivery>,
     pub pulse: Option<Pulse>,
 }
+
+/// The same from version 4 on. The keeper adds the latest time that a block may have.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeepTimed(pub Keep);
 
 /// A leader's sign of life. It gives one only while it can commit, and release.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -94,6 +94,22 @@ pub enum Safeguard {
     WithdrawalsSpread,
     /// No automatic run goes by an attestation.
     OnlyOperatorsAttest,
+    /// A keeper holds a block only once it has executed it.
+    KeepersJudgeBeforeTheyAnswer,
+    /// And looked its ids up.
+    KeepersLookIdsUp,
+    /// After a start it takes for judged only what it has pledged.
+    KeepersJudgeAgainAfterACrash,
+    /// What it has held without looking the ids up, it looks up when it can.
+    UncheckedIdsAreMarked,
+    /// It copies no replica's log.
+    KeepersCopyOnlyFromKeepers,
+    /// It refuses those of the service's own leaves that could do lasting harm.
+    OwnLeavesAreJudged,
+    /// It waits with a block that is dated far ahead of its clock.
+    LeapsWait,
+    /// A leader dates no block so.
+    LeadersHeedTheKeepersClocks,
 }
 
 #[cfg(feature = "faults")]

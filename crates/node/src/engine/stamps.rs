@@ -12,6 +12,8 @@ use std::time::Duration;
 use kedge_books::Stamp;
 use kedge_protocol::Reading;
 use kedge_rules::clocks::Clocks;
+use kedge_rules::keepers::verdict::latest_time_of;
+use kedge_rules::safeguards::Safeguard::LeadersHeedTheKeepersClocks;
 use kedge_store::ReplicaId;
 use kedge_trust::{Format, Time};
 use parking_lot::Mutex;
@@ -41,6 +43,8 @@ struct Heard {
 pub struct Stamps {
     /// Each follower's last.
     readings: Mutex<BTreeMap<ReplicaId, Heard>>,
+    /// The latest time that each keeper takes, and when it said so.
+    keepers: Mutex<BTreeMap<ReplicaId, (Time, Instant)>>,
     /// Held while a leaf that makes a time final is on its way, so that other reads share it.
     pub settling: tokio::sync::Mutex<()>,
     /// While a hold is open: a time of the ledger's, and when this leader first saw it.
@@ -52,6 +56,7 @@ impl Stamps {
     pub fn new(setup: &Setup) -> Self {
         Self {
             readings: Mutex::default(),
+            keepers: Mutex::default(),
             settling: Default::default(),
             paced_from: Mutex::default(),
             secrets: Mutex::new(StdRng::from_seed((setup.entropy)())),
@@ -61,7 +66,12 @@ impl Stamps {
     /// Clocks that were wrong in different terms must not add up to a majority.
     pub fn forget(&self) {
         self.readings.lock().clear();
+        self.keepers.lock().clear();
         *self.paced_from.lock() = None;
+    }
+
+    pub fn note_keeper(&self, keeper: ReplicaId, latest: Time) {
+        self.keepers.lock().insert(keeper, (latest, Instant::now()));
     }
 
     /// The earliest time for the block after one of the time `last`, whatever the clocks read.
@@ -111,7 +121,40 @@ impl Core {
     /// The time of [`Self::stamp`].
     pub(super) fn time_after(&self, last: Time, is_hold_open: bool) -> Time {
         let now = self.clocks().map_or(last, |clocks| clocks.choose(last));
-        now.max(self.stamps.paced(last, is_hold_open))
+        let latest = self.latest_for_keepers().unwrap_or(last);
+        now.max(self.stamps.paced(last, is_hold_open)).min(latest)
+    }
+
+    /// The latest time that the keepers take now, once any has been heard.
+    fn latest_for_keepers(&self) -> Option<Time> {
+        let lists = self.log.release.keeper_lists();
+        if lists.voters().is_empty() || !LeadersHeedTheKeepersClocks.is_kept() {
+            return Some(Time::MAX);
+        }
+        let now = |(id, (time, heard)): (&ReplicaId, &(Time, Instant))| {
+            (
+                *id,
+                Time::from_millis(time.millis() + heard.elapsed().as_millis() as u64),
+            )
+        };
+        latest_time_of(
+            &lists,
+            &Vec::from_iter(self.stamps.keepers.lock().iter().map(now)),
+        )
+    }
+
+    /// The alarm of a leader whose blocks are dated by the keepers' clocks.
+    pub(super) fn alarm_of_clocks(&self) -> Option<String> {
+        let (now, latest) = (
+            self.clocks()?.choose(Time::UNSET),
+            self.latest_for_keepers()?,
+        );
+        (now > latest).then(|| {
+            format!(
+                "most replicas' clocks read {now}, far ahead of most keepers', so new transactions are \
+                 dated {latest}. Set the clocks that are wrong"
+            )
+        })
     }
 
     /// The format that a ledger in `format` must move to now: the newest, once every voter and listed

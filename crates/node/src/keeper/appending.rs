@@ -1,6 +1,6 @@
-//! Takes the leader's entries: syncs them, answers, and leaves them to be executed.
+//! Takes the leader's entries: syncs them, judges them meanwhile, and answers.
 //!
-//! Invariant: an answer is made after the sync, from the standing as it is then. So whatever an
+//! Invariant: an answer is made after the sync and the verdict, from the standing as it is then. So whatever an
 //! unfenced answer confirms was in the log before any fence, and that fence's report shows it.
 
 use std::sync::Arc;
@@ -55,9 +55,9 @@ impl Keeper {
         if let Some(signed) = keep.released {
             (held.log).note_released(Checkpoint::verify(&signed, &self.anchor.load())?);
         }
-        let synced = held.log.until_synced();
+        let judged = held.log.until_held();
         Ok(async move {
-            synced.await;
+            judged.await;
             let (answer, _) = self.answer_for(&held)?;
             if !answer.counts && held.lists().contains(&self.host.id) {
                 self.stirred.notify_one();
@@ -89,11 +89,13 @@ impl Keeper {
             let why = "the service key has not signed these entries as committed";
             return Err(Refusal::new(Code::BadRequest, why));
         }
-        let entries = Vec::from(delivery.entries);
+        let mut entries = Vec::from(delivery.entries);
         let through = entries
             .last()
             .and_then(end_of)
             .map_or(after, |end| end.checkpoint());
+        self.check_derived(held, &entries)?;
+        self.hold_leap_back(&mut entries);
         let holds = |point: &Checkpoint| ledger.checkpoint_at(point.seqno) == Some(*point);
         let admit = |end| {
             let verdict = (self.stance().note.standing).append(end, (after, through), holds);

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::keeper::{
-    AskEntries, AskLineage, AwaitSilence, FindIds, Greet, HasHistory, Introduce, Keep, KeeperCall,
-    Plea, Probe, SignList, VouchForPolicy,
+    AskEntries, AskLineage, AwaitSilence, FindIds, Greet, HasHistory, Introduce, Keep, KeepTimed,
+    KeeperCall, Plea, Probe, SignList, VouchForPolicy,
 };
 use kedge_protocol::{
     AskHoldings, Call, FetchEntries, Refusal, ReplicaCall, Reply, Request, files,
 };
+use kedge_rules::keepers::Answer;
 use kedge_rules::rights::{self, FileReader};
 use kedge_tasks::offload;
 use kedge_trust::Fingerprint;
@@ -32,19 +33,14 @@ impl Keeper {
                 let keeper = self.clone();
                 Some(async move { Introduce::reply(Ok(keeper.be_introduced(caller, *lineage).await)) }.boxed())
             }
-            // The leader of an identity that has ended is told so, and nothing of the successor's log.
-            Call::Keeper(identity, KeeperCall::Keep(_))
-                if self.stance().note.ended.contains(&identity) && was_known =>
-            {
-                Some(done(Keep::reply(Ok(self.answer(|| None).0))))
-            }
             Call::Keeper(identity, KeeperCall::Keep(keep)) => {
-                self.until_gone_on(&identity).await;
-                let taken = match self.held_for_replica(&identity, &caller) {
-                    Ok(held) => self.clone().keep(held, caller, keep).await,
-                    Err(refusal) => Err(refusal),
-                };
-                Some(async { Keep::reply(taken?.await) }.boxed())
+                let answer = self.keep_for((caller, was_known), identity, keep).await;
+                Some(async { Keep::reply(answer.await) }.boxed())
+            }
+            Call::Keeper(identity, KeeperCall::KeepTimed(KeepTimed(keep))) => {
+                let answer = self.keep_for((caller, was_known), identity, keep).await;
+                let latest = self.latest_time();
+                Some(async move { KeepTimed::reply(Ok((answer.await?, latest))) }.boxed())
             }
             // A node that stops may not wait for the answer.
             Call::Keeper(identity, KeeperCall::Plead(plea)) => {
@@ -79,6 +75,24 @@ impl Keeper {
             Call::Service(..) | Call::Replica(..) => None,
         };
         work.unwrap_or_else(|| done(Err(self.stranger(&caller))))
+    }
+
+    async fn keep_for(
+        self: &Arc<Self>,
+        (caller, was_known): (Fingerprint, bool),
+        identity: Fingerprint,
+        keep: Keep,
+    ) -> BoxFuture<'static, Result<Answer, Refusal>> {
+        // The leader of an identity that has ended is told so, and nothing of the successor's log.
+        if self.stance().note.ended.contains(&identity) && was_known {
+            return ready(Ok(self.answer(|| None).0)).boxed();
+        }
+        self.until_gone_on(&identity).await;
+        let taken = match self.held_for_replica(&identity, &caller) {
+            Ok(held) => self.clone().keep(held, caller, keep).await,
+            Err(refusal) => Err(refusal),
+        };
+        async { taken?.await }.boxed()
     }
 
     async fn reply(

@@ -71,7 +71,7 @@ impl Keeper {
         let (ledger, connection) = (&held.log.ledger, self.host.forwarding_connection(fellow));
         let mut asked_after = None;
         loop {
-            held.log.until_synced().await;
+            held.log.until_held().await;
             let end = held.log.end();
             if end.seqno >= wanted.seqno || asked_after.replace(end) == Some(end) {
                 return;

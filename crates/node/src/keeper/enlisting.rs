@@ -61,9 +61,12 @@ impl Keeper {
         if identity != self.identity() {
             self.check_vacant(caller)?;
             self.check_enlistment_is_approved(approval.as_ref())?;
-            self.go_on(lineage).await?;
         } else if !self.obeys(&caller) {
             return Err(self.stranger(&caller));
+        }
+        self.life.lock().enlisted = Some(identity);
+        if identity != self.identity() {
+            self.go_on(lineage).await?;
         }
         let (pledger, disk) = (self.pledger.clone(), self.stance().note.standing.disk);
         if once_enlisted(disk, pledger.under(&identity).is_some()) != disk {

@@ -72,6 +72,8 @@ impl Keeper {
             // A keeper on a branch makes a quick majority useless, so every other round waits for all.
             may_hurry = !may_hurry || self.stance().waking.counts();
             let round = self.greet_all(held, end.checkpoint(), may_hurry).await;
+            self.note_holders(held, end, &round);
+            self.fetch_what_waits(held, &round).await;
             self.hear_of_lull(held, end, &round).await;
             let elsewhere = self.hear(held, round.clone()).await;
             self.follow(elsewhere).await;

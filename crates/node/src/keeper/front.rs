@@ -39,6 +39,7 @@ impl Held {
         let directory = ledger.directory.load();
         (status.epoch, status.commit) = (Some(ledger.head.epoch), applied.seqno);
         status.set_format(applied.format);
+        status.alarms.extend(self.blindness());
         status.site = Some(directory.site_of(&status.name).into());
         status.directory_version = directory.threshold().version;
         let snapshot = ledger.seal_progress.borrow().snapshot;
@@ -118,6 +119,7 @@ impl Service for Keeper {
         let alarming = paused.iter().filter(|(_, is_alarming)| *is_alarming);
         status.alarms.extend(alarming.map(|(why, _)| why.clone()));
         let (paused, life) = (paused.map(|(why, _)| why), self.life.lock());
+        status.alarms.extend(life.alarm_of_leap());
         status.alarms.extend(life.unloadable.iter().map(|why| {
             format!(
                 "this keeper cannot load its ledger, and does not count: {why}. Mend its disk, or \

@@ -62,7 +62,7 @@ impl Held {
     /// beyond an opening until a majority of that opening's list counts.
     pub(super) fn has_kept_nothing(&self) -> bool {
         let (reach, identity) = (self.log.reach.borrow().clone(), &self.log.ledger.identity);
-        match reach.synced.entry.term {
+        match reach.held.entry.term {
             Term(0) => self.is_founding(),
             _ => reach.released_directory().keeper_list(identity).is_none(),
         }

@@ -1,7 +1,8 @@
 //! From the anchor to a verified state and a log of the keeper's own, by the one restore path.
 //!
-//! The log is the disk's if that is sound, and otherwise a copy of another node's as far as that was
-//! released. A keeper that may have lost part of its log stops counting, and wakes again.
+//! The log is the disk's if that is sound, and otherwise a copy of another keeper's as far as that was
+//! released. Of a replica's it takes only an opening that operators have enlisted it for.
+//! A keeper that may have lost part of its log stops counting, and wakes again.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use kedge_reader::Error::Storage;
 use kedge_reader::read_all;
 use kedge_restore::{Error, Options, intact_log, verify_blocks};
 use kedge_rules::discard;
+use kedge_rules::keepers::verdict::Credit;
 use kedge_rules::keepers::{Disk, End};
 use kedge_store::{FileSource, LEDGER, Log, Tail};
 use kedge_tasks::offload;
@@ -39,6 +41,8 @@ impl Keeper {
     ) -> Result<Loaded, Refusal> {
         let own = self.own_log(anchor).await?;
         self.note_any_loss(anchor, &own).await?;
+        // The first answer shows this start, and a later start can tell that its certificate is another.
+        self.change_note(|_, _| ()).await?;
         let own = match (own, source) {
             // The leader may have brought more since, which the copy need not have.
             (Ok(own), LogSource::Beyond(donor, end)) if own.last_seqno() == end.seqno => {
@@ -106,7 +110,9 @@ impl Keeper {
             contacts.insert(0, donor.clone());
         }
         let mut peers = self.files_of(&contacts, &job.cancelled);
-        let (donors, own_anchor) = (peers[..donors].to_vec(), anchor.clone());
+        let credit = contacts.iter().map(|it| self.credit_of(it, anchor));
+        let donors = Vec::from_iter(peers[..donors].iter().cloned().zip(credit));
+        let own_anchor = anchor.clone();
         let found = offload(move || first_copy(&donors, &own_anchor, least)).await;
         let (place, copy) = found.inspect_err(|_| {
             (self.life.lock().unsupplied_since).get_or_insert_with(Instant::now);
@@ -114,6 +120,20 @@ impl Keeper {
         peers[..=place].rotate_right(1);
         self.restore(anchor, copy, self.supply(peers, true), job)
             .await
+    }
+
+    fn credit_of(&self, donor: &Member, anchor: &Anchor) -> Credit {
+        let stance = self.stance();
+        let noted = (stance.note.lineage.as_ref()).and_then(|it| it.keeper_lists.last());
+        let is_keeper = anchor.keeper_urls().contains(&donor.url)
+            || self.is_fellow(&donor.key)
+            || noted.is_some_and(|it| it.statement.keys().contains(&donor.key));
+        // A certificate that took the place of another, with no lineage to it, was put there by a person.
+        let has_followed = (stance.note.lineage.iter())
+            .any(|it| (it.links.last()).is_some_and(|link| link.signer() == anchor.key()));
+        let is_enlisted = self.life.lock().enlisted == Some(anchor.fingerprint())
+            || !stance.note.earlier.is_empty() && !has_followed;
+        Credit::of(anchor.keepers().map(|_| is_keeper), is_enlisted)
     }
 
     async fn restore(
@@ -231,13 +251,17 @@ fn is_damage(why: &Refusal) -> bool {
 /// The released part of the first sound log among `donors` that reaches the seqno `least`, with
 /// that donor's place. Blocks.
 fn first_copy(
-    donors: &[Arc<dyn FileSource>],
+    donors: &[(Arc<dyn FileSource>, Credit)],
     anchor: &Anchor,
     least: Seqno,
 ) -> Result<(usize, Tail), Refusal> {
-    let copy = |(place, donor): (usize, &Arc<dyn FileSource>)| {
+    let copy = |(place, (donor, credit)): (usize, &(Arc<dyn FileSource>, Credit))| {
+        (*credit != Credit::Nothing).then_some(())?;
         let mut tail = Tail::read(&**donor, &anchor.fingerprint()).ok()??;
-        let released = discard::signed_commit(tail.entries(), &anchor.key());
+        let released = match credit {
+            Credit::Log => discard::signed_commit(tail.entries(), &anchor.key()),
+            _ => tail.head().previous.is_none().then_some(Seqno(0))?,
+        };
         AppendOnly::trim(&mut tail, released);
         tail.damage = None;
         (tail.last_seqno() >= least && verify_blocks(anchor, &tail).is_ok())

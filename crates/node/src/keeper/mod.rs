@@ -2,7 +2,7 @@
 //! acknowledged. It has no vote and no service key, and it only appends.
 //!
 //! ```text
-//! leader  --Keep-->  appending --> the ledger: synced, answered, executed, sealed once released
+//! leader  --Keep-->  appending --> the ledger: synced and judged, answered, sealed once released
 //! keepers <-Greet--> fellows   --> waking, catching up, setting a branch aside
 //! spares  --await->  silence   --> a report, once no leader has been heard for too long
 //! recovery --steps-> recovering -> fence, record, go on under the successor
@@ -18,6 +18,7 @@ mod enlisting;
 mod fellows;
 mod following;
 mod front;
+mod judging;
 pub(crate) mod listing;
 mod load;
 mod note;
@@ -38,7 +39,7 @@ use kedge_local::{AppendOnly, LocalLedger, LogReader, Upkeep};
 use kedge_protocol::Refusal;
 use kedge_rules::keepers::End;
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Checkpoint, Fingerprint, KeeperList};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, KeeperList, Time};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, timeout};
@@ -88,6 +89,8 @@ pub struct Keeper {
 struct Life {
     /// It has gone on under the anchor, and has yet to hold any of that ledger.
     has_just_followed: bool,
+    /// The identity of a last resort or an import that operators have asked it to join.
+    enlisted: Option<Fingerprint>,
     /// What it waits for, while it holds no ledger or does not count.
     waiting: Option<String>,
     /// Why the last load failed, unless that was for want of other nodes.
@@ -104,6 +107,10 @@ struct Life {
     stranded_by: Option<Fingerprint>,
     /// Whether it has raised the alarm about entries that no sound leader makes.
     has_refused: bool,
+    /// A time of the ledger's, and since when it has been known. The ledger may keep pace from there.
+    pace: Option<(Time, Instant)>,
+    /// The time of the last block that had to wait, and when that came.
+    leap: Option<(Time, Instant)>,
     /// When it first counted, in Unix seconds.
     open_since: Option<f64>,
 }
@@ -124,12 +131,16 @@ struct Held {
 }
 
 impl Held {
-    /// Where the log ends, once all that executes has been executed.
+    /// Where the log ends, once each block has had its verdict.
     async fn executed_end(&self) -> End {
-        self.log.settle().await.executed.unwrap_or(self.log.end())
+        self.log
+            .settle()
+            .await
+            .sound_end()
+            .unwrap_or(self.log.end())
     }
 
-    /// Whether the synced log has that root at that seqno. `None` if it cannot read that part.
+    /// Whether the held log has that root at that seqno. `None` if it cannot read that part.
     async fn holds(&self, theirs: Checkpoint) -> Option<bool> {
         let (ledger, seqno) = (&self.log.ledger, theirs.seqno);
         if seqno > self.log.end().seqno {

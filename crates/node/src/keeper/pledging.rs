@@ -1,7 +1,7 @@
 //! How far a keeper's log and its fence have reached, noted beside its key. By that it knows a log that
 //! was cut, or a data directory that was emptied or put back, from one that merely lags.
 //!
-//! Invariant: the pledge is written after the disk's sync, so it never shows more than was held. It moves
+//! Invariant: the pledge is written after the disk's sync and the verdict, so it never shows more than was held. It moves
 //! only while the disk is whole, and is synced before the keeper answers. A keeper that lacks it
 //! wakes as one that was emptied. One that cannot write it
 //! stops: two such could be put back from backups, and neither would know.
@@ -77,7 +77,7 @@ impl Pledger {
         Ok(())
     }
 
-    /// Takes in that the synced log ends at `last`. Blocks.
+    /// Takes in that the held log ends at `last`. Blocks.
     pub fn note(&self, identity: Fingerprint, last: EntryId) -> Result<(), Refusal> {
         let mut pending = self.pending.lock();
         pending.end = Some((identity, last));
@@ -115,8 +115,9 @@ impl Owner for Pledger {
         Ok(())
     }
 
-    fn note_synced(&self, identity: Fingerprint, last: EntryId) -> Result<(), Refusal> {
-        self.note(identity, last)
+    /// A block is pledged only after its verdict.
+    fn note_synced(&self, _: Fingerprint, _: EntryId) -> Result<(), Refusal> {
+        Ok(())
     }
 
     fn check_descent(&self, _: &Chain) -> Result<(), Refusal> {

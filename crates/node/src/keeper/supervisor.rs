@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_local::{AppendOnly, Loaded, Owner};
+use kedge_local::Loaded;
 use kedge_protocol::Refusal;
 use kedge_restore::Progress;
 use kedge_rules::keepers::End;
@@ -257,25 +257,20 @@ impl Keeper {
         // The first answer shows this start, which must be stored by then.
         self.change_note(|_, _| ()).await?;
         let ledger = self.ledger.open(loaded).await?;
-        let pledger = self.pledger.clone();
+        let (upkeep, reader) = (self.upkeep_of(&ledger), ledger.reader().into());
+        let log = self.take_over(ledger).await;
         let noted = self.stance().note.released;
-        let noted = noted.filter(|it| ledger.checkpoint_at(it.seqno) == Some(*it));
-        let released = ledger.window.read().signed_commit();
+        let noted = noted.filter(|it| log.ledger.checkpoint_at(it.seqno) == Some(*it));
+        let released = log.reach.borrow().released;
         let released = noted.map_or(released, |it| it.seqno.max(released));
         let held = Arc::new(Held {
-            released_before: ledger.checkpoint_at(released),
-            upkeep: self.upkeep_of(&ledger),
+            released_before: log.ledger.checkpoint_at(released),
+            upkeep,
             loaded: Instant::now(),
             has_history: false.into(),
             is_complete: false.into(),
-            reader: ledger.reader().into(),
-            log: offload(move || {
-                let log = AppendOnly::new(ledger);
-                let noted = pledger.note(log.ledger.identity, log.end().entry);
-                noted.unwrap_or_else(|why| pledger.fail(why));
-                log
-            })
-            .await,
+            reader,
+            log,
         });
         self.life.lock().has_just_followed = false;
         self.life.lock().unloadable = None;
@@ -285,29 +280,12 @@ impl Keeper {
     }
 
     /// Runs the ledger, and gives it back. Says where the next load finds its log, if one is due.
-    ///
-    /// A block that does not execute may be false, or this keeper's memory may be. It is taken for
-    /// false only if it fails at the same place after a restore: `failed_after` keeps that place.
     async fn hold(
         &self,
         held: &Arc<Held>,
         job: &Job,
         failed_after: &mut Option<Option<End>>,
     ) -> Option<LogSource> {
-        let executing = async {
-            loop {
-                let why = held.log.run().await;
-                let place = held.log.reach.borrow().executed;
-                if failed_after.replace(place) != Some(place) {
-                    return why;
-                }
-                self.host.alarm(format!(
-                    "{why}. This keeper takes no more entries. If the others say the same, the \
-                     service key is in the wrong hands: run a recovery onto clean machines"
-                ));
-                held.log.blame(why);
-            }
-        };
         let mut diverged = held.log.ledger.diverged.clone();
         let diverging = async { diverged.wait_for(Option::is_some).await.ok()?.clone() };
         let rebuild = |what: String| {
@@ -318,7 +296,7 @@ impl Keeper {
             biased;
             () = job.cancelled.cancelled() => None,
             _ = self.failed() => { job.cancel(); None }
-            what = executing => rebuild(what),
+            what = self.judge(held, failed_after) => rebuild(what),
             Some(what) = diverging => rebuild(what),
             source = self.keep_up(held) => Some(source),
             never = self.be_served(held) => match never {},

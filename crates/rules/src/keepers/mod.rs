@@ -23,6 +23,7 @@ mod standing;
 #[cfg(test)]
 mod tests;
 pub mod unattended;
+pub mod verdict;
 mod waking;
 
 pub use answer::{Answer, End, Lead, Start, Starts, Tally};

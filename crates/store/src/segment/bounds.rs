@@ -79,9 +79,19 @@ impl Fill {
 
     /// Whether the segment must close now, however few transactions it has.
     pub fn is_full(&self) -> bool {
+        self.reaches(1)
+    }
+
+    /// Whether a sound leader would have closed it long ago.
+    pub fn is_overfull(&self) -> bool {
+        self.reaches(3)
+    }
+
+    /// Whether it is full, given `room` times what a writer has apart from its transactions.
+    fn reaches(&self, room: u64) -> bool {
         let earned = WRITTEN_OTHERWISE + WRITTEN_A_TRANSACTION * self.transactions;
-        self.bytes >= earned.min(MOST_WRITTEN)
-            || self.entries >= MOST_OTHER_ENTRIES + 2 * self.transactions
+        self.bytes >= earned.min(MOST_WRITTEN) + (room - 1) * WRITTEN_OTHERWISE
+            || self.entries >= room * MOST_OTHER_ENTRIES + 2 * self.transactions
     }
 }
 

@@ -315,6 +315,13 @@ impl SealedIds {
         list.elapsed < self.kept_from
     }
 
+    /// A time before which every forgotten id was used, if any may be forgotten.
+    pub fn forgotten_before(&self) -> Option<Time> {
+        let last = self.last.filter(|_| self.kept_from > 0)?;
+        let remembered = last.elapsed.saturating_sub(self.kept_from);
+        Some(Time::from_millis(last.time.saturating_sub(remembered)))
+    }
+
     /// Takes a root that the ledger records.
     pub fn vouch(&mut self, run: IdRunRoot) {
         let is_alike = |other: &IdRunRoot| other.level == run.level;

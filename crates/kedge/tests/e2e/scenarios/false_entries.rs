@@ -256,15 +256,18 @@ fn keepers_take_entries_only_from_a_replica_and_as_the_service_key_committed_the
 }
 
 #[test]
-fn a_recovery_ends_the_log_before_a_block_that_does_not_execute() {
+fn no_keeper_holds_a_block_that_does_not_execute_and_a_recovery_leaves_it_out() {
     let (cluster, witness, forger) = Forger::take_over();
     let entry = forger.opening_an_account(true);
     let ends = forger.deliver(&cluster, REPLICA, || forger.delivery(&entry));
-    assert_eq!(ends, [Ok(forger.executor.tip().next()); 3]);
+    assert!(
+        !ends.contains(&Ok(forger.executor.tip().next())),
+        "{ends:?}"
+    );
     for keeper in cluster.keepers() {
-        eventually("the keeper blames the block", || {
+        eventually("the keeper refuses the block", || {
             let alarms = cluster.status(&keeper)?["alarms"].to_string();
-            alarms.contains("takes no more entries").then_some(())
+            alarms.contains("has refused it").then_some(())
         });
     }
 

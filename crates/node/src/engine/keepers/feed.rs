@@ -8,15 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::Either;
 use futures::stream::FuturesOrdered;
+use futures::{StreamExt, TryFutureExt};
 use kedge_books::Member;
 use kedge_local::{LogReader, end_of};
-use kedge_protocol::keeper::{Delivery, HasHistory, Keep, Pulse};
+use kedge_peer::Version;
+use kedge_protocol::keeper::{Delivery, HasHistory, Keep, KeepTimed, Pulse};
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_rules::keepers::{Answer, End};
 use kedge_store::{Entry, EntryId};
-use kedge_trust::{Checkpoint, Seqno, Term};
+use kedge_trust::{Checkpoint, Fingerprint, Seqno, Term, Time};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::engine::release::{Lies, Turn};
@@ -34,6 +36,8 @@ const WAKING_HEARTBEAT: Duration = Duration::from_millis(10);
 /// Signs of life are at least this far apart, however many messages there are.
 const PULSE_INTERVAL: Duration = Duration::from_millis(20);
 const HISTORY_INTERVAL: Duration = Duration::from_millis(500);
+/// A keeper whose clock is slow keeps pace with the ledger, a little behind it.
+const BRIEF_WAIT_MILLIS: u64 = 2000;
 const RETRY: Duration = Duration::from_millis(50);
 /// Long enough for a keeper to sync a full pipeline on a slow disk.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -76,6 +80,21 @@ async fn keep_feeding(engine: &Engine, term: Term, connection: &Connection) {
         tracing::debug!("{} is not being fed: {why}", connection.peer().name);
         sleep(RETRY).await;
     }
+}
+
+/// Gives the wait for the answer, and for the latest time that the keeper takes. One of 0.5.0 takes any.
+async fn send(
+    connection: &Connection,
+    identity: Fingerprint,
+    keep: Keep,
+) -> Result<impl Future<Output = Result<(Answer, Time), Refusal>> + use<>, Refusal> {
+    Ok(if connection.version().await? >= Version::V4 {
+        let call = KeepTimed(keep).under(identity);
+        Either::Left(connection.send(&call, CALL_TIMEOUT).await)
+    } else {
+        let answer = connection.send(&keep.under(identity), CALL_TIMEOUT).await;
+        Either::Right(answer.map_ok(|answer| (answer, Time::MAX)))
+    })
 }
 
 struct Feed<'a> {
@@ -139,13 +158,12 @@ impl Feed<'_> {
                     bytes: entries.iter().map(Entry::encoded_len).sum(),
                 };
                 let released = delivery.is_none().then(|| self.news_of_release()).flatten();
-                let call = Keep {
+                let keep = Keep {
                     released,
                     delivery,
                     pulse: self.pulse(),
-                }
-                .under(self.core.identity);
-                let answer = self.connection.send(&call, CALL_TIMEOUT).await;
+                };
+                let answer = send(self.connection, self.core.identity, keep).await?;
                 in_flight.push_back(async move { (asked, answer.await) });
                 (last, bytes) = (Some((asked, Instant::now())), bytes + asked.bytes);
             }
@@ -218,7 +236,7 @@ impl Feed<'_> {
         }
     }
 
-    fn note(&mut self, asked: Asked, answer: Answer) -> Result<(), Refusal> {
+    fn note(&mut self, asked: Asked, (answer, latest): (Answer, Time)) -> Result<(), Refusal> {
         let (log, end) = (&self.core.log, answer.end);
         if answer.keeper != self.connection.id() {
             return Err(Refusal::catching_up("it answers for another keeper"));
@@ -231,6 +249,10 @@ impl Feed<'_> {
             HEARTBEAT
         };
         self.sent = self.sent.max(end).filter(|_| !answer.is_fenced);
+        self.core.stamps.note_keeper(answer.keeper, latest);
+        let next = end.and_then(|it| log.window.read().time_after(it.entry.index));
+        let waits = next.is_some_and(|it| it.millis() > latest.millis() + BRIEF_WAIT_MILLIS);
+        log.release.note_waiting(answer.keeper, waits);
         log.note_kept(self.term, asked.turn, (answer, lies));
         match end.map(|end| end.seqno) < asked.through {
             true => Err(Refusal::catching_up("it did not take its entries")),

@@ -145,6 +145,7 @@ impl Engine {
         if status.keepers.is_some() {
             let alarms = (self.core.log.release).keeper_alarms(status.history_complete);
             status.alarms.extend(alarms);
+            status.alarms.extend(self.core.alarm_of_clocks());
         }
     }
 

@@ -4,7 +4,7 @@
 //! without any that followed, if they were committed before it was asked. So those too are released
 //! only by a majority that is unfenced and holds nothing else: they may carry replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kedge_books::{Directory, Member};
@@ -60,6 +60,8 @@ pub struct Keepers {
     /// The last word on its history of each keeper, under one of its starts: since when it has lacked
     /// some, if it does.
     histories: BTreeMap<ReplicaId, (Start, Option<Instant>)>,
+    /// Those that wait with their next block, for its time.
+    waiting: BTreeSet<ReplicaId>,
     /// No entry goes to any keeper until a majority's ends are seen to lie in this log.
     is_unchecked: bool,
     /// When a majority was last at work, or the leader began to need one.
@@ -98,6 +100,7 @@ impl Led {
 
     fn is_working(&self, keeper: &ReplicaId) -> bool {
         matches!(self.lately(keeper), Some((_, Lies::Within(_))))
+            && !self.keepers.waiting.contains(keeper)
             && self.copies.kept.tally().confirming(keeper).is_some()
     }
 
@@ -248,6 +251,18 @@ impl Release {
         drop(led);
         self.note_released(released.flatten());
         self.answered.notify_waiters();
+    }
+
+    /// Notes whether `keeper` waits with its next block. It is then not at work.
+    ///
+    /// Every clock is an hour ahead for one block, and is set right. If this leader went on showing signs
+    /// of life, no recovery would drop that block, and payments would wait for the hour.
+    pub fn note_waiting(&self, keeper: ReplicaId, waits: bool) {
+        let waiting = &mut self.led.lock().keepers.waiting;
+        match waits {
+            true => waiting.insert(keeper),
+            false => waiting.remove(&keeper),
+        };
     }
 
     /// Asks the keepers for their ends, and waits until this leader has released a majority's. Gives

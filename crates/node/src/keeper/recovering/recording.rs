@@ -242,7 +242,7 @@ impl Keeper {
         self.end_rest().await?;
         let held = self.until_held(&choice.identity).await?;
         self.fetch_from_any(&held, choice.end, grounds).await;
-        let executed = held.log.settle().await.executed;
+        let executed = held.log.settle().await.sound_end();
         let is_own =
             executed >= Some(choice.end) && held.holds(choice.end.checkpoint()).await == Some(true);
         if !is_own && !has_rivals {

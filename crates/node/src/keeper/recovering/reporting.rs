@@ -1,6 +1,6 @@
 //! What a keeper tells a recovery, before its fence and behind it.
 //!
-//! Invariant: a report ends before any block that does not execute. Otherwise whoever has the service
+//! Invariant: a report ends before any block that fails. Otherwise whoever has the service
 //! key appends one, and defeats every recovery.
 
 use std::collections::BTreeSet;
@@ -141,7 +141,7 @@ impl Keeper {
         let (mut answer, stance) = self.answer_for(held)?;
         let (reach, ledger) = (held.log.settle().await, &held.log.ledger);
         let end = reach
-            .executed
+            .sound_end()
             .ok_or_else(|| Refusal::new(Code::LedgerDamaged, "its log does not execute"))?;
         answer.end = Some(end);
         let (mut holds, mut lacks) = (BTreeSet::new(), BTreeSet::new());

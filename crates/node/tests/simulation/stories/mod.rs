@@ -8,6 +8,7 @@ mod corruption;
 mod disasters;
 mod every_write;
 mod failing_seats;
+mod false_leader;
 mod forgetful_disks;
 mod keepers;
 mod late_attempts;
