@@ -4,6 +4,7 @@
 //! executes has only to look accounts up, settle and copy.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_trust::{Hash, Time};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::cache;
 use crate::id_check::IdCheck;
 use crate::limits::{self, Invalid, MAX_AMOUNT, MAX_ITEMS};
+use crate::orders::Checked;
 use crate::outcome::Outcome;
 use crate::payment::{Group, Payment, PaymentRef};
 use crate::payment_id::PaymentId;
@@ -56,6 +58,7 @@ pub struct Batch {
     count: usize,
     digest: Hash,
     pub(crate) check: IdCheck,
+    pub(crate) order: Option<Arc<Checked>>,
 }
 
 impl Batch {
@@ -158,6 +161,7 @@ impl Batch {
             bytes: bytes.into(),
             count,
             check: IdCheck::Due,
+            order: None,
         })
     }
 

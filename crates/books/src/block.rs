@@ -322,6 +322,22 @@ impl LeafWriter {
         self.count += 1;
     }
 
+    /// Where the next leaf will begin.
+    pub fn place(&self) -> (usize, u32) {
+        (self.bytes.len(), self.count)
+    }
+
+    /// Drops the leaf at that place, and all after it.
+    pub fn go_back_to(&mut self, (start, count): (usize, u32)) {
+        self.bytes.truncate(start);
+        self.count = count;
+    }
+
+    /// The body of the leaf at that place, and all after it.
+    pub fn body_at(&mut self, (start, _): (usize, u32)) -> &mut [u8] {
+        &mut self.bytes[start + 2 + leaf::HEADER_LEN..]
+    }
+
     /// The block, not yet signed.
     pub fn finish(mut self) -> Block {
         // A repeated request adds no leaf, and the room for it would be held as long as the block.

@@ -21,6 +21,7 @@ use self::controls::Controls;
 use crate::approvals::Threshold;
 use crate::intent::Versions;
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
+use crate::orders::Signing;
 use crate::placement::Placement;
 use crate::wire::{self, Malformed};
 
@@ -112,6 +113,9 @@ pub struct Directory {
     pub(crate) recover_after_ms: Option<NonZeroU32>,
     #[serde(skip)]
     controls: Controls,
+    /// `None` before format 5, which nothing begins yet. A ledger has orders only with this.
+    #[serde(skip)]
+    pub(crate) signing: Option<Signing>,
     /// Only executing a block moves these.
     #[serde(skip)]
     pub(crate) versions: Arc<Versions>,
@@ -137,6 +141,7 @@ enum Section {
     ForgetIdsAfter(NonZeroU32),
     RecoverAfter(NonZeroU32),
     Controls(Controls),
+    Signing(Signing),
 }
 
 impl Default for Directory {
@@ -155,6 +160,7 @@ impl Default for Directory {
             forget_ids_after: None,
             recover_after_ms: None,
             controls: Controls::default(),
+            signing: None,
             versions: Arc::default(),
         }
     }
@@ -267,6 +273,7 @@ impl Directory {
         if self.controls != Controls::default() {
             sections.push(Section::Controls(self.controls.clone()));
         }
+        sections.extend(self.signing.clone().map(Section::Signing));
         if sections.is_empty() && self.additions == Additions::default() {
             return Vec::new();
         }
@@ -293,6 +300,7 @@ impl Directory {
                 Section::ForgetIdsAfter(days) => directory.forget_ids_after = Some(days),
                 Section::RecoverAfter(millis) => directory.recover_after_ms = Some(millis),
                 Section::Controls(controls) => directory.controls = controls,
+                Section::Signing(signing) => directory.signing = Some(signing),
                 Section::Versions(versions) => directory.versions = Arc::new(versions),
             }
         }

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 use crate::id_check::IdCheck;
 use crate::id_key::IdKey;
 use crate::limits::{self, Invalid, MAX_HOLD_MILLIS};
+use crate::orders::Checked;
 use crate::payment_id::PaymentId;
 use crate::record::BankId;
 
@@ -60,6 +61,7 @@ pub struct Decisions {
     /// That of each hold's id. They are hashed here, so that the thread that executes need not.
     pub(crate) keys: Arc<[IdKey]>,
     pub(crate) check: IdCheck,
+    pub(crate) order: Option<Arc<Checked>>,
 }
 
 /// The decider, its decisions, and whether they are atomic.
@@ -104,6 +106,7 @@ impl TryFrom<Fields> for Decisions {
             items,
             is_atomic,
             check: IdCheck::Due,
+            order: None,
         })
     }
 }

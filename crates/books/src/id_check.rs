@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::Order;
 use crate::id_key::{IdKey, IdRole};
+use crate::orders::Checked;
 use crate::outcome::{Outcome, Reason};
 use crate::payment_id::PaymentId;
 use crate::record::{self, BankId, PaymentRecord};
@@ -229,6 +230,8 @@ pub struct Cancel {
     pub id: PaymentId,
     #[serde(skip)]
     pub(crate) check: IdCheck,
+    #[serde(skip)]
+    pub(crate) order: Option<Arc<Checked>>,
 }
 
 impl Cancel {
@@ -239,8 +242,13 @@ impl Cancel {
 
 impl Request {
     pub fn cancel(bank: &str, id: PaymentId) -> Self {
-        let (bank, check) = (bank.to_owned(), IdCheck::Due);
-        Self::Cancel(Cancel { bank, id, check })
+        let (bank, check, order) = (bank.to_owned(), IdCheck::Due, None);
+        Self::Cancel(Cancel {
+            bank,
+            id,
+            check,
+            order,
+        })
     }
 
     /// Whether it needs format 4, and a look-up of any ids that it names.

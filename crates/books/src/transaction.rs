@@ -314,6 +314,7 @@ impl Transaction {
                 let ChangeRecord { change, by, .. } = ChangeRecord::read(body)?;
                 Detail::Change { change, by }
             }
+            Kind::Order | Kind::Omitted => return Err(Malformed("a leaf is of no known kind")),
             Kind::Upgrade => Detail::Upgrade {
                 format: body
                     .first()

@@ -13,6 +13,7 @@ mod keepers;
 mod lineage;
 mod messages;
 mod notes;
+mod orders;
 mod sample;
 mod search;
 mod signed;
@@ -29,7 +30,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub const TARGETS: [Target; 24] = [
+pub const TARGETS: [Target; 25] = [
     Target {
         name: "receipt",
         seeds: signed::receipts,
@@ -54,6 +55,11 @@ pub const TARGETS: [Target; 24] = [
         name: "block",
         seeds: state::blocks,
         run: state::block,
+    },
+    Target {
+        name: "order",
+        seeds: orders::seeds,
+        run: orders::run,
     },
     Target {
         name: "delta",

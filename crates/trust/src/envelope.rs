@@ -87,6 +87,14 @@ impl Fields {
         self.0.next()?.into_bytes().ok()?.try_into().ok()
     }
 
+    pub(crate) fn bytes(&mut self) -> Option<Vec<u8>> {
+        self.0.next()?.into_bytes().ok()
+    }
+
+    pub(crate) fn boolean(&mut self) -> Option<bool> {
+        self.0.next()?.as_bool()
+    }
+
     pub(crate) fn text(&mut self) -> Option<String> {
         self.0.next()?.into_text().ok()
     }

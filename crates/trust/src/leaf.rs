@@ -49,6 +49,10 @@ pub enum Kind {
     EmptyRequest = 12,
     /// The hashes of files in which nodes look ids up.
     IdRuns = 13,
+    /// An author's signature on the leaves that follow.
+    Order = 14,
+    /// The hashes of those of an order's items that have no leaf.
+    Omitted = 15,
 }
 
 /// Appends a leaf's header to `out`. The body follows it.
@@ -94,6 +98,8 @@ pub fn kind(leaf: &[u8]) -> Option<Kind> {
         11 | 0x8b => Some(Kind::HoldEnding),
         12 | 0x8c => Some(Kind::EmptyRequest),
         13 | 0x8d => Some(Kind::IdRuns),
+        14 | 0x8e => Some(Kind::Order),
+        15 | 0x8f => Some(Kind::Omitted),
         _ => None,
     }
 }

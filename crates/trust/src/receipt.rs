@@ -14,8 +14,8 @@ use coset::{CoseSign1, CoseSign1Builder, Header, HeaderBuilder, Label};
 
 use crate::envelope::{self, Fields};
 use crate::{
-    Anchor, Chain, Epoch, Error, Hash, LedgerId, ProvenLeaf, PublicKey, Result, Seqno, ServiceKey,
-    Sidecar, TrustedRoot, leaf, merkle,
+    Anchor, Authored, Authorship, Chain, Epoch, Error, Hash, LedgerId, OrderFault, ProvenLeaf,
+    PublicKey, Result, Seqno, ServiceKey, Sidecar, TrustedRoot, leaf, merkle,
 };
 
 const DOMAIN: &str = "application/kedge.receipt.v1";
@@ -97,6 +97,22 @@ impl Receipt {
             return self.prove_as_anchors(root);
         }
         self.prove_as_retired(chain, path)
+    }
+
+    /// [`Receipt::verify`], and then whether the transaction's author signed it. `item_of` gives the item
+    /// that a leaf stands for.
+    pub fn verify_author(
+        &self,
+        (anchor, sidecar): (&Anchor, Option<&Sidecar>),
+        authorship: &Authorship,
+        item_of: impl FnOnce(&[u8]) -> Option<Vec<u8>>,
+    ) -> Result<std::result::Result<Authored, OrderFault>> {
+        self.verify(anchor, sidecar)?;
+        // A retired key's own path proves nothing.
+        let proving = sidecar.filter(|_| self.signer != anchor.key());
+        let path = proving.map_or(&self.path, |sidecar| &sidecar.path);
+        let item = item_of(&self.leaf).ok_or(OrderFault::OtherItems);
+        Ok(item.and_then(|item| authorship.verify((self.seqno(), path), &item)))
     }
 
     /// The root that the proof leads to, if the key that the receipt names signed it.

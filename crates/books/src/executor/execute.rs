@@ -1,20 +1,22 @@
 //! The leader's side: from requests to leaves.
 
 mod decide;
+mod ordered;
 mod pay;
 mod returns;
 
 use kedge_trust::leaf::Kind;
 use kedge_trust::{Fingerprint, Format, Link, PublicKey, Seqno};
 
-use super::format;
 use super::recent::RecentIds;
 use super::rules::IndexedState;
+use super::{Signer, format};
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
 use crate::block::{Block, LeafWriter};
 use crate::directory::Change;
 use crate::effects::Effects;
 use crate::intent::{self, Intent};
+use crate::orders::Demands;
 use crate::record::{AccountRecord, GenesisRecord};
 use crate::request::{Reply, Request};
 use crate::stamp::Stamp;
@@ -24,7 +26,7 @@ use crate::wire;
 pub(super) fn execute(
     (books, recent): (&mut IndexedState, &mut RecentIds),
     requests: &[Request],
-    (stamp, identity): (Stamp, &PublicKey),
+    (stamp, signer): (Stamp, &Signer),
     effects: &mut Effects,
 ) -> (Block, Vec<Reply>) {
     let first = Seqno(books.state.seqno().0 + 1);
@@ -47,12 +49,15 @@ pub(super) fn execute(
         requests.first(),
         Some(Request::Genesis { .. } | Request::Endorsement(_))
     );
-    let asked_under = (!is_opening).then_some(identity);
+    let identity = signer.key.public();
+    let asked_under = (!is_opening).then_some(&identity);
     let is_payments = |request: &Request| request.paying_bank().is_some();
     for run in requests.chunk_by(|a, b| is_payments(a) && is_payments(b)) {
         match &run[0] {
             Request::Payments(_) | Request::Cancel(_) | Request::Decisions(_) => {
-                draft.pay_all(run, &mut replies);
+                let time = draft.time().unwrap_or_default();
+                let demands = Demands::of(&draft.books.state, signer.ledger, time);
+                draft.pay_all(run, demands.as_ref(), &mut replies);
             }
             Request::Expire => replies.push(draft.expire()),
             Request::IdRuns(roots) => replies.push(match draft.books.require(Format::V4) {

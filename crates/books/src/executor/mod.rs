@@ -38,6 +38,7 @@ use self::recent::RecentIds;
 use self::rules::IndexedState;
 use crate::block::{Block, HashedBlock};
 use crate::effects::Effects;
+use crate::orders::{self, Demands};
 use crate::request::{Reply, Request};
 use crate::stamp::Stamp;
 use crate::state::{Delta, State, StateError};
@@ -190,7 +191,7 @@ impl Executor {
         let (mut block, replies) = execute::execute(
             (&mut self.books, &mut self.recent),
             requests,
-            (stamp, &signer.key.public()),
+            (stamp, signer),
             &mut effects,
         );
         let hashed = block.hashed();
@@ -247,9 +248,9 @@ impl Executor {
             time: self.books.state.time,
             secret: Default::default(),
         };
-        let (requests, identity) = (std::slice::from_ref(request), signer.key.public());
+        let requests = std::slice::from_ref(request);
         let books = (&mut self.books, &mut RecentIds::default());
-        let (_, replies) = execute::execute(books, requests, (stamp, &identity), &mut effects);
+        let (_, replies) = execute::execute(books, requests, (stamp, signer), &mut effects);
         let trial = crate::Trial {
             is_refused: matches!(replies[..], [Reply::Changes(Err(_))]),
             alters: effects.has_change(),
@@ -260,8 +261,8 @@ impl Executor {
         trial
     }
 
-    /// Executes another node's block, as uncommitted. Checks every outcome, the root in its header
-    /// and where it closes a segment, but not who signed it. An error changes nothing.
+    /// Executes another node's block, as uncommitted. Checks every order and outcome, the root in its
+    /// header and where it closes a segment, but not who signed it. An error changes nothing.
     pub fn replay(&mut self, block: &Block) -> Result<(), Divergence> {
         self.replay_with((block, Closing::Checked), block.is_large(), || {
             block.hashed()
@@ -292,6 +293,10 @@ impl Executor {
         let diverges = |detail: &str| Divergence::at(block.first, detail);
         let header = BlockHeader::peek(&block.signature)
             .map_err(|_| diverges("the block's header is unreadable"))?;
+        let time = block.stamp.map(|it| it.time).unwrap_or_default();
+        if let Some(demands) = Demands::of(&self.books.state, header.ledger, time) {
+            orders::check(block, &demands).map_err(|(seqno, why)| Divergence::at(seqno, why))?;
+        }
         // The count is unchecked as yet, and every leaf takes two bytes at least.
         let mut effects = self.journal((block.count as usize).min(block.records.len() / 2));
         let mut settle = || replay::replay(&mut self.books, block, &mut effects);
@@ -413,6 +418,12 @@ impl Executor {
         accounts.set_balance(account, accounts.balance(account).wrapping_add(by));
         self.corrupted.push(account);
         true
+    }
+
+    /// Takes orders from here on, as format 5 will, behind the ledger's back.
+    #[cfg(feature = "faults")]
+    pub fn demand_signatures(&mut self, signing: crate::Signing) {
+        Arc::make_mut(&mut self.books.state.directory).signing = Some(signing);
     }
 
     fn journal(&mut self, payments: usize) -> Effects {

@@ -161,10 +161,14 @@ impl<'a> Prepared<'a> {
             ) if books.state.format < Format::V4 => {
                 return Err(Malformed("a leaf is of a later format than the ledger"));
             }
+            (Kind::Order | Kind::Omitted, _) if books.state.directory.signing.is_none() => {
+                return Err(Malformed("a leaf is of a later format than the ledger"));
+            }
             (kind @ (Kind::Payment | Kind::ExtendedPayment), body) => {
                 return self.read_payment(books, seqno, PaymentRecord::read(kind, body)?);
             }
             _ if self.request.is_some() => return Err(Malformed("a request is interrupted")),
+            (Kind::Order | Kind::Omitted, _) => self.steps.push(ReplayStep::Record),
             (Kind::Cancellation, body) => self.steps.push(ReplayStep::Request {
                 origin: RequestOrigin::of_bank(BankId::read(body)?.bank),
                 digest: Hash::default(),

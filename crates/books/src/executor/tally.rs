@@ -160,7 +160,7 @@ impl Tally {
                 (Kind::EmptyRequest, body) => {
                     EmptyRequestRecord::read(body).map(|it| (it.origin, Some(it.digest)))?
                 }
-                (Kind::Cancellation, _) => continue,
+                (Kind::Cancellation | Kind::Order | Kind::Omitted, _) => continue,
                 _ => {
                     counted.others.put_medium(leaf);
                     continue;

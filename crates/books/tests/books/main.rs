@@ -9,6 +9,7 @@ mod golden;
 mod harness;
 mod holds;
 mod ids;
+mod orders;
 mod payments;
 mod placement;
 mod random;

@@ -7,6 +7,7 @@ mod golden;
 mod history;
 mod keepers;
 mod merkle;
+mod orders;
 mod receipts;
 mod story;
 mod succession;

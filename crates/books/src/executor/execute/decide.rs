@@ -50,6 +50,19 @@ impl Draft<'_> {
         Reply::Recorded
     }
 
+    /// Ends those of the holds that `by` has come too late to decide. No order has an item for an expiry.
+    pub(super) fn expire_named(&mut self, request: &Decisions, by: BankNumber) {
+        let now = self.time().unwrap_or_default();
+        for key in request.keys.iter() {
+            if let Some(hold) = self.books.open_hold(key).cloned()
+                && hold.banks.decider == by
+                && self.books.is_late(&hold, now)
+            {
+                self.end(hold, Outcome::Expired);
+            }
+        }
+    }
+
     pub(super) fn decide(&mut self, request: &Decisions, by: BankNumber) -> Result<Reply, Reply> {
         let is_at_hand = |key: &IdKey| {
             self.books.open_hold(key).is_some()
@@ -65,8 +78,13 @@ impl Draft<'_> {
             let claims = claims.as_chunks().0.get(index);
             draft.find(request.keys[index], claims, by, decision)
         };
+        // An atomic order stands whole or not at all: no keeper could tell that an omitted hold has ended.
+        let will_do = |found: Found, decision: &Decision| {
+            found.satisfies(decision)
+                && (request.order.is_none() || matches!(found, Found::Open(..)))
+        };
         let has_failed =
-            request.is_atomic && !items().all(|item| find(self, item).satisfies(item.1));
+            request.is_atomic && !items().all(|item| will_do(find(self, item), item.1));
         let fates = items().map(|item| match find(self, item) {
             Found::Open(_, Outcome::Settled | Outcome::Released) if has_failed => {
                 Fate::Refused(Reason::GroupFailed)

@@ -12,6 +12,7 @@ use crate::executor::rules::{Plan, Sent, Turn};
 use crate::executor::together::{Judgement, Members};
 use crate::id_check::{Cancel, Fate, IdCheck, IdClaim, IdUse, PaymentClaims, Placed};
 use crate::id_key::IdRole;
+use crate::orders::Demands;
 use crate::outcome::{Outcome, Reason};
 use crate::record::{EmptyRequestRecord, PaymentRecord};
 use crate::request::{Reply, Request};
@@ -44,7 +45,12 @@ fn with_claims<'a>(
 impl Draft<'_> {
     /// Executes a run of banks' requests. No account opens or changes within it, so all are planned
     /// at once.
-    pub(super) fn pay_all(&mut self, run: &[Request], replies: &mut Vec<Reply>) {
+    pub(super) fn pay_all(
+        &mut self,
+        run: &[Request],
+        demands: Option<&Demands>,
+        replies: &mut Vec<Reply>,
+    ) {
         let mut requests = Vec::with_capacity(run.len());
         let mut payments = Vec::with_capacity(run.iter().map(Request::items).sum());
         for request in run {
@@ -62,13 +68,19 @@ impl Draft<'_> {
         let plans = self.books.plan_all(&payments);
         let planned = Planned { payments, plans };
         for (request, bank, own) in requests {
-            let (Ok(reply) | Err(reply)) = match (bank, request) {
-                (Some(bank), Request::Payments(batch)) => self.pay(batch, bank, &planned, own),
-                (Some(bank), Request::Cancel(cancel)) => self.cancel(cancel, bank),
-                (Some(bank), Request::Decisions(decisions)) => self.decide(decisions, bank),
-                _ => Err(Reply::UnknownBank),
+            let Some(bank) = bank else {
+                replies.push(Reply::UnknownBank);
+                continue;
             };
-            replies.push(reply);
+            replies.push(self.under_order((request, bank), demands, |draft| {
+                let (Ok(reply) | Err(reply)) = match request {
+                    Request::Payments(batch) => draft.pay(batch, bank, &planned, own),
+                    Request::Cancel(cancel) => draft.cancel(cancel, bank),
+                    Request::Decisions(decisions) => draft.decide(decisions, bank),
+                    _ => unreachable!("a run holds only banks' requests"),
+                };
+                reply
+            }));
         }
     }
 

@@ -1,0 +1,73 @@
+//! Puts a bank's order around the leaves of its request.
+
+use kedge_trust::leaf::Kind;
+use kedge_trust::{Hash, OrderRecord};
+
+use super::Draft;
+use crate::directory::BankNumber;
+use crate::id_check::Fate;
+use crate::orders::{self, ANOTHER_BANKS, Checked, Demands};
+use crate::request::{Reply, Request};
+
+impl Draft<'_> {
+    /// Does `work` for the request of `bank`, if it is signed as it must be.
+    pub(super) fn under_order(
+        &mut self,
+        (request, bank): (&Request, BankNumber),
+        demands: Option<&Demands>,
+        work: impl FnOnce(&mut Self) -> Reply,
+    ) -> Reply {
+        let (order, name) = (
+            request.checked_order(),
+            self.books.state.directory.bank_name(bank),
+        );
+        let admitted = match (demands, order) {
+            (None, None) => Ok(()),
+            (None, Some(_)) => Err("the ledger's format has no orders".into()),
+            (Some(demands), None) => demands.admit_unsigned(name.as_bytes()),
+            (Some(demands), Some(it)) => (demands.admit(&it.signed.order, &it.author))
+                .and_then(|by| (by == name).then_some(()).ok_or(ANOTHER_BANKS.into())),
+        };
+        match (admitted, order) {
+            (Err(why), _) => Reply::Changes(Err(why)),
+            (Ok(()), None) => work(self),
+            (Ok(()), Some(order)) => {
+                if let Request::Decisions(decisions) = request {
+                    self.expire_named(decisions, bank);
+                }
+                self.record_order(order, work)
+            }
+        }
+    }
+
+    /// A request that leaves no leaf, as a repeat does, leaves no order.
+    fn record_order(&mut self, order: &Checked, work: impl FnOnce(&mut Self) -> Reply) -> Reply {
+        let (place, seqno) = (self.leaves.place(), self.leaves.next());
+        let stamp = self.leaves.stamp.expect("a format with orders has stamps");
+        let record = OrderRecord {
+            leaves: 0,
+            masked_seed: stamp.mask(seqno, Hash(order.seed.0)),
+            signed: order.signed.clone(),
+        };
+        self.leaves.push(Kind::Order, |out| record.put(out));
+        let reply = work(self);
+        let leaves = u16::try_from(self.leaves.next().0 - seqno.0 - 1).expect("within the limits");
+        if leaves == 0 {
+            self.leaves.go_back_to(place);
+            return reply;
+        }
+        self.leaves.body_at(place)[..2].copy_from_slice(&leaves.to_le_bytes());
+        self.effects.has_records = true;
+        if let Reply::Fates(fates) = &reply {
+            let is_left_out = |item| {
+                fates
+                    .get(item)
+                    .is_some_and(|it| !matches!(it, Fate::New(_)))
+            };
+            for body in orders::omissions(&order.hashes, is_left_out) {
+                self.record(Kind::Omitted, &body);
+            }
+        }
+        reply
+    }
+}

@@ -1,0 +1,138 @@
+//! Banks' signed orders, in requests and in blocks. They belong to format 5, which no service begins yet.
+//!
+//! ```text
+//! an order's leaf | a leaf for each item that stands | leaves with the hashes of the items left out
+//! ```
+//!
+//! Invariant: a request and its leaves give the same [items], so a block alone shows what was signed.
+
+mod items;
+mod recorded;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kedge_trust::merkle::root_of;
+use kedge_trust::{Fingerprint, Hash, LedgerId, Order, OrderFault, Scope, Seed, SignedOrder, Time};
+use serde::{Deserialize, Serialize};
+
+pub use self::items::item_of;
+pub(crate) use self::recorded::{check, omissions};
+use crate::directory::{Directory, Principal};
+use crate::request::Request;
+use crate::state::State;
+
+/// Who must sign. It is part of the directory from format 5 on, and so is the order of its fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signing {
+    pub operators: bool,
+    /// What holds for a bank that is no exception, such as a new one.
+    pub banks: bool,
+    pub exceptions: BTreeSet<String>,
+}
+
+/// An order that is known to sign its request.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Checked {
+    pub signed: SignedOrder,
+    pub author: Fingerprint,
+    pub seed: Seed,
+    /// Of each item.
+    pub hashes: Vec<Hash>,
+}
+
+impl Request {
+    /// What its bank must sign for it, to be good from the first of these times to the second. `None`
+    /// unless it pays, cancels or decides.
+    pub fn order(
+        &self,
+        scope: Scope,
+        (signed, expires): (Time, Time),
+        seed: &Seed,
+    ) -> Option<Order> {
+        let (hashes, is_atomic) = items::of_request(self, seed)?;
+        Some(Order {
+            scope,
+            is_atomic,
+            items: hashes.len() as u16,
+            root: root_of(&hashes),
+            signed,
+            expires,
+            previous: None,
+        })
+    }
+
+    /// This request with its order, if that signs just this. The work is done here, so that the thread that
+    /// executes need not.
+    pub fn signed(mut self, signed: SignedOrder, seed: Seed) -> Result<Self, OrderFault> {
+        let (hashes, is_atomic) = items::of_request(&self, &seed).ok_or(OrderFault::OtherItems)?;
+        let order = &signed.order;
+        if (order.items.into(), order.root, order.is_atomic)
+            != (hashes.len(), root_of(&hashes), is_atomic)
+        {
+            return Err(OrderFault::OtherItems);
+        }
+        let checked = Some(Arc::new(Checked {
+            author: signed.author()?,
+            signed,
+            seed,
+            hashes,
+        }));
+        match &mut self {
+            Self::Payments(batch) => batch.order = checked,
+            Self::Cancel(cancel) => cancel.order = checked,
+            Self::Decisions(decisions) => decisions.order = checked,
+            _ => unreachable!("no other request has items"),
+        }
+        Ok(self)
+    }
+
+    pub(crate) fn checked_order(&self) -> Option<&Checked> {
+        match self {
+            Self::Payments(batch) => batch.order.as_deref(),
+            Self::Cancel(cancel) => cancel.order.as_deref(),
+            Self::Decisions(decisions) => decisions.order.as_deref(),
+            _ => None,
+        }
+    }
+}
+
+/// What one block demands of banks' requests. The leader and all who judge it go by this.
+pub(crate) struct Demands {
+    directory: Arc<Directory>,
+    scope: Scope,
+    time: Time,
+}
+
+impl Demands {
+    /// For a block of that time after `state`. `None` if the ledger's format has no orders.
+    pub fn of(state: &State, ledger: LedgerId, time: Time) -> Option<Self> {
+        state.directory.signing.as_ref().map(|_| Self {
+            directory: state.directory.clone(),
+            scope: Scope::of(ledger, state.links()),
+            time,
+        })
+    }
+
+    pub fn admit_unsigned(&self, bank: &[u8]) -> Result<(), String> {
+        let (signing, bank) = (
+            self.directory.signing.as_ref(),
+            String::from_utf8_lossy(bank),
+        );
+        match signing.is_some_and(|it| it.banks != it.exceptions.contains(&*bank)) {
+            true => Err(format!("the bank {bank:?} must sign its requests")),
+            false => Ok(()),
+        }
+    }
+
+    /// Gives the bank whose order it is.
+    pub fn admit(&self, order: &Order, author: &Fingerprint) -> Result<String, String> {
+        (order.check_place(&self.scope, self.time)).map_err(|fault| fault.to_string())?;
+        match self.directory.principal(author) {
+            Some(Principal::Bank(bank)) => Ok(bank),
+            _ => Err(format!("the order's key, {author}, is no bank's")),
+        }
+    }
+}
+
+pub(crate) const ANOTHER_BANKS: &str = "the order's key is another bank's";

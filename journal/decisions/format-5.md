@@ -1,0 +1,176 @@
+# Format 5: signed orders and the business day
+
+**Problem.** An intruder on the leader can write any payment, and a receipt shows only that the service wrote a bank's name. The ledger also has no day.
+Both need new leaves and state, and keepers' hosts upgrade in their own time, so the format is settled once. [The models](a-break-in.md) came first.
+
+**No service begins format 5 yet.** `Format` has no such value, and nothing sets the directory's section 8, without which orders are refused.
+Sections 1 to 3 are built for banks' payments, cancellations and decisions, with [a schema and vectors](../../crates/trust/tests/golden/orders). The rest is on paper only, and has had no review or model.
+
+The notation is that of [transactions](../../docs/formats/transactions.md). `u128` is a `varint` of up to 128 bits, and `i128` its zigzag form.
+
+## 1. The order
+
+An author signs this [statement](../../docs/formats/succession.md#statements), with any kind of key that can be listed. Its hash is the order's hash.
+
+```
+["application/kedge.order.v1", ledger, import / null, drill, atomic, items, root, signed, expires, previous / null]
+```
+
+| field | meaning |
+| --- | --- |
+| `ledger` | its 16 bytes. There is no epoch, so an order can be sent again after a recovery |
+| `import` | the hash of the newest link that says `operators_replaced`. From format 5 on, every import's link says so |
+| `drill` | whether the newest link says `drill` |
+| `atomic` | its items stand all together or not at all |
+| `items`, `root` | the size and root of an RFC 9162 tree, whose leaf *i* is the salt of item *i* and then that item |
+| `signed`, `expires` | milliseconds. `expires` is at most an hour after `signed`. A block that holds it is dated from ten minutes before `signed` to `expires` |
+| `previous` | null for a bank's payments, cancellations and decisions, and for accounts. See section 4 |
+
+A *signed order* is the CBOR array of those nine fields, the key as a DER `SubjectPublicKeyInfo`, and the signature. The author also draws a *seed* of 32 random bytes.
+Salt *i* is the first 16 bytes of the SHA-256 of the seed and *i* (2 bytes, big-endian).
+
+A request carries the two in the headers `Kedge-Order` and `Kedge-Seed`, in base64url. Its body stays as it is. A certificate gives its scope by `urn:kedge:import:HASH`
+and `urn:kedge:drill`, under its own signature. Under an older one, a client takes the scope from the verified chain, once, and keeps it.
+
+Clients should give an order 30 minutes. An intruder can leave the ledger's time ten minutes ahead, and orders must outlast that.
+A bank may sign an id again for `forget_ids_after` less 70 minutes.
+
+| tag | item | then |
+| --- | --- | --- |
+| 1 | a payment | `bank`, `channel` (`short`; empty for none), `sequence` (`u64`; 0 for none), `id` (`short`; empty for none), kind 1's fields from `from` to `reference`, kind 9's flags from 8 up (`u8`), and their parts |
+| 2 | a turn, which is the last item of a request on a channel | `bank`, `channel`, `sequence`, and the request's digest, unmasked |
+| 3 | a cancellation | `bank`, `id` |
+| 4 | a decision | the decider, the hold's `bank` and `id` (all `short`), and 1 to confirm or 0 to refuse |
+| 5 | an account | the body of kind 2 |
+| 6 | a change to an account | its fields as in `account_restated` |
+| 7 | a change to the directory, or an approval | the change as in kind 6, without `by` and a revoked key's bank |
+| 8 | the force of a removal, after the changes | the replica's name (`string`) |
+
+## 2. In a block
+
+```
+kind 14, the order | a leaf for each item that stands, in order | kind 15, as often as needed
+```
+
+| kind | body |
+| --- | --- |
+| 14, `order` | how many leaves follow for its items (`u16`, at least 1); its seed, masked as a digest at this leaf's seqno (32 bytes); the signed order |
+| 15, `omitted` | runs of items that have no leaf, ascending and not adjacent: the first index and the end (`u16`), a count (`u8`), and the fewest subtree hashes that cover the run. A leaf takes no further run past 32 KiB |
+
+Items' leaves keep their bytes, so every released verifier reads a signed payment, and it takes no more room. A turn has no leaf of its own: the leaf with the digest stands for it too.
+A request that leaves no leaf leaves no order. An order takes a seqno, and 232 bytes with Ed25519.
+
+A block does not execute, on followers and keepers alike, unless:
+
+1. Each order's signature verifies, by a key that the directory before the block lists for the bank of all its items. Its scope and times fit.
+2. Its leaves and omissions make its root.
+3. An atomic order omits nothing, or all but its turn.
+4. Every other leaf of a bank's is an expiry, or of a bank that need not sign.
+5. No bank's leaf follows a change of the directory.
+
+A replay of sealed segments and a tally pass over both kinds. `audit` is to check them.
+
+Two answers differ for a signed request. A late decision's expiry is written before the order, so it is answered as a repeat. And an atomic decision fails if only some of its holds have ended already.
+`was_settled` is not signed, since no leaf records it. So until a decider has acknowledged a loss, an intruder can apply its fresh confirmation to an overdue hold.
+
+## 3. In a receipt
+
+```
+[order-leaf, [hash, ...], index, salt, [hash, ...]]
+```
+
+This *authorship* goes in a receipt's unprotected header −70003, and only for a caller who asks, since released verifiers refuse any further header. It has the order's whole leaf; that leaf's path up to a hash in the
+transaction's own path; and the item's index, salt and path to the root. The transaction must be among the order's leaves, and its item is made from its leaf.
+
+An earlier leaf always lies under a left sibling, and those are the same in every tree. So a sidecar proves the order with the payment, and a retired key can name no other author.
+That the order is in the ledger shows that its key was then the bank's. It adds about 280 bytes, and 34 for each level of the two paths. A payee learns how many items the request had, and nothing of them.
+
+## 4. Changes
+
+**Who must sign** is section 8 of the directory: the number 8, `operators` and `banks` (`u8`), and the sorted names (`string`) of the banks for which the opposite of `banks` holds. The upgrade adds it with nobody
+required. Both changes need approvals, and are about the new subject 12.
+
+| byte | change | fields |
+| --- | --- | --- |
+| 38 | `require_signatures` | 0 for all, which clears the exceptions; 1 for operators; or 2 and a bank (`string`) |
+| 39 | `allow_unsigned` | a bank (`string`) |
+| 40 | `day_ends` | the minute of the local day, from 1 to 1,440 (`varint`); the zone's name, and its rule as a POSIX `TZ` (`string`). It needs approvals, and holds from the next date |
+| 41 | `postpone_day` | the date, and the new end (`varint`). It is later than the end so far, and at most a day after the scheduled one |
+| 42 | `close_day` | the date (`varint`). It needs approvals, and the date before must have reached its scheduled end |
+| 43 | `archive` | its URL (`string`). It needs approvals. Section 10 of the directory has it, with this leaf's seqno (`varint`) |
+
+Changes 40 to 42 are about subject 13, and 43 about 14.
+
+**Orders for things with no id.** Section 9 of the directory lists the last 256 orders that left an `intent`: each one's version (`varint`) and hash. An order's `previous` must be one of those, or null while there is none.
+That entry's version takes the place of today's precondition: the order is refused if anything that it could undo has a later one. So it works once, and never after a later order for the same thing. An intruder can name no
+hash that is yet to be made. A thief's flood holds no revocation back, as [today](operators-intent.md), unless he books 256 orders between the reading and the signing.
+
+Such an order's count of leaves covers its `intent` and `account_restated` too, and it omits nothing but refused accounts and accounts' changes. An `intent` stands for the items 8, and is otherwise derived: its version is the next by the block's time,
+and its groups are those of the order's accounts. The change that follows an `unfreeze` is derived too. Kind 8 ends with one more byte, 1 if the limit was asked for plus 2 if the freeze was, and what was not asked for must be unchanged.
+
+**Plans from before approvals.** The directory's version moves on at the upgrade, and whenever `operators_needed` rises. `reopened` is refused.
+
+**The archive's move.** The note in the old place carries the seqno of the change. A node uploads only to the ledger's place, and ends a note only by a later change. A recovery reads the place from the keepers' directory.
+
+## 5. The service's own leaves
+
+| leaf | what a keeper demands in format 5 |
+| --- | --- |
+| evidence, `id_runs` | Kind 18 follows in the same block: a list of signatures, as in a signed statement, by a majority of the keepers on `["application/kedge.derived.v1", identity, kind, body]`. A keeper signs what it has made itself |
+| `roster` | one step towards the replicas of the directory before the block |
+| the leader's `snapshot_every` | two in one block, the second no higher than the setting before |
+| upgrade | exactly the chain's links, and this keeper can write the format |
+| genesis, endorsement, `plan` | only in an opening, as now |
+| expiry, `time_passed`, a closing | derived |
+| `policy`, `keeper_list`, `keeper_succession`, `succession`, `opened`, `handed_over` | as now: signed, or at most one for each event |
+
+**Proofs of release need no bytes in the ledger.** A keeper signs `["application/kedge.held.v1", identity, seqno, root, [[keeper, round, attempt], ...]]` with each answer that counts. The leader hands a majority's on with its next message.
+A keeper stores the newest in its pledge, which it syncs anyway, and shows it in greetings and reports.
+
+**The gate.** The leader upgrades once every voter, spare and listed keeper has said that it can write format 5. Heads, summaries and deltas get the digit 5, with format 4's layouts and the additions below.
+
+## 6. The business day
+
+A date is a count of days from 1970. It is scheduled to end at the first instant at which the zone's clock reads its minute on that date, or later: by default 1,440 in `UTC0`. So 18:00 ends the date that the calendar shows. Every day is a business day.
+
+A block that is dated at or after the end, or that follows `close_day`, must be the *closing*, which has a block to itself. The next date is the first later one whose scheduled end is still ahead. So an outage gives one closing, and dates between have none.
+A payment belongs to the date on which it settles. One within a bank counts in no total.
+
+| kind | body |
+| --- | --- |
+| 16, `position` | the date and its first seqno (`varint`); the closing's last seqno (`varint`); `bank` and `currency` (`short`); `opening` (`i128`); `paid`, `received` and `held` (`u128`); the number of this part and of all parts (`u8`); and to the end, in order of name, each other bank with a total (`short`), paid to it and received from it (`u128`), at most 256 to a leaf |
+| 17, `day_closed` | the date, its first seqno, the next date, and that one's scheduled end (`varint`) |
+
+A closing has a position for each bank and currency with an account, in order of both, and then kind 17, which is the day's last seqno. `closing` is `opening` less `paid` plus `received`. `held` is what the bank's accounts have on hold as payers.
+Each position stands alone, so a bank reads only its own, and an ordinary receipt proves it.
+
+The block after an upgrade is a closing of date 0, with no totals. Its `opening`s come from the one scan of the balances. A ledger that begins in format 5 has that closing in its first dated block.
+
+| piece | content |
+| --- | --- |
+| 9, the day | the date, its first seqno, its scheduled end, its end, and the scheduled end before (`varint`); then the rule, as in `day_ends` |
+| 10, bank | for each of its currencies, in order: the currency (`short`), `opening` (`i128`), and a count (`varint`) of pairs of another bank's number (`u16`) and what was paid to it (`u128`) |
+
+What a bank received is in the others' pieces, and `held` follows from the open holds. So a payment adds to one number.
+
+| where | totals travel as |
+| --- | --- |
+| a delta | a section with the number 2³² − 2, before that of the holds: piece 9 (`long`), then each changed bank's number (`u16`) and whole piece (`long`) |
+| slices | the parts 2³³ − 2,048 + bank, and 2³³ − 1,024 for piece 9 |
+| a tally | sums by payer's bank, payee's bank and currency since its last closing, which leaves name without any state. That closing's positions give the openings |
+
+## Options
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| Where is an author's public key? | In each order. It is 12 bytes more than a fingerprint for Ed25519, 59 for P-256 and 262 for RSA-2048. Every listed fingerprint can sign at once, and a receipt needs nothing else after a revocation | In the directory. That needs a leaf to register each key, keeps revoked keys for ever or searches the history for them, and puts up to 19 MB in a piece that every change rewrites |
+| What binds a payment to its order? | Its place after the order's leaf | The author in each leaf: 32 bytes a payment, and no released verifier reads it. The service's word in the receipt: a retired key could change it |
+| Repeats | Hashes of runs, after the items | In place, which breaks a request's consecutive seqnos. In the order's leaf, which 4,096 runs overflow |
+| Salts | From one seed, by SHA-256, which every language has | 16 stored bytes a payment |
+| A channel's digest | A salted item. A signer of channels then needs BLAKE3 | A field of the order, from which a payee could guess the request |
+| A partly ended atomic decision | It fails | Keepers look each omitted hold's ending up, which a keeper without ids cannot |
+| Changes in order | One recent hash, which stands for a version | One chain for all operators, which a thief's flood starves. A hash for each thing, which takes a read of 8,192 heads |
+| Evidence and runs | Keepers' signatures in the log | Waiting for the keeper's own: one that has restarted or merged since can no longer make them, and the committed block would stop every payment |
+| Time zones | A POSIX rule in the ledger, which operators change when the law does | Each machine's tables, which differ |
+
+**Limits.** While the ledger's time is over half an hour from a bank's clock, its orders are refused: it must then sign by the ledger's time, on its own decision. A return's original is still the leader's word.
