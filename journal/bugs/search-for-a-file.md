@@ -43,3 +43,17 @@ Take two ledgers whose lost segments differ in one row: in one it equals a row o
 and a batch's ids depend on a name that the desk was not given. So whatever pays the file in the second pays it twice in the first.
 
 **Tests.** `field/paying/test_file_search.py`, and `test_last_weeks_file_with_padded_references`.
+
+## A search that asked each peer 800 times
+
+**Found by** CI, which failed `test_a_replica_that_restarts_beside_a_silent_archive` once, in its case with no index. With six runs on one busy core, 6 of the first 12
+paid no file in 180 s.
+
+**Cause.** The search bisects for both ends of what it cannot read, in about 40 probes, and each looked for the dropped segments on every source afresh. Stepping over one
+also read the next segments' manifests from every peer before it tried this disk's `ranges/`. With three keepers that made 2,500 calls in turn, by `strace`, on a thread of low
+priority. On a busy machine, or by arithmetic at 30 ms a call, they outlast the client's 60 s, and its next attempt begins again.
+
+**Fix.** A step tries all that one source has before it asks the next. And a search lists a peer's folder when it first misses a file there, and then asks for nothing that the
+listing lacks. In the test a peer gets 289 calls with the first change alone, and 2 with both. Walking to the gap's end instead would fail once for every dropped segment.
+
+**Test.** `crates/history`: `a_search_past_a_long_gap_asks_a_peer_little`.

@@ -9,6 +9,7 @@
 mod blocks;
 mod consistency;
 mod impatient;
+mod listed_once;
 mod page;
 mod past;
 mod select;
@@ -37,6 +38,7 @@ pub use statement::Subject;
 pub use vetted::Vetted;
 
 pub use self::impatient::Impatient;
+use self::listed_once::ListedOnce;
 use crate::Error;
 use crate::bandwidth::{Bandwidth, Purpose};
 
@@ -55,11 +57,13 @@ pub struct History {
 }
 
 /// Which sources a view reads.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Reach {
     All,
     /// All, but the archive only while it answers.
     Answering,
+    /// The same, for one search, which asks no peer for what that is known to lack.
+    Searching(Reader),
     OwnDisk,
 }
 
@@ -173,6 +177,21 @@ impl History {
         }
     }
 
+    /// [`Self::impatient`], for one search that goes on past what it cannot read.
+    pub fn for_one_search(&self) -> Self {
+        let reader = self.impatient().reader();
+        let sources = (reader.sources().enumerate()).map(|(place, source)| {
+            match place == 0 || source.is_archive() {
+                true => source.clone(),
+                false => ListedOnce::over(source.clone()),
+            }
+        });
+        History {
+            reach: Reach::Searching(reader.over(sources.collect())),
+            ..self.clone()
+        }
+    }
+
     /// The last transaction in this view.
     pub fn seqno(&self) -> Seqno {
         self.open.seqno()
@@ -259,7 +278,8 @@ impl History {
     }
 
     pub(crate) fn reader(&self) -> Reader {
-        match self.reach {
+        match &self.reach {
+            Reach::Searching(reader) => reader.clone(),
             Reach::All => self.files.reader.read().clone(),
             Reach::Answering => self.files.impatient_reader.read().clone(),
             Reach::OwnDisk => self.files.reader.read().over(vec![self.disk().clone()]),

@@ -9,6 +9,7 @@
 //! it hides only its own transactions.
 
 use std::mem;
+use std::sync::Arc;
 
 use kedge_store::{Head, Ranges, SegmentName};
 use kedge_trust::merkle::{CompactRange, Frontier, Nodes};
@@ -176,17 +177,21 @@ impl Reader {
             pointers.retain(|name| last_of(*name) <= start.seqno());
             Step::prove(tree, end, (&start, &pointers), whole)
         };
-        let by_manifest = |copy: SegmentCopy| {
-            let later = self.describe(&copy, Derived::Stored).ok()?;
+        let by_manifest = |copy: &SegmentCopy| {
+            let later = self.describe(copy, Derived::Stored).ok()?;
             let manifest = later.sealed.as_ref()?.manifest(&*copy.source).ok()??;
             step_by(manifest.ranges()?, &later.head.earlier)
         };
-        let by_file = |source: &Source| {
-            Ranges::find(&*source.files, end).find_map(|ranges| step_by(ranges, tree.pointers()))
-        };
-        let later = Vec::from_iter(self.memory.listed.lock().near(end.next()));
-        let mut copies = (later.into_iter().take(LATER_ASKED)).flat_map(|name| self.copies(name));
-        (copies.find_map(by_manifest)).or_else(|| self.sources.iter().find_map(by_file))
+        let listed = Vec::from_iter(self.memory.listed.lock().near(end.next()));
+        let later = Vec::from_iter(
+            (listed.into_iter().take(LATER_ASKED)).flat_map(|name| self.copies(name)),
+        );
+        // All of one source's come before the next one's, which may be far away.
+        self.sources.iter().find_map(|Source { files, .. }| {
+            let mut copies = later.iter().filter(|it| Arc::ptr_eq(&it.source, files));
+            let by_file = |ranges| step_by(ranges, tree.pointers());
+            (copies.find_map(by_manifest)).or_else(|| Ranges::find(&**files, end).find_map(by_file))
+        })
     }
 }
 

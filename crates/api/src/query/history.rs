@@ -89,7 +89,7 @@ impl Ledger {
             HistoryQuery::Sent(page, asked, seen) => {
                 let bank = reader?.ok_or_else(|| forbidden(caller, "banks"))?;
                 let impatient = Self {
-                    history: history.impatient(),
+                    history: history.for_one_search(),
                     ..self.clone()
                 };
                 return impatient.sent(bank, &page, &asked, seen);

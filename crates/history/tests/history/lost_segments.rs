@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_history::{Coverage, History};
+use kedge_history::{AccountIndex, Coverage, History, Sought};
+use kedge_reader::Meter;
 use kedge_store::{Disk, FileSource, RANGES, SegmentName, write_atomic};
 use kedge_trust::merkle::{CompactRange, Frontier, leaf_hash};
 use kedge_trust::{Format, Hash, Seqno};
 
-use crate::fixture::{Ledger, Probe, anchor, signer};
+use crate::fixture::{BANKS, Ledger, Probe, anchor, signer};
 use crate::rig::{Rig, run_together};
 
 /// The segments whose first transaction has no receipt that verifies.
@@ -112,6 +113,23 @@ fn a_long_gap_in_the_newest_format_hides_only_its_own_transactions() {
     let rest = with_ranges_of(&disk, ledger.disk(|number| !lost.contains(&number)));
     assert!(lost.len() > 8);
     assert_eq!(unprovable(ledger, &ledger.history(&rest, None)), lost);
+}
+
+#[test]
+fn a_search_past_a_long_gap_asks_a_peer_little() {
+    let ledger = &crate::fixture::LEDGER;
+    let (whole, first_kept) = (ledger.disk(|_| true), ledger.files.len() - 3);
+    tended(ledger, &whole, None);
+    let newest = || with_ranges_of(&whole, ledger.disk(|number| number >= first_kept));
+    let (history, calls) = (ledger.history(&newest(), None), Meter::default());
+    history.set_peers(vec![calls.on(&(newest() as _))]);
+
+    let sought = Sought::new(BANKS[0], &[], &["never used".into()], None);
+    let index = AccountIndex::new([1; 32], crate::statements::SHAPE);
+    let found = history.for_one_search().sent(&index, &sought, Seqno(1), 1);
+    let last_lost = ledger.sealed(first_kept - 1).last();
+    assert_eq!(found.unwrap().1, Some(Seqno(1)..=last_lost));
+    assert!(calls.reads() < 10, "{} calls", calls.reads());
 }
 
 /// A known issue. One file claims to begin just before a true cut, and the other to end there.

@@ -13,7 +13,7 @@ use rand::prelude::*;
 use crate::fixture::{BRANCH, FORGERY, LEDGER, Ledger, Probe, anchor};
 
 /// Runs of 512 transactions under nodes of four, so the ledger has four levels.
-const SHAPE: Shape = Shape {
+pub const SHAPE: Shape = Shape {
     run_bits: 1,
     fan_bits: 2,
 };
