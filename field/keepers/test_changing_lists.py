@@ -1,14 +1,13 @@
-"""Every replica is lost while a new list of keepers has reached only one of them.
+"""Every replica is lost while a list that 0.5.0 has logged has reached only one keeper.
+This release takes over.
 
 That moment is short. The others are put back to just before it, which leaves the same disks.
 """
 
-from contextlib import nullcontext
-
 import pytest
 
 from rigs.disasters import expect_nothing_lost, kept_service, lose_everything, machine_images
-from rigs.keepers import counts, heard, holders, name_keepers
+from rigs.keepers import counts, directory_now, heard, holders, name_keepers
 from rigs.keys import change
 from rigs.service import KEEPERS, LONG, release, require, within
 from rigs.upgrading import service_without_keepers
@@ -16,10 +15,10 @@ from rigs.upgrading import service_without_keepers
 
 @pytest.mark.parametrize("newcomers", [KEEPERS, ("keeper6",)], ids=["first", "later"])
 def test_a_list_that_only_a_newcomer_holds_stops_no_recovery(site, newcomers):
-    service = service_without_keepers(site) if newcomers == KEEPERS else kept_service(site)
     last = newcomers[-1]
     others = [name for name in KEEPERS if name != last]
-    with release("0.5.0") if newcomers == KEEPERS else nullcontext():
+    with release("0.5.0"):
+        service = service_without_keepers(site) if newcomers == KEEPERS else kept_service(site)
         service.prepare(*newcomers)
         for name in newcomers[:-1]:
             service.start(name)
@@ -40,7 +39,8 @@ def test_a_list_that_only_a_newcomer_holds_stops_no_recovery(site, newcomers):
 
 @pytest.mark.parametrize("ahead", [None, "keeper1", "keeper5"], ids=["none", "stayer", "leaver"])
 def test_a_recovery_in_the_middle_of_a_removal_loses_nothing_and_finishes_it(site, ahead):
-    service, rest = kept_service(site), list(KEEPERS[:4])
+    with release("0.5.0"):
+        service, rest = kept_service(site), list(KEEPERS[:4])
 
     def is_removed():
         return heard(service).get("working") == rest == heard(service).get("listed")
@@ -50,7 +50,8 @@ def test_a_recovery_in_the_middle_of_a_removal_loses_nothing_and_finishes_it(sit
     require(within(LONG, lambda: len(heard(service).get("working", ())) == 3), "they work")
     change(service, {"remove_keeper": {"name": "keeper5"}})
     service.pay(1)
-    put_back = machine_images(service, *(name for name in KEEPERS if name != ahead))
+    with release("0.5.0"):
+        put_back = machine_images(service, *(name for name in KEEPERS if name != ahead))
     require(within(LONG, is_removed), "the list has not changed")
     lose_everything(service)
     service.kill(*KEEPERS)
@@ -58,4 +59,5 @@ def test_a_recovery_in_the_middle_of_a_removal_loses_nothing_and_finishes_it(sit
     service.start(*KEEPERS)
     within(LONG, lambda: service.recover("--dry-run").ok)
     expect_nothing_lost(service, service.recover())
+    assert within(LONG, lambda: directory_now(service)["listed_keepers"] == rest)
     assert within(LONG, is_removed)

@@ -6,7 +6,7 @@ import pytest
 
 from rigs.disasters import destroy, expect_nothing_lost, kept_service, lose_everything
 from rigs.ids import fill
-from rigs.keepers import counts, holders, name_keepers
+from rigs.keepers import counts, directory_now, holders, name_keepers
 from rigs.keys import use_key
 from rigs.operators import await_evidence, killed_recovery
 from rigs.service import (
@@ -101,6 +101,7 @@ def test_keepers_that_are_named_but_not_listed_follow_a_recovery(site):
     service.start(*THREE, flags=["--hold"])
     service.start(named[2])
     require((recovery := service.recover()).ok, recovery)
+    assert within(LONG, lambda: set(named) <= set(directory_now(service)["listed_keepers"]))
     for name in named:
         expect_to_count(service, name)
     lose_everything(service)

@@ -62,6 +62,6 @@ def test_the_status_follows_each_keepers_failure_and_departure(site):
     service.kill("keeper4", "keeper5")
     assert says(service, "one more failure stops payments: 3 of 3 replicas work. 3 of 5 keepers")
     service.operate("keeper", "remove", "keeper4", "keeper5", "--timeout", LONG)
-    assert says(service, "2 of the 5 keepers that the certificate names have left")
+    assert says(service, "3 of 3 keepers work")
     service.kill("keeper2", "keeper3")
     assert not says(service, "1 of 3 keepers")["can_commit"]

@@ -42,6 +42,12 @@ def name_keepers(service, *newcomers):
     require(within(LONG, is_named), "the change is not recorded")
 
 
+def directory_now(service):
+    """The command follows a change of keepers, and so renews the office's certificate."""
+    require((listed := kedge("directory", "--dir", service.office, "--timeout", LONG)).ok, listed)
+    return listed.json
+
+
 def heard(service):
     """What the leader says of the keepers, or {} while there is none."""
     replicas = [name for name in service.names if service.role(name) in ("replica", "spare")]

@@ -1,7 +1,7 @@
 //! The keepers in the directory.
 //!
-//! The operators say who should keep the ledger: [`Directory::keepers`]. The service then moves the
-//! signed list, which alone says who counts, towards that: [`Directory::keeper_list`].
+//! The operators say who should keep the ledger: [`Directory::keepers`]. The service then recovers to
+//! a successor whose signed list, which alone says who counts, has those: [`Directory::keeper_list`].
 //!
 //! Invariant: an operator's request leaves no keepers only if there were none, and otherwise three at
 //! least. Only an opening can remove them all.
@@ -30,6 +30,13 @@ impl Directory {
     /// The newest list of `identity`'s keepers, if it has any.
     pub fn keeper_list(&self, identity: &Fingerprint) -> Option<&KeeperList> {
         self.lineage().keeper_lists_of(identity).pop()
+    }
+
+    /// Whether the operators have named other keepers than `identity` has, or other addresses.
+    pub fn keepers_are_changing(&self, identity: &Fingerprint) -> bool {
+        (self.keeper_list(identity)).is_some_and(|list| {
+            !(list.keepers.iter().map(Member::from)).eq(self.keepers().cloned())
+        })
     }
 
     /// How long the keepers must miss a leader before the service recovers by itself.

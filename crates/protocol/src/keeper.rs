@@ -43,6 +43,7 @@ requests! {
         VouchForPolicy(VouchForPolicy) -> Signature,
         FindIds(FindIds) -> IdMatches,
         KeepTimed(KeepTimed) -> (Answer, Time),
+        AgreeToChange(AgreeToChange) -> Awaited,
     }
 }
 
@@ -82,6 +83,9 @@ pub enum Plea {
     Held,
     /// It is being stopped on purpose.
     Stopping,
+    /// Its disk is full or hangs, so it helps no leader. This holds while it is repeated. From
+    /// [`kedge_peer::Version::V4`] on.
+    Unwritable,
 }
 
 /// A listed replica or spare waits for the keeper's report of silence, for [`Self::LONGEST`] at most.
@@ -149,7 +153,14 @@ fn statement(entries: &[Entry]) -> Committed {
     Committed { entries }
 }
 
-/// Asks the keeper to sign the list that its released directory calls for.
+/// The leader asks for a report that lets it fence, since the operators have named other keepers. It is
+/// answered at once, with none unless it quotes a fresh challenge.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AgreeToChange {
+    pub challenges: Vec<u64>,
+}
+
+/// Only release 0.5.0 asks this, and is refused.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SignList(pub KeeperList);
 

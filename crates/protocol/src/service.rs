@@ -35,7 +35,7 @@ requests! {
         SignEvidence(Inclusion) -> Vec<u8>,
         Ping(Ping) -> (),
         CommitTime(CommitTime) -> std::time::Duration,
-        SignFirstList(SignFirstList) -> Signature,
+        SignFirstList,
         MayBeVouchedFor(MayBeVouchedFor) -> bool,
         LogEnd(LogEnd) -> Option<EntryId>,
         CouldRelease(CouldRelease) -> bool,
@@ -172,10 +172,6 @@ pub struct Dismiss(pub Vec<Signed<Roster>>);
 /// Asks the replica to sign the next roster with its own key.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SignRoster(pub Roster);
-
-/// The same for the first list of keepers of an identity that began with none. From format 4 on.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct SignFirstList(pub kedge_trust::KeeperList);
 
 /// Asks for the replica's word that this identity has opened. It is answered once it has.
 #[derive(Debug, Serialize, Deserialize)]

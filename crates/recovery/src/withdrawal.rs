@@ -17,6 +17,8 @@ use crate::round::Obstacle;
 use crate::timers::GONE_AFTER;
 use crate::{Ids, Plan};
 
+const MINORITY: &str = "a majority of the keepers must take the withdrawal, and too few have";
+
 #[derive(Debug, Serialize)]
 pub struct Withdrawal {
     /// The keepers on which an operator's recovery kept any other from starting.
@@ -47,7 +49,14 @@ pub async fn withdraw(plan: Plan, network: Arc<dyn Network>) -> Result<Withdrawa
         |ids: Ids| furthest.is_some_and(|it| it.report.keepers.may_elect(|id| ids.contains(id)));
     // Keepers copy a withdrawal from each other, so it is not sent to a minority.
     if !are_enough(looks.iter().map(|(keeper, _)| keeper.id()).collect()) {
-        return Err(too_few(&refusals));
+        return Err(too_few(MINORITY, &refusals));
+    }
+    // A killed run has fenced two keepers, and only the other three answer. They would store nothing,
+    // and the next of them to restart would copy the operators' fence.
+    if !refusals.is_empty() && words().all(|it| it.fence.is_none()) {
+        let problem =
+            "no keeper that answers is fenced, so none could pass a withdrawal on to the others";
+        return Err(too_few(problem, &refusals));
     }
     let ballots = words().flat_map(|it| &it.fence).map(|it| it.ballot);
     let step = &KeeperWithdraw {
@@ -60,7 +69,7 @@ pub async fn withdraw(plan: Plan, network: Arc<dyn Network>) -> Result<Withdrawa
     let told = answers(join_all(told).await, &mut refusals);
 
     if !are_enough(told.iter().map(|(keeper, _)| keeper.id()).collect()) {
-        return Err(too_few(&refusals));
+        return Err(too_few(MINORITY, &refusals));
     }
     let withdrawn = told.iter().filter(|(_, had_any)| *had_any);
     Ok(Withdrawal {
@@ -77,14 +86,13 @@ fn answers<T>(replies: Vec<Result<T, Refusal>>, refusals: &mut Vec<Refusal>) -> 
     replies.into_iter().filter_map(answer).collect()
 }
 
-fn too_few(refusals: &[Refusal]) -> Refusal {
+fn too_few(problem: &str, refusals: &[Refusal]) -> Refusal {
     let is_telling =
         |why: &&Refusal| matches!(Obstacle::of(why), Obstacle::TurnedAway | Obstacle::Replaced);
     refusals.iter().find(is_telling).cloned().unwrap_or_else(|| {
         let reasons = String::from_iter(refusals.iter().map(|why| format!("{why}\n")));
         let message = format!(
-            "a majority of the keepers must take the withdrawal, and too few have.\n{reasons}See \
-             that they run and that operator.toml lists them, and run the same command again"
+            "{problem}.\n{reasons}See that they run and that operator.toml lists them, and run the same command again"
         );
         Refusal::new(Code::TooFewKeepers, message)
     })

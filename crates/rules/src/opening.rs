@@ -3,15 +3,17 @@
 //! Two operators approve a recovery. The machine that mints it is in the wrong hands, and its opening
 //! adds an operator, or names keepers of its own. Every bank would follow that on the keepers' word.
 //!
-//! So an opening through keepers moves the service to other replicas, and does nothing else.
+//! So an opening through keepers moves the service to other replicas, or to the keepers that the
+//! operators have named already, and does nothing else.
 
 use std::collections::BTreeSet;
 
 use kedge_books::{Change, Directory, Member};
+use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Fingerprint, Lineage, RecoveryPlan, RosterEntry, Statement};
 
-use crate::keepers::Grounds;
-use crate::keepers::unattended::FEWEST_SEATS;
+use crate::keepers::unattended::{FEWEST_SEATS, may_be_seated};
+use crate::keepers::{Grounds, ids, listing};
 
 /// Why a keeper does not record a successor.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -20,7 +22,9 @@ pub enum Objection {
     ChangesRights,
     #[error("its opening does what the approved plan does not say")]
     Unplanned,
-    #[error("it does not go on with the same keepers")]
+    #[error(
+        "it goes on neither with the same keepers, nor with those that the operators have named"
+    )]
     Keepers,
     #[error("its certificate, its directory and its voters name different replicas")]
     Replicas,
@@ -78,8 +82,9 @@ impl Opening<'_> {
             | Change::AccountRestated(_) => Err(Objection::ChangesRights),
             change => check_change(change, None),
         })?;
+        let seats = |of: &Directory| of.replicas().map(|it| ReplicaId::of(&it.key)).collect();
         require(
-            after.replicas().len() >= FEWEST_SEATS,
+            may_be_seated(&seats(before), &seats(&after)),
             Objection::TooFewSeats,
         )?;
         require(
@@ -99,9 +104,11 @@ impl Opening<'_> {
             check_change(change)?;
             after.apply(change).map_err(|_| Objection::ChangesRights)?;
         }
-        let keeps_keepers = (before.keeper_list(parent).zip(after.keeper_list(&identity)))
+        let names_keepers = (before.keeper_list(parent).zip(after.keeper_list(&identity)))
             .is_some_and(|(old, new)| {
-                old.keepers == new.keepers && self.certificate.keepers() == Some(new.hash())
+                let is_named = || listing(before, parent, &ids(new)).as_ref() == Some(&new.keepers);
+                (old.keepers == new.keepers || is_named())
+                    && self.certificate.keepers() == Some(new.hash())
             });
         let voters = BTreeSet::from_iter(self.voters.iter().map(RosterEntry::from));
         let names_voters = after.lineage().last_roster().is_some_and(|roster| {
@@ -115,7 +122,7 @@ impl Opening<'_> {
         // A list of the minter's own before the true one would have to agree until the opening was released.
         let lists = |directory: &Directory| directory.lineage().keeper_lists().len();
         require(
-            keeps_keepers && lists(&after) == lists(before) + 1,
+            names_keepers && lists(&after) == lists(before) + 1,
             Objection::Keepers,
         )?;
         require(names_voters, Objection::Replicas)?;

@@ -76,8 +76,12 @@ pub enum Safeguard {
     LossBeginsWhereBranchesPart,
     /// A bare majority of keepers is enough for a recovery only if it counts, or is attested.
     BareMajoritiesHaveKeptRunning,
-    /// A change of keepers needs the old majority too, until it is released.
+    /// A list that release 0.5.0 logged needs the old majority too, until it is released.
     BothKeeperListsAgree,
+    /// A keeper that woke beside the record of a successor with other keepers wakes again among those.
+    LateWakersWakeAgain,
+    /// A start under a successor is above every start under its parent.
+    StartsRiseWithTheEpoch,
     /// An automatic fence needs reports of silence from a majority of keepers.
     SilenceNeedsAMajority,
     /// The first one needs them to be recent.

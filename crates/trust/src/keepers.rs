@@ -1,7 +1,7 @@
 //! Which keepers may speak for an identity, and their word that it has ended.
 //!
-//! An identity's certificate names its first list. One that began without keepers gets its first
-//! from a majority of its roster. A majority of each list signs the next.
+//! An identity's certificate names its list. Release 0.5.0 also logged lists within an identity: a
+//! majority of the roster signed the first of one that began without keepers, and each list the next.
 //!
 //! Invariant: once an identity has a list, only keepers sign its succession and its policy. Ransomware
 //! holds every replica's key, and would otherwise sign a successor that every bank would follow.
@@ -79,6 +79,15 @@ impl KeeperList {
         next.statement.follows(self)
             && next.statement.identity == self.identity
             && self.has_majority(&next.signers())
+    }
+
+    /// Whether these `lists`, oldest first, show that the successor of `parent` began with other keepers.
+    pub fn changed_after(lists: &[Signed<Self>], parent: &Fingerprint) -> bool {
+        let step = (lists.windows(2)).rfind(|it| it[0].statement.identity == *parent);
+        step.is_some_and(|it| {
+            let (old, new) = (&it[0].statement, &it[1].statement);
+            new.identity != *parent && new.keepers != old.keepers
+        })
     }
 
     /// The keepers' keys.
@@ -183,6 +192,11 @@ impl Signed<KeeperSuccession> {
 }
 
 impl Lineage {
+    /// Whether its newest list differs from the one before.
+    pub fn changes_keepers(&self) -> bool {
+        matches!(&self.keeper_lists[..], [.., old, new] if old.statement.keepers != new.statement.keepers)
+    }
+
     /// The newest list, if keepers signed every step to it from `held`, whatever each may have lost.
     /// That is all that a keeper asks, whose own ledger has the list `known`. A bank asks more: see
     /// [`Self::verify`].

@@ -61,6 +61,9 @@ pub struct KeepersHeard {
     pub ahead: Vec<String>,
     /// Whether nothing can be released for want of keepers.
     pub too_few: bool,
+    /// The operators have named other keepers or addresses, to which the service has yet to move.
+    #[serde(default)]
+    pub changing: bool,
 }
 
 /// The body of `GET /v1/status`.

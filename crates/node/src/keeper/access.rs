@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use kedge_books::{Directory, Member, Principal};
 use kedge_protocol::{Connection, Refusal};
+use kedge_rules::keepers::keepers_in;
 use kedge_store::{FileSource, ReplicaId};
 use kedge_trust::{Code, Fingerprint};
 use tokio::time::timeout_at;
@@ -22,13 +23,6 @@ use crate::replica::files_over;
 
 /// A keeper that cannot wake within this time goes by the log that it has.
 const WAKING_TIME: Duration = Duration::from_secs(3);
-
-/// The keepers that count under `identity`, and those that are named to.
-pub fn keepers_in(directory: &Directory, identity: &Fingerprint) -> Vec<Member> {
-    let listed = directory.keeper_list(identity).into_iter();
-    let listed = listed.flat_map(|list| &list.keepers).map(Member::from);
-    directory.keepers().cloned().chain(listed).collect()
-}
 
 impl Held {
     /// A replica that was removed may lead until the voters have changed.

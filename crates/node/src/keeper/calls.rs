@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::keeper::{
-    AskEntries, AskLineage, AwaitSilence, FindIds, Greet, HasHistory, Introduce, Keep, KeepTimed,
-    KeeperCall, Plea, Probe, SignList, VouchForPolicy,
+    AgreeToChange, AskEntries, AskLineage, AwaitSilence, FindIds, Greet, HasHistory, Introduce,
+    Keep, KeepTimed, KeeperCall, Plea, Probe, VouchForPolicy,
 };
 use kedge_protocol::{
     AskHoldings, Call, FetchEntries, Refusal, ReplicaCall, Reply, Request, files,
@@ -14,7 +14,7 @@ use kedge_protocol::{
 use kedge_rules::keepers::Answer;
 use kedge_rules::rights::{self, FileReader};
 use kedge_tasks::offload;
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 
 use super::{Held, Keeper};
 
@@ -87,6 +87,10 @@ impl Keeper {
         if self.stance().note.ended.contains(&identity) && was_known {
             return ready(Ok(self.answer(|| None).0)).boxed();
         }
+        // A newcomer has no part in the record, and its successor may be waiting for it.
+        if was_known && identity != self.identity() {
+            self.stirred.notify_one();
+        }
         self.until_gone_on(&identity).await;
         let taken = match self.held_for_replica(&identity, &caller) {
             Ok(held) => self.clone().keep(held, caller, keep).await,
@@ -102,8 +106,13 @@ impl Keeper {
         call: KeeperCall,
     ) -> Reply {
         match call {
-            KeeperCall::SignList(SignList(next)) => {
-                SignList::reply(self.sign_list(&self.held_for_replica(&identity, &caller)?, &next))
+            KeeperCall::SignList(_) => Err(Refusal::new(
+                Code::BadSettings,
+                "the keepers change once every node is upgraded",
+            )),
+            KeeperCall::AgreeToChange(asked) => {
+                let held = self.held_for_replica(&identity, &caller)?;
+                AgreeToChange::reply(self.agree_to_change(&held, asked).await)
             }
             KeeperCall::VouchForPolicy(VouchForPolicy(policy)) => {
                 let held = self.held_for_replica(&identity, &caller)?;
@@ -115,7 +124,7 @@ impl Keeper {
             }
             KeeperCall::HasHistory(HasHistory) => {
                 let held = self.held_for_replica(&identity, &caller)?;
-                HasHistory::reply(self.prepare_for_listing(&held).await)
+                HasHistory::reply(Ok(self.has_history(&held)))
             }
             KeeperCall::Greet(greet) if self.is_fellow(&caller) => {
                 Greet::reply(self.be_greeted(caller, greet).await)

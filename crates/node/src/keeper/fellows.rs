@@ -22,7 +22,7 @@ use super::load::LogSource;
 use super::{Held, Keeper};
 
 const INTERVAL: Duration = Duration::from_millis(500);
-/// The same for a listed keeper that does not count yet.
+/// The same for a keeper that does not count yet.
 const WAKING_INTERVAL: Duration = Duration::from_millis(50);
 /// Rounds are at least this far apart, however the keeper is stirred.
 const LEAST_INTERVAL: Duration = Duration::from_millis(5);
@@ -78,7 +78,7 @@ impl Keeper {
             let elsewhere = self.hear(held, round.clone()).await;
             self.follow(elsewhere).await;
             // What was released a round ago and is not here yet, the leader is not bringing.
-            let is_waking = !self.stance().waking.counts() && held.lists().contains(&self.host.id);
+            let is_waking = !self.stance().waking.counts() && held.expects(&self.host.id);
             self.catch_up(held, if is_waking { &round } else { &before })
                 .await;
             self.try_to_wake(held, &round).await;
@@ -176,7 +176,7 @@ impl Keeper {
         let showing = |end| stance.waking.ends().filter(|(_, it)| *it == end).count();
         ends.sort_by_key(|(_, end)| (Reverse(showing(*end)), *end));
         for (id, end) in ends {
-            let is_listed = held.lists().contains(&id) && held.lists().contains(&self.host.id);
+            let is_listed = held.lists().contains(&id) && held.expects(&self.host.id);
             if let Some((fellow, _)) = round.get(&id).filter(|_| is_listed) {
                 self.fetch(held, fellow, end).await;
             }
@@ -239,12 +239,13 @@ impl Keeper {
 
     fn why_it_waits(&self, held: &Held, round: &Round) -> String {
         let (lists, mut silent) = (held.lists(), self.fellows());
-        if !lists.contains(&self.host.id) {
+        if !held.expects(&self.host.id) {
             return "the list of keepers does not name this one. A new keeper is listed once it has \
                     caught up; one that was removed may be stopped"
                 .into();
         }
-        silent.retain(|it| !round.contains_key(&ReplicaId::of(&it.key)));
+        let is_missed = |id: ReplicaId| lists.contains(&id) && !round.contains_key(&id);
+        silent.retain(|it| is_missed(ReplicaId::of(&it.key)));
         let mut why =
             "this keeper counts once it has heard a majority of the others, and holds all \
                        that they hold"

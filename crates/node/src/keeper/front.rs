@@ -110,9 +110,10 @@ impl Service for Keeper {
         let held = self.held(&identity).ok();
         held.iter().for_each(|held| held.describe(&mut status));
         let (answer, stance) = self.answer(|| None);
+        let listed = (held.iter()).any(|held| held.lists().after_change().contains(&self.host.id));
         let standing = KeeperStanding {
-            listed: (held.iter()).any(|held| held.lists().after_change().contains(&self.host.id)),
-            counts: held.is_some() && answer.counts,
+            listed,
+            counts: listed && answer.counts,
             fenced: answer.is_fenced,
         };
         let paused = (held.as_ref()).and_then(|held| self.why_it_reports_nothing(held));
@@ -144,7 +145,11 @@ impl Service for Keeper {
             status.alarms.push(why.clone());
             status.recovery_due = Some(why.clone());
             (status.state, status.message) = (Readiness::Recovering, Some(why));
-        } else if standing.counts {
+        } else if answer.counts && !listed && held.iter().any(|it| it.expects(&self.host.id)) {
+            let why = "the list of keepers does not name this one yet. It will once this one has all \
+                       the history, unless an alarm on the leader says otherwise";
+            status.message = Some(why.into());
+        } else if answer.counts && held.is_some() {
             (status.state, status.open_since) = (Readiness::Open, life.open_since);
             let removed = "this keeper has been taken off the list, and may be stopped";
             status.message = (!standing.listed).then(|| removed.into()).or(paused);

@@ -19,7 +19,7 @@ mod fellows;
 mod following;
 mod front;
 mod judging;
-pub(crate) mod listing;
+mod listing;
 mod load;
 mod note;
 mod pledging;
@@ -46,7 +46,6 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-pub(crate) use self::access::keepers_in;
 use self::note::NoteFile;
 use self::pledging::Pledger;
 use self::supervisor::{Job, Order};

@@ -52,7 +52,9 @@ impl Note {
         let (standing, identity) = (&mut self.standing, anchor.fingerprint());
         self.is_stopped &= standing.identity == identity;
         (self.earlier).extend(Some(standing.identity).filter(|it| *it != identity));
-        standing.follow(identity, epoch_of(anchor));
+        waking.follow(standing, (identity, epoch_of(anchor)), |it| {
+            it.lineage.changes_keepers()
+        });
         if standing.identity != identity {
             let random = standing.start().attempt;
             *standing = Standing {

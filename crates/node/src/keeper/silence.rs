@@ -9,20 +9,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use kedge_protocol::Refusal;
-use kedge_protocol::keeper::{AwaitSilence, Awaited, Plea, Pulse, Silent};
+use kedge_protocol::keeper::{AgreeToChange, AwaitSilence, Awaited, Plea, Pulse, Silent};
 use kedge_protocol::steps::Authority;
 use kedge_rules::keepers::End;
 use kedge_rules::keepers::unattended::{
-    Challenges, Fenced, Lull, REOPENING, Recurrences, Vigil, is_planned_stop, refutes_planned_stop,
+    Challenges, Fenced, Lull, REOPENING, Recurrences, UNOPENED, Vigil, is_planned_stop,
+    refutes_planned_stop,
 };
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Code, Fingerprint, Signed, Silence};
+use kedge_trust::{Code, Fingerprint, Lineage, Signed, Silence, Term};
 use parking_lot::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fellows::Round;
+use super::following::is_automatic;
 use super::{Held, Keeper, LONG_WAIT};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -59,6 +62,8 @@ pub struct Signs {
     reopening_until: Duration,
     /// The nodes that have heard a leader during this silence, and how long their word holds.
     led_until: BTreeMap<Fingerprint, Duration>,
+    /// The nodes whose disks are full or hang, and how long their word holds.
+    unwritable_until: BTreeMap<ReplicaId, Duration>,
     held_until: Duration,
     challenges: Challenges,
     recurrences: Recurrences,
@@ -78,6 +83,7 @@ impl Signs {
             stopped: BTreeSet::new(),
             reopening_until,
             led_until: BTreeMap::new(),
+            unwritable_until: BTreeMap::new(),
             held_until,
             challenges: Challenges::default(),
             recurrences: Recurrences::default(),
@@ -123,8 +129,12 @@ impl Signs {
         self.reopening_until = self.reopening_until.max(self.now + span);
     }
 
-    fn is_reopening(&self) -> bool {
-        (self.led_until.values().chain([&self.reopening_until])).any(|until| self.now < *until)
+    /// Four of seven disks are full. The replicas still answer each other, and would get 15 s to reopen.
+    fn is_reopening(&self, held: &Held) -> bool {
+        let holds = |until: &Duration| self.now < *until;
+        let can_write = |id: &ReplicaId| !self.unwritable_until.get(id).is_some_and(holds);
+        (self.led_until.values().chain([&self.reopening_until])).any(holds)
+            && self.at_work(held).0.may_commit(can_write)
     }
 
     fn is_held(&self) -> bool {
@@ -207,7 +217,12 @@ impl Keeper {
         let is_last_back = {
             let (mut signs, id) = (self.signs(), ReplicaId::of(&caller));
             let was_stopped = signs.stopped.remove(&id);
+            signs.unwritable_until.remove(&id);
             match plea {
+                Plea::Unwritable => {
+                    let until = signs.now + REOPENING_HOLDS;
+                    signs.unwritable_until.insert(id, until);
+                }
                 Plea::Running => {}
                 Plea::Reopening => signs.reopen_for(REOPENING_HOLDS),
                 Plea::Held => signs.held_until = signs.now + HOLD_HOLDS,
@@ -308,12 +323,17 @@ impl Keeper {
     fn vigil(&self, held: &Held) -> Vigil {
         let recover_after = held.log.reach.borrow().newest_directory().recover_after();
         let ((answer, stance), signs) = (self.answer(|| None), self.signs());
+        let was_automatic =
+            |it: &Lineage| it.links.last().is_some_and(|link| is_automatic(it, link));
+        let is_unopened = held.log.end().entry.term == Term(0)
+            && (stance.note.lineage.iter())
+                .any(|it| it.certificate == self.anchor.load().pem() && was_automatic(it));
         Vigil {
-            recover_after,
+            recover_after: recover_after.or(is_unopened.then_some(UNOPENED)),
             recurrences: signs.recurrences.count(signs.now),
             counts: answer.counts,
             silent_for: signs.now - signs.silent_since,
-            is_reopening: signs.is_reopening(),
+            is_reopening: signs.is_reopening(held),
             is_held: signs.is_held(),
             is_stopped: stance.note.is_stopped,
             fenced: stance.note.standing.fenced(),
@@ -341,9 +361,7 @@ impl Keeper {
         identity: Fingerprint,
         AwaitSilence { challenges, is_led }: AwaitSilence,
     ) -> Result<Awaited, Refusal> {
-        if challenges.len() > MOST_CHALLENGES {
-            return Err(Refusal::new(Code::BadRequest, "too many challenges"));
-        }
+        check_bounded(&challenges)?;
         self.held_for_node(&identity, &caller)?;
         self.signs().note_whether_led(caller, is_led);
         let (is_fresh, began) = (self.signs().is_fresh(&challenges), Instant::now());
@@ -375,16 +393,39 @@ impl Keeper {
             };
             let _either_way = timeout(left.min(due_in).min(lapse), news).await;
         };
+        Ok(self.awaited(&*self.held(&identity)?, silent))
+    }
+
+    /// Lets the leader fence as a silence would, if the operators have named other keepers.
+    pub(super) async fn agree_to_change(
+        &self,
+        held: &Held,
+        AgreeToChange { challenges }: AgreeToChange,
+    ) -> Result<Awaited, Refusal> {
+        check_bounded(&challenges)?;
+        let is_fresh = self.signs().is_fresh(&challenges);
+        let agrees =
+            is_fresh && held.calls_for_other_keepers() && self.vigil(held).allows_a_change();
+        let word = agrees.then_some(Silence {
+            identity: held.log.ledger.identity,
+            challenges,
+            is_fenced: false,
+        });
+        let silent = OptionFuture::from(word.map(|word| self.report_silence(word))).await;
+        Ok(self.awaited(held, silent.transpose()?))
+    }
+
+    fn awaited(&self, held: &Held, silent: Option<Silent>) -> Awaited {
         let random = || u64::from_le_bytes((self.host.setup.entropy)().as_chunks().0[0]);
-        let vigil = self.vigil(&*self.held(&identity)?);
+        let vigil = self.vigil(held);
         let is_unattended = vigil.recover_after.is_some() && vigil.fenced != Fenced::ByOperators;
         let signs = &mut *self.signs();
         let challenge = signs.challenges.issue(signs.now, random);
-        Ok(Awaited {
+        Awaited {
             challenge,
             silent,
             is_unattended,
-        })
+        }
     }
 
     async fn report_silence(&self, silence: Silence) -> Result<Silent, Refusal> {
@@ -402,4 +443,10 @@ impl Keeper {
             last_step: self.runner_idle_for(),
         })
     }
+}
+
+fn check_bounded(challenges: &[u64]) -> Result<(), Refusal> {
+    (challenges.len() <= MOST_CHALLENGES)
+        .then_some(())
+        .ok_or_else(|| Refusal::new(Code::BadRequest, "too many challenges"))
 }

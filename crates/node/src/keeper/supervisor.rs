@@ -150,12 +150,13 @@ impl Keeper {
         let ancestors = (lineage.links.iter()).map(|link| link.claims().previous.fingerprint());
         let ended = Vec::from_iter(ancestors.chain([parent]).filter(|one| *one != next));
         let is_automatic = (lineage.links.last()).is_some_and(|link| is_automatic(&lineage, link));
+        let was_an_outage = is_automatic && !lineage.changes_keepers();
         self.switch_to(successor, move |note| {
             note.ended.extend(ended);
             note.lineage = Some(lineage.last(NOTED_STEPS));
         })
         .await?;
-        if is_automatic {
+        if was_an_outage {
             self.signs().note_automatic_recovery();
         }
         Ok(match loaded {

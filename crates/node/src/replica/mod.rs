@@ -24,7 +24,7 @@ use kedge_local::LocalLedger;
 use kedge_protocol::Refusal;
 use kedge_restore::FirstSegment;
 use kedge_store::{Disk, FileSource};
-use kedge_trust::{Anchor, Fingerprint, ServiceKey};
+use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -56,6 +56,8 @@ struct Lasting {
     /// When it was first cleared under the anchor, in Unix seconds.
     open_since: Option<f64>,
     restoring: Option<Restoring>,
+    /// When its disk last kept it from loading.
+    disk_failed: Option<Instant>,
     /// Why it has not followed a recovery that it has heard of.
     not_following: Option<String>,
     /// The former replicas whose word of a loss has raised its alarm.
@@ -274,6 +276,9 @@ impl Replica {
 
     /// Says why the replica is not open, in its status and once in its log.
     fn wait_because(&self, reason: Refusal) {
+        if reason.is(Code::IoError) || reason.is(Code::StorageFailed) {
+            self.lasting.lock().disk_failed = Some(Instant::now());
+        }
         if let Some(phase) = self.phase.load().because(reason.clone()) {
             tracing::info!("{reason}");
             self.enter(phase);

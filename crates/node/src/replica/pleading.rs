@@ -1,6 +1,6 @@
 //! Tells the keepers when a silence is no disaster: the replicas are reopening, on hold, or being stopped.
 //!
-//! A plea only ever delays a recovery that would start by itself. A node that knows `recover_after`
+//! A plea only ever delays a recovery that would start by itself, or ends that delay. A node that knows `recover_after`
 //! to be off makes none.
 
 use std::collections::BTreeMap;
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_node_follow::Search;
+use kedge_peer::Version;
 use kedge_protocol::keeper::Plea;
 use kedge_protocol::{Connection, Request};
 use kedge_rules::clearance::Clearance;
@@ -30,6 +31,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const REPEAT: Duration = Duration::from_millis(100);
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than the pause between two loads that fail.
+const DISK_FAILS_FOR: Duration = Duration::from_secs(3);
 /// How long a node that stops waits for the other keepers, once a majority has heard it.
 const GRACE: Duration = Duration::from_millis(200);
 
@@ -87,11 +90,15 @@ impl Replica {
             let (identity, running) = (self.anchor.load().fingerprint(), self.running());
             let voters = (running.as_ref()).map(|it| Quorum::of(&it.engine.membership()));
             let voters = voters.as_ref().unwrap_or(&audience.voters);
+            let is_unwritable = running.iter().any(|it| it.engine.hung_for().is_some())
+                || (self.lasting.lock().disk_failed)
+                    .is_some_and(|it| it.elapsed() < DISK_FAILS_FOR);
             let seeks_leader = !audience.keepers.is_empty()
                 && voters.contains(&self.host.id)
                 && !running.is_some_and(|it| it.engine.is_at_work())
                 && !self.host.is_fenced(&identity)
-                && !self.is_held();
+                && !self.is_held()
+                && !is_unwritable;
             roll.take_if(|(under, _)| !seeks_leader || *under != identity);
             let next = match seeks_leader {
                 true => {
@@ -102,7 +109,8 @@ impl Replica {
                     can_reopen(voters, &roll::presences(&roll.rolls, own))
                         .then_some(Plea::Reopening)
                 }
-                false => self.is_held().then_some(Plea::Held),
+                false if self.is_held() => Some(Plea::Held),
+                false => is_unwritable.then_some(Plea::Unwritable),
             };
             let next = Some((identity, next.unwrap_or(Plea::Running)));
             plea.send_if_modified(|last| std::mem::replace(last, next) != next);
@@ -155,7 +163,11 @@ fn can_reopen(voters: &Quorum, answers: &BTreeMap<ReplicaId, Presence>) -> bool 
 async fn tell(keeper: Arc<Connection>, mut plea: watch::Receiver<Option<(Fingerprint, Plea)>>) {
     loop {
         let latest = *plea.borrow_and_update();
+        let is_known = async || keeper.version().await.is_ok_and(|it| it >= Version::V4);
         let is_settled = match latest {
+            Some((_, Plea::Unwritable)) if timeout(CALL_TIMEOUT, is_known()).await != Ok(true) => {
+                false
+            }
             Some((identity, plea)) => {
                 keeper
                     .ask(&plea.under(identity), CALL_TIMEOUT)

@@ -11,7 +11,7 @@ use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::{
     Checkpoint, Fingerprint, Hash, KeeperList, KeeperSuccession, Lineage, Signature, Signed,
-    Silence, Statement,
+    Silence, Statement, Term,
 };
 use serde::{Deserialize, Serialize};
 
@@ -164,6 +164,18 @@ pub struct KeeperReport {
 impl KeeperReport {
     pub fn end(&self) -> Option<End> {
         self.word.statement.report.answer.end
+    }
+
+    /// Whether an unattended recovery since the operators' last may have done more than change the keepers.
+    pub fn follows_an_outage(&self) -> bool {
+        let lists = self.lineage.as_ref().map_or(&[][..], |it| &it.keeper_lists);
+        !(self.continued.iter()).all(|parent| KeeperList::changed_after(lists, parent))
+    }
+
+    /// Whether the identity is fenced, or was made with no operator and has yet to open.
+    pub fn is_in_mid_recovery(&self) -> bool {
+        let is_unopened = self.end().is_some_and(|end| end.entry.term == Term(0));
+        self.word.statement.fence.is_some() || is_unopened && !self.continued.is_empty()
     }
 }
 

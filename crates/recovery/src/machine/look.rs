@@ -178,7 +178,7 @@ impl Machine {
     /// as spares, since only operators may remove a node. Only the keepers are sure to know of it.
     fn may_list_lost_replicas(&self, choice: &Choice) -> bool {
         let kept = choice.kept();
-        kept.map_or(self.has_keepers, |it| !it.holder().continued.is_empty())
+        kept.map_or(self.has_keepers, |it| it.holder().follows_an_outage())
             && self
                 .plan
                 .anchor

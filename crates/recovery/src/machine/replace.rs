@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_books::Member;
+use kedge_books::{Change, Member};
 use kedge_protocol::steps::{
     Install, KeptSuccessor, Mint, NOTED_STEPS, PrepareBridge, Prepared, Watch, Witnessed,
 };
@@ -274,7 +274,9 @@ impl Machine {
             sites: self.sites_of(&fenced.members),
             sites_needed: Default::default(),
             replicas: fenced.members.clone(),
-            changes: self.own_changes(),
+            changes: (self.next_keepers().iter().cloned().map(Change::AddKeeper))
+                .chain(self.own_changes())
+                .collect(),
             replace_keys: self.plan.is_import(),
             lineages,
             witnessed: Some(Witnessed {

@@ -20,6 +20,7 @@ use super::choose::Choice;
 use super::{Action, Fenced, MOST_SETBACKS, Machine, Phase, Step, Stop, Topic, require};
 use crate::outcome::names;
 use crate::round::{Obstacle, Round};
+use crate::seats::are_enough;
 use crate::{Health, Ids, Timer, id_of};
 
 /// What a node knows as it starts a recovery by itself.
@@ -32,6 +33,10 @@ pub struct Unattended {
     pub looks: Vec<KeeperReport>,
     /// The nodes that have stopped answering it.
     pub dark: Ids,
+    /// The successor's keepers, if the leader runs it to change them. Otherwise none.
+    pub next_keepers: Vec<Member>,
+    /// It has waited for the replicas that are away, and will go on with a majority of them if it must.
+    pub makes_do: bool,
 }
 
 /// Those that have refused a step for a fault of their own, and if it `is_late`, have yet to answer.
@@ -45,6 +50,10 @@ fn failures<T>(round: &Round<T>, is_late: bool) -> Ids {
 impl Machine {
     pub(super) fn is_unattended(&self) -> bool {
         self.plan.unattended().is_some()
+    }
+
+    pub(super) fn next_keepers(&self) -> &[Member] {
+        self.plan.unattended().map_or(&[], |it| &it.next_keepers)
     }
 
     pub(super) fn take_reported_looks(&mut self) {
@@ -80,7 +89,9 @@ impl Machine {
             if has_none && self.pass_over_unreached(&choice, &self.seating.planned.clone()) {
                 return Ok(Phase::Look);
             }
-            match self.worst_linked(&choice).filter(|_| has_none) {
+            // A change of keepers can wait for better links.
+            let may_reseat = has_none && self.next_keepers().is_empty();
+            match self.worst_linked(&choice).filter(|_| may_reseat) {
                 Some(id) => _ = self.passed_over.insert(id),
                 None => break found.map(drop)?,
             }
@@ -117,6 +128,16 @@ impl Machine {
             })
         };
         let mut ready = Vec::from_iter(self.seating.ready.iter().filter_map(candidate));
+        // A change of keepers costs no replica its seat, while the others are enough without it.
+        let makes_do = self.plan.unattended().is_some_and(|it| it.makes_do);
+        let is_ready = |id: &ReplicaId| ready.iter().any(|it| it.id == *id);
+        if !self.next_keepers().is_empty() && are_enough(&choice.replicas, is_ready) {
+            return Ok(choice.replicas.clone());
+        } else if !self.next_keepers().is_empty() && !makes_do {
+            let away = names(choice.replicas.iter().filter(|it| !is_ready(&id_of(it))));
+            let message = format!("it waits a moment for these replicas: {away}");
+            return Err(Refusal::new(Code::TooFewReplicas, message));
+        }
         let mut prefer = |is_fit: &dyn Fn(&Candidate) -> bool| {
             if ready.iter().filter(|it| is_fit(it)).count() >= FEWEST_SEATS {
                 ready.retain(is_fit);
@@ -127,7 +148,11 @@ impl Machine {
         prefer(&|it| self.plan.machine(&it.id).is_some_and(could_release));
         // The opening would wait for one that has yet to load the state.
         prefer(&|it| it.is_warm);
-        let seats = unattended::seats(&ready, self.seating.strength).ok_or_else(|| {
+        let left = Ids::from_iter(ready.iter().filter(|it| it.is_replica).map(|it| it.id));
+        let will_do = makes_do
+            && unattended::may_be_seated(&choice.replicas.iter().map(id_of).collect(), &left);
+        let seats = unattended::seats(&ready, self.seating.strength);
+        let seats = seats.or(will_do.then(|| Vec::from_iter(left))).ok_or_else(|| {
             let is_unready = |node: &&Member| ready.iter().all(|it| it.id != id_of(node));
             let message = format!(
                 "it needs three listed replicas or spares that can write, and reach each other and \

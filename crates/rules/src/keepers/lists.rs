@@ -1,22 +1,37 @@
-//! Which keepers must agree, and how their list changes.
+//! Which keepers must agree, and which a successor may have.
 //!
-//! Invariants: a list has three keepers at least. It differs from the one before by one keeper, and is
-//! logged only once that one is released. Until it is released itself, both lists must agree.
+//! Invariant: an identity keeps the list that it opened with. Keepers change only by a recovery, whose
+//! opening takes a step towards those that the operators have named.
 
 use std::collections::BTreeSet;
 
+use kedge_books::{Directory, Member};
 use kedge_store::ReplicaId;
+use kedge_trust::{Fingerprint, KeeperList, RosterEntry};
 
 use crate::quorum::Quorum;
 use crate::safeguards::Safeguard::BothKeeperListsAgree;
 
-/// With fewer, one that is away or rolled back leaves no majority.
-const FEWEST: usize = 3;
-
 pub type List = BTreeSet<ReplicaId>;
 
+pub fn ids(list: &KeeperList) -> List {
+    (list.keepers.iter().map(|it| ReplicaId::of(&it.key))).collect()
+}
+
+/// The keepers that the operators have named.
+pub fn wanted(directory: &Directory) -> List {
+    (directory.keepers().map(|it| ReplicaId::of(&it.key))).collect()
+}
+
+/// The keepers that are named, and then those that are listed under `identity`.
+pub fn keepers_in(directory: &Directory, identity: &Fingerprint) -> Vec<Member> {
+    let listed = directory.keeper_list(identity).into_iter();
+    let listed = listed.flat_map(|list| &list.keepers).map(Member::from);
+    directory.keepers().cloned().chain(listed).collect()
+}
+
 /// The lists that bind whoever holds a log: its `newest`, and the `previous` one unless the newest is
-/// known to be released.
+/// known to be released. Only release 0.5.0 logged a second list under one identity.
 ///
 /// A change reaches a few keepers, and one recovery goes by the new list alone. Another hears only
 /// keepers without the change, and goes by the old. Their majorities need not meet.
@@ -25,59 +40,49 @@ pub fn in_force(previous: Option<List>, newest: List, is_released: bool) -> Quor
     Quorum::new(previous.into_iter().chain([newest]))
 }
 
-/// Why a list may not be logged, or not yet.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum ListRefusal {
-    #[error("a list has at least {FEWEST} keepers")]
-    TooShort,
-    #[error("a list differs from the one before by exactly one keeper")]
-    NotOneStep,
-    #[error("the last change of keepers is not released yet")]
-    InMidChange,
-    #[error("a new keeper has not caught up yet")]
-    NewcomerLags,
-    #[error("too few of the keepers that would be listed are up to date")]
-    WouldStop,
+/// Whether a successor may have the keepers `next`, where its parent has `listed` ones.
+///
+/// Those who stay must be a majority. A successor names only new keepers, and they restart before they
+/// have its opening. None could wake, and the old ones would have no say.
+pub fn may_follow(listed: &List, wanted: &List, next: &List) -> bool {
+    next.len() >= KeeperList::FEWEST
+        && (listed & wanted).is_subset(next)
+        && next.is_subset(&(listed | wanted))
+        && Quorum::new([next.clone()]).may_commit(|id| listed.contains(id))
 }
 
-/// Whether `next` may follow the lists that are `current`, of which there are none before the first
-/// listing. A keeper `is_ready` if it answers and has caught up.
-pub fn may_change(
-    current: &Quorum,
-    next: &List,
-    is_ready: impl Fn(&ReplicaId) -> bool,
-) -> Result<(), ListRefusal> {
-    let listed = current.voters();
-    if next.len() < FEWEST {
-        Err(ListRefusal::TooShort)
-    } else if current.before_change() != current.after_change() {
-        Err(ListRefusal::InMidChange)
-    } else if !listed.is_empty() && listed.symmetric_difference(next).count() != 1 {
-        Err(ListRefusal::NotOneStep)
-    } else if !next.difference(&listed).all(&is_ready) {
-        Err(ListRefusal::NewcomerLags)
-    } else if !Quorum::new([next.clone()]).may_commit(is_ready) {
-        Err(ListRefusal::WouldStop)
-    } else {
-        Ok(())
-    }
-}
-
-/// The list to log now on the way to the `wanted` one, if any may be. Keepers join before any leaves,
-/// so that a replacement never lessens the number of copies.
+/// The keepers to go on with now, if there is a step towards those that are `wanted`. One `is_ready` if
+/// it counts and has caught up. None leaves before all have joined, so the copies never grow fewer.
 pub fn next_list(
-    current: &Quorum,
+    listed: &List,
     wanted: &List,
     is_ready: impl Fn(&ReplicaId) -> bool,
 ) -> Option<List> {
-    let listed = current.voters();
-    let toggled = |id: &ReplicaId| &listed ^ &List::from([*id]);
-    let steps = if listed.is_empty() {
-        vec![wanted.clone()]
-    } else if wanted.is_subset(&listed) {
-        listed.difference(wanted).map(toggled).collect()
-    } else {
-        wanted.difference(&listed).map(toggled).collect()
-    };
-    (steps.into_iter()).find(|next| may_change(current, next, &is_ready).is_ok())
+    let newcomers = wanted - listed;
+    let joining = newcomers.iter().filter(|id| is_ready(id));
+    let joining = List::from_iter(joining.take(listed.len().saturating_sub(1)).copied());
+    let steps = [
+        newcomers.iter().all(&is_ready).then(|| wanted.clone()),
+        (!joining.is_empty()).then(|| listed | &joining),
+    ];
+    steps.into_iter().flatten().find(|next| {
+        may_follow(listed, wanted, next) && Quorum::new([next.clone()]).may_commit(&is_ready)
+    })
+}
+
+/// The keepers `next` at their newest addresses, in a list's order, if they [may follow](may_follow)
+/// those of `parent` by the `directory` at its end.
+pub fn listing(
+    directory: &Directory,
+    parent: &Fingerprint,
+    next: &List,
+) -> Option<Vec<RosterEntry>> {
+    let (listed, known) = (
+        ids(directory.keeper_list(parent)?),
+        keepers_in(directory, parent),
+    );
+    may_follow(&listed, &wanted(directory), next).then_some(())?;
+    let entry = |id: &ReplicaId| known.iter().find(|it| ReplicaId::of(&it.key) == *id);
+    let entries = next.iter().filter_map(entry).map(RosterEntry::from);
+    Some(BTreeSet::from_iter(entries).into_iter().collect())
 }

@@ -30,7 +30,7 @@ pub use answer::{Answer, End, Lead, Start, Starts, Tally};
 pub use branches::choose_by_hand;
 pub use ending::{Authority, Ending, Fenced, LONGEST_JUMP, NotFenced};
 pub use founding::{may_enlist, once_enlisted};
-pub use lists::{List, ListRefusal, in_force, may_change, next_list};
+pub use lists::{List, ids, in_force, keepers_in, listing, may_follow, next_list, wanted};
 pub use recovery::{Choice, Grounds, PossibleLoss, Report, Reports, choose};
 pub use release::Kept;
 pub use standing::{Append, Disk, Standing};

@@ -168,7 +168,7 @@ impl<S: Clone + PartialEq, A: Authority> Standing<S, A> {
         Ok(())
     }
 
-    /// Goes on under a successor whose succession it has verified. It counts there if it did here.
+    /// The durable part of [`Waking::follow`](super::Waking::follow).
     pub fn follow(&mut self, identity: Fingerprint, epoch: Epoch) {
         if epoch > self.epoch {
             (self.identity, self.epoch, self.ending) = (identity, epoch, None);

@@ -76,24 +76,25 @@ fn a_request_for_the_last_round_can_still_be_outbid() {
 }
 
 #[test]
-fn a_list_changes_by_one_keeper_that_has_caught_up() {
-    use ListRefusal::*;
-    let (none, three) = (Quorum::default(), Quorum::new([list(0..3)]));
-    assert_eq!(may_change(&none, &list(0..2), |_| true), Err(TooShort));
-    assert_eq!(may_change(&three, &list(1..4), |_| true), Err(NotOneStep));
-    assert_eq!(
-        may_change(&three, &list(0..4), |id| id.0 < 3),
-        Err(NewcomerLags)
-    );
-    assert_eq!(
-        may_change(&three, &list(0..4), |id| id.0 > 1),
-        Err(WouldStop)
-    );
-    let both = in_force(Some(list(0..3)), list(0..4), false);
-    assert_eq!(may_change(&both, &list(1..4), |_| true), Err(InMidChange));
+fn a_successor_takes_one_step_towards_the_keepers_that_are_named() {
+    let follows = |wanted, next| may_follow(&list(0..5), &list(wanted), &list(next));
+    assert!(follows(2..7, 2..7) && follows(2..7, 0..6) && follows(2..7, 0..5));
+    assert!(!follows(2..7, 2..8), "one is not named");
+    assert!(!follows(2..7, 3..7), "one has not been removed");
+    assert!(!follows(3..8, 3..8), "too few stay");
+    assert!(!follows(3..8, 3..5), "too few are left");
+}
 
-    assert_eq!(next_list(&none, &list(0..5), |_| true), Some(list(0..5)));
-    assert_eq!(next_list(&three, &list(1..4), |_| true), Some(list(0..4)));
+#[test]
+fn keepers_join_once_they_are_ready_and_before_any_leaves() {
+    let next = |wanted, ready: std::ops::Range<u64>| {
+        next_list(&list(0..5), &list(wanted), |id| ready.contains(&id.0))
+    };
+    assert_eq!(next(2..7, 2..7), Some(list(2..7)));
+    assert_eq!(next(2..7, 2..6), Some(list(0..6)));
+    assert_eq!(next(2..7, 0..5), None);
+    assert_eq!(next(5..10, 0..10), Some(list(0..9)));
+    assert_eq!(next(0..3, 2..5), None, "payments would stop");
 }
 
 #[test]

@@ -19,7 +19,9 @@ pub use reports::{
     CHALLENGE_LIFE, Challenges, Hearing, OVERLAP, Reported, Unauthorised, authorise,
 };
 pub use rivals::{RUN_PATIENCE, backoff, may_outbid};
-pub use seats::{Candidate, FEWEST_SEATS, seats};
-pub use vigil::{CALM, Lull, REOPENING, Recurrences, Vigil, is_planned_stop, refutes_planned_stop};
+pub use seats::{Candidate, FEWEST_SEATS, may_be_seated, seats};
+pub use vigil::{
+    CALM, Lull, REOPENING, Recurrences, UNOPENED, Vigil, is_planned_stop, refutes_planned_stop,
+};
 
 pub use super::ending::Fenced;

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use kedge_store::ReplicaId;
-use kedge_trust::Checkpoint;
+use kedge_trust::{Checkpoint, Epoch, Fingerprint};
 
 use super::answer::{Answer, End, Start, Tally};
 use super::ending::{Authority, Ending};
@@ -19,8 +19,9 @@ use super::standing::{Disk, Standing};
 use crate::quorum::Quorum;
 use crate::safeguards::Safeguard::{
     AttestedKeepersCount, DamagedKeepersAllowForARollback, DamagedKeepersWakeNobody,
-    NewDisksAskForTheirPast, OnlyAMajorityDisplacesABranch, OnlyAttestedKeepersSkipWaking,
-    WakingCopiesFences, WakingCopiesLogs, WakingFollowsSuccessors, WakingHearsAMajorityOfOthers,
+    LateWakersWakeAgain, NewDisksAskForTheirPast, OnlyAMajorityDisplacesABranch,
+    OnlyAttestedKeepersSkipWaking, StartsRiseWithTheEpoch, WakingCopiesFences, WakingCopiesLogs,
+    WakingFollowsSuccessors, WakingHearsAMajorityOfOthers,
 };
 
 /// What a keeper does about another's answer to its greeting.
@@ -49,6 +50,8 @@ pub struct Witness {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Waking {
     counts: bool,
+    /// It woke when a successor was already recorded, and so may have served that one before its start.
+    woke_late: bool,
     heard: BTreeMap<ReplicaId, Witness>,
     /// The ends of keepers whose record it cannot take until it has their log.
     recorders: BTreeMap<ReplicaId, Option<End>>,
@@ -66,15 +69,26 @@ impl Waking {
                 round: 0,
                 attempt: random,
             },
-            _ => Start::above([last], random),
+            _ => Self::next_start(standing, random),
         };
         Self::under(standing, start)
+    }
+
+    /// A keeper's start is stored by keepers that then leave. It confirms a payment, is rolled back, and
+    /// wakes among their successors under a lower start. Its forgotten answer would still count.
+    fn next_start<S, A>(standing: &Standing<S, A>, random: u64) -> Start {
+        let first = Start {
+            round: (standing.epoch.0 << 32) * u64::from(StartsRiseWithTheEpoch.is_kept()),
+            attempt: 0,
+        };
+        Start::above([standing.starts.of(&standing.keeper), first], random)
     }
 
     fn under<S, A>(standing: &mut Standing<S, A>, start: Start) -> Self {
         standing.starts.note(standing.keeper, start);
         Self {
             counts: false,
+            woke_late: false,
             heard: BTreeMap::new(),
             recorders: BTreeMap::new(),
         }
@@ -88,8 +102,36 @@ impl Waking {
         }
     }
 
+    /// Goes on under a successor whose succession the keeper has verified. It counts there if it did
+    /// here, unless it woke late and the recorded successor `changes_keepers`.
+    ///
+    /// A keeper and a newcomer hold the successor's first payment. The keeper is rolled back, and wakes
+    /// among the old list, which has yet to go on. It would count without that payment.
+    pub fn follow<S: Clone + PartialEq, A: Authority>(
+        &mut self,
+        standing: &mut Standing<S, A>,
+        (identity, epoch): (Fingerprint, Epoch),
+        changes_keepers: impl Fn(&S) -> bool,
+    ) {
+        if epoch <= standing.epoch {
+            return;
+        }
+        let record = standing.ending.take().and_then(|it| it.fence.record);
+        let is_unsure = std::mem::take(&mut self.woke_late)
+            && record.is_some_and(|(_, successor)| changes_keepers(&successor))
+            && LateWakersWakeAgain.is_kept();
+        standing.follow(identity, epoch);
+        if is_unsure || !self.counts {
+            *self = Self::start(standing, standing.starts.of(&standing.keeper).attempt);
+        }
+    }
+
     pub fn counts(&self) -> bool {
         self.counts
+    }
+
+    pub fn woke_late(&self) -> bool {
+        self.woke_late
     }
 
     /// What the keeper says of itself, while its synced log has this `end`.
@@ -203,6 +245,7 @@ impl Waking {
     /// [in force](super::in_force) in its log as that now is, and `holds` asks that synced log.
     /// They `are_founders` while that log shows nothing that keepers have released, and then new ones
     /// wake each other. One that none of them knew takes its first round here, and greets again.
+    /// A newcomer wakes among them before it is listed, so that a successor can rely on it at once.
     ///
     /// Three keepers hold a payment. One is rolled back, hears the others, and counts without fetching
     /// it. With the two that never had it, it lets a recovery end the ledger before the payment.
@@ -239,15 +282,16 @@ impl Waking {
             || others.voters().iter().all(|id| synced(id).is_some())
             || !DamagedKeepersAllowForARollback.is_kept();
         let owes = matches!(standing.disk, Disk::Owes(rival) if !holds(&rival));
-        let may_count = keepers.contains(&me) && has_heard_enough && outlasts_a_rollback && !owes;
+        let may_count = has_heard_enough && outlasts_a_rollback && !owes;
         let start = standing.starts.of(&me);
         if standing.disk == Disk::New && start.round == 0 {
             // It matters only to a founder whether it is as new as it believes.
             if may_count || !are_founders {
-                *self = Self::under(standing, Start::above([start], start.attempt));
+                *self = Self::under(standing, Self::next_start(standing, start.attempt));
             }
         } else if may_count {
             standing.disk = Disk::Whole;
+            self.woke_late = (standing.ending.iter()).any(|it| it.fence.record.is_some());
             self.count();
         }
         self.counts

@@ -109,16 +109,6 @@ impl World {
         keeper.waking = Waking::start(&mut keeper.standing, random);
     }
 
-    pub fn follow(&mut self, keeper: usize) -> Option<()> {
-        let successor = self.successor_for(keeper)?;
-        let keeper = self.keeper(keeper);
-        keeper
-            .standing
-            .follow(successor.identity(), successor.epoch());
-        keeper.log = successor;
-        Some(())
-    }
-
     fn successor_for(&self, keeper: usize) -> Option<Log> {
         self.published()
             .find(|it| it.epoch() > self.keepers[keeper].standing.epoch)
@@ -190,6 +180,19 @@ impl Scenario {
                     .map(|to| Step::RollBack { keeper, to }),
             );
         }
+    }
+
+    pub fn follow(&self, world: &mut World, keeper: usize) -> Option<()> {
+        let successor = world.successor_for(keeper)?;
+        let (keeper, next) = (
+            world.keeper(keeper),
+            (successor.identity(), successor.epoch()),
+        );
+        (keeper.waking).follow(&mut keeper.standing, next, |it| {
+            self.changed_list(*it).is_some()
+        });
+        keeper.log = successor;
+        Some(())
     }
 
     pub fn greet(&self, world: &mut World, at: usize, other: usize, fetches: bool) {

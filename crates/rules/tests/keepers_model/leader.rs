@@ -1,7 +1,7 @@
 //! Leaders commit, release and read. None checks the keepers' ends before it begins, since safety
 //! must not rest on that.
 
-use kedge_rules::keepers::{Append, Kept, Tally, may_change};
+use kedge_rules::keepers::{Append, Kept, Tally};
 use kedge_rules::quorum::Quorum;
 
 use crate::log::{Block, CHANGE, Log};
@@ -30,10 +30,9 @@ impl Scenario {
     pub fn commit(&self, world: &mut World, leader: usize) -> Option<()> {
         let block = self.next_block(world, leader)?;
         let leader = &mut world.leaders[leader];
-        if block == CHANGE {
-            let next = &self.lists[leader.log.changes().count() + 1];
-            may_change(&self.kept(leader).quorum(), next, |_| true).ok()?;
-        }
+        // Release 0.5.0 logged a list only once the one before was released.
+        let lists = self.kept(leader).quorum();
+        (block != CHANGE || lists == lists.after_change()).then_some(())?;
         leader.log = leader.log.then(block);
         Some(())
     }
@@ -98,7 +97,8 @@ impl Scenario {
         let mut kept = Kept::new(leader.log.identity());
         let logs = Vec::from_iter(leader.log.prefixes().filter(|it| it.holds(leader.released)));
         for log in logs.into_iter().rev() {
-            kept.note_list(log.entry(), &self.lists[log.changes().count()]);
+            let logged = &self.lists[log.changes().count()];
+            kept.note_list(log.entry(), self.changed_list(log).unwrap_or(logged));
         }
         kept
     }

@@ -12,7 +12,7 @@ pub type Block = u32;
 pub const PAYMENT: Block = 0xa;
 /// What cloned or rolled-back replicas write, under the same entry ids.
 pub const BRANCH: Block = 0xb;
-/// The next list of keepers.
+/// The next list of keepers, as release 0.5.0 logged it within an identity.
 pub const CHANGE: Block = 0xc;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -19,8 +19,9 @@ use std::collections::BTreeSet;
 use kedge_rules::safeguards::Safeguard::{self, *};
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
-use crate::log::{BRANCH, CHANGE, PAYMENT};
-use crate::scenario::Run::{First, Successor};
+use crate::keeper::Image;
+use crate::log::{BRANCH, CHANGE, Log, PAYMENT};
+use crate::scenario::Run::{Automatic, First, Successor};
 use crate::scenario::*;
 use crate::world::{Attempt, World};
 
@@ -169,10 +170,24 @@ fn second_disaster(keepers: usize) -> Scenario {
     }
 }
 
-/// The last keeper gives way to a new one. A fault strikes either, or one that stays.
+/// The last keeper gives way to a new one, by a recovery. A fault strikes either, or one that stays.
 fn replacement(keepers: usize, victims: &'static [usize]) -> Scenario {
     Scenario {
-        lists: lists(keepers, (0..keepers - 1).chain([keepers])),
+        named: Some(list((0..keepers - 1).chain([keepers]))),
+        writes: [&[], &[], &[PAYMENT]],
+        runs: &[Automatic],
+        attests: false,
+        victims,
+        goal: successor_has_paid,
+        ..recovery(keepers)
+    }
+}
+
+/// The same by lists that release 0.5.0 has left in the log.
+fn logged_replacement(keepers: usize, victims: &'static [usize]) -> Scenario {
+    let last = list((0..keepers - 1).chain([keepers]));
+    Scenario {
+        lists: vec![list(0..keepers), list(0..=keepers), last],
         writes: [&[CHANGE, CHANGE, PAYMENT], &[], &[]],
         victims,
         ..recovery(keepers)
@@ -312,6 +327,23 @@ fn a_keeper_may_be_damaged_while_another_is_rolled_back() {
 }
 
 #[test]
+fn three_keepers_survive_one_fault_and_not_two() {
+    let power_cut = Scenario {
+        victims: &[0, 2],
+        restarts: 2,
+        ..damage(3, &[1])
+    };
+    check(&power_cut, &[]);
+    breaks(
+        &Scenario {
+            rollbacks: 1,
+            ..damage(3, &[1])
+        },
+        STILL_KEPT,
+    );
+}
+
+#[test]
 fn a_recovery_beside_a_running_leader_loses_nothing() {
     check(
         &Scenario {
@@ -422,27 +454,134 @@ fn only_an_attestation_lets_a_keeper_skip_waking() {
 }
 
 #[test]
-fn a_keeper_is_replaced_beside_a_recovery() {
+fn a_recovery_replaces_a_keeper_while_any_is_rolled_back() {
+    check(
+        &replacement(3, &[0, 2]),
+        &[(LateWakersWakeAgain, STILL_KEPT)],
+    );
+    check(&replacement(3, &[3]), &[(LateWakersWakeAgain, STILL_KEPT)]);
+}
+
+#[test]
+fn a_change_of_keepers_races_with_payments_and_with_the_operators() {
+    let calm = Scenario {
+        rollbacks: 0,
+        ..replacement(3, &[])
+    };
+    let writes = [&[PAYMENT][..], &[], &[PAYMENT]];
     check(
         &Scenario {
-            rollbacks: 0,
-            ..replacement(3, &[])
+            writes,
+            newcomers_wake: true,
+            ..calm.clone()
         },
         &[],
     );
     check(
         &Scenario {
-            rollbacks: 0,
-            ..replacement(5, &[])
+            runs: &[Automatic, First],
+            ..calm.clone()
+        },
+        &[],
+    );
+    check(
+        &Scenario {
+            runs: &[Automatic, Successor],
+            ..calm
         },
         &[],
     );
 }
 
 #[test]
-fn a_keeper_is_added_beside_a_recovery_and_a_rollback() {
+fn a_newcomer_makes_up_the_majority_while_two_keepers_are_dead() {
     let scenario = Scenario {
-        lists: lists(3, 0..4),
+        lists: vec![list(1..6)],
+        named: Some(list(0..6)),
+        down: 2,
+        newcomers_wake: true,
+        rollbacks: 0,
+        ..replacement(5, &[])
+    };
+    check(&scenario, &[]);
+}
+
+/// A search is too large for this: it takes six keepers, a restart and a rollback.
+#[test]
+fn a_start_that_only_leavers_knew_does_not_outrank_a_later_one() {
+    let scenario = Scenario {
+        named: Some(list([0, 1, 2, 4, 5])),
+        restarts: 1,
+        ..replacement(4, &[0])
+    };
+    let greet = |others: &[usize]| {
+        let fetches = true;
+        Vec::from_iter(others.iter().map(|&other| Step::Greet {
+            keeper: 0,
+            other,
+            fetches,
+        }))
+    };
+    let (run, leader, telling) = (0, 2, Telling::End);
+    let steps = [
+        vec![Step::Restart { keeper: 0 }],
+        greet(&[1, 3]),
+        [1, 2, 3]
+            .map(|keeper| Step::Fence {
+                run,
+                keeper,
+                telling,
+            })
+            .into(),
+        vec![Step::Choose {
+            run,
+            preferred: None,
+        }],
+        [1, 2, 3].map(|keeper| Step::Record { run, keeper }).into(),
+        [0, 1, 2, 4, 5].map(|keeper| Step::Follow { keeper }).into(),
+        vec![Step::Commit { leader }, Step::Send { leader, keeper: 0 }],
+        vec![Step::RollBack {
+            keeper: 0,
+            to: Image::Unfenced(Log::GENESIS.then(1)),
+        }],
+        greet(&[2, 4, 5]),
+        [2, 4].map(|keeper| Step::Send { leader, keeper }).into(),
+    ];
+    let is_released = |scenario: &Scenario| {
+        let take = |world: World, step: &Step| scenario.next_state(&world, *step).unwrap();
+        let world = steps
+            .concat()
+            .iter()
+            .fold(scenario.init_states().remove(0), take);
+        assert!(all_count(&world) && world.keepers[0].log.last() != PAYMENT);
+        successor_has_paid(&world)
+    };
+    assert!(!is_released(&scenario));
+    assert!(is_released(&without(StartsRiseWithTheEpoch, &scenario)));
+}
+
+#[test]
+fn a_logged_replacement_is_followed_beside_a_recovery() {
+    check(
+        &Scenario {
+            rollbacks: 0,
+            ..logged_replacement(3, &[])
+        },
+        &[],
+    );
+    check(
+        &Scenario {
+            rollbacks: 0,
+            ..logged_replacement(5, &[])
+        },
+        &[],
+    );
+}
+
+#[test]
+fn a_logged_addition_is_followed_beside_a_recovery_and_a_rollback() {
+    let scenario = Scenario {
+        lists: vec![list(0..3), list(0..4)],
         writes: [&[CHANGE], &[], &[]],
         goal: |world| world.leaders[0].released.last() == CHANGE && world.published().count() > 0,
         ..recovery(3)
@@ -562,6 +701,15 @@ mod deeper {
     #[test]
     #[ignore = "slow"]
     fn any_keeper_is_rolled_back_during_a_replacement() {
-        check(&replacement(3, &[0, 2, 3]), &[]);
+        check(&logged_replacement(3, &[0, 2, 3]), &[]);
+        let writes = [&[PAYMENT][..], &[], &[PAYMENT]];
+        check(
+            &Scenario {
+                writes,
+                ..replacement(3, &[0, 2, 3])
+            },
+            &[],
+        );
+        check(&replacement(5, &[0, 5]), &[]);
     }
 }

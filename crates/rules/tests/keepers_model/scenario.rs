@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_rules::keepers::{List, in_force, next_list};
+use kedge_rules::keepers::{List, in_force, may_follow};
 use kedge_rules::quorum::Quorum;
 use kedge_rules::safeguards::Safeguard;
 use stateright::{Model, Property};
@@ -51,6 +51,10 @@ pub enum Run {
 pub struct Scenario {
     /// Each [`CHANGE`](crate::log::CHANGE) moves on to the next.
     pub lists: Vec<List>,
+    /// The keepers that operators have named. A successor that a node makes has them.
+    pub named: Option<List>,
+    /// Whether those that are new have yet to wake.
+    pub newcomers_wake: bool,
     /// So many of the last keepers never answer.
     pub down: usize,
     /// What the first leader, its clone and the successor's leader write.
@@ -87,18 +91,17 @@ pub struct Scenario {
     pub mistake: Option<Mistake>,
 }
 
-/// The lists by which the product gets from the `first` keepers to the `wanted`.
-pub fn lists(first: usize, wanted: impl IntoIterator<Item = usize>) -> Vec<List> {
-    let wanted = wanted.into_iter().map(id).collect();
-    let next = |list: &List| next_list(&Quorum::new([list.clone()]), &wanted, |_| true);
-    std::iter::successors(Some((0..first).map(id).collect()), next).collect()
+pub fn list(keepers: impl IntoIterator<Item = usize>) -> List {
+    keepers.into_iter().map(id).collect()
 }
 
 impl Scenario {
     /// So many keepers, to which nothing happens.
     pub fn quiet(keepers: usize) -> Self {
         Self {
-            lists: lists(keepers, 0..keepers),
+            lists: vec![list(0..keepers)],
+            named: None,
+            newcomers_wake: false,
             down: 0,
             writes: [&[]; LEADERS],
             reads: false,
@@ -122,9 +125,20 @@ impl Scenario {
         }
     }
 
+    /// The other keepers that the identity of `log` has, if a node made it or the successor before it.
+    pub fn changed_list(&self, log: Log) -> Option<&List> {
+        let is_opening = |it: &Log| it.before_last() != Log::EMPTY && it.opening() == *it;
+        let first = log.prefixes().filter(is_opening).last()?;
+        let is_automatic = self.runs[first.last() as usize - 1] == Run::Automatic;
+        self.named.as_ref().filter(|_| is_automatic)
+    }
+
     /// The lists that bind a keeper with this log. It learns of a release at once, which is the worst
     /// case: until it does, it only asks for more.
     pub fn in_force(&self, world: &World, log: Log) -> Quorum {
+        if let Some(named) = self.changed_list(log) {
+            return Quorum::new([named.clone()]);
+        }
         let version = log.changes().count();
         let is_released =
             |change| log.opening().holds(change) || world.released().any(|it| it.holds(change));
@@ -213,14 +227,20 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<World> {
         self.left_out.into_iter().for_each(Safeguard::leave_out);
-        let count = Quorum::new(self.lists.clone()).voters().len();
-        let is_in_all = |at: &usize| self.lists.iter().all(|list| list.contains(&id(*at)));
+        assert!((self.named.iter()).all(|it| may_follow(&self.lists[0], it, it)));
+        let lists = || self.lists.iter().chain(&self.named);
+        let count = Quorum::new(lists().cloned()).voters().len();
+        let is_in_all = |at: &usize| lists().all(|list| list.contains(&id(*at)));
         let leader = |log| Leader {
             log,
             released: log,
             is_reading: false,
         };
-        let keeper = if self.is_founding { founder } else { awake };
+        let is_new = |at| self.newcomers_wake && !self.lists[0].contains(&id(at));
+        let keeper = |at| match self.is_founding || is_new(at) {
+            true => founder(at),
+            false => awake(at),
+        };
         vec![World {
             keepers: (0..count).map(|at| Arc::new(keeper(at))).collect(),
             alike: (0..count).take_while(is_in_all).count(),
@@ -279,7 +299,7 @@ impl Model for Scenario {
             Step::Withdraw { run, keeper } => world.withdraw(run, keeper)?,
             Step::Report { keeper } => world.report(keeper, true)?,
             Step::Lapse => world.let_reports_lapse(),
-            Step::Follow { keeper } => world.follow(keeper)?,
+            Step::Follow { keeper } => self.follow(world, keeper)?,
             Step::Restart { keeper } => world.restart(keeper),
             Step::RollBack { keeper, to } => world.roll_back(keeper, to),
             Step::Reinstall { keeper } => world.reinstall(keeper),

@@ -180,6 +180,7 @@ impl World {
             keeper.log,
             keeper.released_before,
             keeper.waking.counts(),
+            keeper.waking.woke_late(),
             keeper.is_restored,
             keeper.silence,
         )

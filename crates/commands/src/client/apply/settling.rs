@@ -104,7 +104,9 @@ pub async fn until_settled<'a>(
         ));
     }
     let joined = async {
-        let leader = wait_for_leader(&client, |it| are(&it.voters, &replicas)).await?;
+        let is_done =
+            |it: &Status| are(&it.voters, &replicas) && !it.keepers.iter().any(|it| it.changing);
+        let leader = wait_for_leader(&client, is_done).await?;
         wait_for_keepers(&client, |listed| are(listed, &keepers)).await;
         anyhow::Ok(leader)
     };

@@ -1,4 +1,4 @@
-//! The leader's side of the keepers: it feeds them, and moves their list to what the operators named.
+//! The leader's side of the keepers: it feeds those that are listed, and those that are named to be.
 //!
 //! ```text
 //! Raft commits -> feed (one task a keeper) -> a majority answers -> release -> apply, acknowledge
@@ -7,7 +7,6 @@
 //! Invariant: a keeper is sent only what Raft has committed, so no election ever needs its log.
 
 mod feed;
-mod lists;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,9 +17,12 @@ use futures::stream::FuturesUnordered;
 use kedge_books::{Directory, Member};
 use kedge_local::changes_in;
 use kedge_protocol::Request;
-use kedge_protocol::keeper::{Probe, Pulse};
-use kedge_store::EntryId;
-use kedge_trust::Term;
+use kedge_protocol::keeper::{KeeperCall, Probe, Pulse};
+use kedge_rules::keepers::ids;
+use kedge_rules::quorum::Quorum;
+use kedge_store::{EntryId, ReplicaId};
+use kedge_tasks::gather;
+use kedge_trust::{KeeperList, Signature, Term};
 use kedge_wire::{KeepersHeard, Status};
 use openraft::async_runtime::watch::WatchReceiver;
 use tokio::time::{Instant, timeout};
@@ -33,12 +35,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A leader calls its followers several times in this time.
 const LED_WITHIN: Duration = Duration::from_millis(150);
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+const SIGNING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn run(engine: Arc<Engine>) {
-    tokio::join!(feed_all(&engine), lists::run(&engine));
-}
-
-async fn feed_all(engine: &Arc<Engine>) {
     let (release, mut feeds) = (&engine.core.log.release, BTreeMap::new());
     loop {
         let term = engine.leads().map(|won| won.term);
@@ -138,6 +137,25 @@ impl Engine {
             answered.extend(answers.next().await?);
         }
         Some(began.elapsed())
+    }
+
+    /// The signatures that a majority of `current` gives for `request`.
+    pub(super) async fn ask_keepers(
+        &self,
+        current: &KeeperList,
+        request: impl Request<Family = KeeperCall, Reply = Signature>,
+    ) -> Option<Vec<Signature>> {
+        let call = &request.under(self.core.identity);
+        let ask = async |keeper: Member| {
+            let connection = self.core.host.connection(&keeper);
+            (connection.id(), connection.ask(call, SIGNING_TIMEOUT).await)
+        };
+        let list = Quorum::new([ids(current)]);
+        let is_enough =
+            |got: &BTreeMap<ReplicaId, Signature>| list.may_elect(|id| got.contains_key(id));
+        let asked = Vec::from_iter(current.keepers.iter().map(Member::from).map(ask));
+        let got = gather(asked, is_enough, Duration::ZERO).await.answers;
+        is_enough(&got).then(|| got.into_values().collect())
     }
 
     /// Adds a leader's alarms about its keepers to an otherwise finished `status`.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kedge_books::{Directory, Member};
 use kedge_rules::keepers::unattended::REOPENING;
-use kedge_rules::keepers::{Answer, End, Kept, Lead, Start, Tally};
+use kedge_rules::keepers::{Answer, End, Kept, Lead, Start, Tally, ids, keepers_in};
 use kedge_rules::quorum::Quorum;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Fingerprint, Term};
@@ -17,8 +17,7 @@ use kedge_wire::KeepersHeard;
 use tokio::time::Instant;
 
 use super::{Led, Release, Turn};
-use crate::keeper::listing::ids;
-use crate::keeper::{LONG_WAIT, keepers_in};
+use crate::keeper::LONG_WAIT;
 
 /// A keeper that has not answered for this long is not at work. A leader with too few at work for
 /// this long again stops taking payments.
@@ -306,14 +305,6 @@ impl Release {
         }
     }
 
-    /// Whether `keeper` answers, is not fenced, has `entry`, and counts if it is listed.
-    pub fn is_keeper_ready(&self, keeper: &ReplicaId, entry: Option<EntryId>) -> bool {
-        let led = self.led.lock();
-        let is_listed = led.lists().is_some_and(|(lists, _)| lists.contains(keeper));
-        (led.lately(keeper)).is_some_and(|(it, _)| !it.is_fenced && (it.counts || !is_listed))
-            && led.copies.kept.synced(keeper) >= entry
-    }
-
     /// Why this leader can release nothing, if keepers have held it up for a while. It only saves
     /// callers a wait: no answer depends on it.
     pub fn lack_of_keepers(&self) -> Option<String> {
@@ -378,6 +369,7 @@ impl Release {
                 matches!(led.lately(id), Some((_, Lies::Outside)))
             }),
             too_few: led.lack_of_keepers().is_some(),
+            changing: (led.directory.iter()).any(|now| now.keepers_are_changing(&self.identity)),
         })
     }
 }

@@ -144,7 +144,7 @@ impl Replica {
                     let (settings, outlook) =
                         (Settings::of(&directory), Outlook::of(&directory, link));
                     let listed = directory.keeper_list(&identity);
-                    report.lineage = listed.map(|_| directory.lineage().lineage(anchor, &[]));
+                    report.lineage = listed.map(|_| lists_of_keepers(&directory, anchor));
                     (report.settings, details.outlook) = (Some(settings), Some(outlook));
                 }
                 report.signed_end = self.loaded_end(&identity, summary.last);
@@ -255,4 +255,15 @@ fn replicas_after<'a>(
     }
     replicas.sort();
     replicas
+}
+
+/// The lineage of `anchor` alone, with the lists that it has left behind with no operator's recovery. An
+/// operator's file from before those may still have a keeper that was removed.
+fn lists_of_keepers(directory: &Directory, anchor: &Anchor) -> Lineage {
+    let mut lineage = directory.lineage().lineage(anchor, &[]);
+    let earlier = directory.automatic_ancestors(anchor.fingerprint());
+    let lists = directory.lineage().keeper_lists().iter();
+    let left = lists.filter(|it| earlier.contains(&it.statement.identity));
+    lineage.keeper_lists.splice(..0, left.cloned());
+    lineage
 }

@@ -10,11 +10,12 @@ use kedge_protocol::statements::{Installation, certificate_hash};
 use kedge_protocol::steps::{LogEnd, Mint, NOTED_STEPS};
 use kedge_restore::{EpochPlan, Finished, FirstSegment};
 use kedge_rules::admission::dismissed_spares;
-use kedge_store::Membership;
+use kedge_rules::keepers::listing;
+use kedge_store::{Membership, ReplicaId};
 use kedge_trust::{
     Anchor, BanksFollow, Chain, Completeness, Epoch, Fingerprint, Format, Hash, KeeperList,
-    LedgerId, Lineage, LineageRecords, Link, Policy, PublicKey, Roster, Signature, Signed,
-    Statement,
+    LedgerId, Lineage, LineageRecords, Link, Policy, PublicKey, Roster, RosterEntry, Signature,
+    Signed, Statement,
 };
 
 use super::{approvals, bridging};
@@ -182,8 +183,17 @@ fn change_of_seats(old: &Directory, replicas: &[Member]) -> Vec<Change> {
     (seated.chain(unseated.cloned().map(Change::AddSpare))).collect()
 }
 
+/// The keepers that a leader's `changes` ask for, unless the operators have named others since.
+fn next_keepers(old: &Directory, parent: &Anchor, changes: &[Change]) -> Option<Vec<RosterEntry>> {
+    let next = changes.iter().filter_map(|change| match change {
+        Change::AddKeeper(keeper) => Some(ReplicaId::of(&keeper.key)),
+        _ => None,
+    });
+    listing(old, &parent.fingerprint(), &next.collect())
+}
+
 /// Makes a key and its epoch's opening. With no `operators`, nobody has asked for it, and only the
-/// seats change. Blocks.
+/// seats and the list of keepers change. Blocks.
 pub fn mint(
     host: &Host,
     finished: &mut Finished,
@@ -225,7 +235,9 @@ pub fn mint(
     if finished.executor.committed().format() >= Format::V2 {
         changes.extend(changes_between(directory.lineage(), &records));
     }
-    let inherited = directory.keeper_list(&parent.fingerprint());
+    let next = (operators.is_none()).then(|| next_keepers(&directory, parent, &step.changes));
+    let own = directory.keeper_list(&parent.fingerprint());
+    let inherited = next.flatten().or(own.map(|list| list.keepers.clone()));
     let keepers = add_first_keepers(
         &directory,
         inherited,
@@ -319,7 +331,7 @@ fn add_first_policy(
 /// the `inherited` keepers, unless the opening itself changes who they are.
 fn add_first_keepers(
     before: &Directory,
-    inherited: Option<&KeeperList>,
+    inherited: Option<Vec<RosterEntry>>,
     changes: &mut Vec<Change>,
     (ledger, identity): (LedgerId, Fingerprint),
 ) -> Option<KeeperList> {
@@ -328,7 +340,7 @@ fn add_first_keepers(
         |it: &Change| matches!(it, Change::AddKeeper(_) | Change::RemoveKeeper { .. });
     let keepers = match changes.iter().any(is_of_keepers) {
         true => after.keepers().map(Into::into).collect(),
-        false => inherited?.keepers.clone(),
+        false => inherited?,
     };
     let last = after.lineage().last_keeper_list();
     let list = (!keepers.is_empty()).then(|| KeeperList::after(last, ledger, identity, keepers))?;

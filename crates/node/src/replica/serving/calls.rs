@@ -12,7 +12,7 @@ use kedge_protocol::{
     CannotSend, Certify, CommitTime, Compare, Confirm, CouldRelease, Dismiss, FetchEntries,
     FetchKey, FileCall, Inclusion, LeaveToken, LogEnd, LogStart, MayBeVouchedFor, OwnEvidence,
     Permit, Ping, PreVote, Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll,
-    ServiceCall, SignFirstList, SignOpened, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
+    ServiceCall, SignOpened, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
@@ -298,10 +298,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             .await))
         }
         ServiceCall::SignRoster(SignRoster(next)) => SignRoster::reply(engine.sign_roster(&next)),
-        ServiceCall::SignFirstList(SignFirstList(first)) => {
-            SignFirstList::reply(engine.sign_first_list(&first))
-        }
-        ServiceCall::SignPolicy(never) => match never {},
+        ServiceCall::SignFirstList(never) | ServiceCall::SignPolicy(never) => match never {},
         ServiceCall::MayBeVouchedFor(_) => MayBeVouchedFor::reply(Ok(engine.may_be_vouched_for())),
         ServiceCall::SignOpened(SignOpened(word)) => {
             SignOpened::reply(engine.sign_opened(&word).await)

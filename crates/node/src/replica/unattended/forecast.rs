@@ -57,6 +57,8 @@ impl Replica {
                 silences: Vec::new(),
                 looks: Vec::new(),
                 dark: Default::default(),
+                next_keepers: Vec::new(),
+                makes_do: false,
             }),
             ..Plan::new((**self.anchor.load()).clone(), Vec::new(), self.random())
         })

@@ -4,12 +4,14 @@
 //! vigil    asks the keepers for reports of silence, and the other nodes for signs of life
 //! running  waits for this node's turn, and runs the machine of `kedge recover` under its key
 //! mandate  takes another node's steps, on the keepers' word
+//! changing has the leader run one, to go on with the keepers that the operators have named
 //! forecast has the leader try the first step without the replicas, to warn beforehand
 //! ```
 //!
 //! Invariant: nothing here is trusted. The keepers decide whether a run may fence, and record only a
 //! successor that has lost nothing and seats listed nodes. All the waits only keep rivals apart.
 
+mod changing;
 mod forecast;
 mod mandate;
 mod running;
@@ -51,6 +53,10 @@ pub(super) struct Unattended {
     trouble: Mutex<Option<String>>,
     /// What would keep it from recovering if its replicas were lost now.
     obstacle: Mutex<Option<String>>,
+    /// What keeps this leader from changing the keepers.
+    holdup: Mutex<Option<String>>,
+    /// Held by this node's one run.
+    running: tokio::sync::Mutex<()>,
 }
 
 impl Replica {
@@ -62,21 +68,19 @@ impl Replica {
             biased;
             never = self.keep_vigil(&connections) => never,
             never = self.take_turns(network.clone(), &connections) => never,
+            never = self.change_keepers(network.clone()) => never,
             never = self.keep_forecasting(network) => never,
         }
     }
 
-    /// Its directory may be old, so the keepers' word on the setting outranks it.
+    /// Whatever its directory says: that may be old, or have changed since the keepers were fenced.
     fn may_stand_by(&self) -> bool {
-        let is_off = (self.open())
-            .is_ok_and(|open| open.engine.core.directory.load().recover_after().is_none())
-            && self.signs().reported.is_none();
-        !(is_off || self.is_held() || self.host.setup.is_drill())
+        !self.is_held() && !self.host.setup.is_drill()
     }
 
     /// The anchor's keepers, unless this node may call none.
     pub(super) fn known_keepers(&self) -> Option<KeeperList> {
-        (!self.is_held() && !self.host.setup.is_drill()).then_some(())?;
+        self.may_stand_by().then_some(())?;
         let (identity, directory) = (self.anchor.load().fingerprint(), self.known_directory());
         let (state, shown) = (self.host.durable_state.get(), self.unattended.shown.lock());
         let own = directory.iter().flat_map(|it| it.keeper_list(&identity));
@@ -87,12 +91,9 @@ impl Replica {
     }
 
     /// The replicas and spares: by the keepers if they have called for a recovery, or else by this
-    /// node's directory, if that asks for any.
+    /// node's directory.
     fn listed(&self) -> BTreeSet<Member> {
-        let own = || {
-            let directory = self.known_directory()?;
-            (directory.recover_after()).map(|_| directory.log_holders().cloned().collect())
-        };
+        let own = || Some(self.known_directory()?.log_holders().cloned().collect());
         let reported = self.signs().reported.clone();
         reported.or_else(own).unwrap_or_default()
     }
@@ -111,8 +112,11 @@ impl Replica {
             format!("the service could not recover by itself if its replicas were lost now: {why}")
         });
         status.below_strength = self.open().ok().and_then(|it| strength::alarm(&it.engine));
+        let holdup = (self.unattended.holdup.lock().as_ref())
+            .map(|why| format!("the keepers have yet to change as the operators asked: {why}"));
         let alarms = [
             trouble,
+            holdup,
             status.cannot_recover.clone(),
             status.below_strength.clone(),
         ];

@@ -12,7 +12,7 @@ use kedge_protocol::Connections;
 use kedge_protocol::keeper::Silent;
 use kedge_protocol::steps::{Contact, KeeperReport};
 use kedge_recovery::{Kind, Plan, Unattended, recover_unattended};
-use kedge_rules::keepers::unattended::{FEWEST_SEATS, RUN_PATIENCE, backoff};
+use kedge_rules::keepers::unattended::{FEWEST_SEATS, RUN_PATIENCE, backoff, may_be_seated};
 use kedge_store::ReplicaId;
 use kedge_trust::Anchor;
 use tokio::time::{Instant, sleep, timeout};
@@ -23,6 +23,8 @@ use crate::replica::Replica;
 
 /// How long each node gives the one before it to raise its fence.
 const TURN: Duration = Duration::from_millis(400);
+/// How long two replicas wait for a third node, before they finish a recovery by themselves.
+const THIRD_SEAT: Duration = Duration::from_secs(3);
 /// How often a node looks at its reports, if no new one comes.
 const IDLE: Duration = Duration::from_millis(250);
 
@@ -35,6 +37,7 @@ impl Replica {
         let (mut failures, mut due_since, mut waits_since) = (0, None, Instant::now());
         loop {
             let _either_way = timeout(IDLE, self.unattended.news.notified()).await;
+            let _only_run = self.unattended.running.lock().await;
             let anchor = self.anchor.load_full();
             let is_due = || **self.anchor.load() == *anchor && self.signs().due().is_some();
             if !is_due() {
@@ -126,7 +129,11 @@ impl Replica {
         let look = furthest(&reports)?;
         let listed = look.replicas.iter().chain(&look.outlook.spares);
         let live = Vec::from_iter(listed.filter(|node| !dark.contains(&ReplicaId::of(&node.key))));
-        if live.len() < FEWEST_SEATS {
+        let ids = |nodes: &[&Member]| nodes.iter().map(|it| ReplicaId::of(&it.key)).collect();
+        let makes_do = since.elapsed() >= THIRD_SEAT
+            && reports.iter().any(|it| it.look.is_in_mid_recovery())
+            && may_be_seated(&ids(&Vec::from_iter(&look.replicas)), &ids(&live));
+        if live.len() < FEWEST_SEATS && !makes_do {
             let names = Vec::from_iter(live.iter().map(|node| &*node.name)).join(" and ");
             self.note_failure(&format!(
                 "it needs three listed replicas or spares, and hears only {names}. Bring more back, or \
@@ -154,6 +161,8 @@ impl Replica {
                 silences: silences.cloned().collect(),
                 looks: reports.iter().map(|it| it.look.clone()).collect(),
                 dark,
+                next_keepers: Vec::new(),
+                makes_do,
             }),
             ..Plan::new(anchor.clone(), look.replicas.clone(), self.random())
         })

@@ -3,6 +3,7 @@
 use kedge_books::Member;
 use kedge_rules::strength::full_strength;
 use kedge_store::ReplicaId;
+use kedge_trust::KeeperList;
 
 use crate::engine::Engine;
 
@@ -16,8 +17,13 @@ pub fn alarm(engine: &Engine) -> Option<String> {
         .rfind(|it| it.statement.link == *link && it.statement.automatic)?;
     let directory = directory.with_successions(noted);
     let (has, had) = (directory.replicas().len(), full_strength(&directory));
-    let is_away =
-        |node: &&Member| engine.is_leading() && !engine.has_taken_entries(ReplicaId::of(&node.key));
+    // A recovery that only changed the keepers has lost no machine.
+    let lists = directory.lineage().keeper_lists();
+    let ancestors = directory.automatic_ancestors(core.identity);
+    let had_outage = !(ancestors.iter()).all(|it| KeeperList::changed_after(lists, it));
+    let is_away = |node: &&Member| {
+        had_outage && engine.is_leading() && !engine.has_taken_entries(ReplicaId::of(&node.key))
+    };
     let away = Vec::from_iter(directory.log_holders().filter(is_away).map(|it| &*it.name));
     let lacks = [
         (has < had).then(|| format!("it has {has} replicas instead of {had}")),

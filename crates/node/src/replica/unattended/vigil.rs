@@ -1,6 +1,6 @@
 //! What a node hears from the keepers and from the other listed nodes.
 //!
-//! It asks all the time, or without `recover_after` in any outage. So a recovery begins with open connections, knows which links work, and
+//! It asks all the time, or without `recover_after` in any outage, and as the leader of fenced keepers. So a recovery begins with open connections, knows which links work, and
 //! waits for no machine that went dark with the leader.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,7 @@ use parking_lot::MutexGuard;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::engine::Engine;
 use crate::replica::Replica;
 
 /// How often the node looks whether there are others to ask.
@@ -191,7 +192,13 @@ impl Replica {
 
     /// Each with whether it is a keeper.
     fn whom_to_ask(&self) -> BTreeMap<Member, bool> {
-        let is_needed = self.may_stand_by() || !self.was_led_within(LED_WITHIN);
+        let is_calm = |engine: &Engine| {
+            engine.core.directory.load().recover_after().is_none()
+                && engine.keepers_heard().is_none_or(|it| it.fenced.is_empty())
+        };
+        let is_needed = !self.open().is_ok_and(|it| is_calm(&it.engine))
+            || self.signs().reported.is_some()
+            || !self.was_led_within(LED_WITHIN);
         let Some(list) = self.known_keepers().filter(|_| is_needed) else {
             return BTreeMap::new();
         };

@@ -121,6 +121,7 @@ fn run_unattended(seed: u64) -> (usize, u64) {
 impl KeptChaos {
     fn new(mut chaos: Chaos) -> Self {
         chaos.world.banks.pay_with_ids_too();
+        chaos.world.keepers_may_change = true;
         let backups = chaos.world.keepers.iter().map(|it| it.disk.backup());
         Self {
             backups: backups.collect(),

@@ -60,7 +60,7 @@ impl World {
     }
 
     #[track_caller]
-    fn recover_and_pay(&mut self) {
+    pub(super) fn recover_and_pay(&mut self) {
         let recovered = self.recover(|_| {});
         assert!(recovered.is_ok(), "{recovered:?}\n{}", self.describe());
         self.until_acknowledged(10);
@@ -79,6 +79,7 @@ impl World {
     }
 
     pub(super) fn replace_keeper(&mut self, leaving: usize, joining: usize) {
+        self.keepers_may_change = true;
         let name = self.keepers[leaving].member.name.clone();
         let joining = Change::AddKeeper(self.keepers[joining].member.clone());
         self.change(&REPLICAS, vec![joining, Change::RemoveKeeper { name }]);
@@ -337,23 +338,6 @@ fn every_keeper_is_replaced_in_turn_and_the_new_ones_alone_reopen_the_service() 
             world.keepers[leaving].shelve();
             world.until_acknowledged(10);
         }
-        world.wipe_all();
-        world.recover_and_pay();
-        world.audit();
-    });
-}
-
-#[test]
-fn the_replicas_are_destroyed_in_the_middle_of_a_change_of_keepers() {
-    for_seeds(0..12, |seed| {
-        let mut world = kept(seed, 3, 1);
-        world.replace_keeper(0, 3);
-        world.expect("the newcomer has the ledger", |world| {
-            world.keepers[3]
-                .status()
-                .is_some_and(|it| it.epoch.is_some())
-        });
-        world.pass_a_moment();
         world.wipe_all();
         world.recover_and_pay();
         world.audit();

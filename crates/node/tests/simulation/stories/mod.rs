@@ -3,6 +3,7 @@
 
 mod approvals;
 mod branches;
+mod changing_keepers;
 mod clocks;
 mod corruption;
 mod disasters;

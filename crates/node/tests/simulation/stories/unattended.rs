@@ -45,7 +45,7 @@ impl World {
     }
 
     /// Stops in the very tick.
-    fn until_first_fence(&mut self) {
+    pub(super) fn until_first_fence(&mut self) {
         let end = self.now + LONG * SECOND;
         while self.fenced_keepers() == 0 {
             assert!(self.now < end, "nobody fences\n{}", self.describe());
@@ -97,6 +97,26 @@ fn a_replica_with_a_slow_disk_keeps_its_seat() {
         world.until_succeeded(1);
         world.end_with(1);
         assert_ne!(world.status(2).role, Role::Spare);
+    });
+}
+
+#[test]
+fn replicas_whose_disks_are_full_or_hang_get_no_time_to_reopen() {
+    for_seeds(0..4, |seed| {
+        let mut world = unattended(seed, 5);
+        for machine in &mut world.machines[..3] {
+            match seed % 2 {
+                0 => machine.disk.set_capacity(0),
+                _ => machine.disk_delay = 60 * SECOND,
+            }
+        }
+        let end = world.now + 12 * SECOND;
+        while world.successors() == 0 {
+            assert!(world.now < end, "{}", world.describe());
+            world.start(0..3);
+            world.run_for(SECOND / 2);
+        }
+        world.until_succeeded(1);
     });
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kedge_api::service::{Readiness, Service};
-use kedge_trust::{Epoch, Fingerprint};
+use kedge_trust::{Epoch, Fingerprint, Lineage};
 
 use super::{Machine, World};
 
@@ -12,7 +12,6 @@ const INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Lookout {
-    next: Duration,
     /// The identity under which any node was seen open in each epoch.
     opened: BTreeMap<Option<Epoch>, Fingerprint>,
     /// Whether any keeper was seen fenced.
@@ -21,10 +20,19 @@ pub struct Lookout {
 
 impl World {
     pub(super) fn look_out(&mut self) {
-        let Some(lookout) = self.lookout.as_mut().filter(|it| it.next <= self.now) else {
+        if !self.now.as_millis().is_multiple_of(INTERVAL.as_millis()) {
+            return;
+        }
+        if self.lookout.is_some() || self.keepers_may_change {
+            self.note_openings();
+            self.follow_keepers();
+        }
+    }
+
+    fn note_openings(&mut self) {
+        let Some(lookout) = &mut self.lookout else {
             return;
         };
-        lookout.next = self.now + INTERVAL;
         let keepers = self.keepers.iter().filter_map(Machine::status);
         for status in keepers.chain(self.machines.iter().filter_map(Machine::status)) {
             lookout.has_seen_a_fence |= status.keeper.is_some_and(|it| it.fenced);
@@ -34,13 +42,17 @@ impl World {
                 assert_eq!(first, status.fingerprint, "two successors are open");
             }
         }
+    }
+
+    fn follow_keepers(&self) {
+        let is_followed = |it: &Lineage| self.lookout.is_some() || it.is_unattended();
         for keeper in &self.keepers {
             let held = self.anchor();
             let lineage = keeper.read(|it| {
                 let has_moved = it.status().fingerprint != held.fingerprint();
                 has_moved.then(|| it.lineage(Some(held.fingerprint())).ok())?
             });
-            if let Some(lineage) = lineage.flatten() {
+            if let Some(lineage) = lineage.flatten().filter(is_followed) {
                 let followed = lineage.follow(&held, None).expect("no bank halts");
                 self.operator.certificate.set(followed.anchor().clone());
             }

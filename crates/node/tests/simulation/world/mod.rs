@@ -98,6 +98,8 @@ pub struct World {
     pub clerks: Option<Clerks>,
     /// Present once the service recovers by itself.
     pub lookout: Option<lookout::Lookout>,
+    /// The service then recovers by itself, and the operator's certificate follows.
+    pub keepers_may_change: bool,
     /// The certificate that the banks were first given.
     pub first_anchor: Anchor,
 }
@@ -186,6 +188,7 @@ impl World {
             banks: Banks::new(random.random()),
             clerks: None,
             lookout: None,
+            keepers_may_change: false,
             keepers: Vec::new(),
             mirror: None,
             archive,

@@ -2,8 +2,21 @@
 
 use kedge_store::ReplicaId;
 
+use crate::keepers::List;
+use crate::quorum::Quorum;
+
 /// With fewer, the loss of one would stop the service again.
 pub const FEWEST_SEATS: usize = 3;
+
+/// Whether a successor may have just these `seats`. Fewer will do if they were a majority of the
+/// `replicas`, and so could have run the service anyway.
+///
+/// The leader of three replicas fences the keepers, to change them, and another replica dies. That one
+/// failure would close the service.
+pub fn may_be_seated(replicas: &List, seats: &List) -> bool {
+    seats.len() >= FEWEST_SEATS
+        || Quorum::new([replicas.clone()]).may_commit(|id| seats.contains(id))
+}
 
 /// A listed replica or spare that answers, and could take a seat.
 #[derive(Debug, Clone, Copy)]

@@ -12,6 +12,11 @@ use crate::safeguards::Safeguard::FencesMakeARecoveryDue;
 /// How much longer a keeper waits for replicas that are enough for an election or a roll call. It is
 /// bounded, since replicas that were all rolled back are enough, and never reopen.
 pub const REOPENING: Duration = Duration::from_secs(15);
+/// Without `recover_after`, how long a keeper waits for a successor that no operator made to open.
+///
+/// The leader changes the keepers, and one of three replicas dies before the successor's roll call. Nobody
+/// attends, and that one failure would close the service.
+pub const UNOPENED: Duration = Duration::from_secs(5);
 /// An automatic recovery that comes this long after the last is no recurrence.
 pub const CALM: Duration = Duration::from_secs(300);
 /// The wait doubles at most so often.
@@ -55,6 +60,11 @@ impl Vigil {
             _ if !self.counts => None,
             _ => Some(self.wait()?.saturating_sub(self.silent_for)),
         }
+    }
+
+    /// Whether the keeper lets the leader fence it, to go on with other keepers.
+    pub fn allows_a_change(&self) -> bool {
+        self.counts && !self.is_held && self.fenced == Fenced::No
     }
 
     /// A successor needs two seconds to open, and the setting is one. If the wait did not grow, each
