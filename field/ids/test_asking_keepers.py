@@ -1,8 +1,11 @@
 """A node that lacks runs asks a keeper: new ids pay at once, and no old one pays twice."""
 
+import time
+
+from rigs.clocks import clocks_off_by
 from rigs.disks import hang_disks, hold_back_runs, mend_disks, use_faulty_disks
-from rigs.ids import fill, mixed, places, request, send, standing, until_tidy
-from rigs.service import KEEPERS, LONG, THREE, empty, require, within
+from rigs.ids import fill, mixed, places, request, send, standing, until_tidy, uuid7
+from rigs.service import KEEPERS, LONG, THREE, empty, release, require, within
 
 EACH = 40
 
@@ -64,3 +67,42 @@ def test_a_keeper_that_lags_does_not_answer_for_ids_that_it_has_not_seen(site):
     mend_disks(service, lagging)
     assert places(send(service, list(sent | unseen))) == sent | unseen
     assert service.balance() == paid
+
+
+def restart_without_runs(site, service):
+    require(within(LONG, lambda: service.snapshot_seqno("replica1") >= service.seqno), "lag")
+    service.stop("replica1")
+    hold = hold_back_runs(site, service, "replica1")
+    service.start("replica1")
+    return hold
+
+
+def test_a_keeper_tells_which_uuids_are_too_old(site):
+    def is_forgotten():
+        service.seqno = send(service, [f"{time.time_ns()}-{n}" for n in range(5)])[0]["seqno"]
+        return service.ask(f"/v1/payments/{old}")[0] == 404
+
+    service, old = site.service(snapshot_every=5, names=("replica1",)), uuid7()
+    send(service, [old])
+    service.stop()
+    with clocks_off_by("+0 x100000"):
+        service.start()
+    service.operate("policy", "--forget-ids-after", 1)
+    require(within(LONG, is_forgotten), "the id is kept")
+    service.operate("policy", "--forget-ids-after", "off")
+    restart_without_runs(site, service)
+    assert send(service, [old])[0].get("reason") == "id_too_old"
+    require(not standing(service, "replica1")["ready"], "it has its runs")
+
+
+def test_with_keepers_of_the_last_release_ids_wait_for_the_runs(site):
+    with release("0.5.0"):
+        service = site.service(snapshot_every=EACH, names=("replica1",))
+    sent = fill(service, 3, EACH)
+    hold = restart_without_runs(site, service)
+    service.pay(1)
+    status, reply = service.call("replica1", "/v1/payments", request(list(sent)))
+    assert status == 503 and "has been used" in reply["error"]["message"], reply
+    hold.unlink()
+    assert places(send(service, list(sent))) == sent
+    assert service.balance() == len(sent) + 1
