@@ -13,6 +13,7 @@ could no longer be reached, or tested, but every change to the engine still had 
 | A mirror's ledger: its log, sealer, upkeep, comparison and budget; the stream of segments; the feed's entry ids and heads | With keepers a mirror was a cache already. |
 | Sites in a release, a read, a barrier, a token and a removal; changes that passed a leader short of sites; the unconfirmed directory | A list of keepers sets `sites_needed` to 1, and nothing can raise it then. Every such clause was constant. |
 | Version 2 of the protocol, floors of time, and every other branch for a served ledger before format 4 | Only format 4 can name keepers. A drill of an older ledger upgrades with its first block. |
+| Policies that replicas sign, and serving under a certificate without a roster | Keepers sign every policy, and no certificate of 0.1.0 can get keepers. |
 | The wait for the archive before a roll call, and `ConfirmNoNotice` | Keepers hold the fence. The notice is still read, for a second, as it was with keepers. |
 
 One rule became stricter. A leader with no list of keepers used to release on Raft's commit, and a poll every 250 ms stopped such an engine.
@@ -26,6 +27,7 @@ Now `rules::release` releases nothing without keepers unless the node runs a dri
 | A mirror's answer to `AskSource` | It gives a last resort the banks' claims and the newest policy, shows a revoked operator's key, and leads an emptied mirror to new machines. |
 | Sending each entry to every site at once | It bounds what a last resort loses with a site. |
 | An approver's refusal to sign both a recovery and a change of sites or spares | The manual promises it to every service, and `approve --supersede` would go with it. |
+| The status's word on replicas of 0.1.0 | Deleting it was wrong: the status then said that no payment could commit, while they paid. |
 | `sites_needed` in the directory, and its `Change` | They are in the state's digest. |
 | Four bytes a block in a run's preface, and `floor` in an append and its answer | A node of 0.5.0 decodes them. A mirror of 0.5.0 would see no blocks in a run without. |
 
