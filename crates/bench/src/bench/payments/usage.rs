@@ -31,7 +31,16 @@ pub fn seconds_of(pid: u32) -> Option<f64> {
     Some(ticks.sum::<Option<f64>>()? / TICKS_A_SECOND)
 }
 
-fn resident_mib(pid: u32) -> Option<u64> {
+/// Whether a thread of the process is in a wait that no signal ends, as for a disk.
+pub fn waits_for_disk(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task"));
+    threads.into_iter().flatten().flatten().any(|thread| {
+        let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        (stat.rsplit_once(") ")).is_some_and(|(_, rest)| rest.starts_with('D'))
+    })
+}
+
+pub fn resident_mib(pid: u32) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let line = status
         .lines()

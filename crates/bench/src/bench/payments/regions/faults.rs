@@ -41,6 +41,8 @@ pub enum Mishap {
     KeeperRolledBack,
     /// The archive is deleted
     ArchiveGone,
+    /// The archive goes dark too
+    ArchiveSilent,
 }
 
 impl Fault {
@@ -124,13 +126,14 @@ impl Mishap {
     pub fn places(self) -> &'static [Place] {
         match self {
             Self::KeepersDown => &places::KEEPERS[..2],
+            Self::ArchiveSilent => &[places::ARCHIVE],
             _ => &[],
         }
     }
 
     pub async fn inflict(self, machines: &mut Machines<'_>) -> anyhow::Result<()> {
         match self {
-            Self::KeepersDown => {}
+            Self::KeepersDown | Self::ArchiveSilent => {}
             Self::KeeperRolledBack => {
                 let victim = ["keeper5".to_owned()];
                 let data = machines.office.node(&victim[0]).data();

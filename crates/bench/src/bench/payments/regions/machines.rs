@@ -16,9 +16,11 @@ use kedge_commands::admin::folder::Folder;
 use kedge_commands::client::connection::from_folder;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
+use super::bucket::Bucket;
 use super::network::{Network, Place};
 use super::{LONGEST_WAIT, places};
 
@@ -36,6 +38,12 @@ pub struct Machine {
     pub place: Place,
     pub url: String,
     process: Option<Child>,
+}
+
+impl Machine {
+    pub fn pid(&self) -> Option<u32> {
+        self.process.as_ref()?.id()
+    }
 }
 
 impl<'a> Machines<'a> {
@@ -93,13 +101,18 @@ impl<'a> Machines<'a> {
     }
 
     pub fn start(&mut self, names: &[String]) -> anyhow::Result<()> {
+        self.start_with(names, &[])
+    }
+
+    pub fn start_with(&mut self, names: &[String], flags: &[&str]) -> anyhow::Result<()> {
         for machine in self.all.iter_mut().filter(|it| names.contains(&it.name)) {
             let log = self.home.join(format!("logs/{}.log", machine.name));
             let log = File::options().append(true).create(true).open(log)?;
             let mut command = Command::new(&self.program);
             let settings = self.office.node(&machine.name).config();
-            command.args(["node", "--config"]).arg(settings);
-            command.stdin(Stdio::null()).stdout(Stdio::null());
+            command.args(["node", "--config"]).arg(settings).args(flags);
+            command.envs(Bucket::variables()).current_dir(&self.home);
+            command.stdin(Stdio::piped()).stdout(Stdio::null());
             if machine.place == places::MIRRORS {
                 command.envs([("TOKIO_WORKER_THREADS", "2"), ("RAYON_NUM_THREADS", "2")]);
             }
@@ -111,9 +124,21 @@ impl<'a> Machines<'a> {
         Ok(())
     }
 
+    pub async fn until_listening(&self, names: &[String]) -> anyhow::Result<()> {
+        let listening = async {
+            for machine in self.all.iter().filter(|it| names.contains(&it.name)) {
+                let address = machine.url.trim_start_matches("https://");
+                while TcpStream::connect(address).await.is_err() {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            }
+        };
+        Ok(timeout(LONGEST_WAIT, listening).await?)
+    }
+
     pub fn signal(&self, names: &[String], signal: Signal) -> anyhow::Result<()> {
         let chosen = self.all.iter().filter(|it| names.contains(&it.name));
-        let pid = |it: &Machine| Pid::from_raw(it.process.as_ref()?.id()?.cast_signed());
+        let pid = |it: &Machine| Pid::from_raw(it.pid()?.cast_signed());
         Ok((chosen.filter_map(pid)).try_for_each(|pid| kill_process(pid, signal))?)
     }
 
@@ -130,6 +155,7 @@ impl<'a> Machines<'a> {
     pub async fn command(&self, words: &str) -> anyhow::Result<Value> {
         let mut command = Command::new(&self.program);
         command.args(words.split_whitespace()).arg("--json");
+        command.envs(Bucket::variables());
         command.current_dir(&self.home).kill_on_drop(true);
         let output = command.output().await?;
         let [said, log] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));

@@ -6,8 +6,11 @@
 //! Invariant: a run in which a payment is lost, doubled or wrongly answered, or a bank halts, has no
 //! figure. It fails.
 
+mod activity;
 mod banks;
+mod bucket;
 mod faults;
+mod founding;
 mod machines;
 mod network;
 mod operator;
@@ -19,9 +22,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
+use bytesize::ByteSize;
 use kedge_commands::output::Output;
 use tempfile::TempDir;
 
+use self::bucket::Bucket;
 use self::faults::{Fault, Mishap};
 use self::machines::Machines;
 use self::network::Network;
@@ -50,6 +55,18 @@ pub struct Arguments {
     /// Between any two places: regions, keepers, the banks and the operator
     #[arg(long, value_name = "MS", default_value_t = 0)]
     round_trip: u16,
+    /// What each place's link carries each way, once the accounts are open [default: no cap]
+    #[arg(long, value_name = "MB/S", value_parser = clap::value_parser!(u32).range(1..))]
+    link: Option<u32>,
+    /// Begin with a made-up history of this size, such as 2GB, that has had 24 recoveries
+    #[arg(long, value_name = "SIZE")]
+    history: Option<ByteSize>,
+    /// Each node's, so that a large ledger fits on one machine
+    #[arg(long, value_name = "SIZE")]
+    disk_budget: Option<ByteSize>,
+    /// Empty machines choose their snapshot. Otherwise the operators name the archive's oldest, if they can
+    #[arg(long)]
+    any_snapshot: bool,
     /// The largest packet. The peak needs 65535, since one thread carries all that a place sends
     #[arg(long, value_name = "BYTES", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(1280..))]
     mtu: u16,
@@ -110,6 +127,7 @@ impl Arguments {
         let program =
             (self.program.as_ref()).map_or_else(std::env::current_exe, std::path::absolute);
         let home = TempDir::with_prefix_in("kedge-regions-", &self.scratch)?;
+        let _archive = Bucket::start(&network, &home.path().join("archive"))?;
         let report = kedge_commands::block_on(async {
             let mut machines = Machines::new(&network, program?, home.path(), &self.settings())?;
             let run = run::measure(self, &mut machines, out);
@@ -120,14 +138,22 @@ impl Arguments {
         report.map_err(|why| why.context(format!("the run in {} failed", home.keep().display())))
     }
 
+    /// In bytes a second.
+    fn link(&self) -> Option<f64> {
+        self.link.map(|megabytes| f64::from(megabytes) * 1e6)
+    }
+
     /// What `cluster.toml` has besides the nodes.
     fn settings(&self) -> String {
         let banks = Vec::from_iter((0..BANKS).map(bank_name));
         let recover_after = if self.by_hand { "off" } else { "1s" };
+        let budget = (self.disk_budget.iter()).map(|it| format!("disk_budget = '{}B'\n", it.0));
+        let budget = String::from_iter(budget);
         format!(
-            "banks = {banks:?}\noperators = 3\noperators_needed = 2\narchive = 'archive'\n\
+            "{budget}banks = {banks:?}\noperators = 3\noperators_needed = 2\narchive = '{}'\n\
              credit_caps = [{{ currency = '{CURRENCY}', amount = {} }}]\n\
              snapshot_every = {}\nrecover_after = '{recover_after}'\n",
+            bucket::LOCATION,
             i64::MAX,
             self.snapshot_every
         )

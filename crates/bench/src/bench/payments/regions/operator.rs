@@ -1,17 +1,17 @@
 //! The runbook's steps, with no pause between them.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde_json::Value;
-use tokio::net::TcpStream;
-use tokio::time::{Duration, sleep, timeout};
 
-use super::faults::Fault;
+use super::activity::Watch;
+use super::faults::{Fault, Mishap};
 use super::machines::Machines;
 use super::network::Place;
 use super::report::Phases;
-use super::{Arguments, LONGEST_WAIT, places};
+use super::{Arguments, places};
 
 pub const FIRST_COMMAND: &str = "first command";
 pub const LAST_APPROVAL: &str = "last approval";
@@ -25,15 +25,7 @@ pub async fn prepare(
     let names = machines.describe(role, places)?;
     (machines.command("init --config cluster.toml --dir office --add")).await?;
     machines.start(&names)?;
-    let listening = async {
-        for machine in machines.all.iter().filter(|it| names.contains(&it.name)) {
-            let address = machine.url.trim_start_matches("https://");
-            while TcpStream::connect(address).await.is_err() {
-                sleep(Duration::from_millis(10)).await;
-            }
-        }
-    };
-    timeout(LONGEST_WAIT, listening).await?;
+    machines.until_listening(&names).await?;
     Ok(names)
 }
 
@@ -45,24 +37,31 @@ pub async fn approve(machines: &Machines<'_>, plan: &str) -> anyhow::Result<()> 
     Ok(())
 }
 
-/// Recovers, and gives the command's report.
+/// Recovers, and gives the command's report, with a watch on any new machines.
 pub async fn recover(
     arguments: &Arguments,
     machines: &mut Machines<'_>,
     phases: &Phases,
-) -> anyhow::Result<Value> {
+) -> anyhow::Result<(Value, Option<Watch>)> {
     let mut words = "recover --config office/operator.toml".to_owned();
-    let mut oldest = None;
+    let (mut oldest, mut watch) = (None, None);
     if arguments.fault == Fault::EveryMachine {
-        prepare(machines, "spare", &places::CLEAN).await?;
-        oldest = oldest_snapshot(machines);
+        let clean = prepare(machines, "spare", &places::CLEAN).await?;
+        watch = Some(Watch::begin(machines, &clean, arguments.link()));
+        if !arguments.any_snapshot && !arguments.with.contains(&Mishap::ArchiveSilent) {
+            oldest = oldest_snapshot(machines)?;
+        }
     }
     if let Some(oldest) = &oldest {
         words += &format!(" --snapshot {oldest}");
     }
+    let senders = places::KEEPERS.into_iter().chain([places::ARCHIVE]);
+    let sent = || senders.clone().map(|it| machines.network.sent(it).get());
+    let before = Vec::from_iter(sent());
     phases.note(FIRST_COMMAND);
     (machines.command(&format!("{words} --dry-run --plan plan.json"))).await?;
     phases.note("dry run done");
+    *phases.fed.lock() = Vec::from_iter(sent().zip(before).map(|(now, then)| now - then));
     approve(machines, "plan.json").await?;
     phases.note(LAST_APPROVAL);
     let report = (machines.command(&format!("{words} --approved plan.json"))).await?;
@@ -71,13 +70,23 @@ pub async fn recover(
         oldest.is_none() || !report["snapshot"].is_null(),
         "the recovery did not start from {oldest:?}: {report}"
     );
-    Ok(report)
+    Ok((report, watch))
 }
 
-/// The archive's, if that is still there.
-fn oldest_snapshot(machines: &Machines<'_>) -> Option<String> {
-    let files = fs::read_dir(machines.path("archive/snapshots")).ok()?;
-    let names = files.filter_map(|file| file.ok()?.file_name().into_string().ok());
-    let oldest = names.filter(|name| name.ends_with(".snapshot")).min()?;
-    Some(format!("archive/snapshots/{oldest}"))
+/// A copy of the archive's, if that is still there, with its sidecar. Its pieces have to cross a link.
+fn oldest_snapshot(machines: &Machines<'_>) -> anyhow::Result<Option<String>> {
+    let files = fs::read_dir(machines.path("archive/snapshots"));
+    let files = files.into_iter().flatten().flatten();
+    let is_snapshot = |path: &PathBuf| path.extension().is_some_and(|it| it == "snapshot");
+    let files = files.map(|it| it.path()).filter(is_snapshot);
+    let Some(oldest) = files.min() else {
+        return Ok(None);
+    };
+    let copy = machines.path("oldest.snapshot");
+    fs::copy(&oldest, &copy)?;
+    let [sidecar, its_copy] = [oldest, copy].map(|it| it.with_extension("endorsements"));
+    if sidecar.exists() {
+        fs::copy(sidecar, its_copy)?;
+    }
+    Ok(Some("oldest.snapshot".into()))
 }

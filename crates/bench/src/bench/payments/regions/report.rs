@@ -12,6 +12,8 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::super::tally::{Answer, Figures, Tally, histogram};
+use super::Arguments;
+use super::activity::{Activity, Stretch};
 use super::banks::{Habit, Kind, Program};
 use super::machines::Machines;
 use super::operator::{FIRST_COMMAND, LAST_APPROVAL};
@@ -23,12 +25,16 @@ const WINDOW: Duration = Duration::from_millis(250);
 const SLACK_MICROS: u64 = 10_000;
 /// How long after the last bank's payment the figures of `after` begin.
 const SETTLING: Duration = Duration::from_secs(2);
+/// What an account takes on the wire at the least, with its balance.
+const ACCOUNT_BYTES: f64 = 19.0;
 
 /// What happened when, in seconds from the failure.
 pub struct Phases {
     pub failure: Instant,
     failure_unix: f64,
     noted: Mutex<Vec<(String, f64)>>,
+    /// The bytes that each keeper, and last the archive, sent during the dry run.
+    pub fed: Mutex<Vec<u64>>,
 }
 
 #[derive(Serialize)]
@@ -64,6 +70,12 @@ pub struct Outage {
     bank_cores: Vec<(String, f64)>,
     /// The report of the operator's command.
     command: Option<Value>,
+    /// The least time in which an empty machine's link can bring the state.
+    floor_seconds: Option<f64>,
+    /// What the empty machines did.
+    machines: Vec<Stretch>,
+    /// What each keeper, and last the archive, sent during the dry run.
+    fed_bytes: Vec<u64>,
     #[serde(skip)]
     failure: Instant,
 }
@@ -74,6 +86,7 @@ impl Phases {
             failure: Instant::now(),
             failure_unix: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
             noted: Mutex::default(),
+            fed: Mutex::default(),
         }
     }
 
@@ -94,15 +107,22 @@ impl Phases {
     pub fn logs(&self, machines: &Machines, seconds: f64) -> anyhow::Result<String> {
         let mut lines = Vec::new();
         for name in machines.names(|_| true) {
-            let log = std::fs::read_to_string(machines.path(&format!("logs/{name}.log")))?;
-            lines.extend(log.lines().filter_map(|line| {
-                let (time, said) = line.split_once(' ')?;
-                let time = time.parse::<Time>().ok()?.millis() as f64 / 1000.0 - self.failure_unix;
-                ((0.0..seconds).contains(&time)).then(|| format!("{time:7.3} {name:9}{said}"))
-            }));
+            let log = self.log_of(machines, &name)?.into_iter();
+            let log = log.filter(|(time, _)| (0.0..seconds).contains(time));
+            lines.extend(log.map(|(time, said)| format!("{time:7.3} {name:9}{said}")));
         }
         lines.sort();
         Ok(lines.join("\n"))
+    }
+
+    /// Each line that a node has logged, with its time.
+    fn log_of(&self, machines: &Machines, name: &str) -> anyhow::Result<Vec<(f64, String)>> {
+        let log = std::fs::read_to_string(machines.path(&format!("logs/{name}.log")))?;
+        Ok(Vec::from_iter(log.lines().filter_map(|line| {
+            let (time, said) = line.split_once(' ')?;
+            let time = time.parse::<Time>().ok()?.millis() as f64 / 1000.0;
+            Some((time - self.failure_unix, said.to_owned()))
+        })))
     }
 }
 
@@ -160,8 +180,43 @@ impl Outage {
             worker_seconds: most_by_kind(programs, workers).collect(),
             bank_cores: most_by_kind(programs, cores).collect(),
             command: lived.command.clone(),
+            floor_seconds: None,
+            machines: Vec::new(),
+            fed_bytes: lived.phases.fed.lock().clone(),
             failure,
         })
+    }
+
+    /// `opened` has the Unix time at which each machine opened.
+    pub fn describe_machines(
+        &mut self,
+        arguments: &Arguments,
+        machines: &Machines,
+        phases: &Phases,
+        (activity, opened): (&Activity, &BTreeMap<String, Option<f64>>),
+    ) -> anyhow::Result<()> {
+        let state = arguments.traffic.accounts as f64 * ACCOUNT_BYTES;
+        self.floor_seconds = arguments.link().map(|link| state / link);
+        let at = |seconds: f64| self.failure + Duration::from_secs_f64(seconds.max(0.0));
+        let began = |phase| Some(at(self.last_bank_seconds - self.since(phase)?));
+        let (first, approval) = (began(FIRST_COMMAND).zip(began(LAST_APPROVAL)))
+            .context("no operator recovered the service")?;
+        let restored = |name: &str| {
+            let log = phases.log_of(machines, name).ok()?;
+            let (seconds, _) = log.iter().rfind(|it| it.1.contains("restored seqno"))?;
+            Some(at(*seconds))
+        };
+        let open = |name: &str| Some(at((*opened.get(name)?)? - phases.failure_unix));
+        let paid = at(self.last_bank_seconds);
+        let stretches = [
+            activity.stretch("from the first command to a state", first, restored),
+            activity.stretch("from the last approval to the opening", approval, open),
+            activity.stretch("2 s after the last bank paid", paid, |_| {
+                Some(paid + SETTLING)
+            }),
+        ];
+        self.machines = stretches.into_iter().flatten().collect();
+        Ok(())
     }
 
     pub fn settled_at(&self) -> Instant {
@@ -234,6 +289,20 @@ impl Display for Report {
                     .filter_map(|it| it["name"].as_str().zip(it["seconds"].as_f64()));
                 writeln!(f, "the command's steps, s: {}", listed(steps))?;
             }
+            for stretch in &outage.machines {
+                writeln!(f, "{stretch}")?;
+            }
+            if !outage.machines.is_empty() {
+                let each = outage
+                    .fed_bytes
+                    .iter()
+                    .map(|it| (it / 1_000_000).to_string());
+                let each = Vec::from_iter(each).join(" ");
+                writeln!(
+                    f,
+                    "each keeper, and the archive, sent in the dry run, MB: {each}"
+                )?;
+            }
             if !outage.worker_seconds.is_empty() {
                 writeln!(
                     f,
@@ -291,6 +360,9 @@ impl Display for Series {
         line("from the failure to the last bank, s", 2, &|it| {
             let unattended = it.outage.as_ref().filter(|it| it.command.is_none());
             Some(unattended?.last_bank_seconds)
+        })?;
+        line("the least in which a link brings the state, s", 2, &|it| {
+            it.outage.as_ref()?.floor_seconds
         })?;
         for phase in [FIRST_COMMAND, LAST_APPROVAL, "first replica open"] {
             let what = format!("from the {phase} to the last bank, s");

@@ -1,5 +1,6 @@
 //! One run: a new service, the banks' traffic, the fault, and the audit.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -14,8 +15,10 @@ use tokio::time::{sleep, sleep_until, timeout};
 use super::super::load::{Pace, Running};
 use super::super::tally::{histogram, quantile_ms};
 use super::super::{Service, WARM_UP, audit};
+use super::activity::{Activity, Watch};
 use super::banks::{self, Habit, Program};
 use super::faults::Fault;
+use super::founding::found;
 use super::machines::Machines;
 use super::report::{Outage, Phases, Report};
 use super::{Arguments, LONGEST_WAIT, operator, places};
@@ -39,6 +42,7 @@ pub async fn measure(
     for mishap in &arguments.with {
         mishap.prepare(machines).await?;
     }
+    machines.network.cap(arguments.link());
     let (programs, senders) = banks::start(machines, traffic, arguments.only_rust).await?;
     let pace = match traffic.peak {
         true => Pace::UpTo(f64::INFINITY),
@@ -68,10 +72,16 @@ pub async fn measure(
 
     out.say("Auditing the ledger.");
     machines.network.set_round_trip(Duration::ZERO);
+    machines.network.cap(None);
     let (operator, before) = (machines.operator()?, service.before);
     let (accounts, told) = (traffic.accounts, tally.checksum);
-    audit::audit(&operator, accounts, before.next(), before, told).await?;
-    let recoveries = operator.recoveries().await?;
+    match arguments.history {
+        // Its balances would take a reading of all of it.
+        Some(_) => audit::each_once(&operator, before.next(), told).await?,
+        None => audit::audit(&operator, accounts, before.next(), before, told).await?,
+    }
+    let mut recoveries = operator.recoveries().await?;
+    recoveries.retain(|it| it.last >= before);
     ensure!(
         recoveries.is_empty() != fault.is_disaster(),
         "the service has had {} recoveries",
@@ -84,14 +94,27 @@ pub async fn measure(
             let is_seated = |name: &String| seated.iter().any(|it| it.name == *name);
             let voters = machines.names(|it| is_seated(&it.name) && !lived.lost.contains(&it.name));
             let mirrors = machines.names(|it| it.place == places::MIRRORS);
-            let epoch = recoveries.last().map(|it| it.epoch);
+            let (epoch, mut opened) = (recoveries.last().map(|it| it.epoch), BTreeMap::new());
             for (what, names) in [("replica", voters), ("mirror", mirrors)] {
                 let is_open = |it: &Status| it.epoch == epoch && it.open_since.is_some();
-                lived
-                    .phases
-                    .note_openings(what, &machines.until(&names, is_open).await?);
+                let statuses = machines.until(&names, is_open).await?;
+                lived.phases.note_openings(what, &statuses);
+                opened.extend(
+                    names
+                        .into_iter()
+                        .zip(statuses.iter().map(|it| it.open_since)),
+                );
             }
-            let outage = Outage::new(&lived, &tally, &banks.programs, &recoveries, at(calm.start))?;
+            let mut outage =
+                Outage::new(&lived, &tally, &banks.programs, &recoveries, at(calm.start))?;
+            if let Some(activity) = &lived.activity {
+                outage.describe_machines(
+                    arguments,
+                    machines,
+                    &lived.phases,
+                    (activity, &opened),
+                )?;
+            }
             if arguments.logs {
                 out.say(lived.phases.logs(machines, outage.last_bank_seconds)?);
             }
@@ -116,19 +139,6 @@ pub async fn measure(
         outage,
         payments_audited: told.count,
     })
-}
-
-/// Sets the service up as the runbook does.
-async fn found(arguments: &Arguments, machines: &mut Machines<'_>) -> anyhow::Result<()> {
-    machines.describe("replica", &places::REPLICAS)?;
-    machines.describe("spare", &places::SPARES)?;
-    machines.describe("keeper", &places::KEEPERS)?;
-    machines.describe("mirror", &vec![places::MIRRORS; arguments.mirrors.into()])?;
-    (machines.command("init --config cluster.toml --dir office")).await?;
-    let everyone = machines.names(|_| true);
-    machines.start(&everyone)?;
-    let is_open = |it: &Status| it.state == Readiness::Open;
-    machines.until(&everyone, is_open).await.map(drop)
 }
 
 /// The p50 and the p99 of reading one balance after another, until `end`.
@@ -160,6 +170,8 @@ pub struct Lived {
     pub workers: Vec<(usize, Duration)>,
     /// The report of the operator's command.
     pub command: Option<Value>,
+    /// Of the empty machines, if there were any.
+    activity: Option<Activity>,
     lost: Vec<String>,
 }
 
@@ -221,10 +233,11 @@ async fn live_through(
         for mishap in &arguments.with {
             mishap.inflict(machines).await?;
         }
-        let mut command = None;
+        let (mut command, mut watch) = (None, None);
         if arguments.by_hand {
             sleep_until((phases.failure + ALARM).into()).await;
-            command = Some(operator::recover(arguments, machines, &phases).await?);
+            let (report, watching) = operator::recover(arguments, machines, &phases).await?;
+            (command, watch) = (Some(report), watching);
         }
         running.until_answered(&counted, phases.failure).await?;
         sleep(Duration::from_secs(arguments.afterwards.into())).await;
@@ -236,15 +249,17 @@ async fn live_through(
             phases.note("old replicas are spares");
             (running.until_answered(&banks.which(is_bank), phases.failure)).await?;
         }
-        anyhow::Ok(command)
+        anyhow::Ok((command, watch.map(Watch::end)))
     };
-    let (_, cores, workers, command) = tokio::try_join!(quiet, cores, workers, service)?;
+    let (_, cores, workers, (command, activity)) =
+        tokio::try_join!(quiet, cores, workers, service)?;
     Ok(Lived {
         phases,
         counted,
         cores,
         workers,
         command,
+        activity,
         lost,
     })
 }
