@@ -6,7 +6,15 @@ import shutil
 import pytest
 
 from rigs.disasters import destroy, expect_nothing_lost, kept_service, lose_everything
-from rigs.operators import APPROVALS, CLEAN, add_clean_machines, approve, await_evidence, settle
+from rigs.operators import (
+    APPROVALS,
+    CLEAN,
+    add_clean_machines,
+    approve,
+    await_evidence,
+    kept,
+    settle,
+)
 from rigs.service import KEEPERS, LONG, THREE, expect, require, within
 
 OTHERS = ("spare4", "spare5", "spare6")
@@ -83,8 +91,51 @@ def test_payments_after_the_dry_run_are_kept(service, count):
     add_clean_machines(service)
     plan = ready_plan(service)
     service.pay(count)
+    end = service.seqno
     destroy(service, *THREE)
     carry_out(service, plan)
+    for name in CLEAN:
+        loaded = re.findall(r"restored seqno (\d+): .*snapshot judged", service.log(name))
+        expect(sum(int(it) < end for it in loaded) == 1, "no snapshot but the dry run's", loaded)
+
+
+def test_nothing_is_copied_before_the_opening_and_a_power_cut_then_loses_nothing(service):
+    end = service.seqno
+    lose_everything(service)
+    carry_out(service, ready_plan(service))
+    service.kill(*CLEAN, *KEEPERS)
+    snapshots = [path for path in files(service) if path.suffix == ".snapshot"]
+    expect(all(int(it.stem) >= end for it in snapshots), "no snapshot of the keepers'", snapshots)
+
+    # The disks as they were when the service opened: the parent's last segment, and the new log.
+    for name in CLEAN:
+        shutil.rmtree(service.data(name) / "snapshots", ignore_errors=True)
+        for segment in sorted((service.data(name) / "ledger").glob("*.segment"))[:-1]:
+            segment.unlink()
+    service.start(*CLEAN, *KEEPERS)
+    service.pay(1)
+    expect(kept(service) == service.paid, f"{service.paid} payments", kept(service))
+
+
+@pytest.mark.parametrize("trouble", [None, "a damaged keeper"])
+def test_machines_that_share_the_fetch_of_a_large_state_all_get_it(service, trouble):
+    terms = {"bank": "bank", "currency": "EUR", "credit_limit": 0}
+    for batch in range(12):
+        accounts = [{"id": f"{batch:02}-{row:060}", **terms} for row in range(8000)]
+        require(service.ask("/v1/accounts", {"accounts": accounts}, "operator")[0] == 200, batch)
+    service.pay(1)
+    await_evidence(service, *KEEPERS)
+    settle(service)
+    lose_everything(service)
+    if trouble == "a damaged keeper":
+        for piece in (service.data(KEEPERS[0]) / "snapshots/pieces").iterdir():
+            piece.write_bytes(piece.read_bytes()[::-1])
+    plan = ready_plan(service)
+    carry_out(service, plan)
+    read = [re.findall(r"indexed at .*, ([\d.]+) (\w+)\)", service.log(name))[0] for name in CLEAN]
+    # The state is 7 MB, nearly all of it zeros.
+    is_packed = all(unit == "kB" or float(size) < 3 for size, unit in read)
+    expect(trouble or is_packed, "pieces that travel packed", read)
 
 
 def test_a_ready_machine_restarts_and_a_keeper_is_lost(service):

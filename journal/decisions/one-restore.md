@@ -15,4 +15,4 @@ from the dry run to the opening:
 
 A machine in a trial is waited for until it is gone, at 15 s. While any machine reports a restore, the others are quiet only after 5 s, and its own test of a link has 12 s. The price is that a machine which goes dark in a long restore is noticed 4 s later.
 
-**Left.** If the service seals another segment after the dry run, the staged state is dropped and restored again behind the fence. Signs of life still share the link with the pieces.
+**Left.** Signs of life still share the link with the pieces.

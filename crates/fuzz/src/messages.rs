@@ -57,7 +57,7 @@ const DECODERS: [fn(&[u8]); 32] = [
     plain::<<protocol::Compare as protocol::Request>::Reply>,
     plain::<<protocol::Submit as protocol::Request>::Reply>,
     plain::<<protocol::AskOperators as protocol::Request>::Reply>,
-    plain::<<protocol::ReadArchive as protocol::Request>::Reply>,
+    plain::<<protocol::ReadRelayed as protocol::Request>::Reply>,
     plain::<<steps::FetchFound as protocol::Request>::Reply>,
     plain::<kedge_history::Holdings>,
     plain::<kedge_history::Seqnos>,

@@ -11,7 +11,7 @@ use kedge_rules::discard;
 use kedge_store::{Draft, Entry, EntryId, Head, Index, Tail};
 use kedge_tasks::offload;
 use kedge_trust::merkle::CompactRange;
-use kedge_trust::{Anchor, Checkpoint, Code, Hash};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use tokio::task::JoinHandle;
 
 use crate::ledger::{entries_after, last_root};
@@ -28,6 +28,8 @@ pub struct Goal {
     pub root: Option<Hash>,
     /// The name of a node whose log ends there.
     pub holder: String,
+    /// That node's key, if the log is its own and not one that it has found.
+    pub kept_by: Option<Fingerprint>,
     /// The best log among the other fenced disks, if there are any.
     pub shared: Option<EntryId>,
     /// What the operators were promised that the history holds.

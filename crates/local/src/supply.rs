@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use kedge_history::Impatient;
 use kedge_protocol::Refusal;
-use kedge_restore::{
-    Error, Finished, Options, Restored, Sources, lacks_files, restore, verify_blocks,
-};
+use kedge_restore::{Error, Finished, Options, Restored, Sources, lacks_files, restore_after};
 use kedge_rules::discard;
 use kedge_store::{Disk, FileSource, Tail};
 use kedge_trust::Anchor;
@@ -20,13 +18,11 @@ pub struct Supply {
     /// The node's own disk, then any folder that it imports.
     pub own: Vec<Arc<dyn FileSource>>,
     pub archive: Option<Arc<dyn FileSource>>,
-    /// The way to read that archive while restoring.
-    pub archive_reader: Option<Arc<dyn FileSource>>,
     /// Other nodes, the most useful first.
     pub peers: Vec<Arc<dyn FileSource>>,
     /// Whether the first peer is asked before the archive.
     pub needs_peer: bool,
-    /// A state that has been restored from these already, which serves a log that starts there.
+    /// A state that has been restored from these already, which serves a log that starts there or later.
     pub restored: Arc<Mutex<Option<Restored>>>,
     /// Where what was read from them is kept.
     pub keep_on: Arc<dyn Disk>,
@@ -69,15 +65,17 @@ impl Supply {
             (self.peers).split_at(usize::from(self.needs_peer).min(self.peers.len()));
         let sources = own
             .chain(needed)
-            .chain(&self.archive_reader)
+            .chain(&self.archive)
             .chain(others)
             .cloned()
             .collect();
         let earlier = self.restored.lock().take();
-        let restored = match earlier.filter(|it| it.sealer.open_part().head() == tail.head()) {
+        let restored = match earlier {
             // The log may have grown since that restore verified it.
-            Some(restored) => verify_blocks(anchor, tail).map(|()| restored)?,
-            None => restore(&Sources { sources }, anchor, tail, options)?,
+            Some(restored) if restored.sealer.open_part().head() == tail.head() => {
+                restored.verify(tail).map(|()| restored)?
+            }
+            earlier => restore_after(earlier, &Sources { sources }, anchor, tail, options)?,
         };
         owner.check_descent(&restored.chain)?;
         Ok(restored)
@@ -91,6 +89,12 @@ impl Supply {
         tail: &Tail,
     ) -> Result<Restored, Refusal> {
         let restored = self.read(owner, &goal.anchor, tail, &goal.options)?;
+        // Keepers hold what restores their own state, and so this one, until that snapshot is written.
+        let directory = restored.executor.state().directory();
+        let keepers = directory.keeper_list(&goal.anchor.fingerprint());
+        if keepers.is_some_and(|list| list.keepers.iter().any(|it| Some(it.key) == goal.kept_by)) {
+            return Ok(restored);
+        }
         // The service is closed while the archive is asked whether it has a file. With no answer, it is copied.
         let archive = self.archive.clone().map(Impatient::hasty);
         restored.keep_segments(&*self.keep_on, archive.as_slice())?;

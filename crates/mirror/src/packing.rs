@@ -1,23 +1,14 @@
-//! Compression of pieces and blocks on the wire.
-//!
-//! Both shrink to about a quarter, and a mirror relays them as it got them. So a fleet pays for
-//! compressing once, and each mirror saves three quarters of its traffic.
+//! Pieces and blocks as mirrors send them: [packed](kedge_store::packed), some with a preface.
 
 use std::io;
 
 use bytes::Bytes;
+pub use kedge_store::packed::{largest, pack};
 
 use super::wire::lie;
 
-const LEVEL: i32 = 1;
 /// Begins a frame that every decoder passes over (RFC 8878, section 3.1.2).
 const SKIPPABLE: [u8; 4] = 0x184d_2a50_u32.to_le_bytes();
-
-pub fn pack(bytes: &[u8]) -> Bytes {
-    let mut packed = zstd::bulk::compress(bytes, LEVEL).expect("there is room for the worst case");
-    packed.shrink_to_fit();
-    packed.into()
-}
 
 /// Puts `preface` in a skippable frame before `packed`, which unpacks as before.
 pub fn with_preface(preface: &[u8], packed: &[u8]) -> Bytes {
@@ -30,14 +21,7 @@ pub fn preface(packed: &[u8]) -> Option<&[u8]> {
     rest.get(..u32::from_le_bytes(*length) as usize)
 }
 
-/// The most that `size` bytes can take when packed.
-pub fn largest(size: usize) -> usize {
-    zstd::zstd_safe::compress_bound(size)
-}
-
 /// Fails, having used no more memory, if `packed` holds over `size` bytes.
 pub fn unpack(packed: &[u8], size: usize) -> io::Result<Bytes> {
-    zstd::bulk::decompress(packed, size)
-        .map(Bytes::from)
-        .map_err(lie)
+    kedge_store::packed::unpack(packed, size).map_err(lie)
 }

@@ -24,8 +24,10 @@ use super::pieces::PieceNumber;
 use super::position::Position;
 
 const VERSION: u8 = 1;
-/// Room for the outline of a snapshot of several hundred million accounts.
-const LARGEST_MESSAGE: usize = 4 << 20;
+/// Twice the outline of a snapshot that has every account that can be numbered.
+const LARGEST_MESSAGE: usize = 64 << 20;
+/// The memory that a claimed length gets before its bytes have come.
+const FIRST_ROOM: usize = 4 << 20;
 /// A longer call ends the connection that all of a mirror's reads share. So there is ample room for
 /// any query that fits a request's head of 16 KiB.
 pub const CALL_LIMITS: Limits = Limits {
@@ -280,7 +282,7 @@ async fn read_message<T: DeserializeOwned>(
 
 /// The time limit is for each read, so a slow link is not taken for a dead one.
 async fn read_exactly(from: &mut (impl AsyncRead + Unpin), size: usize) -> io::Result<Bytes> {
-    let mut bytes = Vec::with_capacity(size).limit(size);
+    let mut bytes = Vec::with_capacity(size.min(FIRST_ROOM)).limit(size);
     while bytes.has_remaining_mut() {
         if timeout(SILENCE, from.read_buf(&mut bytes)).await?? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -302,5 +304,28 @@ mod tests {
         tokio::spawn(async move { peer::turn_away(Box::new(far), &refusal).await });
         let (mut reader, _writer) = split(Box::new(near), Arc::default());
         assert!(!is_lie(&reader.message::<Feed>().await.unwrap_err()));
+    }
+
+    #[tokio::test]
+    async fn the_outline_of_every_account_that_can_be_numbered_fits_a_message() {
+        use kedge_books::{Outline, PieceEntry, PieceId};
+        let (size, hash) = (u32::MAX, kedge_trust::Hash([1; 32]));
+        let ids = (0..=u32::MAX >> 14).flat_map(|at| {
+            [
+                PieceId::Accounts(at),
+                PieceId::Balances(at),
+                PieceId::Limits(at),
+            ]
+        });
+        let outline = Bytes::from(Outline::encode(&Outline {
+            frontier: Default::default(),
+            pieces: ids.map(|id| PieceEntry { id, size, hash }).collect(),
+        }));
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let [(mut reader, _), (_, mut writer)] =
+            [near, far].map(|it| split(Box::new(it), Arc::default()));
+        let (sent, read) = tokio::join!(writer.send(&outline), reader.message::<Bytes>());
+        sent.unwrap();
+        assert!(read.unwrap() == outline);
     }
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kedge_rules::rights::FileReader;
+use kedge_store::packed::Sent;
 use kedge_store::{
     COMMIT, FileSource, HighWaterMark, LEDGER, PIECES, RANGES, SET_ASIDE, SNAPSHOTS, SYNCED,
     UNCONFIRMED, UNSEALED,
@@ -16,7 +17,7 @@ use kedge_trust::Code;
 pub use self::peer::PeerFiles;
 use crate::{
     AskReplay, FileCall, ListFiles, ListPage, ListUnsealed, ReadArchive, ReadEnd, ReadFile,
-    ReadTally, Refusal, Reply, Request,
+    ReadPacked, ReadTally, Refusal, Reply, Request,
 };
 
 /// The most that one call reads.
@@ -95,12 +96,20 @@ pub fn if_shared<T>(
     }
 }
 
+pub fn not_relaying() -> Refusal {
+    Refusal::new(Code::NotFound, "this node fetches for nobody")
+}
+
 /// Answers another node's call for the files of `source`. Blocks.
 pub fn answer(_: FileReader, source: &dyn FileSource, call: FileCall) -> Reply {
     match call {
         FileCall::List(ListFiles(folder)) => ListFiles::reply(list(source, &folder)),
         FileCall::Read(ReadFile { name, start, end }) => {
             ReadFile::reply(read(source, &name, start..end))
+        }
+        FileCall::Packed(ReadPacked(part)) => {
+            let packed = |bytes: Option<Bytes>| bytes.map(|it| Sent::Plain(it).packed());
+            ReadPacked::reply(read(source, &part.name, part.range).map(packed))
         }
         FileCall::Page(call) => page(source, call),
         FileCall::Unsealed(_) => unsealed(source),
@@ -109,6 +118,7 @@ pub fn answer(_: FileReader, source: &dyn FileSource, call: FileCall) -> Reply {
         FileCall::Replay(_) => AskReplay::reply(Ok(None)),
         FileCall::Tally(_) => ReadTally::reply(Ok(None)),
         FileCall::Archived(_) => ReadArchive::reply(Ok(None)),
+        FileCall::Relayed(_) => Err(not_relaying()),
         FileCall::Source(_) => Err(Refusal::new(Code::BadRequest, "this node is no mirror")),
     }
 }

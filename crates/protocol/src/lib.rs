@@ -23,7 +23,8 @@ use kedge_rules::admission::{OperatorsView, Revoked};
 use kedge_rules::discard::Loss;
 use kedge_rules::marks::Pledge;
 use kedge_rules::roll_call::Presence;
-use kedge_store::EntryId;
+use kedge_store::packed::Sent;
+use kedge_store::{EntryId, FilePart};
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -138,9 +139,11 @@ requests! {
         Unsealed(ListUnsealed) -> Vec<String>,
         End(ReadEnd) -> Option<(Bytes, u64)>,
         Replay(AskReplay) -> Option<kedge_restore::ReplayStatus>,
-        Archived(ReadArchive) -> Option<Chunk>,
+        Archived(ReadArchive) -> Option<()>,
         Source(AskSource) -> SourceReport,
         Tally(ReadTally) -> Option<Bytes>,
+        Packed(ReadPacked) -> Option<Sent>,
+        Relayed(ReadRelayed) -> Option<Sent>,
     }
 }
 
@@ -175,33 +178,24 @@ pub struct AskReplay;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadTally(pub u64);
 
-/// Asks a replica for what its archive gives for `read`, from the byte `from` of that on.
+/// Version 3's [`ReadRelayed`]. Whatever it asks, the answer is none, and the caller reads the archive itself.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ReadArchive {
-    pub read: ArchiveRead,
-    pub from: usize,
-}
+pub struct ReadArchive;
 
+/// [`ReadFile`], with the bytes packed. From version 4 on.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Chunk {
-    /// The length of all that the read gave.
-    pub total: usize,
-    /// The file's length, if the read was of its end.
-    pub file_length: u64,
-    pub bytes: Bytes,
-}
+pub struct ReadPacked(pub FilePart);
 
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ArchiveRead {
-    pub name: String,
-    pub part: FilePart,
-}
+/// Asks a machine in a recovery for what its sources give. From version 4 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadRelayed(pub FilePart);
 
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum FilePart {
-    Range(std::ops::Range<u64>),
-    /// The last so many bytes.
-    End(u64),
+impl FileCall {
+    /// Whether it is one of a restore's thousands of reads, which give way to payments. A read to the
+    /// end is of a log.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Packed(ReadPacked(part)) if part.range.end < u64::MAX)
+    }
 }
 
 /// Asks for part of a file, unless there is no such file.

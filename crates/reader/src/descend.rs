@@ -141,7 +141,7 @@ impl Reader {
             let step = self.step(&tree, end)?;
             if is_unread
                 && let Some(copy) = &step.copy
-                && copy.source.is_object_store()
+                && (copy.source.is_object_store() || copy.source.as_fetch().is_some())
                 && !mem::replace(&mut has_foreseen, true)
             {
                 let start = step.start.seqno();

@@ -47,6 +47,6 @@ pub use names::segment_names;
 pub use prefetch::{Window, Windows, is_all_in_memory, prefetch, read_all, sources_are_in_memory};
 pub use reader::{Fault, Reader};
 pub use segment::ProvenSegment;
-pub use spread::{Spread, Turns};
+pub use spread::{LONGEST_RANGE, Patience, Spread, Together};
 pub use tree::Tree;
 pub use walk::{Gap, Walk};

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use kedge_store::{Archive, FileSource, Miss};
+use kedge_store::packed::Sent;
+use kedge_store::{Archive, Done, Fetch, FilePart, FileSource, Miss};
 
 /// An object store lists this many names in one request.
 pub(crate) const OBJECT_PAGE: usize = 1000;
@@ -29,6 +30,11 @@ impl Meter {
             source: source.clone(),
             meter: self.clone(),
         })
+    }
+
+    /// [`Self::on`] for reads that take no thread. Their bytes are counted as they were sent.
+    pub fn on_fetch(&self, fetch: Arc<dyn Fetch>) -> Arc<dyn Fetch> {
+        Arc::new(MeteredFetch(fetch, self.clone()))
     }
 
     pub fn add(&self, reads: u64, bytes: u64) {
@@ -56,6 +62,23 @@ impl Meter {
                 self.0.failure.get_or_init(|| error.to_string());
             }
         })
+    }
+}
+
+struct MeteredFetch(Arc<dyn Fetch>, Meter);
+
+impl Fetch for MeteredFetch {
+    fn begin(&self, part: FilePart, done: Done) {
+        let meter = self.1.clone();
+        let count = move |sent: io::Result<Sent>| {
+            meter.add(1, sent.as_ref().map_or(0, Sent::size));
+            done(sent);
+        };
+        self.0.begin(part, Box::new(count));
+    }
+
+    fn has_lost_touch_with(&self, label: &str) -> bool {
+        self.0.has_lost_touch_with(label)
     }
 }
 
@@ -91,6 +114,7 @@ impl FileSource for Metered {
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        tracing::debug!(source = self.label(), name, ?range, "reading");
         let read = self.source.read(name, range);
         self.meter
             .add(1, read.as_ref().map_or(0, Bytes::len) as u64);
@@ -98,6 +122,7 @@ impl FileSource for Metered {
     }
 
     fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        tracing::debug!(source = self.label(), name, count, "reading the end");
         let read = self.source.read_end(name, count);
         let bytes = read.as_ref().map_or(0, |(bytes, _)| bytes.len());
         self.meter.add(1, bytes as u64);
@@ -110,6 +135,10 @@ impl FileSource for Metered {
 
     fn as_bucket(&self) -> Option<&Archive> {
         self.source.as_bucket()
+    }
+
+    fn as_fetch(&self) -> Option<Arc<dyn Fetch>> {
+        Some(self.meter.on_fetch(self.source.as_fetch()?))
     }
 
     fn is_archive(&self) -> bool {

@@ -90,7 +90,7 @@ pub fn prefetch<T: Sync, U: Send, R>(
     read: impl Fn(&T) -> U + Sync,
     consume: impl FnOnce(&mut dyn Iterator<Item = U>) -> R,
 ) -> R {
-    if items.len() <= 1 || IS_ALL_IN_MEMORY.load(Relaxed) {
+    if items.len() <= 1 || is_all_in_memory() {
         return consume(&mut items.iter().map(read));
     }
     let weights: Vec<u64> = items.iter().map(weight).collect();

@@ -172,7 +172,12 @@ impl Reader {
         }
     }
 
-    /// The sources from which this reader has taken anything.
+    /// For bytes of which nobody knows the source.
+    pub fn note_all_as_servers(&self) {
+        (self.sources.iter()).for_each(|source| source.has_served.store(true, Relaxed));
+    }
+
+    /// The sources from which this reader may have taken anything.
     pub fn servers(&self) -> Vec<Arc<dyn FileSource>> {
         let servers = self
             .sources

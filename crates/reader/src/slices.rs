@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kedge_books::Slice;
-use kedge_store::{Extent, Fetched, FileSource, Manifest};
+use kedge_store::{Extent, Fetch, Fetched, FilePart, FileSource, Manifest};
 use kedge_trust::{Evidence, Link};
 
 use crate::description::Derived;
@@ -47,17 +48,31 @@ impl Reader {
         self.sources.iter().map(|source| &source.files)
     }
 
-    /// Chooses among this reader's sources for reads of these `lengths`.
-    pub fn spread(&self, lengths: impl IntoIterator<Item = u64>) -> Spread {
-        Spread::new(self.sources().cloned().collect(), lengths)
+    /// Gives `take` what each of `extents` holds, from a copy that agrees with the manifest that names
+    /// it. They come from all sources at once, or through `relay`. It stops if `take` fails.
+    pub fn extents<E: Send>(
+        &self,
+        extents: &[&Extent],
+        relay: Option<Arc<dyn Fetch>>,
+        take: impl Fn(&Extent, Result<Fetched, Error>) -> Result<(), E> + Sync,
+    ) -> Result<(), E> {
+        let spread = Spread::new(self.sources().cloned().collect(), 1, relay);
+        let parts = Vec::from_iter(extents.iter().map(|extent| FilePart {
+            name: extent.name.to_string(),
+            range: extent.bytes.clone(),
+        }));
+        let read = |at: usize, bytes: Option<Bytes>| {
+            let fetched = bytes.and_then(|bytes| extents[at].decode(bytes).ok());
+            let fetched = fetched.inspect(|_| self.note_all_as_servers());
+            let in_turn = || self.extent(extents[at], spread.in_turn());
+            take(extents[at], fetched.map_or_else(in_turn, Ok))
+        };
+        spread.read_all(&parts, read).map(drop)
     }
 
-    /// What `extent` holds, from a copy that agrees with the manifest that names it.
-    pub fn extent(&self, extent: &Extent, spread: &Spread) -> Result<Fetched, Error> {
+    fn extent(&self, extent: &Extent, sources: Vec<Arc<dyn FileSource>>) -> Result<Fetched, Error> {
         let name = extent.name;
-        let copies = spread
-            .turns(name)
-            .map(|source| SegmentCopy { source, name });
+        let copies = (sources.into_iter()).map(|source| SegmentCopy { source, name });
         self.first_good_by(name, copies, Derived::Stored, |copy, _| {
             let bytes = copy.read(extent.bytes.clone())?;
             // In the pool, since each thread that allocates touches megabytes of new heap.
@@ -75,8 +90,9 @@ impl Reader {
             .manifest_where(&segment, |_| true)
             .ok()?
             .links_extents();
-        let spread = self.spread([]);
-        let read = read_all(&extents, |extent| self.extent(extent, &spread));
+        let read = read_all(&extents, |extent| {
+            self.extent(extent, self.sources().cloned().collect())
+        });
         Some(read.iter().flatten().flat_map(Fetched::links).collect())
     }
 }

@@ -1,209 +1,288 @@
-//! Divides many large reads among the sources that have the files.
+//! One fetch of many files, from every source at once.
 //!
-//! The first source is the reader's own disk, and is always asked first. Once it has missed, every
-//! other source is probed at once, and each read goes to the least busy of those that answered. So
-//! one that hangs is never waited for, and no single peer has to serve everybody.
+//! What the reader's own disk has is read there. The rest is asked for in short ranges, and is
+//! unpacked and handed over on every core as it arrives.
+//!
+//! Invariant: this changes only how soon bytes come. Nothing here says that a file is missing or
+//! damaged: the caller checks what it is given, and otherwise reads its sources in turn.
 
-use std::sync::{Arc, Once};
-use std::thread;
+mod lanes;
+mod together;
 
-use kedge_store::FileSource;
-use parking_lot::{Condvar, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
 
-use crate::Window;
+use bytes::Bytes;
+use kedge_store::packed::Sent;
+use kedge_store::{Fetch, FilePart, FileSource};
+use parking_lot::Mutex;
 
-/// Less than this is read from the sources in their order.
-const WORTH_SPREADING: u64 = 32 << 20;
-/// What a request costs besides its bytes, in bytes.
-const REQUEST_BYTES: u64 = 256 << 10;
-/// An object store has many servers, and is given this many reads for each that a peer gets.
-const STORE_SHARE: usize = 8;
-/// A source that has failed this many more reads than it has served is asked last.
-const MOST_MISSES: i64 = 2;
+pub use self::lanes::Patience;
+pub use self::together::Together;
+use crate::prefetch::is_all_in_memory;
+use crate::{Window, prefetch};
 
-/// Reads at once. A cold store answers each in tens of milliseconds, on one of many servers, and
-/// terms that opened over a long history lie in hundreds of segments.
+/// A longer part is asked for in ranges of this length, which sources and relays can share.
+pub const LONGEST_RANGE: u64 = 1 << 20;
+/// A shorter read counts as this long, which bounds the number of reads under way.
+const LEAST_WEIGHT: u64 = 256 << 10;
+/// Fewer bytes than this, in fewer reads, come from the sources in their order.
+const WORTH_SPREADING: (u64, usize) = (4 << 20, 128);
+/// An eighth of a fetch may be on its way or waiting for a core, within these bounds.
+const AHEAD: (u64, u64) = (48 << 20, 256 << 20);
+
+/// Reads at once, where sources are asked in their order. A cold store answers each in tens of
+/// milliseconds, on one of many servers.
 const FAR_READS: usize = 256;
 const NEAR_READS: usize = 12;
 
-/// Chooses sources for one batch of reads.
+/// The sources of one batch of reads.
 pub struct Spread {
     sources: Vec<Arc<dyn FileSource>>,
-    is_large: bool,
-    probe: Once,
-    loads: Arc<(Mutex<Vec<Load>>, Condvar)>,
+    /// How many of the first sources are this machine's own.
+    own: usize,
+    /// All the others.
+    others: Arc<dyn Fetch>,
+    /// Even a few reads are divided, since machines share them and a bucket charges for each.
+    is_thrifty: bool,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Load {
-    /// What the probe found, once it has returned: whether the source has the file.
-    probed: Option<bool>,
-    reading: usize,
-    /// Failed reads, less those that were served.
-    misses: i64,
-}
-
-/// The sources to try for one file. Asking for the next one says that the last has failed.
-pub struct Turns<'a> {
-    spread: &'a Spread,
-    name: String,
-    tried: Vec<usize>,
-    current: Option<usize>,
-}
+/// A part whose ranges have all been answered, with its place among those asked for.
+type Arrival = (usize, Vec<io::Result<Sent>>);
 
 impl Spread {
-    /// For reads of these `lengths` from `sources`.
-    pub fn new(sources: Vec<Arc<dyn FileSource>>, lengths: impl IntoIterator<Item = u64>) -> Self {
-        let bytes: u64 = lengths
-            .into_iter()
-            .map(|length| length + REQUEST_BYTES)
-            .sum();
-        let loads = Mutex::new(vec![Load::default(); sources.len()]);
+    /// The first `own` sources are asked first, unless they are buckets. With a `relay`, the others'
+    /// files come through that.
+    pub fn new(
+        sources: Vec<Arc<dyn FileSource>>,
+        own: usize,
+        relay: Option<Arc<dyn Fetch>>,
+    ) -> Self {
+        let first = sources.iter().take(own);
+        let own = first.take_while(|it| !it.is_object_store()).count();
         Spread {
-            is_large: bytes >= WORTH_SPREADING && sources.len() > 2,
-            probe: Once::new(),
-            loads: Arc::new((loads, Condvar::new())),
+            is_thrifty: relay.is_some() && sources.iter().any(|it| it.is_object_store()),
+            others: relay.unwrap_or_else(|| Together::new(sources[own..].to_vec())),
             sources,
+            own,
         }
     }
 
-    /// How many reads to make at once from `likely` sources, if all their results are kept.
-    pub fn window<'a>(mut likely: impl Iterator<Item = &'a dyn FileSource>) -> Window {
-        let is_far = likely.any(FileSource::is_object_store);
-        Window::new(if is_far { FAR_READS } else { NEAR_READS }, u64::MAX)
+    /// The sources to ask one after another, with the silent ones last.
+    pub fn in_turn(&self) -> Vec<Arc<dyn FileSource>> {
+        let mut sources = self.sources.clone();
+        sources.sort_by_cached_key(|it| self.others.has_lost_touch_with(&it.label()));
+        sources
     }
 
-    pub fn sources(&self) -> impl Iterator<Item = &dyn FileSource> {
-        self.sources.iter().map(|source| &**source)
-    }
-
-    pub fn turns(&self, name: impl ToString) -> Turns<'_> {
-        Turns {
-            spread: self,
-            name: name.to_string(),
-            tried: Vec::new(),
-            current: None,
-        }
-    }
-
-    /// Returns once some source has `name`, or all have answered. Those that hang are left behind.
-    fn probe(&self, name: &str) {
-        for (place, source) in self.sources.iter().enumerate().skip(1) {
-            let (source, name, loads) = (source.clone(), name.to_owned(), self.loads.clone());
-            thread::spawn(move || {
-                let has_it = source.read_end(&name, 0).is_ok();
-                loads.0.lock()[place].probed = Some(has_it);
-                loads.1.notify_all();
-            });
-        }
-        self.loads.1.wait_while(&mut self.loads.0.lock(), |loads| {
-            let probes = || loads[1..].iter().map(|load| load.probed);
-            !probes().any(|found| found == Some(true)) && probes().any(|found| found.is_none())
-        });
-    }
-
-    fn choose(&self, name: &str, tried: &[usize]) -> Option<usize> {
-        let spreads = self.is_large && !tried.is_empty();
-        if spreads {
-            self.probe.call_once(|| self.probe(name));
-        }
-        let mut loads = self.loads.0.lock();
-        let rank = |place: &usize| {
-            let load = loads[*place];
-            let is_useful =
-                load.misses < MOST_MISSES && (load.probed == Some(true) || load.misses < 0);
-            let share = if self.sources[*place].is_object_store() {
-                1
-            } else {
-                STORE_SHARE
-            };
-            spreads.then_some((
-                load.probed.is_none(),
-                !is_useful,
-                (load.reading + 1) * share,
-            ))
+    /// Runs `read` for each of `parts`, with its place and any bytes that came for it, and gives the
+    /// results in order. It stops at an error.
+    pub fn read_all<T: Send, E: Send>(
+        &self,
+        parts: &[FilePart],
+        read: impl Fn(usize, Option<Bytes>) -> Result<T, E> + Sync,
+    ) -> Result<Vec<T>, E> {
+        let far = self.worth_fetching(parts);
+        let near = (0..parts.len()).filter(|at| far.binary_search(at).is_err());
+        let is_far = far.is_empty() && self.sources.iter().any(|it| it.is_object_store());
+        let is_all_own = || parts.first().is_some_and(|it| self.is_own(it));
+        let readers = match is_far && !is_all_own() {
+            true => FAR_READS,
+            false => NEAR_READS,
         };
-        let untried = (0..self.sources.len()).filter(|place| !tried.contains(place));
-        let place = untried.min_by_key(rank)?;
-        loads[place].reading += 1;
-        Some(place)
+        let read_near = |at: &usize| Ok((*at, read(*at, None)?));
+        let (near, window) = (Vec::from_iter(near), Window::new(readers, u64::MAX));
+        let mut all = prefetch(
+            &near,
+            window,
+            |_| 0,
+            read_near,
+            |it| it.collect::<Result<Vec<_>, E>>(),
+        )?;
+        all.extend(self.fetch(parts, &far, &read)?);
+        all.sort_unstable_by_key(|(at, _)| *at);
+        Ok(all.into_iter().map(|(_, value)| value).collect())
     }
-}
 
-impl Turns<'_> {
-    fn end_turn(&mut self, misses: i64) {
-        if let Some(place) = self.current.take() {
-            let load = &mut self.spread.loads.0.lock()[place];
-            load.reading -= 1;
-            load.misses += misses;
+    fn is_own(&self, part: &FilePart) -> bool {
+        let mut own = self.sources[..self.own].iter();
+        own.any(|source| source.read_end(&part.name, 0).is_ok())
+    }
+
+    /// The places of the parts that this machine lacks, unless they are too few to matter.
+    fn worth_fetching(&self, parts: &[FilePart]) -> Vec<usize> {
+        let is_worth_it = |places: &[usize]| {
+            let bytes = places.iter().map(|at| parts[*at].length());
+            self.is_thrifty
+                || bytes.fold(0, u64::saturating_add) >= WORTH_SPREADING.0
+                || places.len() >= WORTH_SPREADING.1
+        };
+        let mut places = Vec::from_iter(0..parts.len());
+        if is_all_in_memory() || self.own == self.sources.len() || !is_worth_it(&places) {
+            return Vec::new();
+        }
+        // Nothing may vouch for a length yet, and a false one must not fill the memory with requests.
+        places.retain(|at| parts[*at].length() <= AHEAD.1 && !self.is_own(&parts[*at]));
+        Some(places)
+            .filter(|it| is_worth_it(it))
+            .unwrap_or_default()
+    }
+
+    fn fetch<T: Send, E: Send>(
+        &self,
+        parts: &[FilePart],
+        places: &[usize],
+        read: &(impl Fn(usize, Option<Bytes>) -> Result<T, E> + Sync),
+    ) -> Result<Vec<(usize, T)>, E> {
+        let total: u64 = places.iter().map(|at| weight(&parts[*at])).sum();
+        let most = (total / 8).clamp(AHEAD.0, AHEAD.1);
+        let (arrive, arrivals) = mpsc::channel::<Option<Arrival>>();
+        let (arrivals, has_failed) = (Mutex::new(arrivals), AtomicBool::new(false));
+        let threads = rayon::current_num_threads().min(places.len());
+        // How many have been asked for, and the weight of those that are not yet read.
+        let progress = Mutex::new((0, 0));
+        let go_on = |freed: u64| {
+            let (asked, ahead) = &mut *progress.lock();
+            *ahead -= freed;
+            while *ahead < most && !has_failed.load(Relaxed) && *asked < places.len() {
+                let at = places[*asked];
+                (*asked, *ahead) = (*asked + 1, *ahead + weight(&parts[at]));
+                self.ask(at, &parts[at], arrive.clone());
+            }
+            *ahead > 0 && !has_failed.load(Relaxed)
+        };
+        let work = || {
+            let (mut results, _ends_the_others) = (Vec::new(), Farewell(&arrive));
+            let next = || arrivals.lock().recv().ok().flatten();
+            while let Some((at, ranges)) = next() {
+                let result = read(at, join(ranges));
+                has_failed.fetch_or(result.is_err(), Relaxed);
+                results.push(result.map(|value| (at, value)));
+                if !go_on(weight(&parts[at])) {
+                    break;
+                }
+            }
+            results
+        };
+        go_on(0);
+        thread::scope(|scope| {
+            let workers = Vec::from_iter((0..threads).map(|_| scope.spawn(work)));
+            let results = |it: thread::ScopedJoinHandle<_>| it.join().expect("no reader panics");
+            workers.into_iter().flat_map(results).collect()
+        })
+    }
+
+    fn ask(&self, at: usize, part: &FilePart, arrive: mpsc::Sender<Option<Arrival>>) {
+        let count = part.length().div_ceil(LONGEST_RANGE).max(1);
+        let answers = Arc::new(Mutex::new(Vec::new()));
+        for start in (0..count).map(|it| part.range.start + it * LONGEST_RANGE) {
+            let (name, answers, arrive) = (part.name.clone(), answers.clone(), arrive.clone());
+            let range = start..part.range.end.min(start.saturating_add(LONGEST_RANGE));
+            let done = move |sent| {
+                let mut answers = answers.lock();
+                answers.push((start, sent));
+                if answers.len() as u64 == count {
+                    answers.sort_by_key(|(start, _)| *start);
+                    let ranges = answers.drain(..).map(|(_, sent)| sent).collect();
+                    let _nobody_may_wait = arrive.send(Some((at, ranges)));
+                }
+            };
+            self.others.begin(FilePart { name, range }, Box::new(done));
         }
     }
 }
 
-impl Iterator for Turns<'_> {
-    type Item = Arc<dyn FileSource>;
+/// A worker that ends, in whatever way, tells the next to.
+struct Farewell<'a>(&'a mpsc::Sender<Option<Arrival>>);
 
-    fn next(&mut self) -> Option<Self::Item> {
-        self.end_turn(1);
-        let place = self.spread.choose(&self.name, &self.tried)?;
-        self.tried.push(place);
-        self.current = Some(place);
-        Some(self.spread.sources[place].clone())
+impl Drop for Farewell<'_> {
+    fn drop(&mut self) {
+        let _is_still_received = self.0.send(None);
     }
 }
 
-impl Drop for Turns<'_> {
-    fn drop(&mut self) {
-        self.end_turn(-1);
+fn join(ranges: Vec<io::Result<Sent>>) -> Option<Bytes> {
+    let unpack = |sent: io::Result<Sent>| sent.ok()?.unpack(LONGEST_RANGE).ok();
+    let mut ranges: Vec<Bytes> = Option::from_iter(ranges.into_iter().map(unpack))?;
+    match ranges.len() {
+        1 => ranges.pop(),
+        _ => Some(ranges.concat().into()),
     }
+}
+
+fn weight(part: &FilePart) -> u64 {
+    part.length().max(LEAST_WEIGHT)
 }
 
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
-    use std::{io, sync::mpsc};
-
-    use bytes::Bytes;
 
     use super::*;
 
-    /// Has every file or none, or hangs until its channel closes.
-    struct Stub(&'static str, bool, Option<Mutex<mpsc::Receiver<()>>>);
+    enum Stub {
+        Empty,
+        /// Each of its files is 3 MiB of [`content`].
+        Full,
+        /// Until its channel closes.
+        Hangs(Mutex<mpsc::Receiver<()>>),
+    }
+
+    fn content(name: &str, range: Range<u64>) -> Bytes {
+        let byte = |at: u64| (at % 251) as u8 ^ name.as_bytes()[0];
+        (range.start..range.end.min(3 << 20)).map(byte).collect()
+    }
 
     impl FileSource for Stub {
         fn label(&self) -> String {
-            self.0.to_owned()
+            format!("{:?}", std::mem::discriminant(self))
         }
 
         fn list(&self, _: &str) -> io::Result<Vec<(String, u64)>> {
-            self.2.iter().for_each(|hang| _ = hang.lock().recv());
-            Ok(self.1.then(|| ("file".to_owned(), 0)).into_iter().collect())
+            self.read("a", 0..0)?;
+            Ok(Vec::from_iter(('a'..='z').map(|it| (it.into(), 3 << 20))))
         }
 
-        fn read(&self, _: &str, _: Range<u64>) -> io::Result<Bytes> {
-            Ok(Bytes::new())
+        fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+            match self {
+                Self::Full => return Ok(content(name, range)),
+                Self::Hangs(until) => _ = until.lock().recv(),
+                Self::Empty => {}
+            }
+            Err(io::ErrorKind::NotFound.into())
         }
     }
 
+    fn parts() -> Vec<FilePart> {
+        let ranges = [0..10, 7..(2 << 20) + 9, 0..4 << 20, 5..5]
+            .into_iter()
+            .cycle();
+        let part = |(name, range): (char, _)| FilePart {
+            name: name.into(),
+            range,
+        };
+        ('a'..='z').zip(ranges).map(part).collect()
+    }
+
     #[test]
-    fn reads_are_shared_by_those_that_have_the_files_and_one_that_hangs_gets_none() {
+    fn parts_arrive_whole_and_in_order_although_a_source_hangs() {
         let (_release, hang) = mpsc::channel();
-        let sources: Vec<Arc<dyn FileSource>> = vec![
-            Arc::new(Stub("own", false, None)),
-            Arc::new(Stub("hanging", true, Some(Mutex::new(hang)))),
-            Arc::new(Stub("empty", false, None)),
-            Arc::new(Stub("a", true, None)),
-            Arc::new(Stub("b", true, None)),
-        ];
-        let spread = Spread::new(sources, [1 << 30]);
-        assert!(spread.turns("file").nth(1).is_some());
-        let unanswered = |loads: &mut Vec<Load>| loads[2..].iter().any(|it| it.probed.is_none());
-        spread
-            .loads
-            .1
-            .wait_while(&mut spread.loads.0.lock(), unanswered);
-        let mut reads: Vec<_> = (0..4).map(|_| spread.turns("file")).collect();
-        let chosen = reads.iter_mut().map(|turns| turns.nth(1).unwrap().label());
-        assert_eq!(chosen.collect::<Vec<_>>(), ["a", "b", "a", "b"]);
+        let stubs = [Stub::Empty, Stub::Hangs(hang.into()), Stub::Full];
+        let spread = Spread::new(stubs.map(|it| Arc::new(it) as _).into(), 1, None);
+        let read = spread.read_all(&parts(), |at, bytes| bytes.ok_or(at));
+        let expected = parts().into_iter().map(|it| content(&it.name, it.range));
+        assert!(read.unwrap().into_iter().eq(expected));
+        assert_eq!(spread.in_turn()[1].label(), Stub::Full.label());
+    }
+
+    #[test]
+    fn what_no_source_gives_is_left_to_the_caller_whose_error_ends_the_fetch() {
+        let stubs = [Stub::Empty, Stub::Empty, Stub::Empty];
+        let spread = Spread::new(stubs.map(|it| Arc::new(it) as _).into(), 1, None);
+        let left = spread.read_all(&parts(), |_, bytes| Ok::<_, ()>(bytes.is_none()));
+        assert_eq!(left, Ok(vec![true; 26]));
+        let failing = |at, _| if at == 9 { Err(at) } else { Ok(()) };
+        assert_eq!(spread.read_all(&parts(), failing), Err(9));
     }
 }

@@ -114,12 +114,7 @@ pub(crate) fn divided_replay(
         tracing::warn!("the ranges of the divided replay do not meet; replaying in order");
         return Ok(None);
     }
-    let mut replayed = replay(
-        ledger,
-        (run.state.into_state(), end.manifest),
-        Mode::Full,
-        progress,
-    )?;
+    let mut replayed = replay(ledger, (run.state, end.manifest), Mode::Full, progress)?;
     replayed.crossed.join(run.crossed);
     Ok(Some(replayed))
 }

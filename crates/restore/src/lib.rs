@@ -71,7 +71,7 @@ pub use opening::{EpochPlan, FirstSegment};
 pub use own_log::{intact_log, own_log};
 pub use progress::{Phase, Progress, Reading};
 pub use report::{ChainFrom, Path, Rejected, Report, SnapshotUsed, Warning};
-pub use restore::{Options, check_unbroken, restore};
+pub use restore::{Options, check_unbroken, restore, restore_after};
 pub use restored::Restored;
 pub use sidecars::{SidecarsWritten, write_sidecars};
 pub use signed::verify_blocks;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::thread;
 
 use bytes::Bytes;
-use kedge_books::{Delta, FullTerms, Outline, Piece, PieceEntry, PieceId, State, Unverified};
-use kedge_reader::{Spread, place, prefetch};
+use kedge_books::{Delta, FullTerms, Outline, Piece, PieceId, State, Unverified};
+use kedge_reader::{Spread, place};
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
-use kedge_store::{Error, FileSource, Miss};
+use kedge_store::{Error, Fetch, FileSource, Miss};
 use kedge_trust::{Code, ProvenEvidence};
 use parking_lot::Mutex;
 
@@ -32,6 +32,7 @@ pub(crate) struct Pieces<'a> {
     /// Of the last snapshot that was read, if it may have to be copied to the first source.
     fetched: Mutex<FetchedFiles>,
     huge_pages: HugePages,
+    pub relay: Option<Arc<dyn Fetch>>,
 }
 
 /// A snapshot's verified files, so that keeping it need not fetch them again.
@@ -63,6 +64,7 @@ impl<'a> Pieces<'a> {
             warnings: Mutex::default(),
             fetched: Mutex::default(),
             huge_pages: HugePages::default(),
+            relay: None,
         }
     }
 
@@ -131,11 +133,8 @@ impl<'a> Pieces<'a> {
     }
 
     fn outline(&self, candidate: &Candidate, file: &SnapshotFile) -> kedge_store::Result<Outline> {
-        let (spread, packing) = (
-            Spread::new(candidate.file_sources(self.sources), []),
-            &file.packing,
-        );
-        self.first_good((candidate, &spread), packing.outline, |source| {
+        let (sources, packing) = (candidate.file_sources(self.sources), &file.packing);
+        self.first_good((candidate, sources), packing.outline, |source| {
             packing.read_outline(&[source])
         })
     }
@@ -153,21 +152,33 @@ impl<'a> Pieces<'a> {
             .map(|entry| (entry.into(), Some(entry)));
         let deltas = file.packing.deltas.iter().map(|delta| (*delta, None));
         let files: Vec<(PieceFile, _)> = pieces.chain(deltas).collect();
-        let sizes = || files.iter().map(|(file, _)| file.size());
-        self.huge_pages.expect(sizes());
-        let spread = Spread::new(sources, sizes());
+        self.huge_pages
+            .expect(files.iter().map(|(file, _)| file.size()));
+        let own = 1 + sources.len() - self.sources.sources.len();
+        let spread = Spread::new(sources, own, self.relay.clone());
         let home = candidate.source();
         let is_own = (self.sources.sources.first()).is_some_and(|own| own.label() == home.label());
         let may_be_kept = !is_own && !home.is_archive();
         self.take_fetched();
-        let read = |(file, entry): &(PieceFile, Option<&PieceEntry>)| {
-            let (part, bytes) =
-                self.first_good((candidate, &spread), *file, |source| match entry {
-                    Some(entry) => snapshot::read_piece(&[source], entry)
-                        .map(|(piece, bytes)| (Part::Piece(piece), bytes)),
-                    None => snapshot::read_delta(&[source], file)
-                        .map(|delta| (Part::Delta(delta.clone()), delta.bytes().clone())),
-                })?;
+        let read = |at: usize, fetched: Option<Bytes>| {
+            let (file, entry) = &files[at];
+            let decode = |bytes: Bytes| match entry {
+                Some(entry) => Ok((
+                    Part::Piece(snapshot::decode_piece(entry, bytes.clone())?),
+                    bytes,
+                )),
+                None => Ok((
+                    Part::Delta(snapshot::decode_delta(file, bytes.clone())?),
+                    bytes,
+                )),
+            };
+            let in_turn = || {
+                self.first_good((candidate, spread.in_turn()), *file, |source| {
+                    file.decode_any(&[source], decode)
+                })
+            };
+            let decoded = fetched.and_then(|bytes| decode(bytes).ok());
+            let (part, bytes) = decoded.map_or_else(in_turn, Ok)?;
             match &part {
                 _ if !may_be_kept => {}
                 Part::Piece(piece) if matches!(piece.entry().id, PieceId::Accounts(_)) => {
@@ -178,27 +189,17 @@ impl<'a> Pieces<'a> {
             Ok::<_, Error>(part)
         };
         // The same name may come with another length, so it is read again rather than presumed bad.
-        let mut suspects = files
-            .iter()
-            .filter(|(file, _)| self.bad.contains(&file.name()));
-        suspects.try_for_each(|suspect| read(suspect).map(drop))?;
+        let mut suspects = (0..files.len()).filter(|at| self.bad.contains(&files[*at].0.name()));
+        suspects.try_for_each(|suspect| read(suspect, None).map(drop))?;
 
         let (mut pieces, mut deltas) = (Vec::new(), Vec::new());
-        prefetch(
-            &files,
-            Spread::window([candidate.source()].into_iter()),
-            |_| 0,
-            read,
-            |parts| {
-                for part in parts {
-                    match part? {
-                        Part::Piece(piece) => pieces.push(piece),
-                        Part::Delta(delta) => deltas.push(delta),
-                    }
-                }
-                Ok(())
-            },
-        )?;
+        let wanted = Vec::from_iter(files.iter().map(|(file, _)| file.part()));
+        for part in spread.read_all(&wanted, read)? {
+            match part {
+                Part::Piece(piece) => pieces.push(piece),
+                Part::Delta(delta) => deltas.push(delta),
+            }
+        }
         snapshot::assemble(outline.frontier.clone(), pieces, &deltas, &file.packing)
     }
 
@@ -206,12 +207,12 @@ impl<'a> Pieces<'a> {
     /// only if that source answered.
     fn first_good<T>(
         &self,
-        (candidate, spread): (&Candidate, &Spread),
+        (candidate, sources): (&Candidate, Vec<Arc<dyn FileSource>>),
         file: PieceFile,
         read: impl Fn(&dyn FileSource) -> kedge_store::Result<T>,
     ) -> kedge_store::Result<T> {
         let mut failures = Vec::new();
-        for source in spread.turns(file.name()) {
+        for source in sources {
             match read(&*source) {
                 Ok(value) => {
                     failures.iter().for_each(|failure| self.warn(file, failure));

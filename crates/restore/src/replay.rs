@@ -42,11 +42,11 @@ pub(crate) enum Mode {
 /// way against the newest proven cut.
 pub(crate) fn replay(
     ledger: &AnchoredLedger,
-    (state, manifest): (State, Option<Manifest>),
+    (state, manifest): (ReplayState, Option<Manifest>),
     mode: Mode,
     progress: &Progress,
 ) -> Result<Replayed, Stopped> {
-    let from = state.seqno();
+    let from = state.get().seqno();
     let newest = ledger.newest_proven_cut(from)?;
     let checked = newest.as_ref().map_or(from, ProvenCut::seqno);
     let phase = match mode {
@@ -54,7 +54,8 @@ pub(crate) fn replay(
         Mode::Deltas => Phase::CatchingUp,
     };
     progress.begin(phase, ledger.top.seqno().0 - from.0);
-    let mut run = Replayer::new(&ledger.reader, state, mode, progress);
+    let mut run = Replayer::new(&ledger.reader, State::empty(), mode, progress);
+    run.state = state;
     let mut cross = |after: Seqno, until: Seqno, evidence: Option<&ProvenEvidence>| {
         let segments = (after < until).then(|| ledger.segments_after(after));
         let is_due =
@@ -227,13 +228,6 @@ impl ReplayState {
         match self {
             ReplayState::Plain(state) => state.digest(),
             ReplayState::Indexed(executor) => executor.digest(),
-        }
-    }
-
-    pub fn into_state(self) -> State {
-        match self {
-            ReplayState::Plain(state) => state,
-            ReplayState::Indexed(executor) => executor.into_state(),
         }
     }
 

@@ -17,7 +17,7 @@ use std::thread;
 use bytes::Bytes;
 use kedge_books::State;
 use kedge_reader::ProvenSegment;
-use kedge_store::{FileSource, Manifest, Tail};
+use kedge_store::{Fetch, FileSource, Manifest, Tail};
 use kedge_trust::{Anchor, Code, Format, Seqno};
 
 use crate::anchored::{AnchoredLedger, in_batches};
@@ -25,7 +25,7 @@ use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
 use crate::divided::{Workers, divided_replay};
 use crate::offered::{Offered, SHORT_LEDGER};
 use crate::progress::{Phase, Progress};
-use crate::replay::{Mode, read_ahead, replay};
+use crate::replay::{Mode, ReplayState, read_ahead, replay};
 use crate::replayed::{Replayed, Stopped, transactions};
 use crate::report::Rejected;
 use crate::restored::{Restored, Snapshot, StateOrigin};
@@ -45,6 +45,8 @@ pub struct Options {
     pub progress: Arc<Progress>,
     /// Those with whom to divide a full replay.
     pub workers: Option<Arc<dyn Workers>>,
+    /// The way to the sources' files that it shares with other machines.
+    pub relay: Option<Arc<dyn Fetch>>,
 }
 
 /// Verifies `tail`, the anchor's chosen log, and builds the state at its start. Writes nothing.
@@ -69,6 +71,8 @@ pub fn restore(
         behind_gap: None,
         must_replay: options.full_replay,
     };
+    let relay = options.relay.clone().map(|it| origin.meter.on_fetch(it));
+    (search.pieces.relay, search.slices.relay) = (relay.clone(), relay);
     let found = match &options.snapshot {
         _ if options.full_replay => search.run([].into_iter()),
         Some(path) => search.run([Ok(Candidate::at(path).metered(&origin.meter))].into_iter()),
@@ -86,6 +90,50 @@ pub fn restore(
     let mut restored = origin.restored(found.replayed, found.snapshot, rejected, tail);
     restored.report.warnings.extend(warnings);
     Ok(restored)
+}
+
+/// [`restore`], from a state that was restored `earlier` under the same anchor and options, if that
+/// lies in this ledger. It then reads only the deltas of the segments that were sealed since.
+pub fn restore_after(
+    earlier: Option<Restored>,
+    sources: &Sources,
+    anchor: &Anchor,
+    tail: &Tail,
+    options: &Options,
+) -> Result<Restored, Error> {
+    let moved =
+        earlier.map(|it| it.move_on(StateOrigin::open(sources, anchor, tail, options)?, tail));
+    match moved {
+        Some(Ok(Some(restored))) => Ok(restored),
+        Some(Err(Error::Cancelled)) => Err(Error::Cancelled),
+        _ => restore(sources, anchor, tail, options),
+    }
+}
+
+impl Restored {
+    fn move_on(self, mut origin: StateOrigin, tail: &Tail) -> Result<Option<Self>, Error> {
+        let (ledger, cut) = (&origin.ledger, self.executor.tip());
+        let is_behind = cut < ledger.top.seqno() && !origin.options.full_replay;
+        let frontier = self.executor.state().frontier();
+        if !is_behind || ledger.reader.tree_at(&ledger.top, cut)?.frontier() != frontier {
+            return Ok(None);
+        }
+        ledger.learn_links(self.executor.state());
+        let manifest = self.sealer.manifest().cloned();
+        drop(self.sealer);
+        let from = (ReplayState::Indexed(self.executor), manifest);
+        let Ok(replayed) = replay(ledger, from, Mode::Deltas, &origin.options.progress) else {
+            return Ok(None);
+        };
+        origin.timeline.mark("moved on from the state in memory");
+        // Whoever keeps this state's files needs those of the earlier restore too.
+        (origin.jump, origin.crossed_from) = (self.origin.jump, self.origin.crossed_from);
+        ledger.reader.note_all_as_servers();
+        let (snapshot, rejected) = (self.origin.snapshot, self.report.rejected);
+        let mut restored = origin.restored(replayed, snapshot, rejected, tail);
+        restored.report.warnings.extend(self.report.warnings);
+        Ok(Some(restored))
+    }
 }
 
 /// Refuses unless the sources have a sound copy of every segment before `tail`, as a full replay needs.
@@ -266,13 +314,18 @@ impl Search<'_> {
 
     fn cross(
         &self,
-        from: (State, Option<Manifest>),
+        (state, manifest): (State, Option<Manifest>),
         jump: Jump,
         mode: Mode,
     ) -> Result<Found, Stopped> {
         Ok(Found {
-            crossed_from: from.0.seqno(),
-            replayed: replay(self.ledger, from, mode, self.progress)?,
+            crossed_from: state.seqno(),
+            replayed: replay(
+                self.ledger,
+                (ReplayState::Plain(state), manifest),
+                mode,
+                self.progress,
+            )?,
             snapshot: None,
             jump,
         })

@@ -15,7 +15,7 @@ use crate::pieces::FetchedFiles;
 use crate::progress::Phase;
 use crate::replayed::Replayed;
 use crate::report::{Path, Rejected, SnapshotUsed, Warning};
-use crate::signed::derived_head;
+use crate::signed::{derived_head, verify_blocks};
 use crate::slices::Jump;
 use crate::timeline::Timeline;
 use crate::{Error, Finished, Loss, Options, Report, Sources, receipts, tail};
@@ -42,6 +42,8 @@ pub(crate) struct StateOrigin {
     pub options: Options,
     pub meter: Meter,
     pub timeline: Timeline,
+    /// The tail that it verified.
+    tail: Tail,
     pub started: Instant,
 }
 
@@ -67,13 +69,17 @@ impl StateOrigin {
         let ledger = AnchoredLedger::open(&sources, anchor, tail)?;
         timeline.mark("tail");
         Ok(StateOrigin {
+            tail: tail.clone(),
             timeline,
             ledger,
             sources,
             snapshot: None,
             jump: Jump::default(),
             crossed_from: Seqno(0),
-            options: options.clone(),
+            options: Options {
+                relay: None,
+                ..options.clone()
+            },
             meter,
             started,
         })
@@ -173,6 +179,20 @@ impl Restored {
     /// The snapshot that the restore started from, unless it was a full replay.
     pub fn snapshot(&self) -> Option<&SnapshotFile> {
         self.origin.snapshot.as_ref().map(|snapshot| &snapshot.file)
+    }
+
+    /// Checks that the anchor signed `tail`, unless that is the very one that was restored, or a
+    /// beginning of it.
+    pub fn verify(&self, tail: &Tail) -> Result<(), Error> {
+        let known = &self.origin.tail.segments;
+        let is_known = tail.segments.len() <= known.len()
+            && (tail.segments.iter().zip(known)).all(|(it, known)| it.head == known.head)
+            && tail.entries().count() <= self.origin.tail.entries().count()
+            && (tail.entries().zip(self.origin.tail.entries())).all(|(it, known)| it == known);
+        match is_known {
+            true => Ok(()),
+            false => verify_blocks(&self.origin.ledger.anchor, tail),
+        }
     }
 
     /// Refuses a `tail` that cannot be appended to and sealed where it lies, as a recovery's need not be.

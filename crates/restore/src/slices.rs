@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use kedge_books::{FullTerms, State};
-use kedge_reader::{Spread, prefetch};
-use kedge_store::{Extent, Fetched, Image, SegmentName};
+use kedge_store::{Extent, Fetch, Fetched, Image, SegmentName};
 use kedge_trust::Seqno;
 use parking_lot::Mutex;
 
@@ -31,6 +31,7 @@ pub(crate) struct Slices<'a> {
     /// By segment and offset. `None` if no copy is good.
     fetched: Mutex<HashMap<(SegmentName, u64), Option<Fetched>>>,
     huge_pages: HugePages,
+    pub relay: Option<Arc<dyn Fetch>>,
 }
 
 /// A state that has its proven cut's digest.
@@ -87,6 +88,7 @@ impl<'a> Slices<'a> {
             progress,
             fetched: Mutex::default(),
             huge_pages: HugePages::default(),
+            relay: None,
         }
     }
 
@@ -184,21 +186,12 @@ impl<'a> Slices<'a> {
         // The longest first, so that none is left to run alone at the end.
         new.sort_by_key(|extent| std::cmp::Reverse(length(extent)));
         self.huge_pages.expect(new.iter().copied().map(length));
-        let reader = &self.ledger.reader;
-        let spread = reader.spread(new.iter().copied().map(length));
-        let read = |extent: &&Extent| {
-            if !in_vain.load(Relaxed) && self.progress.advance(0).is_ok() {
-                let fetched = reader.extent(extent, &spread).ok();
-                self.fetched.lock().insert(key(extent), fetched);
-            }
+        let go_on = || (!in_vain.load(Relaxed) && self.progress.advance(0).is_ok()).then_some(());
+        let take = |extent: &Extent, fetched: Result<Fetched, _>| {
+            self.fetched.lock().insert(key(extent), fetched.ok());
+            go_on().ok_or(())
         };
-        prefetch(
-            &new,
-            Spread::window(spread.sources()),
-            |_| 0,
-            read,
-            |done| done.for_each(drop),
-        );
+        let _the_rest_is_unfetched = (self.ledger.reader).extents(&new, self.relay.clone(), take);
     }
 }
 

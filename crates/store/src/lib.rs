@@ -25,6 +25,7 @@ mod hole;
 mod image;
 mod log;
 mod note;
+pub mod packed;
 mod ranges;
 mod sealer;
 mod segment;
@@ -70,7 +71,7 @@ pub use set_aside::{
     LostBranch, LostLogs, MovedLog, has_forked, keep_copy, move_aside, remove_log,
 };
 pub use snapshot::{Packing, Retention, Staged};
-pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
+pub use source::{COMMIT, Done, Fetch, FilePart, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, Entries, OpenSegment, Tail};
 pub use unsealed::{
     LONGEST_RUN, Remains, UNCONFIRMED, UNSEALED, Unsealed, UnsealedName, idle_since,

@@ -17,5 +17,5 @@ mod trickle;
 pub use file::{Listed, Packing, SnapshotFile, list, name, sidecar_name};
 pub use packer::{Packer, Staged};
 pub use piece::PieceFile;
-pub use read::{assemble, copy, load, load_sharing, read_delta, read_piece, verify};
+pub use read::{assemble, copy, decode_delta, decode_piece, load, load_sharing, verify};
 pub use retention::Retention;

@@ -4,11 +4,13 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
     io,
     ops::Range,
+    sync::Arc,
 };
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use crate::segment::SegmentName;
+use crate::{packed::Sent, segment::SegmentName};
 
 /// The folder of segment files.
 pub const LEDGER: &str = "ledger";
@@ -78,6 +80,46 @@ pub trait FileSource: Send + Sync {
     /// The archive behind this source, if it is a bucket, which may keep its files' earlier versions.
     fn as_bucket(&self) -> Option<&crate::Archive> {
         None
+    }
+
+    /// Its way to read without a thread for each read, if it has one.
+    fn as_fetch(&self) -> Option<Arc<dyn Fetch>> {
+        None
+    }
+}
+
+/// A range of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FilePart {
+    pub name: String,
+    pub range: Range<u64>,
+}
+
+impl FilePart {
+    pub fn length(&self) -> u64 {
+        self.range.end.saturating_sub(self.range.start)
+    }
+}
+
+/// Takes the outcome of a read, on any thread. It must not block.
+pub type Done = Box<dyn FnOnce(io::Result<Sent>) + Send>;
+
+/// Reads short ranges as [`FileSource::read`] does, hundreds at a time.
+pub trait Fetch: Send + Sync {
+    fn begin(&self, part: FilePart, done: Done);
+
+    /// Begins to connect, so that the first read need not wait.
+    fn warm(&self) {}
+
+    /// Whether it reads the source of that label, and is waiting for it in vain.
+    fn has_lost_touch_with(&self, _label: &str) -> bool {
+        false
+    }
+}
+
+impl std::fmt::Debug for dyn Fetch {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Fetch")
     }
 }
 

@@ -23,12 +23,15 @@ pub enum Pool {
     Introductions,
     /// Restores a replica while the others serve, at a lower priority still.
     Rejoining,
+    /// Reads and packs files for other nodes' restores, at that priority too.
+    Serving,
 }
 
 static BLOCKS: LazyLock<ThreadPool> = LazyLock::new(|| pool("blocks", 4, 0));
 static SNAPSHOTS: LazyLock<ThreadPool> = LazyLock::new(|| pool("snapshots", 2, 5));
 static INTRODUCTIONS: LazyLock<ThreadPool> = LazyLock::new(|| pool("introductions", 1, 5));
 static REJOINING: LazyLock<ThreadPool> = LazyLock::new(|| pool("rejoining", 4, 10));
+static SERVING: LazyLock<ThreadPool> = LazyLock::new(|| pool("serving", 8, 10));
 
 /// A job outlives its caller, and a mirror can hang up and call again for ever. So only this many
 /// introductions are handed over at once, and the rest wait where hanging up ends them.
@@ -46,6 +49,7 @@ impl Pool {
             Self::Snapshots => (&SNAPSHOTS, None),
             Self::Introductions => (&INTRODUCTIONS, INTRODUCTION_PLACES.acquire().await.ok()),
             Self::Rejoining => (&REJOINING, None),
+            Self::Serving => (&SERVING, None),
         };
         let (done, result) = oneshot::channel();
         let runtime = Handle::current();

@@ -8,15 +8,13 @@ use kedge_protocol::keeper::{
     AgreeToChange, AskEntries, AskLineage, AwaitSilence, FindIds, Greet, HasHistory, Introduce,
     Keep, KeepTimed, KeeperCall, Plea, Probe, VouchForPolicy,
 };
-use kedge_protocol::{
-    AskHoldings, Call, FetchEntries, Refusal, ReplicaCall, Reply, Request, files,
-};
+use kedge_protocol::{AskHoldings, Call, FetchEntries, Refusal, ReplicaCall, Reply, Request};
 use kedge_rules::keepers::Answer;
 use kedge_rules::rights::{self, FileReader};
-use kedge_tasks::offload;
 use kedge_trust::{Code, Fingerprint};
 
 use super::{Held, Keeper};
+use crate::replica::serve_files;
 
 type Work = BoxFuture<'static, Reply>;
 
@@ -67,7 +65,7 @@ impl Keeper {
             }
             Call::Files(call) => self.file_reader(&caller).map(|reader| {
                 let disk = self.host.setup.disk.clone();
-                offload(move || files::answer(reader, &*disk, call)).boxed()
+                serve_files(reader, disk, call).boxed()
             }),
             Call::Recovery(identity, step) => {
                 Some(self.clone().accept_step(caller, identity, *step).boxed())
@@ -180,7 +178,7 @@ impl Keeper {
     #[cfg(feature = "faults")]
     pub fn answer_in_place(&self, caller: Fingerprint, call: kedge_protocol::FileCall) -> Reply {
         let reader = (self.file_reader(&caller)).ok_or_else(|| self.stranger(&caller))?;
-        files::answer(reader, &*self.host.setup.disk, call)
+        kedge_protocol::files::answer(reader, &*self.host.setup.disk, call)
     }
 }
 

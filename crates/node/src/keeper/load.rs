@@ -166,7 +166,6 @@ impl Keeper {
         Supply {
             own: vec![host.setup.disk.clone()],
             archive: host.archive_source(),
-            archive_reader: host.archive_source(),
             peers,
             needs_peer,
             restored: Arc::default(),

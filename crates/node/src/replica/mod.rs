@@ -35,11 +35,11 @@ use crate::engine::Engine;
 use crate::host::durable_state::DurableStateFile;
 use crate::host::{Host, Setup, Vault};
 pub use recovering::minting::genesis;
-pub use serving::files::files_over;
+pub use serving::files::{files_over, serve as serve_files};
 
 use job::{Order, SupervisorJob};
 use phase::{Phase, Restoring, Running};
-use recovering::{drill, prefetch, search, shared_archive, workers};
+use recovering::{drill, prefetch, relay, search, workers};
 use restarting::{planned_stop, waking};
 use serving::observers;
 
@@ -85,7 +85,7 @@ pub struct Replica {
     searches: search::Searches,
     early_restore: Mutex<Option<Arc<prefetch::EarlyRestore>>>,
     replay: Arc<workers::Published>,
-    archive_cache: Mutex<Weak<shared_archive::ArchiveCache>>,
+    share: Mutex<Weak<relay::Share>>,
     /// Who may recover this replica.
     admission: operators::Admission,
     /// The identity that was last fenced, with the plan that came with that fence.
@@ -137,7 +137,7 @@ impl Replica {
             }),
             archived_end: Mutex::default(),
             replay: Arc::default(),
-            archive_cache: Mutex::default(),
+            share: Mutex::default(),
             admission: Default::default(),
             approval: Mutex::default(),
             ledger: LocalLedger::new(host.setup.disk.clone(), host.clone()),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     disk::{self, Disk},
     error::{Error, InFile, Result},
-    source::{FileSource, PIECES},
+    source::{FilePart, FileSource, PIECES},
 };
 
 /// This many files are synced together.
@@ -57,6 +57,14 @@ impl PieceFile {
         self.length.into()
     }
 
+    /// What to read. Asking for one byte more shows a file that has grown.
+    pub fn part(&self) -> FilePart {
+        FilePart {
+            name: self.name(),
+            range: 0..self.size() + 1,
+        }
+    }
+
     /// Reads the file and checks it against its name.
     pub fn read(&self, source: &dyn FileSource) -> Result<Bytes> {
         self.read_any(&[source])
@@ -64,27 +72,40 @@ impl PieceFile {
 
     /// Reads the first good copy.
     pub fn read_any(&self, sources: &[&dyn FileSource]) -> Result<Bytes> {
-        self.decode_any(sources, |bytes| Ok((hash(&bytes), bytes)))
+        self.decode_any(sources, |bytes| self.checked(bytes))
     }
 
-    /// Decodes the first good copy with `decode`, which also gives the hash of the bytes. If there
-    /// is none, the error is about the first copy that exists.
-    pub(super) fn decode_any<T>(
+    /// `bytes`, if they are this file's.
+    pub fn checked(&self, bytes: Bytes) -> Result<Bytes> {
+        self.decode(bytes, |bytes| Ok((hash(&bytes), bytes)))
+    }
+
+    /// Decodes `bytes` with `decode`, which also gives their hash, and checks that they are this file's.
+    pub(super) fn decode<T>(
+        &self,
+        bytes: Bytes,
+        decode: impl FnOnce(Bytes) -> Result<(Hash, T), Malformed>,
+    ) -> Result<T> {
+        let has_length = bytes.len() as u64 == self.size();
+        match decode(bytes) {
+            Ok((hash, value)) if has_length && hash == self.hash => Ok(value),
+            Ok(_) => Err(Error::damaged(
+                &self.name(),
+                "its hash is not the one in its name",
+            )),
+            Err(malformed) => Err(Error::damaged(&self.name(), malformed)),
+        }
+    }
+
+    /// Decodes the first good copy. If there is none, the error is about the first copy that exists.
+    pub fn decode_any<T>(
         &self,
         sources: &[&dyn FileSource],
-        decode: impl Fn(Bytes) -> Result<(Hash, T), Malformed>,
+        decode: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let name = self.name();
-        let attempt = |source: &dyn FileSource| {
-            // Asking for one byte more shows a file that has grown.
-            let bytes = source.read(&name, 0..self.size() + 1).in_file(&name)?;
-            let has_length = bytes.len() as u64 == self.size();
-            match decode(bytes) {
-                Ok((hash, value)) if has_length && hash == self.hash => Ok(value),
-                Ok(_) => Err(Error::damaged(&name, "its hash is not the one in its name")),
-                Err(malformed) => Err(Error::damaged(&name, malformed)),
-            }
-        };
+        let FilePart { name, range } = self.part();
+        let attempt =
+            |source: &dyn FileSource| decode(source.read(&name, range.clone()).in_file(&name)?);
         let mut failure = None;
         for source in sources {
             match attempt(*source) {

@@ -32,7 +32,7 @@ pub fn load_sharing(
     let Outline { frontier, pieces } = packing.read_outline(sources)?;
     let piece = |entry| match terms.piece(entry) {
         Some(shared) => Ok(shared),
-        None => Ok(read_piece(sources, entry)?.0),
+        None => read_piece(sources, entry),
     };
     let (pieces, deltas) = rayon::join(
         || first_error(pieces.par_iter().map(piece)),
@@ -85,18 +85,26 @@ fn first_error<T: Send>(results: impl ParallelIterator<Item = Result<T>>) -> Res
     results.collect::<Vec<_>>().into_iter().collect()
 }
 
-/// Reads, checks and parses one piece of a base, and gives its bytes too.
-pub fn read_piece(sources: &[&dyn FileSource], entry: &PieceEntry) -> Result<(Piece, Bytes)> {
-    PieceFile::from(entry).decode_any(sources, |bytes| {
-        Piece::decode(entry.id, bytes.clone()).map(|piece| (piece.hash(), (piece, bytes)))
+/// Checks and parses one piece of a base.
+pub fn decode_piece(entry: &PieceEntry, bytes: Bytes) -> Result<Piece> {
+    PieceFile::from(entry).decode(bytes, |bytes| {
+        Piece::decode(entry.id, bytes).map(|piece| (piece.hash(), piece))
     })
 }
 
-/// Reads, checks and parses one delta.
-pub fn read_delta(sources: &[&dyn FileSource], file: &PieceFile) -> Result<Delta> {
-    file.decode_any(sources, |bytes| {
+/// Checks and parses one delta.
+pub fn decode_delta(file: &PieceFile, bytes: Bytes) -> Result<Delta> {
+    file.decode(bytes, |bytes| {
         Delta::decode(bytes).map(|delta| (delta.hash(), delta))
     })
+}
+
+fn read_piece(sources: &[&dyn FileSource], entry: &PieceEntry) -> Result<Piece> {
+    PieceFile::from(entry).decode_any(sources, |bytes| decode_piece(entry, bytes))
+}
+
+fn read_delta(sources: &[&dyn FileSource], file: &PieceFile) -> Result<Delta> {
+    file.decode_any(sources, |bytes| decode_delta(file, bytes))
 }
 
 /// Durably copies a snapshot to `disk`, with those of its files that have no good copy there. Only

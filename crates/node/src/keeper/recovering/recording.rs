@@ -286,6 +286,7 @@ impl Keeper {
             end: end.into(),
             root: Some(end.root),
             holder: self.host.setup.name.clone(),
+            kept_by: None,
             shared: None,
             floor: None,
             from_files: false,

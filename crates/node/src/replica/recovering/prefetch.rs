@@ -12,8 +12,8 @@ use std::time::Duration;
 use kedge_books::{Directory, Member};
 use kedge_protocol::steps::Prefetch;
 use kedge_protocol::{Choices, Prepare, Refusal};
-use kedge_restore::{Options, Progress, Restored, Sources, restore};
-use kedge_store::{Entry, FileSource, Head, ReplicaId, Tail};
+use kedge_restore::{Options, Progress, Restored, Sources, restore_after};
+use kedge_store::{Entry, Fetch, FileSource, Head, ReplicaId, Tail};
 use kedge_tasks::offload;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Code, Fingerprint, Seqno};
@@ -41,6 +41,14 @@ pub(crate) struct EarlyRestore {
     last_asked: Mutex<Instant>,
     ended: CancellationToken,
     cancelled: CancellationToken,
+}
+
+/// Where an early restore reads besides the disk.
+pub(super) struct Others {
+    pub sources: Vec<Arc<dyn FileSource>>,
+    pub relay: Option<Arc<dyn Fetch>>,
+    /// Ends their reads.
+    pub cancelled: CancellationToken,
 }
 
 impl EarlyRestore {
@@ -98,7 +106,10 @@ impl Replica {
             self.restore_found(&anchor, &log, &step.restorers);
             return Ok(());
         }
+        // The others may have the log sooner, and ask for this machine's share.
+        let sharing = self.relay((&[], &step.restorers), &self.stopping);
         tokio::spawn(async move {
+            let _until_the_restore_holds_it = sharing;
             let begin = |log: &Tail| self.restore_found(&anchor, log, &step.restorers);
             let on_part = |part: &Tail| _ = holds_evidence(part).then(|| begin(part));
             let fetching = self.fetch_found(&anchor, &step.holder, step.end, on_part);
@@ -117,18 +128,23 @@ impl Replica {
     fn restore_found(&self, anchor: &Anchor, log: &Tail, restorers: &[Member]) {
         let is_named = restorers.iter().any(|one| one.key == self.host.setup.key);
         if is_named && self.host.archive_source().is_some() && self.running().is_none() {
-            let archive = |cancelled: &_| Vec::from_iter(self.shared_archive(restorers, cancelled));
+            let cancelled = self.stopping.child_token();
+            let archive = Others {
+                sources: Vec::from_iter(self.host.archive_source()),
+                relay: self.relay((&[], restorers), &cancelled),
+                cancelled,
+            };
             self.restore_early((anchor, log), &Choices::default(), archive);
         }
     }
 
     /// Begins to restore the state at the start of `log` from the disk and `others`, unless that has
-    /// been begun. Any other early restore is called off. `None` during a step of a recovery.
+    /// been begun. Any other early restore is called off, or carried on from. `None` during a step of a recovery.
     pub(super) fn restore_early(
         &self,
         (anchor, log): (&Anchor, &Tail),
         choices: &Choices,
-        others: impl FnOnce(&CancellationToken) -> Vec<Arc<dyn FileSource>>,
+        others: Others,
     ) -> Option<Arc<EarlyRestore>> {
         if self.job.lock().is_step {
             return None;
@@ -147,9 +163,9 @@ impl Replica {
             kept_log: Mutex::default(),
             last_asked: Instant::now().into(),
             ended: CancellationToken::new(),
-            cancelled: self.stopping.child_token(),
+            cancelled: others.cancelled,
         });
-        {
+        let earlier = {
             let mut current = self.early_restore.lock();
             if let Some(same) = &*current
                 && same.is_for(anchor, choices)
@@ -158,18 +174,26 @@ impl Replica {
                 *same.last_asked.lock() = Instant::now();
                 return Some(same.clone());
             }
-            current.replace(early.clone()).inspect(|it| it.cancel());
-        }
-        let mut sources = others(&early.cancelled);
+            current.replace(early.clone()).and_then(|it| {
+                let state = it.restored.lock().take();
+                it.cancel();
+                state.filter(|_| it.is_for(anchor, choices))?.ok()
+            })
+        };
+        let mut sources = others.sources;
         sources.insert(0, self.host.setup.disk.clone());
         let (log, work) = (log.clone(), early.clone());
         let restoring = offload(move || {
             let options = Options {
                 progress: work.progress.clone(),
+                relay: others.relay,
                 ..work.choices.clone().into_options()
             };
-            let restored = restore(&Sources { sources }, &work.anchor, &log, &options)
-                .inspect_err(|why| tracing::info!("leaving the restore to the recovery: {why}"));
+            let restored =
+                restore_after(earlier, &Sources { sources }, &work.anchor, &log, &options)
+                    .inspect_err(|why| {
+                        tracing::info!("leaving the restore to the recovery: {why}")
+                    });
             *work.restored.lock() = Some(restored.map_err(Refusal::from));
             work.ended.cancel();
         });

@@ -94,10 +94,13 @@ impl Replica {
         }
         let disk: Arc<dyn FileSource> = host.setup.disk.clone();
         let import = self.import.lock().clone();
+        let shared = (&step.sources[..], &step.sources[..]);
+        let relay = (import.is_none())
+            .then(|| self.relay(shared, &job.cancelled))
+            .flatten();
         let supply = Supply {
             own: [disk].into_iter().chain(import).collect(),
             archive: host.archive_source(),
-            archive_reader: self.shared_archive(&step.sources, &job.cancelled),
             peers: (peers.map(|peer| files::of_peer(host, peer, &job.cancelled))).collect(),
             needs_peer: false,
             restored: Arc::new(restored.into()),
@@ -109,6 +112,7 @@ impl Replica {
             anchor,
             end: step.log,
             root: step.root,
+            kept_by: step.found.is_none().then_some(step.holder.key),
             holder: step.holder.name,
             shared: step.shared,
             from_files: choices.needs_files(),
@@ -116,6 +120,7 @@ impl Replica {
             options: Options {
                 progress: job.progress.clone(),
                 workers: self.workers(&step.sources),
+                relay,
                 ..choices.into_options()
             },
         };

@@ -4,24 +4,17 @@
 //! treats that log as it does a replica's own: it must lead to the chosen end, by root.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::join;
 use kedge_books::Member;
 use kedge_protocol::steps::Stage;
 use kedge_protocol::{Choices, Refusal};
 use kedge_restore::verify_blocks;
-use kedge_store::{FileSource, LEDGER, Tail};
+use kedge_store::{FileSource, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code, Fingerprint};
-use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
-use super::prefetch::EarlyRestore;
+use super::prefetch::{EarlyRestore, Others};
 use crate::replica::{Replica, serving::files};
-
-/// An archive that takes longer to answer is read only where the keepers fail.
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// Returns once the state at the start of the keepers' log is in memory.
@@ -37,7 +30,7 @@ impl Replica {
     }
 
     /// Begins the early restore for the log that is `reading`, with the key of its holder, or joins the
-    /// one that is under way. It reads the files of `peers`, and shares the archive's with `relays`.
+    /// one that is under way. It shares the fetching from `peers` and the archive with `relays`.
     pub(super) async fn stage_log(
         &self,
         anchor: &Anchor,
@@ -50,24 +43,28 @@ impl Replica {
             fences.get(&anchor.fingerprint()).map(|fence| fence.ballot)
         };
         let before = ballot();
-        let (read, has_archive) = join(reading, self.archive_answers()).await;
-        let (holder, log) = read?;
-        // What comes from the archive need not be copied to this disk before the service opens, and
-        // costs the keepers of a running service nothing.
-        let sources = |cancelled: &CancellationToken| {
-            let peers = peers.iter().filter(|it| it.key != self.host.setup.key);
-            let peers = peers.map(|peer| files::of_peer(&self.host, peer, cancelled));
-            let archive = self.shared_archive(relays, cancelled);
-            match has_archive {
-                true => archive.into_iter().chain(peers).collect(),
-                false => peers.chain(archive).collect(),
-            }
+        let cancelled = self.stopping.child_token();
+        // The others may have their logs sooner, and ask for this machine's share.
+        let relay = self.relay((peers, relays), &cancelled);
+        // In one order, so that all choose the same snapshot. The archive may be silent, so it is last.
+        let mut peers = Vec::from_iter(peers.iter().filter(|it| it.key != self.host.setup.key));
+        peers.sort_by_key(|it| (relays.contains(it), it.key));
+        let peers = peers
+            .iter()
+            .map(|peer| files::of_peer(&self.host, peer, &cancelled));
+        let others = Others {
+            sources: peers.chain(self.host.archive_source()).collect(),
+            relay,
+            cancelled,
         };
+        let fetches = others.sources.iter().filter_map(|it| it.as_fetch());
+        fetches.chain(others.relay.clone()).for_each(|it| it.warm());
+        let (holder, log) = reading.await?;
         if ballot() != before {
             return Err(busy());
         }
         self.early_restore.lock().take_if(|early| early.is_spent());
-        let early = (self.restore_early((anchor, &log), choices, sources)).ok_or_else(busy)?;
+        let early = (self.restore_early((anchor, &log), choices, others)).ok_or_else(busy)?;
         *early.kept_log.lock() = Some((holder, log));
         Ok(early)
     }
@@ -87,14 +84,6 @@ impl Replica {
         }
         let message = "it cannot read any keeper's log";
         Err(Refusal::new(Code::LogUnavailable, message))
-    }
-
-    async fn archive_answers(&self) -> bool {
-        let Some(archive) = self.host.archive_source() else {
-            return false;
-        };
-        let listing = offload(move || archive.list_after(LEDGER, "", 1));
-        matches!(timeout(ARCHIVE_TIMEOUT, listing).await, Ok(Ok(_)))
     }
 }
 

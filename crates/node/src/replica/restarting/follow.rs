@@ -337,6 +337,18 @@ impl Replica {
         last.map_or(Vec::new(), |last| members(&last.statement))
     }
 
+    /// The keepers of the last list in the noted lineage.
+    pub(super) fn noted_keepers(&self) -> Vec<Member> {
+        let durable_state = self.host.durable_state.get();
+        let noted = (durable_state.lineages).get(&self.anchor.load().fingerprint());
+        let last = noted.and_then(|noted| noted.keeper_lists.last());
+        Vec::from_iter(
+            last.iter()
+                .flat_map(|it| &it.statement.keepers)
+                .map(Member::from),
+        )
+    }
+
     /// Everywhere that a replica has been said to be.
     pub(super) fn addresses(&self) -> Vec<Member> {
         let mut all = self.contacts();

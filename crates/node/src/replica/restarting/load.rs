@@ -125,10 +125,15 @@ impl<'a> Loader<'a> {
         }
         peers.sort_by_key(|peer| (Some(peer.key) != donor, peer.key));
         peers.dedup_by_key(|peer| peer.key);
+        // Just after a recovery onto empty machines, no replica has the state on its disk.
+        if !peers.is_empty() {
+            let mut keepers = replica.noted_keepers();
+            keepers.retain(|keeper| peers.iter().all(|peer| peer.key != keeper.key));
+            peers.extend(keepers);
+        }
         let supply = Supply {
             own: vec![replica.host.setup.disk.clone()],
             archive: replica.host.archive_source(),
-            archive_reader: replica.host.archive_source(),
             peers: peers
                 .iter()
                 .map(|peer| files::of_peer(&replica.host, peer, &job.cancelled))

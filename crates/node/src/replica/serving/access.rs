@@ -55,6 +55,7 @@ impl Replica {
         let onward = durable_state.onward(&self.anchor.load().fingerprint(), &self.host.setup.key);
         let roster = onward.and_then(|lineage| lineage.rosters.last());
         let is_named = self.searches.may_read(&key)
+            || self.shares_with(&key)
             || self.host.peers.lock().is_guest(&key)
             || successors.any(|member| member.key == key)
             || roster.is_some_and(|roster| roster.statement.keys().contains(&key))

@@ -17,7 +17,6 @@ use kedge_protocol::{
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
 use kedge_store::ReplicaId;
-use kedge_tasks::offload;
 use kedge_trust::Fingerprint;
 
 use super::files;
@@ -174,13 +173,13 @@ impl Replica {
         answer.ok_or_else(|| self.not_serving())
     }
 
-    fn send_file(&self, reader: FileReader, call: FileCall) -> Work {
+    fn send_file(self: &Arc<Self>, reader: FileReader, call: FileCall) -> Work {
         let source = self.offered();
         match call {
             FileCall::Replay(_) => done(AskReplay::reply(Ok(self.replay.status()))),
             FileCall::Tally(call) => done(self.replay.read_tally(call)),
-            FileCall::Archived(call) => self.relay(call).boxed(),
-            call => offload(move || files::answer(reader, &*source, call)).boxed(),
+            FileCall::Relayed(call) => self.clone().pass_on(call).boxed(),
+            call => files::serve(reader, source, call).boxed(),
         }
     }
 
