@@ -244,7 +244,7 @@ fn failure(error: Error, job: &Job, fields: &mut Value) -> Refusal {
     let is_new = rows[0].source == IdSource::New;
     let error = if is_new { error } else { error.in_doubt() };
     let code = error.code();
-    let (in_doubt, cause) = match error {
+    let (in_doubt, mut cause) = match error {
         Error::Unavailable { last } => (false, last),
         Error::OutcomeUnknown { last } => (true, last),
         Error::Halted(mut halted) => (std::mem::take(&mut halted.in_doubt), halted.to_string()),
@@ -254,6 +254,9 @@ fn failure(error: Error, job: &Job, fields: &mut Value) -> Refusal {
         }
         other => (true, other.to_string()),
     };
+    if code == Code::NotFound {
+        cause += ". Until every replica is upgraded from 0.4.0, pay with that release";
+    }
     fields["in_doubt"] = in_doubt.into();
     if rows[0].line.is_none() {
         fields["id"] = json!(rows[0].asked);
