@@ -4,9 +4,9 @@ import re
 import time
 from datetime import UTC, datetime, timedelta
 
-from rigs.clocks import clocks_off_by
+from rigs.clocks import clocks_off_by, stamp
 from rigs.desk import ONE
-from rigs.service import LONG, expect, kedge, known_issue, release, require, within
+from rigs.service import LONG, THREE, expect, kedge, known_issue, release, require, within
 from rigs.upgrading import upgrade
 
 
@@ -72,3 +72,15 @@ def test_a_new_id_is_paid_while_one_of_the_two_running_clocks_is_slow(site):
         done = service.as_bank("pay", *ONE, "--timeout", LONG)
     require(done.ok or done.names("id_from_the_future"), done)
     expect(done.ok, "the payment to settle", done)
+
+
+def test_a_read_between_the_keepers_clocks_and_the_replicas_records_nothing(site):
+    service = site.service()
+    service.stop(*THREE)
+    with clocks_off_by("+1h"):
+        service.start(*THREE)
+    service.pay(1)
+    status, reply = service.call(service.leader(), f"/v1/accounts/B?at={stamp(1800)}")
+    expect(status == 503, "no balance for a time that the ledger cannot reach", reply)
+    end = service.ask("/v1/accounts/B")[1]["as_of"]
+    expect(end == service.seqno, "no transaction after the payment", end)

@@ -108,7 +108,7 @@ impl Engine {
     async fn horizon(&self) -> Option<Horizon> {
         let last = self.view(|view| view.time()).await;
         Some(Horizon {
-            now: self.core.clocks()?.choose(last),
+            now: (self.core.clocks()?.choose(last)).min(self.core.latest_for_keepers()?.max(last)),
             settled: last,
         })
     }

@@ -126,7 +126,7 @@ impl Core {
     }
 
     /// The latest time that the keepers take now, once any has been heard.
-    fn latest_for_keepers(&self) -> Option<Time> {
+    pub(super) fn latest_for_keepers(&self) -> Option<Time> {
         let lists = self.log.release.keeper_lists();
         if lists.voters().is_empty() || !LeadersHeedTheKeepersClocks.is_kept() {
             return Some(Time::MAX);
