@@ -137,7 +137,7 @@ def test_good_disks_go_through_the_keepers_too_and_wait_for_no_mirror(site):
     service = kept_service(site, (*OWN, "mirror1"))
     service.pay(10)
     service.signal(signal.SIGSTOP, "mirror1")
-    assert service.recover("--dry-run").ok
+    assert (dry_run := service.recover("--dry-run")).ok and not dry_run.names("mirror1")
     expect_nothing_lost(service, recovery := service.recover())
     assert {one["path"] for one in recovery.json["replicas"]} == {"memory"}
     service.signal(signal.SIGCONT, "mirror1")

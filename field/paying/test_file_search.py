@@ -1,6 +1,7 @@
 """The search by which `kedge pay --file` learns what a bank has sent: its cost, and its gaps."""
 
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -216,3 +217,31 @@ def test_rot_beside_an_old_file_stops_that_file_alone(site):
         expect(desk.is_left_unread(*old), "a refusal", "none")
         expect((done := desk.pay(*new)).ok, "another file to be paid", done.text[:500])
         expect_paid(service, before + 5000)
+
+
+def test_a_search_goes_on_when_the_gap_grows_past_its_cursor(site):
+    """As when a keeper gave the next segment for one page, and is no source for the next."""
+    service = site.service(names=ONE)
+    ends = [post(service, [payment("A", "B")] * 1000) for _ in range(3)]
+    pay_until_saved(service, ends[-1])
+    service.pay(1, "sought")
+
+    def page_without(seqno, cursor=None):
+        service.stop()
+        lose_segment_of(service, seqno)
+        shutil.rmtree(service.data("replica1") / "index", ignore_errors=True)
+        service.start()
+        require(service.opens(), "no restart")
+        sought = {"payments": [], "references": ["sought"], "cursor": cursor}
+        status, page = service.ask("/v1/payments/search", sought)
+        expect(status == 200, "a page", page)
+        return page
+
+    first = page_without(ends[0])
+    require(first["unread"]["last"] < ends[1], first)
+    second = page_without(ends[1], first["cursor"])
+    unread = second["unread"]
+    expect(unread["first"] <= ends[0] and unread["last"] >= ends[1], "the whole gap", second)
+    sought = {"payments": [], "references": ["sought"], "cursor": second["cursor"]}
+    last = service.ask("/v1/payments/search", sought)[1]
+    expect(last.get("is_last") and len(last["transactions"]) == 1, "the payment after it", last)

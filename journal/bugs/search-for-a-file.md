@@ -57,3 +57,15 @@ priority. On a busy machine, or by arithmetic at 30 ms a call, they outlast the 
 listing lacks. In the test a peer gets 289 calls with the first change alone, and 2 with both. Walking to the gap's end instead would fail once for every dropped segment.
 
 **Test.** `crates/history`: `a_search_past_a_long_gap_asks_a_peer_little`.
+
+## A cursor that could no longer be proved
+
+With that mended, 1 of 12 starved runs still failed, so it was not the only cause, and may not have been CI's. The folder showed keepers with one segment more than the replica.
+
+**Cause.** Keepers are a replica's sources only while it doubts that its history is complete, as just after a start. One page read that segment from them, and gave a cursor at its start.
+By the next page they were sources no more, so the cursor's root could not be proved, and every retry got a 503.
+
+**Fix.** The node then searches from the start. If that page gets past the cursor and repeats nothing, it is the answer, with its `unread`. It is true whichever history the cursor is of.
+If a match or a second gap lies before the cursor it is still a 503, and the same command, run again, begins a new search.
+
+**Test.** `field/paying/test_file_search.py`: `a_search_goes_on_when_the_gap_grows_past_its_cursor`.

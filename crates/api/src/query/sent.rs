@@ -1,7 +1,7 @@
 //! The answer to a bank that asks which of some payments it has sent.
 
 use kedge_books::Transaction;
-use kedge_history::Sought;
+use kedge_history::{Page, Sought};
 use kedge_protocol::Refusal;
 use kedge_trust::{Checkpoint, Code, Seqno, Time, leaf};
 use kedge_wire::{Found, SearchRequest, Unread};
@@ -19,26 +19,31 @@ impl Ledger {
     ) -> Result<Answer, Refusal> {
         let (history, since) = (&self.history, page.filter.since);
         let from = match self.start(Some(bank), page.start)? {
-            Ok(from) => since.map_or(from, |since| self.no_later_than(since, from)),
+            Ok(from) => from,
             Err(loss) => return Ok(Answer::HistoryLost(loss)),
         };
         let request = asked.request.as_ref().map(|it| (&*it.channel, it.sequence));
         let sought = Sought::new(bank, &asked.payments, &asked.references, request);
+        let search = |from| {
+            let from = since.map_or(from, |since| self.no_later_than(since, from));
+            (history.sent(&self.index, &sought, from, page.limit)).map_err(unreadable)
+        };
         // Every disk is rolled back, and the ledger grows past the cursor again. The search would miss
         // the payments that took those seqnos, and the bank would pay them twice.
-        if let (Start::Cursor(cursor), Some(seen)) = (page.start, seen)
-            && seen != history.checkpoint()
-        {
-            match history.root_at(seen.seqno) {
-                Ok(root) if root == Some(seen.root) => {}
-                Ok(_) => return Err(cursor.diverged()),
-                // Whichever history the cursor is of, it then passes over nothing.
-                Err(_) if self.has_none_up_to(seen.seqno, &sought) => {}
-                Err(error) => return Err(unreadable(error)),
+        let (found, unread) = match (page.start, seen) {
+            (Start::Cursor(cursor), Some(seen)) if seen != history.checkpoint() => {
+                match history.root_at(seen.seqno) {
+                    Ok(root) if root == Some(seen.root) => search(from)?,
+                    Ok(_) => return Err(cursor.diverged()),
+                    // A first page that gets as far, and repeats nothing, serves whichever history the
+                    // cursor is of. The copy that proved it for the last page may be gone for good.
+                    Err(error) => (search(Seqno(1)).ok())
+                        .filter(|(first, _)| goes_on_after(first, seen.seqno))
+                        .ok_or_else(|| unreadable(error))?,
+                }
             }
-        }
-        let (found, unread) =
-            (history.sent(&self.index, &sought, from, page.limit)).map_err(unreadable)?;
+            _ => search(from)?,
+        };
         let unread = unread.map(|seqnos| Unread {
             first: *seqnos.start(),
             last: *seqnos.end(),
@@ -56,15 +61,6 @@ impl Ledger {
         })))
     }
 
-    fn has_none_up_to(&self, last: Seqno, sought: &Sought) -> bool {
-        let Ok((page, unread)) = self.history.sent(&self.index, sought, Seqno(1), 1) else {
-            return false;
-        };
-        let found = page.leaves.iter().filter_map(|it| leaf::seqno(it));
-        let unsearched = unread.map(|seqnos| *seqnos.start()).or(page.next);
-        found.chain(unsearched).all(|seqno| seqno > last)
-    }
-
     /// Where a search that must miss nothing of `time` or later begins.
     fn no_later_than(&self, time: Time, from: Seqno) -> Seqno {
         match self.first_at(time, from) {
@@ -74,4 +70,9 @@ impl Ledger {
             Err(_) => self.history.safely_before(time, from),
         }
     }
+}
+
+fn goes_on_after(page: &Page, last: Seqno) -> bool {
+    let found = page.leaves.iter().filter_map(|it| leaf::seqno(it));
+    found.chain(page.next).all(|seqno| seqno > last)
 }
