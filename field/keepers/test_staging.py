@@ -99,7 +99,12 @@ def test_payments_after_the_dry_run_are_kept(service, count):
         expect(sum(int(it) < end for it in loaded) == 1, "no snapshot but the dry run's", loaded)
 
 
-def test_nothing_is_copied_before_the_opening_and_a_power_cut_then_loses_nothing(service):
+@pytest.mark.parametrize("disaster", ["first", "second"])
+def test_nothing_is_copied_before_the_opening_and_a_power_cut_then_loses_nothing(service, disaster):
+    if disaster == "second":
+        lose_everything(service, OTHERS)
+        carry_out(service, ready_plan(service, OTHERS))
+        settle(service, *KEEPERS)
     end = service.seqno
     lose_everything(service)
     carry_out(service, ready_plan(service))

@@ -4,6 +4,7 @@
 //! of another's. The state is the one in memory if that log holds its commit point, whatever its
 //! size, and is restored otherwise. Entries that are fetched are verified before they are executed.
 
+use kedge_books::Member;
 use kedge_protocol::steps::LogEnd;
 use kedge_protocol::{FetchEntries, Refusal};
 use kedge_restore::{Finished, Options, Report, Sources, holds, verify_blocks};
@@ -11,7 +12,7 @@ use kedge_rules::discard;
 use kedge_store::{Draft, Entry, EntryId, Head, Index, Tail};
 use kedge_tasks::offload;
 use kedge_trust::merkle::CompactRange;
-use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
+use kedge_trust::{Anchor, Checkpoint, Code, Hash};
 use tokio::task::JoinHandle;
 
 use crate::ledger::{entries_after, last_root};
@@ -28,8 +29,8 @@ pub struct Goal {
     pub root: Option<Hash>,
     /// The name of a node whose log ends there.
     pub holder: String,
-    /// That node's key, if the log is its own and not one that it has found.
-    pub kept_by: Option<Fingerprint>,
+    /// That node, if the log is its own and not one that it has found.
+    pub kept_by: Option<Member>,
     /// The best log among the other fenced disks, if there are any.
     pub shared: Option<EntryId>,
     /// What the operators were promised that the history holds.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kedge_books::Member;
 use kedge_history::Impatient;
 use kedge_protocol::Refusal;
 use kedge_restore::{Error, Finished, Options, Restored, Sources, lacks_files, restore_after};
@@ -90,9 +91,7 @@ impl Supply {
     ) -> Result<Restored, Refusal> {
         let restored = self.read(owner, &goal.anchor, tail, &goal.options)?;
         // Keepers hold what restores their own state, and so this one, until that snapshot is written.
-        let directory = restored.executor.state().directory();
-        let keepers = directory.keeper_list(&goal.anchor.fingerprint());
-        if keepers.is_some_and(|list| list.keepers.iter().any(|it| Some(it.key) == goal.kept_by)) {
+        if (goal.kept_by.as_ref()).is_some_and(|it| is_keeper(it, &goal.anchor, &restored)) {
             return Ok(restored);
         }
         // The service is closed while the archive is asked whether it has a file. With no answer, it is copied.
@@ -154,4 +153,10 @@ impl Supply {
         let others = self.own.iter().take(1).chain(&self.peers).filter_map(read);
         others.filter(|other| tail.extend_back(other)).count() > 0
     }
+}
+
+/// The state at the start of an identity's first segment does not list that identity's keepers yet.
+fn is_keeper(node: &Member, anchor: &Anchor, restored: &Restored) -> bool {
+    let list = (restored.executor.state().directory()).keeper_list(&anchor.fingerprint());
+    list.is_some_and(|it| it.keys().contains(&node.key)) || anchor.keeper_urls().contains(&node.url)
 }

@@ -112,7 +112,7 @@ impl Replica {
             anchor,
             end: step.log,
             root: step.root,
-            kept_by: step.found.is_none().then_some(step.holder.key),
+            kept_by: step.found.is_none().then(|| step.holder.clone()),
             holder: step.holder.name,
             shared: step.shared,
             from_files: choices.needs_files(),
