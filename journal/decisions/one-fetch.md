@@ -27,7 +27,8 @@ One run each, in turn, at 30 ms and 125 MB/s, with two keepers down. The changes
 | MB that the three keepers sent, mostly seven copies of the log | 428 | 194 | 354 | 167 |
 | last approval to the last opening, s | 1.60 | 1.77 | 1.76 | 2.13 |
 
-The last row is worse. The archive had the whole state in these runs, so nothing was copied before either; the cause was not found.
+The last row is worse. These runs fell in their identity's first segment, where the first version still asked the archive about each file behind the fence. That was mended afterwards,
+but is not shown to be the cause.
 
 **A wrong guess.** Relays first had the sources' patience: four times the usual read, and 300 ms at least. At 10 million only the archive had the old segments, and it sent 1.8 times the state.
 We take it that relays which waited for its full link looked late, so that others asked it again. A relay now has 2 s at least.
@@ -41,6 +42,8 @@ A staged state whose segment has been sealed since moves on by deltas. The stage
 
 ## Not built
 
+- **Staging beside the survey of the history.** With a disk budget and a silent archive, a dry run's restore began 5 s late. By the code, the survey waits for the archive first.
+- **A line in the status** while no replica has a snapshot yet.
 - **Executing the log during the dry run.** That would save most of the run's restore step, 0.5 s, and the hashing of the balances that the log changed, which grows with the state. But a state in
   mid-segment takes no deltas, and keeping both states would cost 26 bytes more an account.
 - **Indexing while pieces arrive.** Joining and indexing took 0.16 s at 10 million accounts, against 5 s for the fetch.
