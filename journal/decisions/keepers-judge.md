@@ -36,6 +36,18 @@ with a block under way: keepers that wait now count as not at work, so `recover_
 - **A snapshot** for a keeper's own log may still come from a replica or the archive, if no keeper gives one.
 - **A rival block** on the keepers that lag is not cut, since there are no proofs of release yet.
 
+## Cost
+
+`kedge bench payments`, with three replicas, three keepers, 100,000 accounts and random ids, for 4 s each, before and after in turn. These are development builds, on a machine whose load
+was 240 to 670 on 32 cores, so they show only that nothing large went wrong. The saving of the second hashing was not measured by itself.
+
+| | before | after |
+| --- | --- | --- |
+| median of 2,000 single payments a second, ms | 34.0, 36.4, 29.3 | 29.7, 32.3, 36.6 |
+| peak in batches of 1,000, thousands a second | 140, 147, 128 | 133, 121, 120 |
+
+The peak was lower in each pair, by 5 to 17%. That needs a quiet machine.
+
 ## Tests
 
 `stories/false_leader.rs` has an intruder feed the real keepers in the simulation. Each story also runs with its check left out, and must then fail.

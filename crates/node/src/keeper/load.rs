@@ -268,8 +268,9 @@ fn first_copy(
     };
     donors.iter().enumerate().find_map(copy).ok_or_else(|| {
         Refusal::catching_up(format!(
-            "no other node gives this keeper the ledger of identity {}. If it is new, name it with \
-             `kedge keeper add`; otherwise mend its links to the other keepers",
+            "no other keeper gives this one the ledger of identity {}. If it is new, name it with \
+             `kedge keeper add`. If the whole service is new, give it the data/ that `kedge init` \
+             made. Otherwise mend its links to the other keepers",
             anchor.fingerprint()
         ))
     })
