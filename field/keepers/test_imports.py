@@ -8,7 +8,8 @@ from threading import Event
 
 from rigs.disasters import lose_everything
 from rigs.imports import import_from, importer
-from rigs.service import LONG, expect, kedge, require, within
+from rigs.operators import APPROVALS, code, planned
+from rigs.service import LONG, THREE, empty, expect, kedge, require, within
 
 
 def history_in(site, size):
@@ -66,3 +67,31 @@ def test_a_local_cluster_opens_from_a_history_with_its_keepers(site):
     recovery = kedge("cluster", "recover", "--dir", folder)
     expect(recovery.json.get("completeness") == "keepers", "the keepers' word", recovery)
     assert recovery.json["seqno"] > last
+
+
+def test_an_import_onto_emptied_replicas_needs_its_operators_approvals(site):
+    history, _ = history_in(site, "1MB")
+    service = importer(site, history / "data", **APPROVALS)
+    service.start(*service.keepers)
+    unused = service.identity.read_text()
+    refused = import_from(service, history / "service.pem")
+    is_unchanged = service.identity.read_text() == unused
+    expect(code(refused) == "not_approved" and is_unchanged, "a call for approvals", refused)
+    flags = "--import", service.office.with_suffix(".toml"), "--identity", history / "service.pem"
+    dry_run, plan = planned(service, *flags)
+    assert dry_run.json["operators_needed"] == 2, dry_run
+    expect((imported := service.recover(*flags, "--approved", plan)).ok, "an import", imported)
+
+
+def test_an_import_onto_keepers_that_have_a_ledger_changes_nothing(site):
+    history, _ = history_in(site, "1MB")
+    service = site.service()
+    service.pay(1)
+    service.kill(*THREE)
+    for name in THREE:
+        empty(service.data(name))
+    service.start(*THREE, flags=["--hold", "--from", history / "data"])
+    before = service.identity.read_text()
+    refused = import_from(service, history / "service.pem")
+    is_unchanged = service.identity.read_text() == before
+    expect(code(refused) == "too_few_keepers" and is_unchanged, "an early refusal", refused)

@@ -7,7 +7,7 @@ import pytest
 
 from rigs.disasters import kept_service, lose_everything
 from rigs.operators import APPROVALS, CLEAN, await_archive, planned, printed, settle, warnings
-from rigs.service import KEEPERS, LONG, THREE, expect, known_issue, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, require, within
 
 
 def on_a_budget(site, **settings):
@@ -34,11 +34,37 @@ def drop_first_segment(archive):
     min(archive.glob("ledger/*.segment")).unlink()
 
 
+def empty_first_segment(archive):
+    rewrite_first_segment(archive, lambda whole: b"")
+
+
+def damage_first_segment(archive):
+    def flip(whole):
+        at = len(whole) // 3
+        return whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :]
+
+    rewrite_first_segment(archive, flip)
+
+
+def rewrite_first_segment(archive, change):
+    changed = change((first := min(archive.glob("ledger/*.segment"))).read_bytes())
+    first.unlink()
+    first.write_bytes(changed)
+
+
+def make_first_segment_too_long_to_read(archive):
+    rewrite_first_segment(archive, bytes)
+    os.truncate(min(archive.glob("ledger/*.segment")), 1 << 27)
+
+
 @pytest.mark.parametrize(
     ("harm", "history", "warning"),
     [
         (os.stat, "whole", None),
         (drop_first_segment, "incomplete", "history_incomplete"),
+        (empty_first_segment, "incomplete", "history_incomplete"),
+        (damage_first_segment, "incomplete", "history_incomplete"),
+        (make_first_segment_too_long_to_read, "listed", None),
         (shutil.rmtree, "unchecked", "source_unread"),
     ],
 )
@@ -49,7 +75,7 @@ def test_the_dry_run_and_the_report_name_what_no_source_has(site, harm, history,
     expect(
         ("nothing is lost" in said) == (history == "whole"), f"a history that is {history}", said
     )
-    assert ("seqnos 1 to " in said) == (history != "whole"), said
+    assert ("seqnos 1 to " in said) == (warning is not None), said
 
     require((recovery := service.recover()).ok, recovery)
     assert recovery.json["history"] == history, recovery
@@ -77,13 +103,3 @@ def test_approvers_see_the_verdict_the_last_seqno_and_the_nodes_that_go(site):
         expect(words in said, words, said)
     recovery = service.recover("--approved", plan)
     assert dry_run.json["removed"] == recovery.json["removed"] == list(THREE), recovery
-
-
-@known_issue("a recovery finds the sealed history by the segments' names")
-def test_an_emptied_segment_is_not_called_whole(site):
-    service, archive = on_a_budget(site)
-    first = min(archive.glob("ledger/*.segment"))
-    first.unlink()
-    first.touch()
-    require((recovery := service.recover()).ok, recovery)
-    expect(recovery.json["history"] != "whole", "word of the hole", recovery)

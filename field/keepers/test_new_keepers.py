@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -20,6 +21,7 @@ from rigs.operators import (
     settle,
     warnings,
 )
+from rigs.outages import lose_disks
 from rigs.service import KEEPERS, LONG, SAMPLE, THREE, empty, expect, kedge, require, within
 
 NEW = ("keeper6", "keeper7", "keeper8")
@@ -141,6 +143,8 @@ def test_a_rerun_finishes_it(site, step, settings):
     killed_recovery(service, step, *flags)
     recovery = service.recover(*flags)
     expect(loss_after(recovery) is not None, "a possible loss", recovery)
+    ended = list(service.office.glob("service.before-*.pem"))
+    expect(step != "record" or len(ended) == 1, "no second identity, and so no second loss", ended)
     expect(not settings or recovery.json["followed"], "banks to follow", recovery.text)
     said = [it["message"] for it in recovery.json["warnings"] if it["code"] == "too_few_keepers"]
     named = [message.rpartition(": ")[2] for message in said]
@@ -201,19 +205,29 @@ def test_the_last_keeper_gives_its_history_although_it_restarts(isolated_site):
     expect(read == (service.paid, 200), f"{service.paid} payments in the history", read)
 
 
-def test_a_removed_keeper_stays_out_although_an_old_office_lists_it(site):
+@pytest.mark.parametrize("source", ["the replicas", "a backup"])
+def test_a_removed_keeper_stays_out_although_an_old_office_lists_it(site, source):
     service = site.service(names=[*THREE, *KEEPERS[:4]])
     saved = copy_office(service, "saved")
     service.operate("keeper", "remove", "keeper4", "--timeout", LONG)
     service.pay(10)
     settle(service, *THREE)
     service.kill(*KEEPERS[:4])
+    if source == "a backup":
+        service.stop("replica1")
+        shutil.copytree(service.data("replica1") / "ledger", site.dir / "backup" / "ledger")
+        service.start("replica1")
+        lose_disks(service, *THREE)
+        service.stop("replica1")
+        shutil.copytree(site.dir / "backup", service.data("replica1"), dirs_exist_ok=True)
+        service.start("replica1")
+        shutil.copy(service.identity, saved / "service.pem")
     empty(service.data("keeper4"))
     service.start("keeper4")
     put_office_back(service, saved)
     service.prepare(*NEW)
     service.start(*NEW)
-    recovery = service.recover("--without-keepers")
+    recovery = service.recover_as_advised("--without-keepers")
     expect(new_keepers(recovery) == NEW, "the removed keeper to stay out", recovery.text)
 
 

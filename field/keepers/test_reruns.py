@@ -6,8 +6,8 @@ import pytest
 
 from rigs.bank_programs import Desk
 from rigs.disasters import approval_of, expect_nothing_lost, kept_service, lose_everything
-from rigs.operators import APPROVALS, code, killed_recovery, settle
-from rigs.service import KEEPERS, THREE
+from rigs.operators import APPROVALS, CLEAN, code, killed_recovery, planned, settle
+from rigs.service import KEEPERS, THREE, expect
 
 OTHERS = ("spare4", "spare5", "spare6")
 
@@ -28,6 +28,20 @@ def test_the_same_plan_finishes_a_killed_run(site, step):
     expect_nothing_lost(service, service.recover(*plan))
     assert desk.pay("command") == "settled"
     assert code(service.recover(*plan)) == "not_approved"
+
+
+def test_an_attested_run_is_finished_although_its_seats_have_restarted(site):
+    service, _ = disaster(site, **APPROVALS)
+    service.kill(*KEEPERS)
+    service.start(*KEEPERS[:3])
+    flags = "--approved", planned(service, "--disks-intact")[1]
+    killed_recovery(service, "publish", *flags)
+    published = service.identity.read_text()
+    service.kill(*CLEAN)
+    service.start(*CLEAN)
+    recovery = service.recover(*flags)
+    expect(recovery.ok and service.identity.read_text() == published, "it to open", recovery)
+    service.pay(1)
 
 
 @pytest.mark.parametrize("step", ["record", "publish"])

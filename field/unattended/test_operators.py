@@ -1,5 +1,7 @@
 """Operators keep the last word, and need no file that an unattended recovery would have written."""
 
+import json
+
 import pytest
 
 from rigs.disasters import approval_of
@@ -13,7 +15,7 @@ from rigs.operators import (
     planned,
     seats,
 )
-from rigs.service import KEEPERS, LONG, THREE, expect, known_issue, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, require, within
 from rigs.unattended import SPARES, await_spares, pay_as_bank, roles, standing_by
 
 
@@ -73,19 +75,18 @@ def test_a_drill_follows_an_unattended_recovery_too(site):
 
 
 @pytest.mark.parametrize("step", ["record", "publish"])
-def test_a_rerun_finishes_a_plan_from_before_an_unattended_recovery(request, site, step):
+def test_a_rerun_finishes_a_plan_from_before_an_unattended_recovery(site, step):
     service = standing_by(site, **APPROVALS)
     flags = approval_of(service, "--onto", ",".join(SPARES))
     service.kill(*THREE)
     pay_as_bank(service)
     killed_recovery(service, step, *flags)
-    certificate = (published := service.office / "service.pem").read_text()
+    certificate = json.loads((service.office / "service.minted.json").read_text())
+    certificate = certificate["minting"]["lineage"]["certificate"]
     again = service.recover(*flags)
-    if step == "record" and code(again) == "not_approved":
-        request.applymarker(known_issue("the successor can open before the rerun's fence"))
     expect(again.ok, "the rerun to finish", again)
-    is_opened = published.read_text() == certificate
-    expect(is_opened or step == "record", "the published identity to open", again)
+    is_opened = (service.office / "service.pem").read_text() == certificate
+    expect(is_opened, "the recorded identity to open", again)
     pay_as_bank(service)
 
 

@@ -9,7 +9,7 @@ later, and was refused with `not_approved`. The service was open, but nobody rep
 
 **Fix.** It also knows itself by the plan's hash, which the operator's folder keeps with the unreported recovery.
 
-**Still open: a run that was killed after its record.** The rerun publishes that successor, and then recovers from it, since it lacks what the minter gave. With `recover_after`, the successor's
-replicas follow the keepers by themselves. If they open before the rerun's fence, they refuse it, as the plan is used. The rerun used to wait 1 s there, which made that likely, and no longer does. The race remains.
+**A run that was killed after its record** had the same race. The rerun published that successor and then recovered from it, since it lacked what the minter gave. The command now keeps that in
+`service.minted.json` before it records, so the rerun opens the successor and fences nothing. The file proves nothing: it is used only for the identity that the records name.
 
-**Cost.** None. **Test.** That test now also requires the rerun to open the identity that was published. After the record, it excuses that one refusal.
+**Cost.** One more synced write in each recovery. **Test.** That test now also requires the rerun to open the identity that was published. `field/unattended/test_operators.py` covers the kill after the record.

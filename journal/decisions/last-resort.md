@@ -34,7 +34,7 @@ would never have woken. They now go by whether the opening adds each of them.
 ## What is left
 
 The count of disks still decides whether one operator must repeat the seqno with `--accept-loss-after`. Nothing that is recorded rests on it.
-A rerun after a kill between the record and the publication records a second possible loss, of nothing.
+A rerun after a kill between the record and the publication records a second possible loss, of nothing, only if it is run from another folder.
 
 The test for the "rolled back" disks passes on 0.5.0 too, in 14 runs of 14, so it does not show that fault.
 

@@ -5,3 +5,4 @@ mod engine;
 pub mod host;
 pub mod keeper;
 pub mod replica;
+mod sealed_history;

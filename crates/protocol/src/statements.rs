@@ -5,21 +5,37 @@
 use std::collections::BTreeSet;
 
 use ciborium::Value;
+use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::Ballot;
 use kedge_rules::keepers::End;
-use kedge_rules::succession::FenceReport;
 use kedge_store::{EntryId, Tail};
-use kedge_trust::{Fingerprint, Hash, Link, Roster, Seqno, Signed, Statement, Succession};
+use kedge_trust::{Fingerprint, Hash, Link, Roster, Seqno, Signed, Statement, Term};
 use serde::{Deserialize, Serialize};
 
-/// One replica's word on its disk, once that can take nothing more.
+/// One replica's word on its fenced disk. Only the [`Grounds`] of an earlier release hold any.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencedDisk {
     pub identity: Fingerprint,
     /// The keys in its log's newest membership, whether they vote or not.
     pub members: BTreeSet<Fingerprint>,
-    /// It names a successor by the hash of its certificate.
-    pub report: FenceReport<Hash>,
+    pub report: FenceReport,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FenceReport {
+    pub ballot: Ballot,
+    pub start: u64,
+    pub log: LogSummary,
+    pub root: Hash,
+    pub voted: Term,
+    pub record: Option<Recorded>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recorded {
+    pub ballot: Ballot,
+    pub successor: Hash,
+    pub was_checked: bool,
 }
 
 /// The new replicas' word that one of them minted this identity, and that each has stored it.
@@ -33,7 +49,7 @@ pub struct Installation {
     pub minter: Fingerprint,
 }
 
-/// All that the parent's replicas need to judge a successor, from the attempt that minted it.
+/// What an earlier release stored with a successor for which its replicas signed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grounds {
     pub link: Link,
@@ -44,30 +60,8 @@ pub struct Grounds {
     pub installation: Signed<Installation>,
 }
 
-impl Grounds {
-    /// What the replicas sign in the attempt `ballot`.
-    pub fn succession(&self, certificate: &str, ballot: Ballot) -> Option<Succession> {
-        Some(Succession {
-            parent: self.link.claims().previous.fingerprint(),
-            roster: self.rosters.last()?.hash(),
-            mid_change: self.rosters.len() > 1,
-            ballot: (ballot.round, ballot.attempt),
-            certificate: certificate.into(),
-            link: self.link.clone(),
-        })
-    }
-}
-
 pub fn certificate_hash(certificate: &str) -> Hash {
     Hash::sha256(certificate.as_bytes())
-}
-
-impl Statement for FencedDisk {
-    const DOMAIN: &'static str = "application/kedge.fenced-disk.v1";
-
-    fn fields(&self) -> Vec<Value> {
-        packed(self)
-    }
 }
 
 impl Statement for Installation {

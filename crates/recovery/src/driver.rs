@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
-use kedge_peer::{Network, Stream};
+use kedge_peer::{Network, Stream, Version};
 use kedge_protocol::steps::{EndDrill, KeepFile, Vitals, Watch};
 use kedge_protocol::{AnchorFile, Call, Connection, Connections, RecoveryStep, Refusal, Request};
 use kedge_store::ReplicaId;
@@ -170,6 +170,7 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
         DARK_AFTER_UNPLANNED
     };
     let (passed, keep, began) = (plan.passed.clone(), plan.keep.clone(), Instant::now());
+    let keep_draft = plan.keep_draft.clone();
     let dark = Ids::from_iter(plan.unattended().iter().flat_map(|it| it.dark.clone()));
     let new_attempt = |setbacks: u32| {
         let detector = Detector::new(dark_after, QUIET_AFTER * (1 << setbacks));
@@ -223,6 +224,10 @@ async fn drive(plan: Plan, network: Arc<dyn Network>, run: Run<'_>) -> Ending {
             Some(Action::Begin { setbacks }) => {
                 steps.extend((setbacks > 0).then(|| lap("stalled")));
                 attempt = new_attempt(setbacks);
+                continue;
+            }
+            Some(Action::KeepDraft(draft)) => {
+                keep_draft(&draft);
                 continue;
             }
             Some(Action::Passed(milestone)) => {
@@ -306,8 +311,8 @@ struct Attempt {
 }
 
 enum Done {
-    /// With whether the node answered at all.
-    Call(ReplicaId, bool, Event),
+    /// With whether the node answered at all, and whether it runs 0.5.0.
+    Call(ReplicaId, (bool, bool), Event),
     Watch(Connection, Fingerprint, Result<Vitals, Refusal>),
     Timer(Timer),
 }
@@ -341,6 +346,8 @@ impl Attempt {
         event: impl FnOnce(kedge_protocol::Reply) -> Event + Send + 'static,
     ) {
         let (id, connection) = (id_of(&to), self.connections.to(&to));
+        let is_look = matches!(&*call, Call::Recovery(_, step)
+            if matches!(**step, RecoveryStep::Look(_) | RecoveryStep::KeeperLook(_)));
         let limit = match &*call {
             Call::Recovery(identity, step) => {
                 if self.detector.watch(id, self.began.elapsed()) {
@@ -361,7 +368,10 @@ impl Attempt {
         self.work.push(Box::pin(async move {
             let reply = ask(&connection, &call, limit).await;
             let is_silent = reply.as_ref().is_err_and(|why| Obstacle::Silent.is(why));
-            Done::Call(id, !is_silent, event(reply))
+            let is_outdated = is_look
+                && reply.is_ok()
+                && connection.version().await.is_ok_and(|it| it < Version::V4);
+            Done::Call(id, (!is_silent, is_outdated), event(reply))
         }));
     }
 
@@ -413,7 +423,9 @@ impl Attempt {
         self.take_handshakes();
         match done {
             Done::Timer(timer) => Some(Event::Elapsed(timer)),
-            Done::Call(id, has_answered, event) => {
+            Done::Call(id, (has_answered, is_outdated), event) => {
+                self.events
+                    .extend(is_outdated.then_some(Event::Outdated(id)));
                 match has_answered {
                     true => self.detector.heard(id, now, None),
                     false => self.detector.failed(id),

@@ -19,7 +19,10 @@ pub struct Grounds {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum History {
+    /// Each was read, and is sound.
     Whole,
+    /// Each is there, but some were too much to read.
+    Listed,
     Incomplete,
     /// Those that could be read do not, or nobody has asked.
     Unchecked,
@@ -53,32 +56,31 @@ impl Serialize for Grounds {
 
 impl fmt::Display for Grounds {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (disks, of) = self.completeness.disks();
-        let what = if self.counts_keepers {
-            "keepers"
-        } else {
-            "disks"
-        };
-        let count = format!("{disks} of {of} {what} count");
+        let (keepers, of) = self.completeness.disks();
+        let count = format!("{keepers} of {of} keepers count");
         let (kept, but) = match self.history {
-            _ if !self.counts_keepers => ("nothing is lost", ""),
             History::Whole => ("nothing is lost", ""),
+            History::Listed => (
+                "every balance is whole",
+                ". All old segments are there, but not all were read",
+            ),
             History::Incomplete => ("every balance is whole", ", but OLD HISTORY IS MISSING"),
             History::Unchecked => ("every balance is whole", ", but OLD HISTORY MAY BE MISSING"),
         };
         match self.completeness {
+            Completeness::LossAccepted { after, .. } => {
+                write!(f, "LOSS ACCEPTED after seqno {after}")
+            }
+            Completeness::Drill { after, .. } => {
+                write!(f, "This is a DRILL, on a copy up to seqno {after}")
+            }
+            _ if !self.counts_keepers => f.write_str("The history is taken as it was given"),
             Completeness::Quorum { .. } => write!(f, "{count}: {kept}{but}"),
             Completeness::MajorityRunning { .. } => {
                 write!(f, "{count}, and all kept running: {kept}{but}")
             }
             Completeness::MajorityAttested { .. } => {
                 write!(f, "{count}: {kept} if they are intact, as attested{but}")
-            }
-            Completeness::LossAccepted { after, .. } => {
-                write!(f, "{count}: LOSS ACCEPTED after seqno {after}")
-            }
-            Completeness::Drill { after, .. } => {
-                write!(f, "This is a DRILL, on a copy up to seqno {after}")
             }
         }
     }

@@ -8,6 +8,7 @@ mod approval;
 mod detector;
 mod driver;
 mod grounds;
+mod import;
 mod machine;
 mod outcome;
 mod publication;
@@ -30,11 +31,12 @@ use kedge_trust::{Anchor, Checkpoint, Fingerprint, Lineage, Link, OwnKey, Recove
 pub use detector::Health;
 pub use driver::{dry_run, end_drill, foresee_unattended, hand_in, recover, recover_unattended};
 pub use grounds::Grounds;
+pub use import::check_import_has_room;
 pub use kedge_protocol::Choices;
 pub use kedge_rules::disks::Attestation;
 pub use machine::{Action, Ending, Event, Machine, Ticket, Unattended};
 pub use outcome::{Findings, Following, Outcome, Preview, Refused, ReplicaWork, StepTime};
-pub use publication::{Opening, Publication, Unreported, ancestry};
+pub use publication::{Draft, Opening, Publication, Unreported, ancestry};
 pub use staging::{Staged, stage};
 pub use timers::Timer;
 pub use withdrawal::{Withdrawal, withdraw};
@@ -95,6 +97,8 @@ pub struct Plan {
     pub unreported: Option<Unreported>,
     /// How that run would have gone on.
     pub opening: Option<Opening>,
+    /// What the last run from this folder minted, and may have recorded.
+    pub draft: Option<Draft>,
     /// The operator's folder keeps the identity's opening, which may fill a hole in the history. So one
     /// is refused as damage, for that to be handed in first.
     pub has_opening: bool,
@@ -126,6 +130,8 @@ pub struct Plan {
     pub passed: Arc<dyn Fn(Milestone) + Send + Sync>,
     /// Keeps the note on an identity durably.
     pub keep: Arc<Keep>,
+    /// Keeps the next [`Self::draft`]. Without it a rerun takes one step more.
+    pub keep_draft: Arc<dyn Fn(&Draft) + Send + Sync>,
 }
 
 type Keep = dyn Fn(Fingerprint, &Publication) -> Result<(), Refusal> + Send + Sync;
@@ -164,6 +170,8 @@ impl Plan {
             parents: BTreeMap::new(),
             unreported: None,
             opening: None,
+            draft: None,
+            keep_draft: Arc::new(|_| ()),
             has_opening: false,
             proposes: false,
             keep: Arc::new(|_, _| Ok(())),

@@ -60,7 +60,8 @@ pub use self::unattended::Unattended;
 use crate::round::{Obstacle, Replies, Round};
 use crate::seats::{Seating, are_enough};
 use crate::{
-    Health, Ids, Milestone, Outcome, Plan, Preview, Publication, Refused, Timer, Unreported, id_of,
+    Draft, Health, Ids, Milestone, Outcome, Plan, Preview, Publication, Refused, Timer, Unreported,
+    id_of,
 };
 
 /// How often a command begins again before it refuses.
@@ -73,6 +74,8 @@ pub enum Event {
     Health(ReplicaId, Health),
     /// The machine is restoring a state: the chosen log's, if it has been asked for that.
     Restoring(ReplicaId),
+    /// The node runs release 0.5.0. This comes before its first reply.
+    Outdated(ReplicaId),
     Elapsed(Timer),
     /// The answer to [`Action::CheckCertificate`] or [`Action::Publish`].
     Saved(Result<(), Refusal>),
@@ -94,6 +97,7 @@ pub enum Action {
         /// To be kept before the certificate is replaced.
         note: Box<Publication>,
     },
+    KeepDraft(Box<Draft>),
     Passed(Milestone),
     End(Ending),
 }
@@ -145,7 +149,6 @@ enum Topic {
     KeeperPrepare,
     KeeperRecord,
     Vacancy,
-    Release,
     Enlist,
     Lacking,
     Visit,
@@ -182,7 +185,6 @@ struct Rounds {
     keeper_restores: Round<()>,
     keeper_records: Round<KeeperRecorded>,
     vacancies: Round<Vacancy>,
-    releases: Round<Lacking>,
     enlistments: Round<Enlisted>,
     lackings: Round<Lacking>,
     visits: Round<KeeperReport>,
@@ -278,6 +280,7 @@ pub struct Machine {
     /// unattended one does not seat, and keepers whose log the others could not get.
     passed_over: Ids,
     health: BTreeMap<ReplicaId, Health>,
+    outdated: Ids,
     restoring: Ids,
     /// The end to which an unattended run has had its seats restore, without waiting for their fences.
     restoring_to: Option<LogEnd>,
@@ -324,6 +327,7 @@ impl Machine {
             Event::Restoring(id) => {
                 (self.restoring).extend(self.rounds.restores.was_asked(&id).then_some(id));
             }
+            Event::Outdated(id) => _ = self.outdated.insert(id),
             Event::Elapsed(timer) => _ = self.timers.insert(timer, true),
             Event::Saved(result) => self.saved = Some(result),
         }
@@ -365,6 +369,7 @@ impl Machine {
             seating: Seating::default(),
             passed_over: Ids::new(),
             health: BTreeMap::new(),
+            outdated: Ids::new(),
             restoring: Ids::new(),
             restoring_to: None,
             timers: BTreeMap::new(),
@@ -480,7 +485,6 @@ impl Machine {
             Topic::KeeperPrepare => &mut rounds.keeper_restores,
             Topic::KeeperRecord => &mut rounds.keeper_records,
             Topic::Vacancy => &mut rounds.vacancies,
-            Topic::Release => &mut rounds.releases,
             Topic::Enlist => &mut rounds.enlistments,
             Topic::Lacking => &mut rounds.lackings,
             Topic::Visit => &mut rounds.visits,

@@ -9,7 +9,7 @@ use kedge_books::Member;
 use kedge_protocol::steps::Prepared;
 use kedge_restore::Warning;
 use kedge_rules::notice::Served;
-use kedge_trust::{Checkpoint, Completeness, Fingerprint, Lineage, Link, Seqno};
+use kedge_trust::{Checkpoint, Completeness, Fingerprint, Hash, Lineage, Link, Seqno};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -37,6 +37,17 @@ pub struct Opening {
     pub parent: String,
     pub replicas: Vec<Member>,
     pub signed: Option<Lineage>,
+    pub minting: Minting,
+}
+
+/// Kept before an identity is recorded, so that a rerun under the same plan can open it.
+///
+/// A run is killed after its record. The rerun would have to recover that identity in turn: with a
+/// second loss in the last resort, and otherwise in a race with replicas that open it by themselves.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Draft {
+    /// The hash of the approved plan, if there was one.
+    pub plan: Option<Hash>,
     pub minting: Minting,
 }
 

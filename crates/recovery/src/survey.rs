@@ -3,24 +3,27 @@
 //! The keepers prove where the ledger ends. Under a disk budget they have all dropped its beginning,
 //! and the archive is gone too. An operator who is told that nothing is lost saves no copy of it.
 //!
-//! It goes by the segments' names, and no decision rests on it. A run asks once the service is open.
+//! History is whole only as far as it was read: by a keeper's upkeep, or now. No decision rests on this, and
+//! a run asks once the service is open.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_books::Member;
+use kedge_history::Seqnos;
+use kedge_peer::Version;
 use kedge_protocol::files::PAGE;
-use kedge_protocol::steps::ListArchive;
-use kedge_protocol::{Connections, ListPage, Refusal, Request, TypedCall};
-use kedge_restore::{Warning, gaps_among, in_words};
+use kedge_protocol::steps::{CheckSealed, SealedHistory};
+use kedge_protocol::{Connection, Connections, ListPage, Refusal, Request, TypedCall};
+use kedge_restore::{Warning, in_words};
 use kedge_store::{LEDGER, SegmentName};
-use kedge_trust::{Code, Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint};
 
 use crate::grounds::History;
 
-/// For one page of names. A source that takes longer has not been read.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A source that takes longer has not been read.
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Whom to ask.
 #[derive(Debug, Clone)]
@@ -35,103 +38,92 @@ pub struct Survey {
     pub(crate) unread: Vec<String>,
 }
 
-type Listing = Result<Vec<SegmentName>, Refusal>;
-
 impl Survey {
     /// Asks no further source once those so far have everything, as the first keeper nearly always does.
     pub(crate) async fn run(self, connections: &Connections) -> (History, Option<Warning>) {
-        let (mut names, mut unread, mut end) = (Vec::new(), self.unread.clone(), None);
-        let mut gaps_with = |listings: Vec<(String, Listing)>| {
-            for (source, listing) in listings {
-                match listing {
-                    Ok(listed) => {
-                        end = end.or_else(|| self.sealed_end(&listed));
-                        names.extend(listed);
-                    }
-                    Err(why) => unread.push(format!("{source} ({why})")),
-                }
-            }
-            end.map(|end| gaps_among(&names, end))
-        };
-        let on_disk = async |node: &Member| (node.name.clone(), disk_of(node, connections).await);
-        let (first, others) = self.keepers.split_at(self.keepers.len().min(1));
-        let others = others.iter().chain(self.machines.iter().map(|(it, _)| it));
-        let is_whole = |gaps: &Option<Vec<_>>| gaps.as_ref().is_some_and(Vec::is_empty);
-
-        let mut gaps = gaps_with(join_all(first.iter().map(on_disk)).await);
-        if !is_whole(&gaps) {
-            gaps = gaps_with(join_all(others.map(on_disk)).await);
-        }
-        if !is_whole(&gaps) {
-            gaps = gaps_with(self.archives(connections).await);
-        }
-        verdict(gaps, &unread)
-    }
-
-    /// The last seqno before the open log, on a disk with these `names`.
-    fn sealed_end(&self, names: &[SegmentName]) -> Option<Seqno> {
-        let is_open = |name: &&SegmentName| self.identities.iter().any(|it| name.is_open_under(it));
-        let first = names.iter().filter(is_open).map(SegmentName::first).min()?;
-        Some(Seqno(first.0.saturating_sub(1)))
-    }
-
-    /// Each archive, through one machine that is set to use it.
-    async fn archives(&self, connections: &Connections) -> Vec<(String, Listing)> {
         let mut places = BTreeSet::new();
         let readers = (self.machines.iter()).filter_map(|(it, place)| Some((it, place.as_ref()?)));
-        let list = async |(machine, place): (&Member, &String)| {
-            let connection = connections.to(machine);
-            let page = async |after| {
-                let call = ListArchive { after }.under(self.identities[0]);
-                connection.ask(&call, PAGE_TIMEOUT).await
+        let archives = readers.filter(|(_, place)| places.insert(*place));
+        let archives = archives.map(|(reader, place)| (reader, Some(place)));
+        let keepers = self.keepers.iter().map(|it| (it, None));
+        let machines = self.machines.iter().map(|(it, _)| (it, None));
+        let turns = [
+            Vec::from_iter(keepers.clone().take(1)),
+            Vec::from_iter(keepers.skip(1)),
+            Vec::from_iter(machines.chain(archives)),
+        ];
+        let (mut all, mut unread) = (SealedHistory::default(), self.unread.clone());
+        for (turn, sources) in turns.into_iter().enumerate() {
+            // The keepers may be reading their disks again after a restart. No machine could do better.
+            let enough = match turn {
+                0 | 1 => all.sound.clone(),
+                _ => all.sound.clone() | &all.unread,
             };
-            let listing = in_pages(ListArchive::PAGE, page).await;
-            (format!("the archive {place}"), listing)
-        };
-        join_all(readers.filter(|(_, place)| places.insert(*place)).map(list)).await
+            if (all.end).is_some_and(|end| (Seqnos::up_to(end) - &enough).is_empty()) {
+                break;
+            }
+            let ask = async |(node, archive): &(&Member, Option<&String>)| {
+                let step = CheckSealed {
+                    identities: self.identities.clone(),
+                    sound: all.sound.clone(),
+                    is_in_archive: archive.is_some(),
+                };
+                let name = archive.map_or(node.name.clone(), |it| format!("the archive {it}"));
+                (check(&connections.to(node), step).await).map_err(|why| format!("{name} ({why})"))
+            };
+            for found in join_all(sources.iter().map(ask)).await {
+                match found {
+                    Ok(found) => {
+                        all.end = all.end.or(found.end);
+                        all.sound |= &found.sound;
+                        all.unread |= &found.unread;
+                    }
+                    Err(why) => unread.push(why),
+                }
+            }
+        }
+        verdict(all, &unread)
     }
 }
 
-async fn disk_of(node: &Member, connections: &Connections) -> Listing {
-    let connection = connections.to(node);
-    let page = async |after| {
-        let (folder, limit) = (LEDGER.into(), PAGE);
-        let call = TypedCall::for_files(ListPage {
-            folder,
-            after,
-            limit,
-        });
-        connection.ask(&call, PAGE_TIMEOUT).await
-    };
-    in_pages(PAGE, page).await
-}
-
-async fn in_pages<F>(length: usize, page_after: impl Fn(String) -> F) -> Listing
-where
-    F: Future<Output = Result<Vec<String>, Refusal>>,
-{
+async fn check(node: &Connection, step: CheckSealed) -> Result<SealedHistory, Refusal> {
+    if node.version().await? >= Version::V4 {
+        let identity = step.identities[0];
+        return node.ask(&step.under(identity), TIMEOUT).await;
+    }
+    if step.is_in_archive {
+        return Err(Refusal::new(Code::BadRequest, "its reader runs 0.5.0"));
+    }
     let (mut names, mut after) = (Vec::new(), String::new());
     loop {
-        let page = page_after(after.clone()).await?;
+        let call = TypedCall::for_files(ListPage {
+            folder: LEDGER.into(),
+            after: after.clone(),
+            limit: PAGE,
+        });
+        let page = node.ask(&call, TIMEOUT).await?;
         names.extend(page.iter().filter_map(|name| SegmentName::parse(name)));
-        match page.get(length - 1).filter(|last| **last > after) {
+        match page.get(PAGE - 1).filter(|last| **last > after) {
             Some(last) => after.clone_from(last),
-            None => return Ok(names),
+            None => return Ok(SealedHistory::named(&names, &step.identities)),
         }
     }
 }
 
-/// `gaps` is `None` if no source has shown where the sealed history ends.
-fn verdict(gaps: Option<Vec<(Seqno, Seqno)>>, unread: &[String]) -> (History, Option<Warning>) {
+fn verdict(all: SealedHistory, unread: &[String]) -> (History, Option<Warning>) {
     const COST: &str = "Until they are back, that history cannot be read, and payments whose ids \
                         are no UUIDv7 may be refused";
+    let unverified = all.end.map(|end| Seqnos::up_to(end) - &all.sound);
+    let gaps = (unverified.clone())
+        .map(|it| Vec::from_iter((it - &all.unread).runs().map(|run| run.into_inner())));
     let (history, code, message) = match (gaps.as_deref(), unread.join("; ")) {
-        (Some([]), _) => return (History::Whole, None),
+        _ if unverified.is_some_and(|it| it.is_empty()) => return (History::Whole, None),
+        (Some([]), _) => return (History::Listed, None),
         (Some(gaps), unread) if unread.is_empty() => (
             History::Incomplete,
             Code::HistoryIncomplete,
             format!(
-                "seqnos {} are on no keeper, on no machine that answers, and in no archive. {COST}. \
+                "seqnos {} are in no sound segment on a keeper, on a machine that answers, or in an archive. {COST}. \
                  Put their segments back from a backup, a mirror or a copy of the archive",
                 in_words(gaps)
             ),

@@ -27,6 +27,8 @@ pub const GONE_AFTER: Duration = millis(15_000);
 pub const STEP_LIMIT: Duration = millis(120_000);
 /// A restore may replay terabytes.
 pub const RESTORE_LIMIT: Duration = millis(365 * 24 * 3_600_000);
+/// For the keepers of an import to say whether they are empty.
+pub const IMPORTS_KEEPERS: Duration = millis(2_000);
 /// How often the operator is told how far a restore has come.
 pub const TELL_EVERY: Duration = millis(2_000);
 

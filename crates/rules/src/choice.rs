@@ -1,46 +1,25 @@
-//! Which log a recovery takes, and when it must say that something was lost.
+//! From where the last resort records its loss, and what the replicas' disks can still show.
 //!
-//! Blank and membership entries are unsigned, so only disks that count compete by entry id. When
-//! too few do, histories compete by what the anchor signed, and the result is a recorded loss.
+//! Only keepers prove that nothing is lost. A count of the disks decides just who is given up for
+//! dead, and whether an identity can have had a leader that no answer shows.
 
 use std::ops::RangeInclusive;
 
 use kedge_store::ReplicaId;
 use kedge_trust::{Completeness, Seqno, Term};
 
-use super::disks::{self, Attestation, LogSummaries, LogSummary, TooFew};
+use super::disks::{self, LogSummaries, LogSummary};
 use super::quorum::Quorum;
-use super::safeguards::Safeguard::{LossBeginsAtTheParting, VotersLogIsPreferred};
+use super::safeguards::Safeguard::LossBeginsAtTheParting;
 
-/// The best log among the disks that count.
-///
-/// A planted file is a true log cut short, then padded with blank entries. Its last id is the
-/// highest, and payments are missing. Within one term, the log with more signed payments wins.
-///
-/// A leader is voted out, and appends on until it has gone. Its log is the longest, but no replica
-/// takes the word of one that has left, so none would sign for it. Where the voters' disks hold all
-/// that was acknowledged, theirs is taken.
-///
-/// Never one with an earlier membership: the fences would be confirmed on the old voters, while a
-/// new one has forgotten its fence, and goes on paying with the leader.
-pub fn counted(logs: &LogSummaries) -> Option<(ReplicaId, &LogSummary)> {
-    let (holder, best) = best_among(logs, |_| true)?;
-    let is_whole = |log: &LogSummary| without_loss(logs, log, false).is_ok();
-    let has_left = !best.quorum.contains(&holder) && VotersLogIsPreferred.is_kept();
-    let of_voters =
-        (has_left && is_whole(best)).then(|| best_among(logs, |id| best.quorum.contains(id)));
-    let is_as_good = |(_, log): &(_, &LogSummary)| log.quorum == best.quorum && is_whole(log);
-    (of_voters.flatten().filter(is_as_good)).or(Some((holder, best)))
+/// The best log among the disks that count, unless one shows that it lacks a committed transaction.
+fn counted(logs: &LogSummaries) -> Option<(ReplicaId, &LogSummary)> {
+    let (holder, best) = disks::best(logs.iter().filter(|(_, log)| log.counts))?;
+    known_loss(logs, best).is_none().then_some((holder, best))
 }
 
-fn best_among(
-    logs: &LogSummaries,
-    competes: impl Fn(&ReplicaId) -> bool,
-) -> Option<(ReplicaId, &LogSummary)> {
-    let reach = |log: &LogSummary| (log.last.map(|last| last.term), log.seqno);
-    let counting = || logs.iter().filter(|(id, log)| log.counts && competes(id));
-    let furthest = counting().map(|(_, log)| reach(log)).max()?;
-    disks::best(counting().filter(|(_, log)| reach(log) == furthest))
+fn counts(logs: &LogSummaries, id: &ReplicaId) -> bool {
+    logs.get(id).is_some_and(|log| log.counts)
 }
 
 /// The `logs`, of which one that cannot be true does not count. A majority voted for whoever wrote
@@ -59,38 +38,21 @@ pub fn plausible(
 
 /// The holder of the best log, if more than a bare majority of its voters have disks that count.
 pub fn of_most_voters(logs: &LogSummaries) -> Option<ReplicaId> {
-    let (holder, grounds) = lossless(logs, false)?;
-    matches!(grounds, Completeness::Quorum { .. }).then_some(holder)
+    let (holder, best) = counted(logs)?;
+    (best.quorum.outlasts_a_rollback(|id| counts(logs, id))).then_some(holder)
 }
 
 /// Whether the best of `logs` holds all that the replicas ever committed, by a count of their disks.
+///
+/// One more than a majority meets every majority in two disks, of which one may have been rolled
+/// back. A bare majority must have kept running, or be attested.
 pub fn meet_every_majority(logs: &LogSummaries, disks_intact: bool) -> bool {
-    lossless(logs, disks_intact).is_some()
-}
-
-/// The holder of the best log and the grounds for it, if it holds all that was acknowledged.
-pub fn lossless(logs: &LogSummaries, disks_intact: bool) -> Option<(ReplicaId, Completeness)> {
-    let (holder, log) = counted(logs)?;
-    Some((holder, without_loss(logs, log, disks_intact).ok()?))
-}
-
-/// The grounds on which `chosen` holds everything that was acknowledged.
-pub fn without_loss(
-    logs: &LogSummaries,
-    chosen: &LogSummary,
-    disks_intact: bool,
-) -> Result<Completeness, TooFew> {
-    let attested = Attestation {
-        disks_intact,
-        accept_loss_after: None,
-    };
-    disks::completeness(logs, chosen, attested)
+    let is_sure = |id: &ReplicaId| counts(logs, id) && (disks_intact || logs[id].cleared);
+    of_most_voters(logs).is_some()
+        || counted(logs).is_some_and(|(_, it)| it.quorum.may_elect(is_sure))
 }
 
 /// The record of a loss after the end of `acceptable`, if the operator has `accepted` one within it.
-///
-/// A service moves to new machines and takes payments. They are destroyed, and all seven old disks
-/// still count. Passing over the recorded successor loses those payments, whatever the count.
 pub fn with_loss(
     logs: &LogSummaries,
     chosen: &LogSummary,
@@ -115,7 +77,7 @@ pub fn loss_begins_after(
     (chosen, committed): (&LogSummary, Seqno),
     partings: impl IntoIterator<Item = Seqno>,
 ) -> Seqno {
-    let own = without_loss(logs, chosen, false).map_or_else(|few| few.last_seqno, |_| chosen.seqno);
+    let own = known_loss(logs, chosen).map_or(chosen.seqno, |(after, _)| after);
     let partings = partings
         .into_iter()
         .filter(|_| LossBeginsAtTheParting.is_kept());
@@ -124,13 +86,56 @@ pub fn loss_begins_after(
 
 /// A commit point that some replica knows of, and `chosen` may lack.
 pub fn lost_through(logs: &LogSummaries, chosen: &LogSummary) -> Option<Seqno> {
-    without_loss(logs, chosen, false).err()?.lost_through
+    Some(known_loss(logs, chosen)?.1)
+}
+
+/// The seqnos between which committed transactions are known to be at stake: a replica has reported
+/// a loss, or a disk that counts has a commit point beyond the end of the chosen log.
+fn known_loss(logs: &LogSummaries, chosen: &LogSummary) -> Option<(Seqno, Seqno)> {
+    let reported = (logs.values().filter_map(|log| log.loss.as_ref()))
+        .min_by_key(|loss| loss.rank())
+        .map(|loss| (loss.after.min(chosen.seqno), loss.through));
+    let ahead = (logs.values()).filter(|log| log.counts && log.committed > chosen.seqno);
+    let losses = (reported.into_iter()).chain(ahead.map(|log| (chosen.seqno, log.committed)));
+    losses.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
 }
 
 /// How many of the `voters` have a disk that counts, and how many voters there are.
 pub fn tally(logs: &LogSummaries, voters: &Quorum) -> (u32, u32) {
     let voters = voters.voters();
-    let counts = |id: &&ReplicaId| logs.get(id).is_some_and(|log| log.counts);
-    let disks = voters.iter().filter(counts).count();
+    let disks = voters.iter().filter(|id| counts(logs, id)).count();
     (disks as u32, voters.len() as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_store::{EntryId, Index};
+
+    use super::*;
+
+    fn log(term: u64, seqno: u64) -> LogSummary {
+        LogSummary {
+            last: Some(EntryId {
+                term: Term(term),
+                index: Index(seqno),
+            }),
+            seqno: Seqno(seqno),
+            committed: Seqno(seqno),
+            loss: None,
+            quorum: Quorum::new([(0..3).map(ReplicaId).collect()]),
+            counts: true,
+            cleared: true,
+        }
+    }
+
+    #[test]
+    fn a_commit_point_beyond_the_chosen_log_is_a_loss_only_on_a_disk_that_counts() {
+        let all = [log(4, 10), log(4, 10), log(2, 50)];
+        let mut logs = LogSummaries::from_iter((0..).map(ReplicaId).zip(all));
+        assert_eq!(lost_through(&logs, &log(4, 10)), Some(Seqno(50)));
+        assert!(!meet_every_majority(&logs, true));
+        logs.get_mut(&ReplicaId(2)).unwrap().counts = false;
+        assert_eq!(lost_through(&logs, &log(4, 10)), None);
+        assert!(meet_every_majority(&logs, false));
+    }
 }

@@ -25,6 +25,6 @@ pub mod release;
 pub mod removal;
 pub mod rights;
 pub mod roll_call;
+pub mod rosters;
 pub mod safeguards;
 pub mod strength;
-pub mod succession;

@@ -84,8 +84,7 @@ pub fn is_confirmed(
 }
 
 /// Whether a leader should keep the token of `stopping`, given who has answered it since that stop.
-/// Each token that is out weakens a fence (see [`is_fence_firm`]), so one is kept only if
-/// the majority depends on that replica alone.
+/// One is kept only if the majority depends on that replica alone.
 pub fn is_needed(
     quorum: &Quorum,
     stopping: ReplicaId,
@@ -93,15 +92,4 @@ pub fn is_needed(
 ) -> bool {
     !quorum.may_commit(|id| *id != stopping && answers(id))
         && quorum.may_commit(|id| *id == stopping || answers(id))
-}
-
-/// Whether a fenced disk may count towards a bare majority, if a leader holds its token.
-///
-/// F stops, leaving a token with L, and is fenced with X, Y and Z. Its machine is put back from an
-/// image, which undoes all that it noted. L, M and N take its token, and pay what the recovery lacks.
-pub fn is_fence_firm(
-    token_holder: Option<ReplicaId>,
-    is_fenced: impl Fn(&ReplicaId) -> bool,
-) -> bool {
-    token_holder.is_none_or(|leader| is_fenced(&leader))
 }

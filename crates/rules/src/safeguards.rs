@@ -16,8 +16,6 @@ pub enum Safeguard {
     SuccessorsAreHeeded,
     /// A loss is recorded from where another history parts from the one that is kept.
     LossBeginsAtTheParting,
-    /// The voters' log is taken before the longer one of a leader that was voted out.
-    VotersLogIsPreferred,
     /// A removed replica that turns the operator's key away holds up no recovery.
     RemovedReplicasHaveNoVeto,
     /// A replica helps no roll call whose log lacks a change of the voters that it once took.

@@ -74,7 +74,6 @@ pub enum Code {
     NotChecked,
     NotArchived,
     ArchiveNotSet,
-    SitesLowered,
     HandOutCertificate,
 
     // Following a recovery.

@@ -15,7 +15,7 @@ use kedge_protocol::Connection;
 use kedge_protocol::files::CHUNK;
 use kedge_protocol::steps::KeepFile;
 use kedge_protocol::{AnchorFile, AnchorPath};
-use kedge_recovery::{Publication, ancestry};
+use kedge_recovery::{Draft, Publication, ancestry};
 use kedge_restore::{Warning, keep_opening};
 use kedge_store::{FileSource, LEDGER, LocalDisk, SegmentName};
 use kedge_tasks::offload;
@@ -79,6 +79,27 @@ pub fn keep_note(
         &note_beside(certificate, identity),
         serde_json::to_string_pretty(note)?,
     )
+}
+
+fn draft_beside(certificate: &Path) -> PathBuf {
+    certificate.with_extension("minted.json")
+}
+
+/// One that cannot be read costs a rerun one more step.
+pub fn read_draft(certificate: &Path) -> Option<Draft> {
+    read_if_there(&draft_beside(certificate)).ok()?
+}
+
+/// Not synced, since the service is closed meanwhile.
+pub fn keep_draft(certificate: &Path, draft: &Draft) {
+    let json = serde_json::to_vec(draft).expect("it has a JSON form");
+    if let Err(why) = std::fs::write(draft_beside(certificate), json) {
+        tracing::debug!("what was minted is not kept: {why}");
+    }
+}
+
+pub fn forget_draft(certificate: &Path) {
+    let _if_there = std::fs::remove_file(draft_beside(certificate));
 }
 
 impl Published {

@@ -18,7 +18,7 @@ use kedge_restore::Warning;
 use kedge_trust::{Checkpoint, Code, Fingerprint, OwnKey, Seqno};
 use rustix::process::{Signal, getpid, kill_process};
 
-use super::certificate::{Published, keep_note, read_note};
+use super::certificate::{Published, forget_draft, keep_draft, keep_note, read_draft, read_note};
 use super::folder::{self, Folder};
 use super::{approve, init, node_lists};
 use crate::output::{Output, Refusal};
@@ -139,6 +139,10 @@ impl Arguments {
         if let Some(cluster) = &self.import {
             let folder = Folder::new(&self.config.with_file_name("."))?;
             recovery.import(init::admissions(&folder, &ClusterConfig::load(cluster)?)?);
+            if !self.flags.dry_run {
+                recovery.plan.check_import_is_approved()?;
+            }
+            recovery::check_import_has_room(&recovery.plan, recovery.network()).await?;
         }
         if self.drill {
             recovery.drill();
@@ -178,6 +182,7 @@ impl Recovery {
         let nodes = operator.nodes().cloned().collect();
         let archive =
             node_lists::find_archive(&Folder::new(&config.with_file_name("."))?, &operator);
+        let beside = certificate.clone();
         let mut plan = Plan {
             operator: Some(key.fingerprint()),
             own_key: Some(OwnKey::from_pem(&folder::read(&operator.key)?)?.into()),
@@ -187,6 +192,8 @@ impl Recovery {
             unreported: note.unreported,
             opening: note.opening,
             notices: note.notices,
+            draft: read_draft(&certificate),
+            keep_draft: Arc::new(move |draft| keep_draft(&beside, draft)),
             keep: Arc::new(move |identity, note| {
                 keep_note(&certificate, &identity, note)
                     .map_err(|error| Refusal::new(Code::IoError, format!("{error:#}")))
@@ -302,6 +309,7 @@ impl Recovery {
         let (mut outcome, handed_in) =
             (self.across_unattended_links(self.fresh_plan(), attempt)).await?;
         outcome.report.warnings.extend(handed_in);
+        forget_draft(self.published.path());
         if !self.plan.is_drill()
             && let Err(error) = node_lists::after_recovery(&self.config, &outcome)
         {

@@ -10,7 +10,7 @@ use kedge_local::changes_in;
 use kedge_protocol::Refusal;
 use kedge_protocol::{self as protocol, Dismiss, Request as _, ServiceCall, SignRoster};
 use kedge_rules::clearance::Clearance;
-use kedge_rules::succession;
+use kedge_rules::rosters;
 use kedge_store::{Entry, Payload};
 use kedge_tasks::gather;
 use kedge_trust::{Anchor, LineageRecords, Roster, RosterEntry, Signature, Signed};
@@ -157,7 +157,7 @@ impl Engine {
         let directory = self.core.directory.load();
         let rosters = directory.lineage().rosters_of(&self.core.identity);
         let listed = Vec::from_iter(directory.log_holders().map(RosterEntry::from));
-        let dropped = succession::departed(&rosters, &listed).into_iter();
+        let dropped = rosters::departed(&rosters, &listed).into_iter();
         let removed = directory.leavers().filter(|_| !self.core.chain.is_drill());
         let all = (removed.map(|it| it.member.clone())).chain(dropped.map(Member::from));
         let mut seen = BTreeSet::new();
@@ -180,7 +180,7 @@ impl Engine {
         let directory = self.core.directory.load();
         let listed = Vec::from_iter(directory.log_holders().map(RosterEntry::from));
         let rosters = directory.lineage().rosters();
-        let departed = succession::departed_earlier(rosters, &self.core.identity, &listed);
+        let departed = rosters::departed_earlier(rosters, &self.core.identity, &listed);
         departed.into_iter().map(Member::from).collect()
     }
 
@@ -230,7 +230,7 @@ impl Engine {
         let is_news = records.rosters().len() > directory.lineage().rosters().len();
         let listed = directory.log_holders().filter(|_| !is_news);
         let listed = Vec::from_iter(listed.map(RosterEntry::from));
-        let departed = succession::departed(&records.rosters_of(&identity), &listed);
+        let departed = rosters::departed(&records.rosters_of(&identity), &listed);
         departed.iter().any(|entry| entry.key == own)
     }
 
@@ -255,7 +255,7 @@ impl Engine {
             Some((first, last)) => ("keepers", first.keys(), last.keys()),
             None => ("replicas", rosters.first()?.keys(), rosters.last()?.keys()),
         };
-        let left = succession::is_recovery_due(&first, &last)?;
+        let left = rosters::is_recovery_due(&first, &last)?;
         Some(format!(
             "{left} of the {} {who} that the certificate names have left, and the keys of a \
              majority could lead banks away; run a recovery soon, which retires them",
@@ -266,7 +266,7 @@ impl Engine {
     pub fn sign_roster(&self, next: &Roster) -> Result<Signature, Refusal> {
         let directory = self.core.directory.load();
         let listed = Vec::from_iter(directory.replicas().map(RosterEntry::from));
-        let is_due = |current: Roster| succession::may_sign_roster(&current, next, &listed);
+        let is_due = |current: Roster| rosters::may_sign_roster(&current, next, &listed);
         (self.core.clearance() == Clearance::Cleared && self.roster().is_some_and(is_due))
             .then(|| self.core.host.setup.own_key.sign(next))
             .ok_or_else(|| Refusal::catching_up("this replica has not committed that change"))

@@ -43,7 +43,7 @@ pub struct DurableState {
     pub planned_stop: Option<u64>,
     /// A loss under this identity, which only a recovery gets past.
     pub loss: Option<(Fingerprint, Loss)>,
-    /// For an identity, the ballot of its last record that this replica had no doubt of.
+    /// Only earlier releases wrote or read this.
     pub checked: BTreeMap<Fingerprint, Ballot>,
     /// The last steps that lead to an identity, as they stood when it began.
     pub lineages: BTreeMap<Fingerprint, Lineage>,

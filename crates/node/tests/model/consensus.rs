@@ -102,30 +102,20 @@ impl Protocol {
         }
     }
 
-    pub fn serves(&self, replica: &Replica, identity: Identity) -> bool {
-        replica.anchor == identity
-            && !(replica.store().is_fenced() && self.keeps(FenceStopsService))
-    }
-
     /// The roll call's verdict on the answers of those `present`.
-    pub fn verdict(&self, world: &World, identity: Identity, present: u8) -> Verdict {
-        roll_call::decide(&self.answers(world, identity, present))
+    pub fn verdict(&self, world: &World, present: u8) -> Verdict {
+        roll_call::decide(&self.answers(world, present))
     }
 
-    pub fn answers(
-        &self,
-        world: &World,
-        identity: Identity,
-        present: u8,
-    ) -> BTreeMap<ReplicaId, Presence> {
+    pub fn answers(&self, world: &World, present: u8) -> BTreeMap<ReplicaId, Presence> {
         let answer = |at: At| {
             let replica = &world.replicas[at];
-            let store = Some(replica.store()).filter(|_| self.serves(replica, identity));
+            let store = replica.store();
             let presence = Presence {
-                log_summary: store.and_then(|store| world.log_summary(store, replica.is_cleared())),
-                term: store.map_or(Term(0), |store| store.vote.term),
+                log_summary: world.log_summary(store, replica.is_cleared()),
+                term: store.vote.term,
                 restoring: None,
-                fenced: replica.disk[identity].is_fenced(),
+                fenced: false,
             };
             (id(at), presence)
         };
@@ -138,9 +128,7 @@ impl Protocol {
 
     fn stand(&self, world: &mut World, candidate: At, terms: u64) -> Option<()> {
         let replica = &world.replicas[candidate];
-        require(
-            replica.is_cleared() && replica.may_stand() && self.serves(replica, replica.anchor),
-        )?;
+        require(replica.is_cleared() && replica.may_stand())?;
         let term = Term(replica.store().vote.term.0 + terms);
         let candidacy = candidacy(world, candidate, term);
         cast(world, candidate, candidacy);
@@ -151,18 +139,11 @@ impl Protocol {
     /// Any disk that counts may be the candidate, as in a new epoch. Raft's own rule for votes
     /// keeps a worse log from collecting promises.
     fn call_roll(&self, world: &mut World, candidate: At, present: u8) -> Option<()> {
-        let (identity, own) = (
-            world.replicas[candidate].anchor,
-            world.replicas[candidate].store(),
-        );
-        require(
-            self.keeps(RollIsCalled)
-                && own.counts
-                && self.serves(&world.replicas[candidate], identity),
-        )?;
+        let own = world.replicas[candidate].store();
+        require(self.keeps(RollIsCalled) && own.counts)?;
         let answering = world.everyone().filter(|at| present >> at & 1 == 1);
         let marks = Marks::of(answering.map(|at| (id(at), None, world.replicas[at].pledge)));
-        let term = match self.verdict(world, identity, present) {
+        let term = match self.verdict(world, present) {
             Verdict::Call { candidacy, .. } if self.keeps(VotesArePledged) => {
                 marks.raise(candidacy).term
             }
@@ -171,7 +152,7 @@ impl Protocol {
             Verdict::WaitFor(_) if !self.keeps(RollCallNeedsMargin) => Term(own.vote.term.0 + 2),
             _ => return None,
         };
-        let answers = self.answers(world, identity, present);
+        let answers = self.answers(world, present);
         let heeds_pledges = match reopening::judge(id(candidate), &answers, &marks, || false) {
             Reopening::Whole | Reopening::NeedsRecovery => true,
             Reopening::WaitForOthers => self.keeps(PledgesYieldOnlyToAll),
@@ -240,10 +221,7 @@ impl Protocol {
         };
         let (replica, name) = (&world.replicas[voter], world.replicas[candidate].name?);
         require(replica.heard[name].answered && replica.heard[name].promised)?;
-        require(
-            self.serves(replica, world.replicas[candidate].anchor)
-                && replica.store().vote == candidacy,
-        )?;
+        require(replica.store().vote == candidacy)?;
         require(self.has_enough_promises(world, candidate))?;
         let replica = &mut world.replicas[voter];
         replica.clearance = replica.clearance.permit(candidacy);
@@ -288,7 +266,6 @@ impl Protocol {
         candidacy: Candidacy,
     ) -> Option<()> {
         let (asking, asked) = (&world.replicas[candidate], &world.replicas[voter]);
-        require(self.serves(asked, asking.anchor))?;
         require(candidacy.term > asked.store().vote.term || candidacy == asked.store().vote)?;
         require(asking.store().log.last() >= asked.store().log.last())?;
         cast(world, voter, candidacy);
@@ -302,9 +279,7 @@ impl Protocol {
         };
         let (sender, replica) = (&world.replicas[leader], &world.replicas[follower]);
         let (log, name) = (sender.store().log, sender.name?);
-        require(
-            self.serves(replica, sender.anchor) && candidacy.term >= replica.store().vote.term,
-        )?;
+        require(candidacy.term >= replica.store().vote.term)?;
         require(
             replica.clearance.may_acknowledge(candidacy) || !self.keeps(SuspectsDoNotAcknowledge),
         )?;
@@ -339,7 +314,7 @@ impl Protocol {
     /// Whatever clearance the replica had short of `Cleared` lapses first.
     fn ask_to_vouch(&self, world: &mut World, leader: At, suspect: At) -> Option<()> {
         let replica = &world.replicas[suspect];
-        require(!replica.is_cleared() && self.serves(replica, world.replicas[leader].anchor))?;
+        require(!replica.is_cleared())?;
         let barrier = propose(world, leader)?;
         world.suspect(suspect);
         world.replicas[suspect].barrier = Some(barrier);
@@ -348,11 +323,7 @@ impl Protocol {
 
     fn hear_vouch(&self, world: &mut World, suspect: At) -> Option<()> {
         let replica = &mut world.replicas[suspect];
-        let is_committed = |barrier: &mut EntryId| {
-            world.identities[replica.anchor]
-                .acknowledged
-                .holds(*barrier)
-        };
+        let is_committed = |barrier: &mut EntryId| world.acknowledged.holds(*barrier);
         let barrier = replica
             .barrier
             .take_if(|barrier| is_committed(barrier) || !self.keeps(BarrierIsCommitted))?;
@@ -399,9 +370,8 @@ fn win(world: &mut World, candidate: At) -> Option<()> {
         .iter_mut()
         .for_each(|replica| replica.heard[name].voted = false);
     world.replicas[candidate].role = Role::Leading(candidacy);
-    let reign = &mut world.identities[world.replicas[candidate].anchor];
-    world.led_twice |= reign.terms_led >> candidacy.term.0 & 1 == 1;
-    reign.terms_led |= 1 << candidacy.term.0;
+    world.led_twice |= world.terms_led >> candidacy.term.0 & 1 == 1;
+    world.terms_led |= 1 << candidacy.term.0;
     propose(world, candidate).map(drop)
 }
 
@@ -427,12 +397,11 @@ fn change_members(world: &mut World, leader: At) -> Option<()> {
         .log
         .prefix(committed.index.0 as usize + 1);
     require(stage != Stage::New && committed.stage() == stage)?;
-    let identity = world.replicas[leader].anchor;
     let joiner = world
         .replicas
         .iter()
         .find(|replica| replica.seat == Seat::Joining)?;
-    require(stage == Stage::Joint || (joiner.anchor == identity && joiner.is_cleared()))?;
+    require(stage == Stage::Joint || joiner.is_cleared())?;
     propose(world, leader)?;
     world.replicas[leader].store_mut().log.change_members();
     Some(())
@@ -453,7 +422,7 @@ fn commit(world: &mut World, leader: At, candidacy: Candidacy) -> Option<EntryId
     let last = committed
         .last()
         .filter(|last| last.term == candidacy.term)?;
-    let acknowledged = &mut world.identities[world.replicas[leader].anchor].acknowledged;
+    let acknowledged = &mut world.acknowledged;
     if committed.extends(acknowledged) {
         *acknowledged = committed;
     } else if !acknowledged.extends(&committed) {
@@ -471,15 +440,6 @@ fn hold(world: &mut World, at: At, entry: EntryId) {
     let clearance = world.replicas[at].clearance;
     if clearance == Clearance::Cleared || clearance.hold(entry) != Clearance::Cleared {
         return;
-    }
-    for ancestor in world
-        .ancestors(world.replicas[at].anchor)
-        .collect::<Vec<_>>()
-    {
-        world.replicas[at].disk[ancestor] = Store {
-            retired: true,
-            ..Store::empty()
-        };
     }
     let replica = &mut world.replicas[at];
     (replica.clearance, replica.rolled_back) = (Clearance::Cleared, false);

@@ -15,28 +15,10 @@ fn searches() -> Vec<(&'static str, Scenario)> {
     let unled = |scenario| Scenario { starts_led: false, ..scenario };
     let skipping = |term_steps, scenario| Scenario { term_steps, ..scenario };
     vec![
-        ("rivals beside a service whose disks are lost",
-            safe(3, Budget { entries: 2, rollbacks: 1, emptyings: 1, recoveries: 2, ..none }, &[VOUCHED, ADOPTED])),
-        ("a recovery beside a roll call, among lost disks",
-            live(3, Budget { campaigns: 1, entries: 1, power_cuts: 1, rollbacks: 1, emptyings: 1, recoveries: 1, ..none }, &[ROLL_CALL, REOPENED])),
-        ("rivals, and a successor that opens",
-            live(3, Budget { campaigns: 1, entries: 1, rollbacks: 1, recoveries: 2, ..none }, &[REOPENED, ADOPTED, RECOVERED_TWICE])),
         ("three campaigns among lost disks",
             skipping(&[1, 3], safe(3, Budget { campaigns: 3, entries: 1, restarts: 1, rollbacks: 1, emptyings: 1, ..none }, &[VOUCHED, ROLL_CALL]))),
-        ("three rivals among lost disks",
-            unled(safe(3, Budget { restarts: 1, rollbacks: 1, emptyings: 1, recoveries: 3, ..none }, &[ADOPTED]))),
-        ("three rivals, and a successor that opens",
-            unled(safe(3, Budget { campaigns: 1, rollbacks: 1, recoveries: 3, ..none }, &[REOPENED, RECOVERED_TWICE]))),
-        ("a recovery beside an election, during a replacement",
-            live(4, Budget { campaigns: 1, changes: 2, emptyings: 1, recoveries: 1, ..none }, &[REPLACED, REOPENED])),
-        ("rivals during a replacement",
-            safe(4, Budget { changes: 2, rollbacks: 1, recoveries: 2, ..none }, &[REPLACED, ADOPTED])),
         ("two campaigns during a replacement",
             safe(4, Budget { campaigns: 2, entries: 1, changes: 2, rollbacks: 1, ..none }, &[REPLACED, VOUCHED])),
-        ("seven replicas with rivals and a rollback",
-            unled(safe(7, Budget { rollbacks: 1, recoveries: 2, ..none }, &[ADOPTED]))),
-        ("seven replicas recovered with lost disks",
-            safe(7, Budget { entries: 1, rollbacks: 1, emptyings: 1, recoveries: 1, ..none }, &[RECOVERED])),
         ("seven replicas with a forgotten vote",
             unled(skipping(&[3], safe(7, Budget { campaigns: 2, restarts: 3, rollbacks: 1, ..none }, &[ROLL_CALL])))),
         ("five replicas restart during a replacement",
@@ -45,10 +27,6 @@ fn searches() -> Vec<(&'static str, Scenario)> {
             safe(5, Budget { campaigns: 2, entries: 2, planned_stops: 1, relapses: 1, ..none }, &[REDEEMED, SECOND_LEADER])),
         ("a token beside a roll call",
             safe(5, Budget { campaigns: 2, restarts: 2, planned_stops: 1, relapses: 1, ..none }, &[REDEEMED, ROLL_CALL])),
-        ("a token beside a recovery",
-            safe(3, Budget { campaigns: 1, entries: 2, planned_stops: 1, relapses: 1, recoveries: 1, ..none }, &[REDEEMED, RECOVERED])),
-        ("five replicas with rivals and lost disks",
-            safe(5, Budget { entries: 1, rollbacks: 1, emptyings: 1, recoveries: 2, ..none }, &[ADOPTED])),
     ]
 }
 

@@ -17,11 +17,9 @@ pub enum Fault {
     Empty {
         replica: At,
     },
-    /// The disk goes back to when it held `entries` of `identity`'s log, and forgets every vote,
-    /// fence and identity that it can have learnt of since.
+    /// The disk goes back to when it held `entries` of the log, and forgets every vote since.
     RollBack {
         replica: At,
-        identity: Identity,
         entries: usize,
     },
 }
@@ -45,21 +43,17 @@ impl Protocol {
                 } else {
                     Store::of(Log::opening(Stage::Old))
                 };
-                world.replicas[replica].disk.fill(emptied);
+                world.replicas[replica].disk = emptied;
                 world.replicas[replica].rolled_back = false;
                 self.restart(world, replica);
             }
-            Fault::RollBack {
-                replica,
-                identity,
-                entries,
-            } => {
+            Fault::RollBack { replica, entries } => {
                 if world.keeps_pledges && self.keeps(PledgeOutlivesTheDisk) {
                     let Replica { pledge, disk, .. } = &mut world.replicas[replica];
-                    pledge.term = pledge.term.max(disk[0].vote.term);
-                    pledge.last = pledge.last.max(disk[0].log.last()?);
+                    pledge.term = pledge.term.max(disk.vote.term);
+                    pledge.last = pledge.last.max(disk.log.last()?);
                 }
-                roll_back(world, replica, identity, entries)?;
+                roll_back(world, replica, entries)?;
                 self.restart(world, replica);
             }
         }
@@ -77,32 +71,13 @@ impl Protocol {
             .heard
             .iter_mut()
             .for_each(|heard| heard.answered = false);
-        for report in replica
-            .reports
-            .iter_mut()
-            .flatten()
-            .filter(|report| !report.recorded)
-        {
-            report.has_restarted = true;
-        }
-        if !self.keeps(FenceSurvivesRestart) {
-            replica.disk.iter_mut().for_each(|store| store.fence = None);
-        }
     }
 }
 
-fn roll_back(world: &mut World, at: At, identity: Identity, entries: usize) -> Option<()> {
+fn roll_back(world: &mut World, at: At, entries: usize) -> Option<()> {
     let disk = &mut world.replicas[at].disk;
-    // A retired identity's log is still on the disk, but the model keeps only its opening.
-    let log = if disk[identity].retired {
-        Log::opening(Stage::Old)
-    } else {
-        disk[identity].log
-    };
-    require(entries <= log.len())?;
-    let log = log.prefix(entries);
-    disk[identity..].fill(Store::empty());
-    disk[identity] = Store::of(log);
+    require(entries <= disk.log.len())?;
+    *disk = Store::of(disk.log.prefix(entries));
     world.replicas[at].rolled_back = true;
     Some(())
 }

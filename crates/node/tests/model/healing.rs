@@ -1,16 +1,13 @@
 //! The way out of any state, once faults stop and messages arrive. A state without one is a dead
 //! end.
 //!
-//! The service must reopen by itself unless a recovery has begun, or disks were harmed and the roll
-//! call says that it waits for them; [`a_listener_is_in_the_way`] is the one exception. Otherwise
-//! the operator runs the recover command with the newest certificate, and attests something only if
-//! disks were harmed.
+//! The service must reopen by itself, unless disks were harmed and the roll call says that it waits for
+//! them, or [`a_listener_is_in_the_way`]. It then takes a recovery, which needs no replica's disk.
 
 use kedge_rules::roll_call::Verdict;
 
 use crate::consensus::ConsensusAction::*;
 use crate::model::Protocol;
-use crate::recovery::{RecoveryAction, Word};
 use crate::world::*;
 
 const ALL_PRESENT: u8 = u8::MAX;
@@ -18,74 +15,23 @@ const ALL_PRESENT: u8 = u8::MAX;
 impl Protocol {
     pub fn heals(&self, world: &World, disks_were_harmed: bool) -> bool {
         let world = &mut world.clone();
-        let newest = newest(world);
-        let is_fenced = world
-            .replicas
-            .iter()
-            .any(|replica| replica.disk[newest].is_fenced());
         if self.reopen(world).is_some() {
             return true;
         }
-        let waits = matches!(
-            self.verdict(world, newest, ALL_PRESENT),
-            Verdict::WaitFor(_)
-        );
-        (is_fenced || (disks_were_harmed && (waits || a_listener_is_in_the_way(world))))
-            && self
-                .run_command(world, disks_were_harmed)
-                .and_then(|()| self.reopen(world))
-                .is_some()
-    }
-
-    /// One run of the command, which goes on from any successor that it adopts.
-    fn run_command(&self, world: &mut World, may_attest: bool) -> Option<()> {
-        let (attempt, identities) = (world.attempts.len(), world.identities.len());
-        self.recover(
-            world,
-            RecoveryAction::Begin {
-                anchor: newest(world),
-            },
-        )?;
-        world.everyone().for_each(|replica| {
-            _ = self.recover(world, RecoveryAction::Fence { attempt, replica })
-        });
-        let words = [Word::Nothing, Word::DisksIntact, Word::AcceptLoss].into_iter();
-        words
-            .take(if may_attest { 3 } else { 1 })
-            .find_map(|word| {
-                self.recover(
-                    world,
-                    RecoveryAction::Choose {
-                        attempt,
-                        word,
-                        missed: 0,
-                    },
-                )
-            })?;
-        world.everyone().for_each(|replica| {
-            _ = self.recover(world, RecoveryAction::Record { attempt, replica })
-        });
-        self.recover(world, RecoveryAction::Publish { attempt })?;
-        let has_minted = world.identities.len() > identities;
-        if has_minted {
-            Some(())
-        } else {
-            self.run_command(world, may_attest)
-        }
+        let waits = matches!(self.verdict(world, ALL_PRESENT), Verdict::WaitFor(_));
+        disks_were_harmed && (waits || a_listener_is_in_the_way(world))
     }
 
     /// Lets every timeout pass, and then every message arrive. Succeeds if a new entry is
-    /// acknowledged and every replica that is not fenced ends up cleared.
+    /// acknowledged and every replica ends up cleared.
     pub fn reopen(&self, world: &mut World) -> Option<()> {
-        let identity = newest(world);
         for replica in world.everyone() {
-            self.recover(world, RecoveryAction::Anchor { replica, identity });
             world.depose(replica);
             if !world.replicas[replica].is_cleared() {
                 world.suspect(replica);
             }
         }
-        let leader = self.elect(world, identity)?;
+        let leader = self.elect(world)?;
         let others: Vec<_> = world.everyone().filter(|&at| at != leader).collect();
         let replicate = |world: &mut World| {
             for &follower in others.iter().chain(&others) {
@@ -101,21 +47,16 @@ impl Protocol {
             .iter()
             .for_each(|&suspect| _ = self.consent(world, HearVouch { suspect }));
         replicate(world);
-        require(world.identities[identity].acknowledged == world.replicas[leader].store().log)?;
-        require(
-            world
-                .replicas
-                .iter()
-                .all(|replica| replica.is_cleared() || !self.serves(replica, identity)),
-        )
+        require(world.acknowledged == world.replicas[leader].store().log)?;
+        require(world.replicas.iter().all(Replica::is_cleared))
     }
 
-    fn elect(&self, world: &mut World, identity: Identity) -> Option<At> {
-        let candidate = match self.verdict(world, identity, ALL_PRESENT) {
+    fn elect(&self, world: &mut World) -> Option<At> {
+        let candidate = match self.verdict(world, ALL_PRESENT) {
             Verdict::Call { candidacy, .. } => {
                 self.hold_roll_call(world, position(candidacy.replica))?
             }
-            _ => self.stand_best_cleared(world, identity)?,
+            _ => self.stand_best_cleared(world)?,
         };
         for voter in world.everyone().filter(|&voter| voter != candidate) {
             self.consent(world, Vote { candidate, voter });
@@ -142,10 +83,10 @@ impl Protocol {
         Some(candidate)
     }
 
-    fn stand_best_cleared(&self, world: &mut World, identity: Identity) -> Option<At> {
+    fn stand_best_cleared(&self, world: &mut World) -> Option<At> {
         let may_stand = |at: &At| {
             let replica = &world.replicas[*at];
-            replica.is_cleared() && replica.may_stand() && self.serves(replica, identity)
+            replica.is_cleared() && replica.may_stand()
         };
         let candidate = world
             .everyone()
@@ -156,15 +97,6 @@ impl Protocol {
         self.consent(world, Stand { candidate, terms })?;
         Some(candidate)
     }
-}
-
-/// The certificate in the operator's file.
-fn newest(world: &World) -> Identity {
-    world
-        .identities
-        .iter()
-        .rposition(|reign| reign.published)
-        .expect("the first is published")
 }
 
 /// A known limit. A change of membership is half done, the next leader knows nothing of it, and

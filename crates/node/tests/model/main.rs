@@ -1,4 +1,4 @@
-//! A model of restarts and disaster recovery that drives the product's own [`kedge_rules`].
+//! A model of restarts that drives the product's own [`kedge_rules`].
 //!
 //! Each test searches all that can happen within a budget of faults, and finds the promises kept.
 //! It then leaves safeguards out one at a time, and must find a promise broken in the same search.
@@ -15,11 +15,8 @@ mod log;
 mod model;
 mod outsiders;
 mod planned_stop;
-mod recovery;
 mod rotation;
 mod safeguard;
-mod succession;
-mod tokens;
 mod voters;
 mod waves;
 mod world;
@@ -175,93 +172,6 @@ fn a_rolled_back_minority_that_catches_up_loses_nothing() {
 }
 
 #[test]
-fn a_recovery_beside_a_running_service_keeps_what_it_acknowledged() {
-    let budget = Budget {
-        campaigns: 1,
-        entries: 2,
-        power_cuts: 1,
-        recoveries: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            goals: &[SECOND_LEADER, REOPENED],
-            ..quiet()
-        },
-        &[
-            (FenceStopsService, NOTHING_LOST),
-            (FenceSurvivesRestart, NOTHING_LOST),
-            (HighestEntryIdIsChosen, NOTHING_LOST),
-            (InstallNeedsMargin, NO_DEAD_END),
-        ],
-    );
-}
-
-#[test]
-fn a_recovery_survives_disks_that_are_lost_before_or_during_it() {
-    let budget = Budget {
-        entries: 3,
-        rollbacks: 1,
-        emptyings: 1,
-        recoveries: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            goals: &[VOUCHED, RECOVERED],
-            ..quiet()
-        },
-        &[(RecoveryNeedsMargin, NOTHING_LOST)],
-    );
-}
-
-#[test]
-fn no_recovery_adopts_a_successor_that_rests_on_a_forgotten_fence() {
-    let budget = Budget {
-        entries: 2,
-        emptyings: 1,
-        recoveries: 2,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            seeks_dead_ends: false,
-            goals: &[ADOPTED],
-            ..quiet()
-        },
-        &[(FencesAreConfirmed, NOTHING_LOST)],
-    );
-}
-
-#[test]
-fn rival_recoveries_agree_on_one_successor() {
-    let budget = Budget {
-        restarts: 1,
-        rollbacks: 1,
-        recoveries: 2,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            starts_led: false,
-            goals: &[ADOPTED, RECOVERED_TWICE],
-            ..quiet()
-        },
-        &[
-            (LowerBallotsAreRefused, ONE_SERVICE),
-            (RecordsAreAdopted, ONE_SERVICE),
-            (RecordPrecedesPublishing, ONE_SERVICE),
-            (RecordNeedsMargin, ONE_SERVICE),
-            (RecordNeedsSameStart, ONE_SERVICE),
-        ],
-    );
-}
-
-#[test]
 fn restarts_in_the_middle_of_a_replacement_lose_nothing_and_the_service_comes_back() {
     let budget = Budget {
         campaigns: 1,
@@ -279,26 +189,6 @@ fn restarts_in_the_middle_of_a_replacement_lose_nothing_and_the_service_comes_ba
             ..quiet()
         },
         &[(LogIsHeldBeforeVoting, NOTHING_LOST)],
-    );
-}
-
-#[test]
-fn a_recovery_in_the_middle_of_a_replacement_loses_nothing() {
-    let budget = Budget {
-        entries: 1,
-        changes: 2,
-        rollbacks: 1,
-        recoveries: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 4,
-            goals: &[REPLACED, RECOVERED],
-            ..quiet()
-        },
-        &[(BothMembershipsAreCounted, NOTHING_LOST)],
     );
 }
 
@@ -341,25 +231,6 @@ fn a_planned_stops_token_is_void_once_the_replica_has_returned_without_it() {
     check(with(1), &[(VouchingVoidsTheToken, ONE_SERVICE)]);
     // With every safeguard, this is one of the deeper searches.
     check_needed(&with(2), &[(TokenNeedsConfirming, NOTHING_LOST)]);
-}
-
-#[test]
-fn a_planned_stops_token_does_not_outlive_a_fence() {
-    let budget = Budget {
-        entries: 1,
-        planned_stops: 1,
-        relapses: 1,
-        recoveries: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            goals: &[REDEEMED, RECOVERED],
-            ..quiet()
-        },
-        &[(FencingVoidsTheToken, NOTHING_LOST)],
-    );
 }
 
 #[test]

@@ -3,13 +3,12 @@
 use kedge_rules::clearance::Clearance;
 use stateright::{Model, Property};
 
+use crate::consensus;
 use crate::consensus::ConsensusAction::*;
 use crate::faults::Fault;
 use crate::goals::Goal;
-use crate::recovery::Word;
 use crate::safeguard::Safeguard;
 use crate::world::*;
-use crate::{consensus, recovery};
 
 pub const NOTHING_LOST: &str = "no acknowledgement is lost";
 pub const ONE_SERVICE: &str = "no two services are open";
@@ -62,7 +61,6 @@ pub struct Scenario {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Consensus(consensus::ConsensusAction),
-    Recovery(recovery::RecoveryAction),
     Fault(Fault),
 }
 
@@ -73,7 +71,6 @@ impl Action {
             Self::Consensus(Stand { .. } | CallRoll { .. }) => &mut budget.campaigns,
             Self::Consensus(Propose { .. } | AskToVouch { .. }) => &mut budget.entries,
             Self::Consensus(ChangeMembers { .. }) => &mut budget.changes,
-            Self::Recovery(recovery::RecoveryAction::Begin { .. }) => &mut budget.recoveries,
             Self::Fault(Fault::Restart { .. }) => &mut budget.restarts,
             Self::Consensus(Stop { .. }) => &mut budget.planned_stops,
             Self::Fault(Fault::Relapse { .. }) => &mut budget.relapses,
@@ -85,7 +82,7 @@ impl Action {
     }
 
     /// The promises allow any minority of disks to be rolled back if they catch up before the next
-    /// roll call or recovery, and otherwise one.
+    /// roll call, and otherwise one.
     fn is_within_the_promises(self, world: &World, disks: Disks) -> bool {
         let rolled_back = |but: Option<At>| {
             world
@@ -98,14 +95,13 @@ impl Action {
         match self {
             _ if matches!(disks, Disks::BeyondThePromises | Disks::WithPledges) => true,
             Self::Consensus(CallRoll { .. }) if disks == Disks::Images && is_minority => true,
-            Self::Consensus(CallRoll { .. })
-            | Self::Recovery(recovery::RecoveryAction::Begin { .. }) => rolled_back(None) <= 1,
+            Self::Consensus(CallRoll { .. }) => rolled_back(None) <= 1,
             Self::Fault(Fault::RollBack { replica, .. } | Fault::Relapse { replica }) => {
                 let is_calling = world
                     .replicas
                     .iter()
                     .any(|replica| matches!(replica.role, Role::Calling(_)));
-                let most = if is_calling || !world.attempts.is_empty() {
+                let most = if is_calling {
                     1
                 } else {
                     (world.replicas.len() - 1) / 2
@@ -210,69 +206,14 @@ impl Scenario {
         }
     }
 
-    /// A new anchor matters only if a leader can still be elected under it. So do the disks that an
-    /// installation misses, unless dead ends are sought.
-    fn recovery_steps(&self, world: &World, offer: &mut impl FnMut(recovery::RecoveryAction)) {
-        use recovery::RecoveryAction::*;
-        let (everyone, may_elect) = (u8::MAX >> (8 - self.replicas), world.budget.campaigns > 0);
-        for identity in
-            (0..world.identities.len()).filter(|&identity| world.identities[identity].published)
-        {
-            offer(Begin { anchor: identity });
-            let behind = world
-                .everyone()
-                .filter(|&at| may_elect && world.replicas[at].anchor < identity);
-            behind.for_each(|replica| offer(Anchor { replica, identity }));
-        }
-        let installs = || {
-            majorities(world).filter(|&set| set == everyone || may_elect || self.seeks_dead_ends)
-        };
-        for (attempt, Attempt { phase, .. }) in world.attempts.iter().enumerate() {
-            match phase {
-                Phase::Fencing => {
-                    world
-                        .everyone()
-                        .for_each(|replica| offer(Fence { attempt, replica }));
-                    for installed in installs() {
-                        offer(Choose {
-                            attempt,
-                            word: Word::Nothing,
-                            missed: everyone ^ installed,
-                        });
-                        offer(Choose {
-                            attempt,
-                            word: Word::DisksIntact,
-                            missed: everyone ^ installed,
-                        });
-                    }
-                }
-                Phase::Recording { .. } => {
-                    world
-                        .everyone()
-                        .for_each(|replica| offer(Record { attempt, replica }));
-                    offer(Publish { attempt });
-                }
-                Phase::Over => {}
-            }
-        }
-    }
-
     fn faults(world: &World, offer: &mut impl FnMut(Fault)) {
         offer(Fault::PowerCut);
         for replica in world.everyone() {
             offer(Fault::Restart { replica });
             offer(Fault::Relapse { replica });
             offer(Fault::Empty { replica });
-            for (identity, store) in world.replicas[replica].disk.iter().enumerate() {
-                let most = store.log.len().max(store.retired.into());
-                (1..=most).for_each(|entries| {
-                    offer(Fault::RollBack {
-                        replica,
-                        identity,
-                        entries,
-                    })
-                });
-            }
+            (1..=world.replicas[replica].disk.log.len())
+                .for_each(|entries| offer(Fault::RollBack { replica, entries }));
         }
     }
 
@@ -319,7 +260,6 @@ impl Model for Scenario {
             }
         };
         self.consensus_steps(world, &mut |step| admit(Action::Consensus(step)));
-        self.recovery_steps(world, &mut |step| admit(Action::Recovery(step)));
         Self::faults(world, &mut |fault| admit(Action::Fault(fault)));
     }
 
@@ -327,7 +267,6 @@ impl Model for Scenario {
         let mut next = world.clone();
         match action {
             Action::Consensus(step) => self.protocol.consent(&mut next, step),
-            Action::Recovery(step) => self.protocol.recover(&mut next, step),
             Action::Fault(fault) => self.protocol.suffer(&mut next, fault),
         }?;
         if let Some(left) = action.cost(&mut next.budget) {
@@ -338,10 +277,8 @@ impl Model for Scenario {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
-            Property::always(NOTHING_LOST, |_, world: &World| {
-                !world.loses_an_acknowledgement()
-            }),
-            Property::always(ONE_SERVICE, |_, world: &World| !world.has_two_services()),
+            Property::always(NOTHING_LOST, |_, world: &World| !world.overwritten),
+            Property::always(ONE_SERVICE, |_, world: &World| !world.led_twice),
             Property::always(NO_FALSE_ALARM, |_, world: &World| !world.loss_reported),
         ];
         if self.disks == Disks::BeyondThePromises {

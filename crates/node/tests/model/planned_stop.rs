@@ -34,7 +34,6 @@ impl Protocol {
         let (replica, name) = (&world.replicas[at], world.replicas[leader].name?);
         let may_leave = planned_stop::may_leave(replica.clearance, replica.store().vote);
         require(may_leave || !self.keeps(SuspectsLeaveNoToken))?;
-        require(self.serves(replica, world.replicas[leader].anchor))?;
         let store = replica.store().clone();
         let deposit = Some((name, Deposit::new(token(&store), candidacy)?));
         world.replicas[at].stop = Some(Stop {
@@ -50,19 +49,19 @@ impl Protocol {
         let Role::Leading(candidacy) = world.replicas[leader].role else {
             return None;
         };
-        let (replica, identity) = (&world.replicas[at], world.replicas[leader].anchor);
+        let replica = &world.replicas[at];
         let stop = replica.stop.as_ref()?;
         let (name, deposit) = stop
             .deposit
             .filter(|(name, _)| Some(*name) == world.replicas[leader].name)?;
-        require(!replica.is_cleared() && replica.store().counts && self.serves(replica, identity))?;
+        require(!replica.is_cleared() && replica.store().counts)?;
         let redeemed = deposit.redeem(token(replica.store()), stop.run, candidacy)?;
         // Candidacies bear names, and quorums positions.
         let at_position = Candidacy {
             replica: id(leader),
             ..candidacy
         };
-        let answers = self.answers(world, identity, u8::MAX);
+        let answers = self.answers(world, u8::MAX);
         require(
             planned_stop::is_confirmed(&world.quorum_at(leader), at_position, id(at), &answers)
                 || !self.keeps(TokenNeedsConfirming),

@@ -31,25 +31,8 @@ pub enum Safeguard {
     TokenIsGoodOnce,
     /// A leader that vouches in the usual way drops the token.
     VouchingVoidsTheToken,
-    /// A fence voids the token, in a place that is not rolled back with the disk.
-    FencingVoidsTheToken,
     /// Cleared replicas confirm that the leader who holds a token still leads.
     TokenNeedsConfirming,
     /// A disk that counts keeps what it knows to be committed.
     CommittedEntriesAreKept,
-    RecoveryNeedsMargin,
-    /// In the middle of a change, a recovery counts the disks of both memberships.
-    BothMembershipsAreCounted,
-    HighestEntryIdIsChosen,
-    FenceStopsService,
-    FenceSurvivesRestart,
-    /// Before anything is recorded, the fenced replicas confirm that they have not restarted.
-    FencesAreConfirmed,
-    LowerBallotsAreRefused,
-    RecordsAreAdopted,
-    InstallNeedsMargin,
-    RecordPrecedesPublishing,
-    /// A record needs as many disks as the count that justified the recovery.
-    RecordNeedsMargin,
-    RecordNeedsSameStart,
 }

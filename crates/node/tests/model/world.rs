@@ -1,6 +1,6 @@
-//! The state of the model: replicas, recovery attempts, and what an observer knows.
+//! The state of the model: replicas, and what an observer knows.
 //!
-//! Nothing in a [`World`] refers to a replica by its position. Whatever a candidate or a recovery
+//! Nothing in a [`World`] refers to a replica by its position. Whatever a candidate
 //! remembers about a replica is kept *with that replica*, so hashing the replicas in any order
 //! gives the same value, and the checker visits only one of each set of symmetric states.
 
@@ -9,7 +9,6 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::disks::LogSummary;
-use kedge_rules::fence::{Ballot, Fence};
 use kedge_rules::marks::Pledge;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{EntryId, ReplicaId};
@@ -20,8 +19,6 @@ use crate::planned_stop::Stop;
 
 /// A replica's position in [`World::replicas`].
 pub type At = usize;
-/// An identity's position in [`World::identities`]. The first is 0.
-pub type Identity = usize;
 
 pub const MOST_REPLICAS: usize = 7;
 
@@ -33,7 +30,7 @@ pub fn unvoted(term: Term) -> Candidacy {
     }
 }
 
-/// What one disk holds for one identity.
+/// What one disk holds.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Store {
     pub log: Log,
@@ -41,9 +38,6 @@ pub struct Store {
     /// How many entries it knows to be committed, in a world that tracks that.
     pub committed: usize,
     pub vote: Candidacy,
-    pub fence: Option<Fence<Identity>>,
-    /// A descendant was seen to open, and the fence was dropped.
-    pub retired: bool,
 }
 
 impl Store {
@@ -53,8 +47,6 @@ impl Store {
             counts: false,
             committed: 0,
             vote: unvoted(Term(0)),
-            fence: None,
-            retired: false,
         }
     }
 
@@ -66,10 +58,6 @@ impl Store {
             counts: true,
             ..Self::empty()
         }
-    }
-
-    pub fn is_fenced(&self) -> bool {
-        self.fence.is_some() || self.retired
     }
 }
 
@@ -95,31 +83,17 @@ pub struct Heard {
     pub pledged: Option<EntryId>,
 }
 
-/// What a recovery has heard from one replica.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct DiskReport {
-    pub store: Store,
-    pub cleared: bool,
-    /// Known to the operator who attests, and not to the recovery.
-    pub rolled_back: bool,
-    pub has_restarted: bool,
-    pub recorded: bool,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
     pub seat: Seat,
-    /// By identity.
-    pub disk: Vec<Store>,
-    /// The anchor file, which lies outside the data directory.
-    pub anchor: Identity,
+    pub disk: Store,
     pub clearance: Clearance,
     pub role: Role,
     /// The entry that a leader is committing at this replica's request.
     pub barrier: Option<EntryId>,
     /// Its disk was rolled back and has not caught up. The replica itself cannot know this.
     pub rolled_back: bool,
-    /// What the first identity's disk has forgotten, in a world that notes it, until a leader has
+    /// What the disk has forgotten, in a world that notes it, until a leader has
     /// brought it level. Until a rollback the pledge says no more than the disk.
     pub pledge: Pledge,
     pub stop: Option<Stop>,
@@ -127,17 +101,15 @@ pub struct Replica {
     pub name: Option<usize>,
     /// By the name of the candidate or leader.
     pub heard: [Heard; MOST_REPLICAS],
-    /// By attempt.
-    pub reports: Vec<Option<DiskReport>>,
 }
 
 impl Replica {
     pub fn store(&self) -> &Store {
-        &self.disk[self.anchor]
+        &self.disk
     }
 
     pub fn store_mut(&mut self) -> &mut Store {
-        &mut self.disk[self.anchor]
+        &mut self.disk
     }
 
     pub fn may_stand(&self) -> bool {
@@ -147,36 +119,6 @@ impl Replica {
     pub fn is_cleared(&self) -> bool {
         self.clearance == Clearance::Cleared
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Phase {
-    Fencing,
-    Recording {
-        successor: Identity,
-        loss_accepted: bool,
-    },
-    Over,
-}
-
-/// One run of the recover command. It may stop for ever at any point.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Attempt {
-    pub anchor: Identity,
-    pub ballot: Ballot,
-    pub phase: Phase,
-}
-
-/// What an observer knows of one identity.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Reign {
-    /// Its parent, with the log that it endorsed.
-    pub endorses: Option<(Identity, Log)>,
-    /// Once its certificate is published, replicas may open under it.
-    pub published: bool,
-    pub acknowledged: Log,
-    /// A bit for each term that has had a leader.
-    pub terms_led: u64,
 }
 
 /// How many more of each thing may happen.
@@ -195,14 +137,14 @@ pub struct Budget {
     pub power_cuts: u8,
     pub rollbacks: u8,
     pub emptyings: u8,
-    pub recoveries: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct World {
     pub replicas: Vec<Replica>,
-    pub attempts: Vec<Attempt>,
-    pub identities: Vec<Reign>,
+    pub acknowledged: Log,
+    /// A bit for each term that has had a leader.
+    pub terms_led: u64,
     pub budget: Budget,
     /// A leader has committed something else in the place of an acknowledged entry.
     pub overwritten: bool,
@@ -227,8 +169,8 @@ impl Hash for World {
             .fold(0, u64::wrapping_add)
             .hash(state);
         (
-            &self.attempts,
-            &self.identities,
+            self.acknowledged,
+            self.terms_led,
             self.budget,
             self.overwritten,
             self.led_twice,
@@ -252,8 +194,7 @@ impl World {
     pub fn new(replicas: usize, budget: Budget) -> Self {
         let replica = Replica {
             seat: Seat::Staying,
-            disk: vec![Store::of(Log::opening(Stage::Old))],
-            anchor: 0,
+            disk: Store::of(Log::opening(Stage::Old)),
             clearance: Clearance::Cleared,
             role: Role::Follower,
             barrier: None,
@@ -262,7 +203,6 @@ impl World {
             stop: None,
             name: None,
             heard: Default::default(),
-            reports: Vec::new(),
         };
         let mut replicas = vec![replica; replicas];
         if budget.changes > 0 {
@@ -271,11 +211,8 @@ impl World {
         }
         Self {
             replicas,
-            attempts: Vec::new(),
-            identities: vec![Reign {
-                published: true,
-                ..Reign::default()
-            }],
+            acknowledged: Log::default(),
+            terms_led: 0,
             budget,
             overwritten: false,
             led_twice: false,
@@ -322,12 +259,6 @@ impl World {
         })
     }
 
-    /// `identity`'s parent, grandparent and so on.
-    pub fn ancestors(&self, identity: Identity) -> impl Iterator<Item = Identity> {
-        let parent = |&child: &Identity| self.identities[child].endorses.map(|(parent, _)| parent);
-        std::iter::successors(parent(&identity), parent)
-    }
-
     /// Ends a replica's candidacy or leadership, and with it all that it had heard.
     pub fn depose(&mut self, at: At) {
         if std::mem::replace(&mut self.replicas[at].role, Role::Follower) != Role::Follower {
@@ -354,29 +285,6 @@ impl World {
     pub fn suspect(&mut self, at: At) {
         self.replicas[at].clearance = Clearance::Suspect;
         self.replicas[at].barrier = None;
-    }
-
-    pub fn loses_an_acknowledgement(&self) -> bool {
-        let omits =
-            |(parent, log): (Identity, Log)| !log.extends(&self.identities[parent].acknowledged);
-        self.overwritten || self.successions().any(omits)
-    }
-
-    pub fn has_two_services(&self) -> bool {
-        let children = |parent| {
-            self.successions()
-                .filter(|succession| succession.0 == parent)
-                .count()
-        };
-        self.led_twice || (0..self.identities.len()).any(|parent| children(parent) > 1)
-    }
-
-    /// What each published identity endorses.
-    fn successions(&self) -> impl Iterator<Item = (Identity, Log)> {
-        self.identities
-            .iter()
-            .filter(|reign| reign.published)
-            .filter_map(|reign| reign.endorses)
     }
 }
 

@@ -57,6 +57,32 @@ impl Machine {
         (self.sources.archived.values()).filter(|_| self.heeds_archives())
     }
 
+    /// Through keepers: has one machine read each archive, and waits until that has answered or failed.
+    pub(super) fn hear_archives(&mut self) -> Step<()> {
+        let readers = self.archive_readers(true);
+        for id in readers
+            .into_iter()
+            .filter(|_| !self.plan.without_archive)
+            .collect::<Vec<_>>()
+        {
+            self.sources.archive_readers.insert(id);
+            self.ask_to_search(id);
+        }
+        require((self.sources.archive_readers).is_disjoint(&self.rounds.searches.pending))
+    }
+
+    /// How far each archive that was heard shows the ledger to be acknowledged.
+    pub(super) fn archived_ends(&self) -> impl Iterator<Item = Checkpoint> {
+        self.archive_searches().filter_map(|searched| {
+            let found = searched.found.as_ref().ok()?;
+            let confirmed = *searched.archived.as_ref()?.as_ref().ok()?;
+            Some(match confirmed < found.signed.end.seqno {
+                true => found.signed.committed,
+                false => found.signed.end,
+            })
+        })
+    }
+
     /// Hears the archive if a replica has stopped for word of a successor that no keeper has signed.
     ///
     /// The replicas and keepers that a last resort took for lost return, and stop on its notice. With an
@@ -66,11 +92,7 @@ impl Machine {
         if !self.heeds_archives() || !fences.any(|it| *it == Default::default()) {
             return Ok(());
         }
-        for id in self.archive_readers(true) {
-            self.sources.archive_readers.insert(id);
-            self.ask_to_search(id);
-        }
-        require((self.sources.archive_readers).is_disjoint(&self.rounds.searches.pending))?;
+        self.hear_archives()?;
         let open = (self.archive_searches()).filter(|it| it.disowned != Some(Disowned::Successor));
         let mut failures = open.filter_map(|it| it.found.as_ref().err());
         let Some(why) = failures.find(|why| Obstacle::Replaced.is(why)) else {

@@ -115,12 +115,7 @@ impl Machine {
             notices: plan.notices.clone(),
             link: link_of(&concluding.successor).cloned(),
             unreported: Some(unreported),
-            opening: concluding.minted.clone().map(|minting| Opening {
-                parent: self.plan.anchor.pem().into(),
-                replicas: concluding.successor.replicas.clone(),
-                signed: concluding.signed.clone(),
-                minting,
-            }),
+            opening: self.opening_of(&concluding),
         };
         self.emit(Action::Publish {
             note: note.into(),
@@ -128,6 +123,22 @@ impl Machine {
             successor: concluding.anchor.clone(),
         });
         Ok(Phase::Publish(concluding))
+    }
+
+    /// How the successor can be opened, if this run minted it, or one from this folder under the same plan.
+    fn opening_of(&self, concluding: &Concluding) -> Option<Opening> {
+        let plan = self.plan.approval.as_ref().map(|it| it.plan.hash());
+        let drafted = (self.plan.draft.as_ref()).filter(|it| {
+            it.plan == plan
+                && it.minting.lineage.certificate == concluding.successor.certificate
+                && concluding.anchor.keepers().is_some()
+        });
+        Some(Opening {
+            minting: (concluding.minted.as_ref().or(drafted.map(|it| &it.minting)))?.clone(),
+            parent: self.plan.anchor.pem().into(),
+            replicas: concluding.successor.replicas.clone(),
+            signed: concluding.signed.clone(),
+        })
     }
 
     pub(super) fn publish(&mut self, concluding: Arc<Concluding>) -> Step {
@@ -141,10 +152,11 @@ impl Machine {
             return Ok(Phase::HandOn);
         }
         if concluding.minted.is_none() {
+            let opening = self.opening_of(&concluding);
             // The plan's floor lies in the parent, whose end is now fixed.
             let plan = Arc::make_mut(&mut self.plan);
             plan.move_to(concluding.anchor.clone());
-            plan.floor = None;
+            (plan.floor, plan.opening) = (None, opening);
             plan.succession = concluding.signed.clone();
             (self.gap, self.has_keepers) = (None, false);
             return Ok(self.begin_again());

@@ -271,6 +271,7 @@ impl Machine {
             Err(why) => {
                 self.await_all_keepers(is_fenced)?;
                 self.check_rivals_are_upgraded(is_fenced)?;
+                self.hear_archive_on_branches(is_fenced)?;
                 let branch = self.choose_branch(is_fenced, is_attested);
                 branch.ok_or_else(|| self.too_few_keepers(why, is_fenced))?
             }

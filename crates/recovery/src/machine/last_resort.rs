@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kedge_books::{Member, Principal};
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::{AskLacking, AskVacancy};
+use kedge_protocol::steps::AskVacancy;
 use kedge_restore::Warning;
 use kedge_rules::approvals;
 use kedge_store::ReplicaId;
@@ -78,35 +78,22 @@ impl Machine {
     }
 
     /// Refuses to seat a machine of 0.5.0, which would turn the new keepers down behind the fence, or
-    /// drop `recover_after`. Only its hanging up at a later step gives it away.
-    pub(super) fn check_seats_are_upgraded(&mut self, members: &[Member]) -> Step<()> {
-        if !self.is_last_resort() {
-            return Ok(());
-        }
-        let (looks, asked) = (&self.rounds.looks, &self.rounds.releases);
-        let is_fresh = |id: &ReplicaId| looks.answers.contains_key(id) && !asked.was_asked(id);
-        let fresh = Ids::from_iter(members.iter().map(id_of).filter(is_fresh));
-        self.ask(Topic::Release, fresh, AskLacking);
-        let round = &self.rounds.releases;
-        self.hear_out(round)?;
-        let has_hung_up = |one: &&Member| {
-            (round.refusals.get(&id_of(one))).is_some_and(|why| Obstacle::Silent.is(why))
-        };
-        let old = Vec::from_iter(members.iter().filter(has_hung_up));
-        if old.is_empty() {
+    /// drop `recover_after`.
+    pub(super) fn check_seats_are_upgraded(&self, members: &[Member]) -> Result<(), Refusal> {
+        let old = Vec::from_iter(
+            members
+                .iter()
+                .filter(|it| self.outdated.contains(&id_of(it))),
+        );
+        if old.is_empty() || !self.is_last_resort() {
             return Ok(());
         }
         let message = format!(
-            "the last resort seats only machines that run this release, and these do not answer as it \
-             does: {}. Start them with this program, and run the command again",
+            "the last resort seats only machines that run this release, and these run 0.5.0: \
+             {}. Start them with this program, and run the command again",
             names(old)
         );
-        // One may have died since the look, and then loses its seat in a new attempt.
-        let why = Refusal::new(Code::TooFewReplicas, message);
-        Err(match self.setbacks {
-            0 => Stop::Again(why),
-            _ => why.into(),
-        })
+        Err(Refusal::new(Code::TooFewReplicas, message))
     }
 
     fn named_keepers(&self) -> Option<&Vec<Member>> {

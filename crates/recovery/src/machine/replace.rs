@@ -18,7 +18,7 @@ use super::{Action, Machine, Phase, Step, Stop, Topic, require};
 use crate::publication::Minting;
 use crate::round::Obstacle;
 use crate::seats::are_enough;
-use crate::{Ids, Milestone, Timer, id_of};
+use crate::{Draft, Ids, Milestone, Timer, id_of};
 
 /// The old identity's disks once they can take nothing more, and what was chosen from them.
 #[derive(Clone)]
@@ -324,6 +324,10 @@ impl Machine {
         require(!restores.pending.iter().any(lacks_log))?;
         let minted = self.rounds.mints.answers[&minter].clone();
         let attested = Vec::from_iter(installs.answers.values().flatten().cloned());
+        if let Some(minting) = self.minting().filter(|_| !self.plan.is_copy()) {
+            let plan = self.plan.approval.as_ref().map(|it| it.plan.hash());
+            self.emit(Action::KeepDraft(Box::new(Draft { plan, minting })));
+        }
         if let Some(kept) = fenced.choice.kept().cloned() {
             let mut installation = minted.installation;
             installation.signatures.extend(attested);

@@ -344,7 +344,7 @@ impl Machine {
             operators_needed: if self.plan.is_drill() {
                 1
             } else {
-                threshold.needed
+                threshold.needed.max(self.plan.importers_needed())
             },
             version,
             settings: self.settings(),

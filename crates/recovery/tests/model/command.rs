@@ -179,6 +179,9 @@ impl Command {
                 self.trace.1 = digest((self.trace.1, setbacks));
                 self.calls.0.clear();
                 timers.clear();
+                if let Some(at) = world.outdated {
+                    self.handle(Event::Outdated(ReplicaId::of(&member(at).key)), ());
+                }
                 for at in
                     (0..world.nodes.len()).chain(KEEPER..KEEPER + world.keeper_members().len())
                 {
@@ -197,7 +200,7 @@ impl Command {
             }
             // These repeat until live nodes answer, which they always do here.
             Action::Start(Timer::HandOver | Timer::Founders | Timer::Survivors | Timer::News) => {}
-            Action::Passed(_) => {}
+            Action::Passed(_) | Action::KeepDraft(_) => {}
             Action::Start(Timer::SlowKeepers(_)) if world.has_prompt_keepers => {}
             Action::Start(timer) => timers.push(timer),
             Action::CheckCertificate => self.handle(Event::Saved(Ok(())), ()),

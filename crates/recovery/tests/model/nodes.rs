@@ -90,14 +90,7 @@ impl Nodes<'_> {
             RecoveryStep::Prefetch(_) => Prefetch::reply(Ok(())),
             RecoveryStep::Rehearse(_) => Rehearse::reply(Ok(Rehearsed {
                 settings: Settings::default(),
-                outlook: Some(Ok(Outlook {
-                    inherited: Seqno(
-                        identity
-                            .checked_sub(1)
-                            .map_or(0, |at| self.world.successors[at].endorsed.len() as u64),
-                    ),
-                    ..Outlook::default()
-                })),
+                outlook: Some(Ok(self.outlook(identity))),
                 hole: None,
                 replicas: self
                     .world
@@ -143,6 +136,14 @@ impl Nodes<'_> {
             RecoveryStep::Open(_) => Open::reply(Ok(())),
             RecoveryStep::AwaitOpen(_) => AwaitOpen::reply(self.open(at, identity)),
             _ => Err(refusal(Code::NotFound)),
+        }
+    }
+
+    fn outlook(&self, identity: usize) -> Outlook {
+        let own = identity.checked_sub(1).map(|at| &self.world.successors[at]);
+        Outlook {
+            inherited: Seqno(own.map_or(0, |it| it.endorsed.len() as u64)),
+            ..Outlook::default()
         }
     }
 
@@ -206,6 +207,7 @@ impl Nodes<'_> {
             token_holder: Default::default(),
             details: Some(DiskDetails {
                 is_own: log.is_some(),
+                outlook: log.map(|_| self.outlook(identity)),
                 ..DiskDetails::default()
             }),
         }

@@ -259,6 +259,11 @@ impl PartialEq for State {
 
 impl fmt::Debug for State {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for command in &self.commands {
+            if let Some(Ending::Refused(refused)) = &command.ending.0 {
+                write!(f, "{:?}, ", refused.refusal)?;
+            }
+        }
         self.world.fmt(f)
     }
 }

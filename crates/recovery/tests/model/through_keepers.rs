@@ -8,7 +8,7 @@ use stateright::{Checker, HasDiscoveries};
 use crate::Safeguard::*;
 use crate::keepers::KEEPER;
 use crate::scenario::*;
-use crate::world::World;
+use crate::world::{World, log};
 use crate::{check, search};
 
 const LAST_TWO: &[usize] = &[KEEPER + 3, KEEPER + 4];
@@ -109,4 +109,27 @@ fn branches_that_no_release_tells_apart_take_an_accepted_loss() {
         },
         &[],
     );
+}
+
+fn rivals_with_an_accepted_loss() -> Scenario {
+    let logs = [("abx", 1), ("abx", 1), ("abc", 0), ("abc", 0), ("abc", 0)];
+    Scenario {
+        accepts_loss_after: Some(2),
+        ..disaster(&logs, "abc", &[LAST_TWO])
+    }
+}
+
+#[test]
+fn the_branch_that_the_archive_has_is_taken_although_fewer_keepers_hold_it() {
+    let mut archived = rivals_with_an_accepted_loss();
+    (archived.world.archive, archived.must_keep) = (Some((log(1, "abc", 3), true)), "abc");
+    check(&archived, &[]);
+}
+
+#[test]
+fn no_branch_is_chosen_while_any_keeper_that_answers_is_of_an_earlier_release() {
+    let mut mixed = rivals_with_an_accepted_loss();
+    (mixed.world.outdated, mixed.must_open) = (Some(KEEPER + 2), false);
+    let refused = search(mixed, HasDiscoveries::All);
+    assert!(refused.discoveries().is_empty(), "nothing may happen");
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kedge_protocol::statements::{self, LogEnd};
-use kedge_rules::{clearance, discard, disks, fence, quorum, succession};
+use kedge_rules::{clearance, discard, disks, fence, quorum};
 use kedge_store::{Index, ReplicaId};
 use kedge_trust::{Fingerprint, Hash, Lineage, Link, Roster, Seqno, Signed, Term};
 use serde::{Deserialize, Serialize};
@@ -95,7 +95,7 @@ frozen! {
         members: BTreeSet<Fingerprint>,
         report: Report,
     }
-    Report = succession::FenceReport<Hash> {
+    Report = statements::FenceReport {
         ballot: Ballot,
         start: u64,
         log: Log,
@@ -103,7 +103,7 @@ frozen! {
         voted: Term,
         record: Option<Recorded>,
     }
-    Recorded = succession::Recorded<Hash> { ballot: Ballot, successor: Hash, was_checked: bool }
+    Recorded = statements::Recorded { ballot: Ballot, successor: Hash, was_checked: bool }
     Log = disks::LogSummary {
         last: Option<EntryId>,
         seqno: Seqno,

@@ -19,8 +19,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kedge_protocol::steps::{
-    AskVacancy, Deliver, Enlist, KeeperFence, KeeperLook, KeeperPrepare, KeeperRecord,
-    KeeperWithdraw, Vitals, Watch,
+    AskVacancy, CheckSealed, Deliver, Enlist, KeeperFence, KeeperLook, KeeperPrepare, KeeperRecord,
+    KeeperWithdraw, SealedHistory, Vitals, Watch,
 };
 use kedge_protocol::{RecoveryStep, Refusal, Reply, Request};
 use kedge_rules::keepers::NotFenced;
@@ -126,6 +126,9 @@ impl Keeper {
                 return AskVacancy::reply(self.vacancy(caller, identity, step));
             }
             RecoveryStep::Enlist(step) => return Enlist::reply(self.enlist(caller, step).await),
+            RecoveryStep::CheckSealed(step) => {
+                return CheckSealed::reply(self.check_sealed(caller, step).await);
+            }
             _ => {}
         }
         let role = |held: &Held| match self.is_operator(&caller) {
@@ -148,6 +151,23 @@ impl Keeper {
         let work = (self.supervisor).spawn(self.stopping.clone().run_until_cancelled_owned(work));
         let stopped = || Err(Refusal::new(Code::Interrupted, "this keeper is stopping"));
         work.await.ok().flatten().unwrap_or_else(stopped)
+    }
+
+    async fn check_sealed(
+        &self,
+        caller: Fingerprint,
+        step: CheckSealed,
+    ) -> Result<SealedHistory, Refusal> {
+        if !self.is_operator(&caller) {
+            return Err(self.stranger(&caller));
+        }
+        let (held, disk) = (self.held(&self.identity()), self.host.setup.disk.clone());
+        let holdings = held
+            .ok()
+            .and_then(|held| held.upkeep.maintenance.holdings());
+        let holdings = holdings.unwrap_or_default();
+        let check = move || crate::sealed_history::check(&*disk, holdings.on_disk(), &step);
+        kedge_tasks::offload(check).await
     }
 
     fn vitals(&self) -> Reply {

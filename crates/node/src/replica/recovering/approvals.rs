@@ -277,7 +277,14 @@ impl Replica {
             return false;
         };
         let route = lineage.verify(&anchor, &self.pins(&anchor).await);
+        // They also sign for an attestation or a choice of branch, which no bank follows on their word.
+        let directory = self.known_directory().unwrap_or_default();
+        let is_kept = |steps: Lineage| {
+            let known = directory.keeper_list(&anchor.fingerprint());
+            steps.certificate == open.certificate && steps.check_kept(&anchor, known).is_ok()
+        };
         matches!(route, Ok(Route::Signed(it)) if it.anchor().pem() == open.certificate)
+            || lineage.since(anchor.fingerprint()).is_some_and(is_kept)
     }
 
     pub(crate) fn approved(&self, identity: &Fingerprint) -> Option<Proposal> {

@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kedge_local::{Goal, Supply};
-use kedge_protocol::steps::{KeepFile, ListArchive};
+use kedge_protocol::steps::{CheckSealed, KeepFile, SealedHistory};
 use kedge_protocol::{FetchEntries, Prepare, Refusal, Reply, Request};
 use kedge_restore::{Finished, Options};
-use kedge_store::{FileSource, LEDGER, Marker, SegmentName, Tail, write_atomic};
+use kedge_store::{FileSource, Marker, SegmentName, Tail, write_atomic};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code, Fingerprint};
 
@@ -57,18 +57,22 @@ impl Replica {
         offload(move || KeepFile::reply(keep())).boxed()
     }
 
-    /// Refuses where a short list would not show that the archive lacks the rest. Blocks.
-    pub(crate) fn list_archive(&self, step: &ListArchive) -> Result<Vec<String>, Refusal> {
+    /// Refuses where finding little would not show that the archive lacks the rest. Blocks.
+    pub(crate) fn check_sealed(&self, step: &CheckSealed) -> Result<SealedHistory, Refusal> {
+        let check = |source| crate::sealed_history::check(source, &Default::default(), step);
+        if !step.is_in_archive {
+            return check(&*self.host.setup.disk);
+        }
         let unread = |why: String| Refusal::new(Code::ArchiveUnread, why);
         let archive = self.host.setup.archive.as_ref();
         let archive = (archive.ok_or_else(|| unread("none is set".into()))?).for_verdict();
-        let names = archive.list_after(LEDGER, &step.after, ListArchive::PAGE)?;
-        if names.is_empty() && Marker::read(&archive)?.is_none() {
+        let found = check(&*archive)?;
+        if found.sound.is_empty() && found.unread.is_empty() && Marker::read(&archive)?.is_none() {
             return Err(unread(
                 "it has no marker, so it is gone or not mounted".into(),
             ));
         }
-        archive.unheard().map_or(Ok(names), |why| Err(unread(why)))
+        archive.unheard().map_or(Ok(found), |why| Err(unread(why)))
     }
 
     /// Ends the anchor's epoch where `step` says. `own` is this replica's log, if it is whole.

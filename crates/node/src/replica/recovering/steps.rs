@@ -11,9 +11,9 @@ use futures::future::BoxFuture;
 use kedge_history::Coverage;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{
-    AskLacking, AwaitArchive, AwaitLineage, AwaitOpen, CompareRoots, Deliver, EndDrill, Lacking,
-    ListArchive, Look, Open, Prefetch, Reach, Record, Rehearse, Search, Stage, TryChoices, Vitals,
-    Watch, WatchStaging,
+    AskLacking, AwaitArchive, AwaitLineage, AwaitOpen, CheckSealed, CompareRoots, Deliver,
+    EndDrill, Lacking, Look, Open, Prefetch, Reach, Record, Rehearse, Search, Stage, TryChoices,
+    Vitals, Watch, WatchStaging,
 };
 use kedge_protocol::{RecoveryStep, Reply, Request, Successor};
 use kedge_rules::clearance::Clearance;
@@ -116,8 +116,8 @@ impl Replica {
             RecoveryStep::TryChoices(step) => {
                 replica.try_choices(step).map(TryChoices::reply).boxed()
             }
-            RecoveryStep::ListArchive(step) => {
-                offload(move || ListArchive::reply(replica.list_archive(&step))).boxed()
+            RecoveryStep::CheckSealed(step) => {
+                offload(move || CheckSealed::reply(replica.check_sealed(&step))).boxed()
             }
             RecoveryStep::KeepFile(file) => replica.keep_file(identity, file),
             RecoveryStep::Reach(Reach(other)) => Box::pin(async move {

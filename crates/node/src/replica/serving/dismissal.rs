@@ -11,7 +11,7 @@ use std::time::Duration;
 use kedge_books::Member;
 use kedge_node_follow::{members, roster_without};
 use kedge_protocol::{Dismiss, Refusal, Reply, Request as _};
-use kedge_rules::succession::last_roster_without;
+use kedge_rules::rosters::last_roster_without;
 use kedge_store::{InFile, LEDGER, if_present};
 use kedge_trust::{Anchor, Fingerprint, Roster, Signed, majority};
 use tokio::time::sleep;

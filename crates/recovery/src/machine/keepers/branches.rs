@@ -8,9 +8,9 @@ use kedge_trust::{Checkpoint, Code};
 
 use super::Kept;
 use super::refusals::ATTEST;
-use crate::machine::Machine;
 use crate::machine::choose::Choice;
 use crate::machine::refusals::grouped;
+use crate::machine::{Machine, Step};
 use crate::outcome::{LossToAccept, Refused};
 
 impl Machine {
@@ -31,40 +31,49 @@ impl Machine {
         let words = words.flat_map(|is_fenced| self.keepers_words(is_fenced).into_values());
         words
             .flat_map(|word| Vec::from_iter(word.points()))
+            .chain(self.archived_ends())
             .collect()
     }
 
     /// A keeper of 0.5.0 shows neither its releases nor where its log parts, and records no branch.
     pub(super) fn check_rivals_are_upgraded(&self, is_fenced: bool) -> Result<(), Refusal> {
-        let rounds = [
-            self.keeper_reports(is_fenced),
-            &self.rounds.keeper_comparisons,
-        ];
-        let old = rounds.iter().flat_map(|it| &it.answers).find(|(_, it)| {
-            let report = &it.word.statement.report;
-            !it.lacks.iter().all(|point| report.has_noted_lack(*point))
-        });
-        let Some((old, _)) = old.filter(|_| self.is_conflict(is_fenced)) else {
+        let old = &self.keeper_reports(is_fenced).answered() & &self.outdated;
+        if old.is_empty() || !self.is_conflict(is_fenced) {
             return Ok(());
-        };
+        }
         let message = format!(
             "the keepers hold rival histories, and {} runs an earlier release, which cannot show \
              which was acknowledged.\nBring back any keeper that is away. Or upgrade the keepers, \
              and run this again",
-            self.plan.name(old)
+            Vec::from_iter(old.iter().map(|id| self.plan.name(id))).join(", ")
         );
         Err(Refusal::new(Code::TooFewKeepers, message))
     }
 
+    /// Hears the archive before a branch is offered with a loss. It holds only what was acknowledged.
+    ///
+    /// Two of the three keepers that answer hold a dead branch. The operator takes the one that he is
+    /// offered, and drops payments that the third keeper and the archive have.
+    pub(super) fn hear_archive_on_branches(&mut self, is_fenced: bool) -> Step<()> {
+        let branch = self.choose_branch(is_fenced, self.plan.attestation.disks_intact);
+        match branch.is_some_and(|it| it.choice.loss_after.is_some()) && !is_fenced {
+            true => self.hear_archives(),
+            false => Ok(()),
+        }
+    }
+
     /// The branch to take, if it is rival branches that keep the reports from proving a log whole. With a
-    /// loss, that is the one with the operator's floor, or else with the last release that a machine shows.
+    /// loss, that is the one with the operator's floor, or else with the last release that a machine or the archive shows.
     pub(super) fn choose_branch(&self, is_fenced: bool, is_attested: bool) -> Option<Kept> {
         let words = self.keepers_words(is_fenced);
         let furthest_with = |point: Checkpoint| {
             let holders = words.values().filter(|word| word.has(&point));
             (holders.max_by_key(|word| word.answer.end)).map(|word: &Report| word.answer.keeper)
         };
-        let shown = self.shown_by_machines(is_fenced).max();
+        let shown = (self
+            .shown_by_machines(is_fenced)
+            .chain(self.archived_ends()))
+        .max();
         let is_on_all = |point: &Checkpoint| words.values().all(|word| word.has(point));
         let wanted = self.plan.floor.or(shown).filter(|it| !is_on_all(it));
         let (identity, preferred) = (
