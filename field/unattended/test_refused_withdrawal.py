@@ -17,3 +17,11 @@ def test_a_refused_withdrawal_changes_nothing(isolated_site):
         require(code(done := service.recover("--withdraw")) == "too_few_keepers", done)
     is_taken = within(12, lambda: "going on under identity" in service.log("keeper1"))
     expect(not is_taken, "no recovery by itself", "one onto the spares")
+
+
+def test_a_withdrawal_that_no_keeper_would_store_is_refused(site):
+    """The two that are away may be the only ones that a killed recovery has fenced."""
+    service = standing_by(site)
+    service.kill(*KEEPERS[:2])
+    refusal = service.recover("--withdraw")
+    assert code(refusal) == "too_few_keepers" and refusal.names("no keeper that answers"), refusal

@@ -46,3 +46,26 @@ With a fix undone, and the seeds held to the act that concerns it:
 | an earlier plan is dropped | 9 | none |
 
 The machine was overloaded, so only about 100 free seeds were run. The last three need longer runs, or faults that are aimed at them.
+
+## A false withdrawal
+
+A keeper takes a withdrawal on one other keeper's word, so one that lies can end the operators' precedence. It takes a listed node in the wrong hands too, and keepers are trusted not to lie.
+
+| option | why not |
+| --- | --- |
+| Two keepers must show it | A withdrawal that three have stored may be left on one, which is within the promises. |
+| The operator signs it, and keepers pass the signature on | This is the fix, and it was not built. A keeper's note and its reply to a greeting have no room for it, in the layouts that 0.5.0 fixes, so it needs a file and a call of its own. |
+
+A model, testing withdrawals, found a plainer fault. A killed run had fenced two keepers, and the withdrawal reached the other three, which had nothing to store. The command reported success. It now refuses.
+
+## Full and hung disks
+
+Replicas whose disks were full or hung still answered each other, so the keepers gave them 15 s to reopen. Each now tells the keepers, who give no such time if the rest are no majority.
+One run each under recorded load, on a busy machine, with seven replicas and the same faults:
+
+| disks | before | after |
+| --- | --- | --- |
+| four replicas' and two keepers' fill | 16.9 s | 5.8 s |
+| five replicas' and two keepers' hang | 26.7 s | 18.6 s |
+
+The machine was busier for the second runs. What is left for hung disks is 5 s until one counts as hung, 2 s for the replicas' looks, 2 s for the keepers', and rival runs that begin meanwhile.

@@ -40,8 +40,13 @@ requests! {
         LogEnd(LogEnd) -> Option<EntryId>,
         CouldRelease(CouldRelease) -> bool,
         CannotSend(CannotSend) -> (),
+        TimeSync(TimeSync) -> std::time::Duration,
     }
 }
+
+/// Asks how long the replica's disk takes over one sync. From [`kedge_peer::Version::V4`] on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TimeSync;
 
 /// Tells the leader that the caller's long messages do not reach it.
 #[derive(Debug, Serialize, Deserialize)]

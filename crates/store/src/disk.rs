@@ -121,6 +121,15 @@ pub fn check_writable(disk: &dyn Disk) -> io::Result<()> {
     })
 }
 
+/// Syncs a small file, for a caller that times the disk. Leaves no file.
+pub fn try_a_sync(disk: &dyn Disk) -> io::Result<()> {
+    let name = partial_name("timing");
+    let synced = (disk.create(&name)).and_then(|mut file| file.append(&[0]).and(file.sync()));
+    // If this fails, the next start removes it.
+    let _ = disk.remove(&name);
+    synced
+}
+
 /// [`write_atomic`] for several files of one folder, which wait for the disk together.
 pub fn write_all_atomic(disk: &dyn Disk, files: &[(String, impl AsRef<[u8]>)]) -> Result<()> {
     place(disk, files)?;

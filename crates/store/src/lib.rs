@@ -46,7 +46,7 @@ pub use cut::Cut;
 pub use disk::MemoryDisk;
 pub use disk::{
     Disk, DiskFile, InterruptibleDisk, LocalDisk, ThrottledDisk, check_writable,
-    remove_partial_files, write_all_atomic, write_atomic,
+    remove_partial_files, try_a_sync, write_all_atomic, write_atomic,
 };
 pub use draft::Draft;
 pub use entry::{

@@ -1,7 +1,7 @@
 //! `kedge keeper`: names keepers in the directory, and waits until the signed list agrees.
 
 use anyhow::{bail, ensure};
-use kedge_client::Change;
+use kedge_client::{Change, Error};
 use kedge_trust::Code;
 use serde_json::json;
 use tokio::time::timeout;
@@ -43,13 +43,22 @@ impl Keeper {
                 (it, it.removals().await?, List::Removed, done)
             }
         };
-        let done = format!("{done}: {}.", names.join(", "));
+        let mut done = format!("{done}: {}.", names.join(", "));
         if changer.only_plans() {
             return changer.apply(&changes, &done, out).await;
         }
+        let client = changer.connection.client()?;
+        let seated = client.directory().await?.replicas;
         changer.make(&changes).await?;
         changer.connection.refile(names, list, out).await;
         until_signed(&changer.connection, names, list == List::Keepers).await?;
+        let spares = client.directory().await.map_err(Error::in_doubt)?.spares;
+        for node in spares.iter().filter(|it| seated.contains(it)) {
+            done += &format!(
+                "\n{} was away, and is a spare now. Run `kedge apply` once it is back.",
+                node.name
+            );
+        }
         out.print(&json!({ "applied": changes }), done)
     }
 }
@@ -93,7 +102,7 @@ async fn until_signed(connection: &Connection, names: &[String], has: bool) -> a
     let client = connection.client()?;
     let agrees = |listed: &[String]| names.iter().all(|name| listed.contains(name) == has);
     let signed = wait_for_keepers(&client, agrees);
-    let message = "the change is recorded, but the keepers have not signed the new list yet. They \
+    let message = "the change is recorded, but the service has not moved to the new list yet. It \
                    will once each newcomer runs and has caught up, which `kedge status` shows. Stop \
                    no keeper before that";
     ensure!(

@@ -114,12 +114,15 @@ async fn better_voter(
         && !is_stalled
         && engine.shortfall().is_none()
         && !core.log.release.lacks_disks(&quorum);
-    let trouble = (core.log.release.is_stuck().then_some("its disk hangs")).or(shut_out
+    let hangs = core.log.release.is_stuck() || engine.hung_for().is_some();
+    let trouble = (hangs.then_some("its disk hangs")).or(shut_out
         .is_some()
         .then_some("too few voters seem able to call it"));
     let own_site = directory.named_site(&core.host.setup.name);
     let has_choice = own_site.is_some() && directory.sites().len() > 1;
-    if serves && trouble.is_none() && !has_choice || core.clearance() != Clearance::Cleared {
+    // A roll call's winner whose disk hangs is never cleared, although its followers may be.
+    let is_opening = core.clearance() != Clearance::Cleared && engine.hung_for().is_none();
+    if serves && trouble.is_none() && !has_choice || is_opening {
         return None;
     }
     let applied = core.applied.borrow().entry;

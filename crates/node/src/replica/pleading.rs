@@ -1,7 +1,7 @@
 //! Tells the keepers when a silence is no disaster: the replicas are reopening, on hold, or being stopped.
 //!
 //! A plea only ever delays a recovery that would start by itself, or ends that delay. A node that knows `recover_after`
-//! to be off makes none.
+//! to be off makes none, unless the keepers are changing.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -142,7 +142,12 @@ impl Replica {
         let engine = self.running()?.engine.clone();
         let (core, directory) = (&engine.core, engine.core.directory.load());
         (core.clearance() == Clearance::Cleared || known.keepers.is_empty()).then_some(())?;
-        let list = (directory.recover_after()).and(directory.keeper_list(&core.identity));
+        // The successor of a change of keepers is recovered in turn, if it seems unable to open.
+        let may_recover =
+            directory.recover_after().is_some() || directory.keepers_are_changing(&core.identity);
+        let list = directory
+            .keeper_list(&core.identity)
+            .filter(|_| may_recover);
         Some(list.map_or_else(Audience::default, |list| Audience {
             keepers: list.keepers.iter().map(Member::from).collect(),
             voters: Quorum::of(&engine.membership()),

@@ -82,7 +82,8 @@ impl Machine {
         self.seating = self.seating_for(&choice);
         loop {
             let members = self.seats(&choice);
-            require(members.is_ok() || !is_coming)?;
+            let may_give_up = !self.next_keepers().is_empty() && self.has_missed_a_replica();
+            require(members.is_ok() || !is_coming || may_give_up)?;
             self.seating.planned = members?;
             let found = self.find_hub(&choice, &self.seating.planned.clone());
             let has_none = !matches!(found, Ok(true));
@@ -116,6 +117,11 @@ impl Machine {
         Err(Stop::Wait)
     }
 
+    /// Whether a replica that lives has been given its time to report, as one whose disk hangs is.
+    fn has_missed_a_replica(&self) -> bool {
+        self.timers.get(&Timer::SlowReplicas) == Some(&true)
+    }
+
     fn seats(&self, choice: &Choice) -> Result<Vec<Member>, Refusal> {
         let sites = BTreeMap::from_iter(self.settings().sites);
         let candidate = |(node, is_warm): &(Member, bool)| {
@@ -129,7 +135,10 @@ impl Machine {
         };
         let mut ready = Vec::from_iter(self.seating.ready.iter().filter_map(candidate));
         // A change of keepers costs no replica its seat, while the others are enough without it.
-        let makes_do = self.plan.unattended().is_some_and(|it| it.makes_do);
+        let mut looks = self.rounds.keeper_looks.answers.values();
+        let has_lost_a_seat = (!self.passed_over.is_empty() || self.has_missed_a_replica())
+            && looks.any(KeeperReport::is_in_mid_recovery);
+        let makes_do = has_lost_a_seat || self.plan.unattended().is_some_and(|it| it.makes_do);
         let is_ready = |id: &ReplicaId| ready.iter().any(|it| it.id == *id);
         if !self.next_keepers().is_empty() && are_enough(&choice.replicas, is_ready) {
             return Ok(choice.replicas.clone());
@@ -185,7 +194,7 @@ impl Machine {
         faulty.max_by_key(|node| faults(*node)).map(id_of)
     }
 
-    /// Begins again without the seats that refuse their steps or hang in them, if three others are ready.
+    /// Begins again without the seats that refuse their steps or hang in them, if the others will do.
     ///
     /// A spare answers every look, and its disk finishes no sync. Every run would seat it, and wait.
     pub(super) fn unless_a_seat_fails(&mut self, stop: Stop) -> Stop {
@@ -211,7 +220,9 @@ impl Machine {
         let unfit = Vec::from_iter(seats.filter(|seat| failed.contains(&id_of(seat))));
         let passed_over = &self.passed_over | &failed;
         let ready = self.seating.ready.iter().map(|(node, _)| id_of(node));
-        if unfit.is_empty() || ready.filter(|id| !passed_over.contains(id)).count() < FEWEST_SEATS {
+        let rest = ready.filter(|id| !passed_over.contains(id)).collect();
+        let replicas = self.plan.contacts.iter().map(id_of).collect();
+        if unfit.is_empty() || !unattended::may_be_seated(&replicas, &rest) {
             return stop;
         }
         let message = format!("these could not take their seats: {}", names(unfit));

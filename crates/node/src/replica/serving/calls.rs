@@ -12,7 +12,7 @@ use kedge_protocol::{
     CannotSend, Certify, CommitTime, Compare, Confirm, CouldRelease, Dismiss, FetchEntries,
     FetchKey, FileCall, Inclusion, LeaveToken, LogEnd, LogStart, MayBeVouchedFor, OwnEvidence,
     Permit, Ping, PreVote, Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll,
-    ServiceCall, SignOpened, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
+    ServiceCall, SignOpened, SignRoster, Submit, TakeOver, TimeSync, VoteAsked, Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
@@ -313,6 +313,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             engine.note_cannot_send(caller);
             CannotSend::reply(Ok(()))
         }
+        ServiceCall::TimeSync(_) => TimeSync::reply(replica.time_a_sync().await),
         ServiceCall::Ping(_) => Ping::reply(engine.ping()),
         ServiceCall::CommitTime(_) => CommitTime::reply(engine.commit_time().await),
         ServiceCall::Confirm(Confirm(time)) => {

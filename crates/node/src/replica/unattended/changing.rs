@@ -15,11 +15,12 @@ use futures::future::join_all;
 use kedge_books::{Directory, Member};
 use kedge_peer::{Network, Version};
 use kedge_protocol::keeper::{AgreeToChange, Awaited, HasHistory, Probe};
-use kedge_protocol::{Connection, Connections, Refusal, Request};
+use kedge_protocol::{Connection, Connections, Refusal, Request, TimeSync};
 use kedge_recovery::{Kind, Plan, Unattended, recover_unattended};
 use kedge_rules::keepers::{List, ids, keepers_in, next_list, wanted};
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
+use kedge_tasks::offload;
 use kedge_trust::{Fingerprint, Seqno};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,6 +36,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const TOGETHER: Duration = Duration::from_secs(2);
 /// How long replicas that are away keep their seats, if a successor could not open without them.
 const RESTART: Duration = Duration::from_secs(5);
+/// A recovery takes some sixty syncs in turn, at each replica that it needs.
+const SLOW_SYNC: Duration = Duration::from_millis(200);
 /// After a run. It doubles with each that has fenced, since those cost the banks a pause.
 const RETRY: Duration = Duration::from_millis(500);
 const MOST_DOUBLINGS: u32 = 7;
@@ -130,6 +133,8 @@ impl Replica {
             return Err(holdup());
         }
         let mut dark = check_replicas(engine, &directory, connections).await?;
+        self.check_disks(identity, &directory, &dark, connections)
+            .await?;
         dark.extend(
             (unready.iter()).filter_map(|(id, why)| (*why == Unready::Silent).then_some(id)),
         );
@@ -162,6 +167,53 @@ impl Replica {
             }),
             ..Plan::new((*anchor).clone(), replicas.collect(), self.random())
         })
+    }
+
+    /// One of three replicas takes a second over each sync, which no payment waits for. The successor
+    /// would wait for dozens of them, and the banks with it.
+    async fn check_disks(
+        &self,
+        identity: Fingerprint,
+        directory: &Directory,
+        dark: &List,
+        connections: &Connections,
+    ) -> Result<(), Wait> {
+        let (id_of, call) = (
+            |it: &Member| ReplicaId::of(&it.key),
+            &TimeSync.under(identity),
+        );
+        let if_slow = async |replica: Member| {
+            let time = match id_of(&replica) == self.host.id {
+                true => timeout(CALL_TIMEOUT, self.time_a_sync())
+                    .await
+                    .ok()
+                    .and_then(Result::ok),
+                false => connections.to(&replica).ask(call, CALL_TIMEOUT).await.ok(),
+            };
+            time.is_none_or(|it| it > SLOW_SYNC).then_some(replica)
+        };
+        let live = directory.replicas().filter(|it| !dark.contains(&id_of(it)));
+        let slow = join_all(Vec::from_iter(live.cloned().map(if_slow))).await;
+        let slow = Vec::from_iter(slow.into_iter().flatten());
+        let is_quick =
+            |id: &ReplicaId| !dark.contains(id) && slow.iter().all(|it| id_of(it) != *id);
+        let seats = Quorum::new([directory.replicas().map(id_of).collect()]);
+        if slow.is_empty() || seats.outlasts_a_rollback(is_quick) {
+            return Ok(());
+        }
+        Err(Some(format!(
+            "payments would pause for long, since these replicas' disks are slow or fail: {}. Mend or \
+             stop them",
+            Vec::from_iter(slow.into_iter().map(|it| it.name)).join(", ")
+        )))
+    }
+
+    pub(crate) async fn time_a_sync(&self) -> Result<Duration, Refusal> {
+        let turn = self.unattended.timing.clone().try_lock_owned();
+        let turn = turn.map_err(|_| Refusal::catching_up("its disk has yet to finish a sync"))?;
+        let (disk, began) = (self.host.setup.disk.clone(), Instant::now());
+        offload(move || (kedge_store::try_a_sync(&*disk), turn).0).await?;
+        Ok(began.elapsed())
     }
 
     async fn run_change(

@@ -55,6 +55,8 @@ pub(super) struct Unattended {
     obstacle: Mutex<Option<String>>,
     /// What keeps this leader from changing the keepers.
     holdup: Mutex<Option<String>>,
+    /// Held while the disk is timed, so that one that hangs keeps only one thread.
+    timing: Arc<tokio::sync::Mutex<()>>,
     /// Held by this node's one run.
     running: tokio::sync::Mutex<()>,
 }

@@ -32,6 +32,8 @@ const LED_WITHIN: Duration = Duration::from_millis(300);
 const PING_EVERY: Duration = Duration::from_millis(250);
 /// A node is dark once its answer is this much later than it should be.
 const DARK_AFTER: Duration = Duration::from_millis(500);
+/// A recovery tries a link again unless it has worked this lately. No keeper reports a shorter silence.
+const FRESH_FOR: Duration = Duration::from_millis(500);
 /// A call that gets no answer for this long ends its connection.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -55,6 +57,8 @@ struct Link {
     last: Option<Contact>,
     /// When the call that is under way is overdue.
     overdue: Option<Instant>,
+    /// When the last one ended.
+    ended: Option<Instant>,
 }
 
 impl Link {
@@ -155,16 +159,23 @@ impl Replica {
     }
 
     /// What this node knows of its links, which may be a moment old.
+    ///
+    /// A keeper may hold a question for a second. A node that was cut off as the leader fell silent would
+    /// pass for one that reaches the keepers, and get a seat. So in an outage only a recent answer counts.
     pub(crate) fn links(&self) -> BTreeMap<ReplicaId, Contact> {
-        self.signs().links()
+        let (is_led, signs) = (self.was_led_within(LED_WITHIN), self.signs());
+        let is_fresh = |id: &_| (signs.links[id].ended).is_some_and(|it| it.elapsed() < FRESH_FOR);
+        let mut links = signs.links();
+        links.retain(|id, contact| is_led || *contact != Contact::Works || is_fresh(id));
+        links
     }
 
     /// The same, if the service has stopped. An operator who would stop one that pays tries them afresh.
     pub(crate) fn known_links(&self) -> BTreeMap<ReplicaId, Contact> {
-        let (is_led, signs) = (self.was_led_within(LED_WITHIN), self.signs());
-        match is_led && signs.due().is_none() {
+        let is_calm = self.was_led_within(LED_WITHIN) && self.signs().due().is_none();
+        match is_calm {
             true => BTreeMap::new(),
-            false => signs.links(),
+            false => self.links(),
         }
     }
 
@@ -282,6 +293,7 @@ impl Replica {
     fn note_reply(&self, from: &Connection, works: bool) {
         self.signs().links.entry(from.id()).and_modify(|link| {
             let was_overdue = link.overdue.take().is_some_and(|it| it < Instant::now());
+            link.ended = Some(Instant::now());
             link.last = Some(match (works, was_overdue) {
                 (true, _) => Contact::Works,
                 (false, true) => Contact::Silent,

@@ -108,6 +108,36 @@ fn two_replicas_finish_a_change_in_which_the_third_dies() {
 }
 
 #[test]
+fn two_replicas_finish_a_change_in_which_the_disk_of_the_third_hangs() {
+    for_seeds(0..6, |seed| {
+        let mut world = kept(seed, 3, 1);
+        world.replace_keeper(0, 3);
+        world.until_in_mid_change();
+        world.machines[seed as usize % 3].disk_delay = 600 * SECOND;
+        world.run_for(SECOND);
+        world.until_acknowledged(20);
+    });
+}
+
+#[test]
+fn a_change_waits_for_a_replica_whose_disk_is_slow_and_payments_do_not() {
+    for_seeds(0..2, |seed| {
+        let mut world = kept(seed, 3, 1);
+        let slow = (world.leader().unwrap() + 1) % 3;
+        world.machines[slow].disk_delay = SECOND / 2;
+        world.replace_keeper(0, 3);
+        world.expect("the leader says why it waits", |world| {
+            assert_eq!(world.fenced_keepers(), 0);
+            let alarms = world.leader().map(|it| world.status(it).alarms);
+            (alarms.iter().flatten()).any(|it| it.contains("disks are slow"))
+        });
+        world.until_acknowledged(10);
+        world.machines[slow].disk_delay = Default::default();
+        assert_eq!(world.until_listed(&REPLICAS), [1, 2, 3]);
+    });
+}
+
+#[test]
 fn a_change_that_is_taken_back_just_as_it_begins_stops_nothing() {
     for_seeds(0..8, |seed| {
         let mut world = kept(seed, 3, 1);

@@ -121,6 +121,24 @@ fn replicas_whose_disks_are_full_or_hang_get_no_time_to_reopen() {
 }
 
 #[test]
+fn a_replica_that_loses_the_keepers_as_the_others_go_dark_gets_no_seat() {
+    for_seeds(0..6, |seed| {
+        let mut world = unattended(seed, 3);
+        world.run_for(SECOND / 6 * seed as u32);
+        world.go_dark(0..2);
+        let (replica, keepers) = (world.keys(&[2]), world.keeper_keys(0..3));
+        world.block(&replica, &keepers);
+        world.block(&keepers, &replica);
+        world.until_succeeded(1);
+        let voters = world.status(world.leader().unwrap()).voters;
+        assert!(
+            !voters.contains(&world.machines[2].member.name),
+            "{voters:?}"
+        );
+    });
+}
+
+#[test]
 fn every_replica_is_lost_twice_while_two_keepers_are_down() {
     for_seeds(SEEDS, |seed| {
         let mut world = unattended(seed, 3);
