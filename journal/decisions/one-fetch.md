@@ -30,8 +30,9 @@ One run each, in turn, at 30 ms and 125 MB/s, with two keepers down. The changes
 The last row is worse. These runs fell in their identity's first segment, where the first version still asked the archive about each file behind the fence. That was mended afterwards,
 but is not shown to be the cause.
 
-**A wrong guess.** Relays first had the sources' patience: four times the usual read, and 300 ms at least. At 10 million only the archive had the old segments, and it sent 1.8 times the state.
-We take it that relays which waited for its full link looked late, so that others asked it again. A relay now has 2 s at least.
+**A guess that did not hold.** Relays first had the sources' patience: four times the usual read, and 300 ms at least. At 10 million only the archive had the old segments, and it sent 1.8 times the state.
+We took it that relays which waited for its full link looked late, so that others asked it again. A relay now has 2 s at least, but the archive still sent 416 MB.
+The cause is not found. Packets that TCP sends again count too.
 
 ## Behind the fence
 

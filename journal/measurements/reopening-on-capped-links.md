@@ -26,6 +26,17 @@ waits for one, and else as waiting. "Before" and "after" are of [the new fetch](
 
 No phase has a tail among the machines: the last is within 0.3 s of the 90%, and waits for the same sources. The last bank is a busy Python one, 0.7 to 0.9 s after the others, at 1 million.
 
+## With ids asked of a keeper
+
+One more run at 10 million, of commit 94fe6bcb, on another such machine. The last bank paid **9.53 s** after the first command, six times the limit, and **2.55 s** after the last approval.
+
+| phase | half, 90%, last, s | receiving, computing, on disk, waiting, % |
+| --- | --- | --- |
+| first command to a state | 6.89, 6.90, 6.94 | 30, 27, 0, 43 |
+| last approval to the opening: look 0.42, restore 0.41, open 0.66 | 1.80, 1.88, 1.96 | 0, 63, 0, 37 |
+
+The last bank paid 0.82 s after the first opening, and latency was normal 3.2 s later. A machine received 291 MB and held 1,419 MiB at most. The archive sent 416 MB, which takes its link 3.3 s.
+
 ## What stands in the way
 
 - About 2 s pass before a restore begins, by its log line: the look, which waits for the dark machines, new connections, and an open segment of 50 MB.
