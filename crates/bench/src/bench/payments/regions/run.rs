@@ -83,7 +83,7 @@ pub async fn measure(
     let mut recoveries = operator.recoveries().await?;
     recoveries.retain(|it| it.last >= before);
     ensure!(
-        recoveries.is_empty() != fault.is_disaster(),
+        recoveries.is_empty() != (fault.is_disaster() || *fault == Fault::KeeperReplaced),
         "the service has had {} recoveries",
         recoveries.len()
     );
