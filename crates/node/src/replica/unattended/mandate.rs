@@ -25,7 +25,10 @@ pub struct Mandate {
 impl Replica {
     /// Whether `key` is that of a node which may recover the service unattended.
     pub(crate) fn stands_by_with(&self, key: &Fingerprint) -> bool {
-        self.may_stand_by() && self.listed().iter().any(|node| node.key == *key)
+        // Its own fence closes this node, and the runner's further steps must still get through.
+        let is_runner = (self.unattended.mandate.lock()).is_some_and(|it| it.runner == *key)
+            && (self.known_directory()).is_some_and(|it| it.log_holders().any(|it| it.key == *key));
+        self.may_stand_by() && (is_runner || self.listed().iter().any(|node| node.key == *key))
     }
 
     /// Why this node is closed, if it was an unattended run that last fenced `identity` here.

@@ -75,7 +75,7 @@ impl Replica {
         }
     }
 
-    /// Whatever its directory says: that may be old, or have changed since the keepers were fenced.
+    /// Whatever `recover_after` is: a change of keepers may be taken back once they are fenced.
     fn may_stand_by(&self) -> bool {
         !self.is_held() && !self.host.setup.is_drill()
     }
@@ -93,9 +93,16 @@ impl Replica {
     }
 
     /// The replicas and spares: by the keepers if they have called for a recovery, or else by this
-    /// node's directory.
+    /// node's directory. That may still list a node that has left, so it counts only while this one is
+    /// open, or if it asks for recoveries.
     fn listed(&self) -> BTreeSet<Member> {
-        let own = || Some(self.known_directory()?.log_holders().cloned().collect());
+        let own = || {
+            let directory = self.known_directory()?;
+            let counts = self.open().is_ok()
+                || directory.recover_after().is_some()
+                || directory.keepers_are_changing(&self.anchor.load().fingerprint());
+            counts.then(|| directory.log_holders().cloned().collect())
+        };
         let reported = self.signs().reported.clone();
         reported.or_else(own).unwrap_or_default()
     }
