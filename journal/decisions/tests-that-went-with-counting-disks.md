@@ -11,4 +11,4 @@
 | `e2e`: `round_trips::three_mirrors_with_the_same_open_segment…`, `forks::a_commit_point_on_a_mirror_beats…` | No mirror is read |
 | `field`: `test_a_number_of_sites_that_keepers_refuse…` | The flag is gone |
 
-The other searches of the command's model now run the last resort, with the archive where they had a mirror. Two tests in `forks.rs` use a disk for one.
+The other searches of the command's model now run the last resort, with the archive where they had a mirror. Two tests in `forks.rs` lost their checks of what only mirrors did: a mirror with a gap was dropped, and one was read only beyond the archive.

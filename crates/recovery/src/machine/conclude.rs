@@ -340,6 +340,11 @@ impl Machine {
                     openings
                 };
                 let mut why = failed.shortfall("open");
+                if !handovers.answers.is_empty() {
+                    for refusal in handovers.refusals.values() {
+                        why.message += &format!(".\nThe new certificate was not taken: {refusal}");
+                    }
+                }
                 if !concluding.founders().is_empty() {
                     let troubles = self.founders_troubles(concluding.founders().iter());
                     why.message += &format!(".\nIt needs its new keepers too:{troubles}");

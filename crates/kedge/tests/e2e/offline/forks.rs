@@ -127,12 +127,11 @@ fn going_back_to_an_earlier_certificate_loses_all_that_followed_the_parting() {
 }
 
 #[test]
-fn a_disks_segments_are_joined_to_the_archives_and_a_bad_disk_blocks_nothing() {
+fn a_disk_with_a_gap_or_junk_hides_no_sound_disks_log() {
     let history = history();
     let [archive, sound, gapped, false_one] = ["archive", "a", "b", "c"].map(|it| history.path(it));
     let mut service = Branch::of(&history);
     service.open(50, "x", 10, 1).upload(&archive);
-    let archived = service.end();
     for _ in 0..5 {
         service.open(50, "x", 130, 1);
     }
@@ -143,11 +142,8 @@ fn a_disks_segments_are_joined_to_the_archives_and_a_bad_disk_blocks_nothing() {
     remove(gapped.join(&first_file));
     fs::write(false_one.join(&first_file), "junk").unwrap();
 
-    let with = |disks: &[&Path]| {
-        furthest(&folders(&[disks, &[&archive]].concat()), &service.anchor).unwrap()
-    };
-    assert_eq!(with(&[&gapped, &false_one]).signed.end, archived);
-    let found = with(&[&gapped, &false_one, &sound]);
+    let sources = folders(&[&gapped, &false_one, &sound, &archive]);
+    let found = furthest(&sources, &service.anchor).unwrap();
     assert_eq!(
         (found.signed.end, &found.tail),
         (service.end(), &service.tail)
@@ -288,7 +284,7 @@ fn what_a_search_knows_already_is_not_read_again_and_a_clone_still_shows() {
     let whole = fs::metadata(disk.join(service.tail.head().open_name().to_string()));
     let whole = whole.unwrap().len();
 
-    let search = |known: &[Tail], disks: &[&Path]| {
+    let search = |known: &[Tail]| {
         let meter = Meter::default();
         let metered = |Sources { sources }| Sources {
             sources: sources.iter().map(|source| meter.on(source)).collect(),
@@ -297,18 +293,18 @@ fn what_a_search_knows_already_is_not_read_again_and_a_clone_still_shows() {
             known: known.to_vec(),
             ..Search::default()
         };
-        let sources = metered(folders(&[disks, &[&archive]].concat()));
+        let sources = metered(folders(&[&archive]));
         let found = furthest_with(&sources, &service.anchor, &search);
         (found.unwrap().signed.end, 100 * meter.bytes() / whole)
     };
     let expect = |(end, percent), due, most| assert!(end == due && percent <= most, "{percent}%");
-    expect(search(&[], &[&disk]), service.end(), 110);
-    expect(search(&[service.tail.clone()], &[]), archived, 5);
-    expect(search(&logs[39..], &[&disk]), service.end(), 8);
-    expect(search(&logs[37..38], &[]), archived, 8);
+    expect(search(&[]), archived, 110);
+    expect(search(&[service.tail.clone()]), archived, 5);
+    expect(search(&logs[39..]), archived, 8);
+    expect(search(&logs[37..38]), archived, 8);
     // Of another history, longer or shorter, nothing is taken for the archive's.
     for blocks in [3, 200] {
         (0..blocks).for_each(|_| _ = clone.open(50, "clone", 5, 1));
-        expect(search(&[clone.tail.clone()], &[&disk]), service.end(), 320);
+        expect(search(&[clone.tail.clone()]), archived, 320);
     }
 }

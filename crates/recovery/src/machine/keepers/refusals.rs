@@ -128,6 +128,12 @@ impl Machine {
 
     /// Nothing that answers shows a list of the identity's keepers.
     pub(super) fn no_keepers(&self) -> Refusal {
+        // A wrong certificate must not lead the operator to the last resort.
+        let is_foreign = |why: Refusal| why.message.contains("another service's ledger");
+        let has_log = (self.rounds.looks.answers.values()).any(|it| it.log_summary.is_some());
+        if !has_log && self.troubles(false).any(is_foreign) {
+            return self.no_ledger(false);
+        }
         let outlooks =
             (self.rounds.looks.answers.values()).filter_map(|it| it.details()?.outlook.as_ref());
         let roles = Vec::from_iter(outlooks.flat_map(|it| it.roles.values()));
