@@ -38,7 +38,7 @@ block, so a quiet ledger whose last change was of its keepers looks half changed
 - A successor opens only on one more than a majority of its replicas. So if just a bare majority runs, the others become spares, after 5 s. The first version asked for three seats, like any unattended recovery.
   A model, testing it, closed a service of three with one failure behind the fence, and a service of one with none. Now a majority of the replicas may finish by itself, and a successor that does not open is recovered in turn.
 - A recovery waits for every replica of three, where a payment waits for two. With one disk at 0.9 s a sync, a model that tested it saw payments stop for 77 s. So the leader times a sync at each replica first, and
-  waits with an alarm if one that is needed takes over 200 ms. A disk that slows down or hangs behind the fence still costs seconds.
+  waits with an alarm if any takes over 200 ms. Going ahead beside a slow one of five still cost 12 s. A disk that slows down or hangs behind the fence still costs seconds.
 - While a change is due, a listed spare can finish its recovery, and so take a seat, although `recover_after` is off. Only a replica can begin it.
 - A sixth keeper beside two dead ones is needed for each payment, from the opening on, as it was before. It has woken by then, and so has shown that it reaches the others.
 

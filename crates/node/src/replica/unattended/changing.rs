@@ -169,7 +169,7 @@ impl Replica {
         })
     }
 
-    /// One of three replicas takes a second over each sync, which no payment waits for. The successor
+    /// One replica takes a second over each sync, which no payment waits for. The successor
     /// would wait for dozens of them, and the banks with it.
     async fn check_disks(
         &self,
@@ -195,10 +195,7 @@ impl Replica {
         let live = directory.replicas().filter(|it| !dark.contains(&id_of(it)));
         let slow = join_all(Vec::from_iter(live.cloned().map(if_slow))).await;
         let slow = Vec::from_iter(slow.into_iter().flatten());
-        let is_quick =
-            |id: &ReplicaId| !dark.contains(id) && slow.iter().all(|it| id_of(it) != *id);
-        let seats = Quorum::new([directory.replicas().map(id_of).collect()]);
-        if slow.is_empty() || seats.outlasts_a_rollback(is_quick) {
+        if slow.is_empty() {
             return Ok(());
         }
         Err(Some(format!(

@@ -3,9 +3,9 @@
 use kedge_books::Change;
 use rand::Rng;
 
-use super::keepers::kept;
+use super::keepers::{kept, under_load};
 use crate::runner::for_seeds;
-use crate::world::{Machine, SECOND, TICK, World};
+use crate::world::{Machine, SECOND, Shape, TICK, World};
 
 const REPLICAS: [usize; 3] = [0, 1, 2];
 
@@ -122,7 +122,12 @@ fn two_replicas_finish_a_change_in_which_the_disk_of_the_third_hangs() {
 #[test]
 fn a_change_waits_for_a_replica_whose_disk_is_slow_and_payments_do_not() {
     for_seeds(0..2, |seed| {
-        let mut world = kept(seed, 3, 1);
+        let shape = Shape {
+            keepers: 3,
+            unlisted_keepers: 1,
+            ..Shape::of([3, 5][seed as usize % 2])
+        };
+        let mut world = under_load(seed, shape);
         let slow = (world.leader().unwrap() + 1) % 3;
         world.machines[slow].disk_delay = SECOND / 2;
         world.replace_keeper(0, 3);
