@@ -136,6 +136,7 @@ def test_a_successor_that_two_operators_have_abandoned_stays_shut(site, recoveri
         )
         abandoned.append(service.status("spare1")["fingerprint"])
     service.identity = shutil.copy(service.identity, site.dir / "last.pem")
+    service.await_keepers()  # They give a status only once a replica has issued their certificates.
     service.kill(*NEW)
     keepers = service.lose_keepers()
     add_clean_machines(service)

@@ -33,7 +33,7 @@ judging, so the gain is not this change's alone. Every run that ended passed its
 
 A third pair was cut off after 110 s. So were six runs with 2 GB at 125 MB/s and 30,000 payments a second, after 95 s, before they gave any figure.
 So the goal at that size has not been measured, nor has how much longer verifying now takes. In a simulated link of 125 to 1,250 MB/s, one or seven readers use
-over 60% of what is left, and the queue stays under 40 ms.
+over 60% of what is left, and the queue stays under 40 ms. That needs a first window of 512 KiB: with 1 MiB, seven readers nearby kept a queue of 44 ms.
 
 ## Verifying once
 

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 pub const READS: u64 = 8;
 const SHORTEST_READ: u64 = 64 << 10;
 const LONGEST_READ: u64 = 4 << 20;
-const FIRST_BYTES: u64 = 1 << 20;
+/// Readers that begin together take each other's first queue for the length of the way.
+const FIRST_BYTES: u64 = 512 << 10;
 const LEAST_BYTES: u64 = 128 << 10;
 const MOST_BYTES: u64 = 64 << 20;
 /// However far the source is, and whatever the queue, the window allows this many bytes a second.

@@ -85,10 +85,8 @@ impl Keeper {
     /// The latest time that it takes from a leader.
     pub(super) fn latest_time(&self) -> Time {
         let held = self.held.load_full();
-        let (ledger, pace) = (
-            held.map(|it| it.log.reach.borrow().time),
-            &mut self.life.lock().pace,
-        );
+        let ledger = held.map(|it| it.log.reach.borrow().time);
+        let pace = &mut self.life.lock().pace;
         let reached = |(time, since): &(Time, Instant)| {
             Time::from_millis(time.millis() + since.elapsed().as_millis() as u64)
         };
