@@ -11,7 +11,10 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Each bank keeps its share](decisions/admission.md)
 - [Several operators' approval](decisions/approvals.md)
 - [Banks follow the operators' approval, if the plan's machines say that it opened](decisions/approved-succession.md)
+- [A reopen asks a keeper about ids](decisions/asking-keepers-about-ids.md)
 - [The black-box checker](decisions/black-box-checker.md)
+- [Keepers change by a recovery](decisions/changing-keepers.md)
+- [Cheaper ids, new and old](decisions/cheaper-ids.md)
 - [A cold restore's memory and processor time](decisions/cold-restores.md)
 - [Design review](decisions/design-review.md)
 - [Dividing a full replay among the replicas](decisions/divided-replay.md)
@@ -23,6 +26,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Following a recovery under load](decisions/following-under-load.md)
 - [Following a recovery](decisions/following.md)
 - [The state in format 3](decisions/format-3-state.md)
+- [Format 5: signed orders and the business day](decisions/format-5.md)
 - [Finding the end of the ledger in untidy files](decisions/furthest-history.md)
 - [A long run of the fuzzers](decisions/fuzzing.md)
 - [Versions that a delete or an overwrite hides](decisions/hidden-versions.md)
@@ -32,9 +36,11 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [After an accepted loss, only its decider says how a hold had ended](decisions/holds-after-a-loss.md)
 - [Holds: open ones are state, and endings are found like ids](decisions/holds.md)
 - [A gateway with no state](decisions/iso20022-gateway.md)
+- [Keepers judge before they answer](decisions/keepers-judge.md)
 - [A keeper's host makes its own key](decisions/keepers-make-their-own-keys.md)
 - [The keepers' rules, and their model](decisions/keepers-model.md)
 - [Keepers that only append](decisions/keepers-only-append.md)
+- [A recovery knows its kind before it begins](decisions/kinds-of-recovery.md)
 - [Two files, or two desks, taken for one](decisions/labelled-runs.md)
 - [The last resort opens with new keepers](decisions/last-resort.md)
 - [A review of the layout](decisions/layout-review.md)
@@ -50,10 +56,12 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Lost replicas reopened after a recovery that no listed node took part in](decisions/notice-of-a-recovery.md)
 - [Making a snapshot's age hardly matter](decisions/old-snapshots.md)
 - [Back to full strength in one request](decisions/one-apply.md)
+- [One fetch, from every source at once](decisions/one-fetch.md)
 - [One judgement for a recovery](decisions/one-judgement.md)
 - [One ledger in each node](decisions/one-ledger.md)
 - [One reader of sealed segments](decisions/one-reader.md)
 - [One restore for a named snapshot](decisions/one-restore.md)
+- [One way: the nodes know only a service with keepers](decisions/one-way.md)
 - [Who may recover a replica that is not open](decisions/operator-keys.md)
 - [What an operator meant is in the ledger](decisions/operators-intent.md)
 - [Operators' keys in tokens](decisions/operators-keys-in-tokens.md)
@@ -106,9 +114,13 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Tests that went when every service got keepers: the running service](decisions/tests-that-went-service.md)
 - [Tests that left the simulation](decisions/tests-that-went-simulation.md)
 - [Tests that went when every service got keepers: upgrades](decisions/tests-that-went-upgrades.md)
+- [Tests that went with the counting of disks](decisions/tests-that-went-with-counting-disks.md)
+- [Tests that went with the nodes' side of the second way](decisions/tests-that-went-with-the-second-way.md)
 - [Telling a torn end from damage](decisions/torn-or-damaged.md)
 - [Who runs a recovery that nobody attends](decisions/unattended-runner.md)
 - [What a failed read shows](decisions/what-a-failed-read-shows.md)
+- [Old history takes what a link has to spare](decisions/what-a-link-has-to-spare.md)
+- [What a notice cannot do](decisions/what-a-notice-cannot-do.md)
 - [What no service without keepers can get right](decisions/what-needs-keepers.md)
 - [Limits in the banks' pages that no client can remove](decisions/what-no-client-can-know.md)
 - [Workers that return together](decisions/workers-that-return-together.md)
@@ -132,9 +144,11 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [The promises that 0.5.0 adds or changes](measurements/promises-of-0.5.0.md)
 - [Disasters in regions](measurements/regions.md)
 - [Reopening on separate machines, step by step](measurements/reopening-measured.md)
+- [Where the time goes in a reopening onto empty machines](measurements/reopening-on-capped-links.md)
 - [Single payments, and feeds beside them](measurements/single-payments.md)
 - [The target on separate machines](measurements/target-on-separate-machines.md)
 - [Why the simulation leaves cores idle](measurements/threads-in-the-simulation.md)
+- [A disaster without keepers](measurements/without-keepers.md)
 - [Latency and throughput of the write path](measurements/write-path.md)
 
 ## Bugs
@@ -212,6 +226,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [Listings of a bucket that were not whole](bugs/bucket-listings.md)
 - [A camt.053 named a time whose payments it lacked](bugs/camt053-closing-time.md)
 - [A clean stop left the last payments out of the archive](bugs/clean-stop-left-payments-unarchived.md)
+- [A page until a time that had passed left payments out](bugs/clocks-heard-late.md)
 - [Replicas that could not reopen kept their last payments from the archive](bugs/closed-replicas-held-back-payments.md)
 - [`cluster recover` offered to lose what a stopped spare held](bugs/cluster-recover-left-sources-stopped.md)
 - [A command crashed after it had done its work](bugs/command-crashed-as-it-ended.md)
@@ -411,6 +426,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A recovery blamed its receipts where sound disks had fallen silent](bugs/receipts-blamed-for-silent-disks.md)
 - [An auditor's `reconciled` passed over a new loss](bugs/reconciled-by-epoch.md)
 - [Short of descriptors, a recovery took a running mirror for silent](bugs/recover-ran-out-of-descriptors.md)
+- [Recoveries that judged too late, or by too little](bugs/recoveries-that-judged-too-late.md)
 - [Smaller faults of a recovery](bugs/recovery-leftovers.md)
 - [A recovery cancelled a removal that the file asked for](bugs/recovery-rewrote-deleted-tables.md)
 - [With 2,000 dead mirrors, a recovery took sound replicas for dead](bugs/recovery-spun-on-many-mirrors.md)
@@ -434,6 +450,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A report on a request to cancel decided the hold](bugs/report-on-a-recall-decided-a-hold.md)
 - [A report said that banks would not follow, and they did](bugs/report-said-that-banks-would-not-follow.md)
 - [What a killed recovery's rerun dropped, or did not say](bugs/reruns-that-dropped-history.md)
+- [A channel's resend lost its first results beside a held return](bugs/resend-beside-a-held-return.md)
 - [A file that 0.3.0 sent padded paid again, trimmed](bugs/respelled-files.md)
 - [Restarts that closed the service](bugs/restarts-that-closed-the-service.md)
 - [Keepers that were restored from backups forgot their fence](bugs/restored-keepers-forgot-their-fence.md)
@@ -502,6 +519,7 @@ Why Kedge is as it is. An entry describes the code of its day; [docs/](../docs/)
 - [A status said that nothing was unarchived, just after a payment](bugs/unarchived-said-too-early.md)
 - [A recovery that had not heard the archive recorded that nothing was lost](bugs/unheard-archive-was-lossless.md)
 - [Checkpoints that were never proved](bugs/unproved-checkpoints.md)
+- [A recovery called unread history whole](bugs/unread-history-called-whole.md)
 - [An archive that could not be read passed for one with no notice](bugs/unread-notices.md)
 - [A pledge that could not be read was no pledge](bugs/unread-pledge.md)
 - [A row was saved as due although its retry had settled](bugs/unread-retry-saved-as-due.md)

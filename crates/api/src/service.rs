@@ -98,8 +98,8 @@ pub trait Service: Send + Sync + 'static {
         precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal>;
 
-    /// The same, but a removal is refused if it would leave too few sites at work to pay, or too
-    /// few replicas to reopen after a restart.
+    /// The same, but a removal is refused if it would leave too few replicas to reopen after a
+    /// restart.
     async fn submit_checked(
         &self,
         key: Fingerprint,

@@ -47,8 +47,8 @@ pub enum Replica {
 
 #[derive(clap::Args)]
 pub struct Force {
-    /// Remove even if too few sites would be at work to pay, or too few replicas to reopen after a
-    /// restart; and wait for no history, nor for a replica that another command added
+    /// Remove even if too few replicas would be left to reopen after a restart; and wait for no
+    /// history, nor for a replica that another command added
     #[arg(long = "force")]
     pub is_forced: bool,
 }
