@@ -7,7 +7,7 @@ import pytest
 
 from rigs.disasters import kept_service, lose_everything
 from rigs.operators import APPROVALS, CLEAN, await_archive, planned, printed, settle, warnings
-from rigs.service import KEEPERS, LONG, THREE, expect, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, kedge, known_issue, require, within
 
 
 def on_a_budget(site, **settings):
@@ -103,3 +103,15 @@ def test_approvers_see_the_verdict_the_last_seqno_and_the_nodes_that_go(site):
         expect(words in said, words, said)
     recovery = service.recover("--approved", plan)
     assert dry_run.json["removed"] == recovery.json["removed"] == list(THREE), recovery
+
+
+@known_issue("a recovery takes any well-formed segment for one of its ledger")
+def test_segments_of_another_ledger_fill_no_hole(site):
+    words = "--size", "200kB", "--snapshot-every", 100, "--accounts", 10
+    require((made := kedge("synth", "--dir", site.dir / "other", *words)).ok, made)
+    service, archive = on_a_budget(site)
+    drop_first_segment(archive)
+    for segment in sorted(site.dir.glob("other/data/ledger/*.segment"))[:3]:
+        shutil.copy(segment, archive / "ledger")
+    require((recovery := service.recover()).ok, recovery)
+    expect(recovery.json["history"] != "whole", "word of the hole", recovery)
