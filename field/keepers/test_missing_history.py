@@ -7,7 +7,7 @@ import pytest
 
 from rigs.disasters import kept_service, lose_everything
 from rigs.operators import APPROVALS, CLEAN, await_archive, planned, printed, settle, warnings
-from rigs.service import KEEPERS, LONG, THREE, expect, kedge, known_issue, require, within
+from rigs.service import KEEPERS, LONG, THREE, expect, kedge, require, within
 
 
 def on_a_budget(site, **settings):
@@ -105,7 +105,6 @@ def test_approvers_see_the_verdict_the_last_seqno_and_the_nodes_that_go(site):
     assert dry_run.json["removed"] == recovery.json["removed"] == list(THREE), recovery
 
 
-@known_issue("a recovery takes any well-formed segment for one of its ledger")
 def test_segments_of_another_ledger_fill_no_hole(site):
     words = "--size", "200kB", "--snapshot-every", 100, "--accounts", 10
     require((made := kedge("synth", "--dir", site.dir / "other", *words)).ok, made)

@@ -10,12 +10,10 @@ import pytest
 from keepers.test_rival_tails import branch_on_two_keepers, has_paid
 from rigs.disasters import lose_everything
 from rigs.keepers import holders, payment
-from rigs.service import KEEPERS, LONG, expect, known_issue, require, within
-
-ISSUE = known_issue("the choice of a branch goes on without an archive that it could not read")
+from rigs.service import KEEPERS, LONG, expect, require, within
 
 
-@pytest.mark.parametrize("archive", ["stays", pytest.param("goes", marks=ISSUE)])
+@pytest.mark.parametrize("archive", ["stays", "goes"])
 def test_the_offer_holds_whether_or_not_the_archive_can_still_be_read(isolated_site, archive):
     store = isolated_site.dir / "archive"
     service, clone = branch_on_two_keepers(isolated_site, archive=store)

@@ -4,6 +4,6 @@
 
 **Cause.** The survey went by the segments' names.
 
-**Fix.** A keeper answers by what its upkeep has verified. Every node reads up to 64 MiB of the rest, and an empty file never counts. If anything is left that only has a name, the verdict says that not all was read.
+**Fix.** A keeper answers by what its upkeep has verified. Every node reads up to 64 MiB of the rest, and neither an empty file nor another ledger's counts. If anything is left that only has a name, the verdict says that not all was read.
 
 **Cost.** Up to 64 MiB of reads on each node that is asked, in a dry run and once payments flow. Damage since a keeper's last scrub is not seen. **Test.** `field/keepers/test_missing_history.py`.

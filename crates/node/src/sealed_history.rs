@@ -5,6 +5,7 @@ use kedge_protocol::Refusal;
 use kedge_protocol::steps::{CheckSealed, SealedHistory};
 use kedge_reader::read_all;
 use kedge_store::{FileSource, LEDGER, Sealed, SegmentName};
+use kedge_trust::Anchor;
 
 /// An operator waits for the verdict, and payments may be flowing.
 const MOST_BYTES: u64 = 64 << 20;
@@ -13,6 +14,7 @@ const MOST_FILES: usize = 512;
 /// Takes the upkeep's word for what that has `verified`, and reads a little of the rest. Blocks.
 pub fn check(
     source: &dyn FileSource,
+    anchor: &Anchor,
     verified: &Seqnos,
     step: &CheckSealed,
 ) -> Result<SealedHistory, Refusal> {
@@ -37,10 +39,12 @@ pub fn check(
             found.unread |= &seqnos;
         }
     }
+    let ledger = anchor.minted_for().map(|(ledger, _)| ledger);
+    let is_ours = |it: &Sealed| ledger.is_none_or(|ledger| it.head().ledger == ledger);
     let is_sound = |(name, length): &(SegmentName, u64)| {
         let name = name.to_string();
         let file = source.read(&name, 0..*length).ok()?;
-        Some(Sealed::parse(&name, &file).is_ok_and(|it| it.split(&file).is_ok()))
+        Some(Sealed::parse(&name, &file).is_ok_and(|it| is_ours(&it) && it.split(&file).is_ok()))
     };
     for ((name, _), is_sound) in due.iter().zip(read_all(&due, is_sound)) {
         match is_sound {

@@ -166,7 +166,9 @@ impl Keeper {
             .ok()
             .and_then(|held| held.upkeep.maintenance.holdings());
         let holdings = holdings.unwrap_or_default();
-        let check = move || crate::sealed_history::check(&*disk, holdings.on_disk(), &step);
+        let anchor = self.anchor.load_full();
+        let check =
+            move || crate::sealed_history::check(&*disk, &anchor, holdings.on_disk(), &step);
         kedge_tasks::offload(check).await
     }
 

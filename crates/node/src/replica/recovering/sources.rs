@@ -59,7 +59,9 @@ impl Replica {
 
     /// Refuses where finding little would not show that the archive lacks the rest. Blocks.
     pub(crate) fn check_sealed(&self, step: &CheckSealed) -> Result<SealedHistory, Refusal> {
-        let check = |source| crate::sealed_history::check(source, &Default::default(), step);
+        let anchor = self.anchor.load_full();
+        let check =
+            |source| crate::sealed_history::check(source, &anchor, &Default::default(), step);
         if !step.is_in_archive {
             return check(&*self.host.setup.disk);
         }

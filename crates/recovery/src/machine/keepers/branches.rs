@@ -116,10 +116,13 @@ impl Machine {
                  held the other. Ask {ATTEST}."
             ));
         }
+        // The floor binds the run to this branch, although what showed it may be out of reach by then.
         lines.push(format!(
-            "Or take the history of {} with --accept-loss-after {last}. To take another, name its end \
-             with --floor too",
-            self.plan.name(&choice.holder)
+            "Or take the history of {} with --accept-loss-after {last} --floor {}:{}. To take another, \
+             name its end with --floor instead",
+            self.plan.name(&choice.holder),
+            kept.choice.end.seqno,
+            kept.choice.end.root
         ));
         lines.retain(|line| !line.is_empty());
         let findings = self.findings(choice, choice.completeness, is_fenced);
