@@ -28,7 +28,7 @@ const YEAR: u64 = 365 * 24 * 3600 * 1000;
 
 /// `story` says whether the promise held.
 fn holds_only_with(safeguard: Safeguard, story: impl Fn(u64) -> bool + Sync) {
-    for_seeds(0..2, |seed| assert!(story(seed)));
+    for_seeds(0..4, |seed| assert!(story(seed)));
     for_seeds(0..1, |seed| {
         safeguard.leave_out();
         assert!(!story(seed), "it does not need {safeguard:?}");
