@@ -168,12 +168,14 @@ impl Replica {
         identity: &Fingerprint,
     ) -> Option<OperatorsView> {
         let (anchor, operators) = (self.anchor.load_full(), &self.host.operators);
-        let (_, note) = operators.noted()?;
+        let (under, note) = operators.noted()?;
         if anchor.fingerprint() == *identity {
             return Some(self.own_view(anchor).await);
         }
-        // On the way back, this replica has seen what the recovered ledger loses.
-        (operators.follows(identity)?).then(|| OperatorsView::new(note, [], (None, Seqno(0))))
+        // A seat that missed a rotation needs this word until it, too, has taken the new certificate.
+        // And on the way back, this replica has seen what the recovered ledger loses.
+        let is_of_use = under == *identity || operators.follows(identity)?;
+        is_of_use.then(|| OperatorsView::new(note, [], (None, Seqno(0))))
     }
 
     /// The operators of the identity that `caller` opens on `finished`, by its ledger, by the `views`

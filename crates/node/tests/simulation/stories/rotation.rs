@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use kedge_api::service::Service;
 use kedge_books::{Change, Reply, Request};
+use kedge_recovery::Milestone;
 use kedge_rules::safeguards::Safeguard;
 use kedge_trust::{Code, Fingerprint};
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{OPERATOR, Outcome, SECOND, Shape, World};
+use crate::world::{OPERATOR, Outcome, SECOND, Shape, WAIT_TIMEOUT, World};
 
 const NEXT: Fingerprint = Fingerprint([0xAB; 32]);
 
@@ -76,6 +77,44 @@ fn a_new_operator_key_recovers_and_the_revoked_one_does_not() {
         };
         assert_eq!(world.insist(0..7, knows), [false, true]);
         world.until_acknowledged(20);
+    });
+}
+
+#[test]
+fn a_seat_that_missed_a_rotation_takes_the_new_certificate_after_the_others() {
+    for_seeds(0..2, |seed| {
+        let mut world = busy(seed, 3);
+        world.machines[2].kill();
+        let rotation = vec![
+            Change::AddOperator { key: NEXT },
+            Change::RevokeKey { key: OPERATOR },
+        ];
+        world.change(&[0, 1], rotation);
+        world.come_to_rest();
+        world.run_for(SECOND);
+        world.cut_all_power();
+        // No keeper can lead the seat on.
+        world.start_on_hold(1, NEXT);
+        world.run_for(SECOND);
+
+        let (mut plan, old) = (world.operator.plan(), world.anchor());
+        world.have_approved(&mut plan).unwrap();
+        let run = world.operator.begin(plan, None);
+        world.expect("it is recorded", |world| {
+            world.operator.has_passed(run, Milestone::Record)
+        });
+        world.machines[2].kill();
+        world.expect("the others have the new certificate", |world| {
+            (0..2).all(|place| world.machines[place].certificate.get() != old)
+        });
+        world.run_for(SECOND / 5);
+        assert!(world.machines[2].certificate.get() == old);
+        world.start([2]);
+        world.run_until(4 * WAIT_TIMEOUT, |world| !world.operator.is_busy());
+        world.operator.result(run).unwrap().unwrap();
+        world.until_open(0..3);
+        world.banks.resume();
+        world.until_acknowledged(10);
     });
 }
 

@@ -100,6 +100,8 @@ impl Disasters {
         tracing::info!("{why}");
         self.note("a second plan is needed");
         self.world.banks.halt();
+        // As before the first plan: what the banks have sent already must not land after the dry run.
+        self.world.run_for(6 * SECOND);
         let (command, preview) = self.plan(scene, command.office);
         Recovery {
             is_second: true,
