@@ -15,7 +15,6 @@ mod edit;
 mod forward;
 mod gate;
 mod guard;
-mod heartbeats;
 mod horizon;
 mod ids;
 mod keepers;
