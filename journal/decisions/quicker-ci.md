@@ -25,5 +25,5 @@ Twice the processes synced on one disk, and the load passed 300. Tests then fail
 | A field test takes about 5 s of processor time and 10 s of waiting. | Their folders are in memory. Power losses keep their own file systems, and the demo and the upgrade under load keep the disk. | With the next change, 2,292 tests took 22 minutes beside eight builds, at a load of 250 to 330, and none failed for want of time. The two were not tried apart. |
 | Slow links were hundreds of threads in the test's interpreter. | A process for each link. Raising the threads' priority had not helped. | The two tests that had failed under load passed. |
 | The simulation ran up to 32 seeds for each of 32 stories at once. Together those idle threads outweighed a refill at a low priority. | One seed to a core in each process. | Not timed. |
-| The allocator took 15% of the simulation. | mimalloc, as in the program, and optimisation level 2 in CI. | Not timed. At level 1 the whole takes 7,100 s of processor time. |
-| The checkers wait for 11 minutes, after everything else. | They run first, beside the other builds. | |
+| The allocator took 15% of the simulation. | mimalloc, as in the program, and optimisation level 2 in CI. | The simulation's processor time fell from 7,100 s, on a busier machine, to 5,200. |
+| The checkers wait for 11 minutes, after everything else. | They run first, beside the other builds. | They ended 13 minutes after the start, with the builds. |

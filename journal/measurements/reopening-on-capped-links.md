@@ -43,3 +43,17 @@ The last bank paid 0.82 s after the first opening, and latency was normal 3.2 s 
 - With a disk budget, only the archive has the old segments. Its one link then feeds all seven, and the state takes 24 bytes an account with the rotation's deltas.
 - The approved run looks again, and executes the open segment.
 - A restore peaks at over twice the 640 MB that 10 million accounts need at rest. This was not profiled.
+
+## Beside 0.5.0, on links with no cap
+
+0.5.0's benchmark cannot cap links, and reads its archive from a folder, while the new one reaches it over a link. So this comparison is against the new code.
+d98ae15e and 58719564 ran in turn, with 1 million accounts, `--round-trip 30 --seconds 3`, and `--with keepers-down` for the first two rows. Every run passed its audit.
+The host was busy: the machine waited 373, 165 and 39 processor seconds in 0.5.0's runs, and 175, 139 and 1 in the others.
+
+| seconds until the last bank pays | 0.5.0 | 58719564 |
+| --- | --- | --- |
+| `every-machine`, from the first command | 9.48, 4.95, 5.42 | 4.40, 4.66, 4.15 |
+| `every-machine`, from the last approval | 7.57, 3.10, 3.45 | 2.14, 2.25, 1.94 |
+| `two-regions`, from the failure | 3.94, 2.09, 2.15 | 2.85, 3.26, 2.16 |
+
+The last row's median is worse. Three runs on such a host do not show whether the code is the cause.
