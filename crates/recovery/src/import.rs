@@ -80,9 +80,10 @@ pub async fn check_import_has_room(plan: &Plan, network: Arc<dyn Network>) -> Re
         return Ok(());
     }
     let message = format!(
-        "an import opens with keepers that run on empty disks. Nothing was changed.{reasons}\nIf an \
-         earlier run of this import has opened the service, it is done: look at `kedge status`, and empty \
-         nothing. Only if no service needs their ledger, stop them, empty their data directories, and start them again"
+        "an import opens with keepers that run on empty disks. Nothing was changed.{reasons}\nIf the \
+         replicas were not started with --from, leave out --import. If an earlier run of this import has \
+         opened the service, it is done: look at `kedge status`, and empty nothing. Only if no service \
+         needs their ledger, stop them, empty their data directories, and start them again"
     );
     Err(Refusal::new(Code::TooFewKeepers, message))
 }
