@@ -27,17 +27,20 @@ fn an_image_from_a_clean_stop_does_not_revive_the_identity_that_a_recovery_ended
     recovered.iter().map(now).for_each(|node| node.kill());
     image.restore(machine);
     std::fs::copy(&old, cluster.identity()).unwrap();
-    cluster.start(std::slice::from_ref(imaged));
-    stalled.iter().for_each(|node| node.signal(Signal::CONT));
-    let bank = Caller::new(&old, &cluster.dir().join("banks/bank01"));
-    eventually("it has found that nobody vouches for it", || {
-        let status = cluster.status(imaged)?;
-        assert_ne!(status["state"], "open");
-        status["message"]
-            .as_str()?
-            .contains("without a planned stop")
-            .then_some(())
+    // The keepers would tell it of the recovery, and it would say that instead.
+    cluster.while_keepers_are_paused(|| {
+        cluster.start(std::slice::from_ref(imaged));
+        stalled.iter().for_each(|node| node.signal(Signal::CONT));
+        eventually("it has found that nobody vouches for it", || {
+            let status = cluster.status(imaged)?;
+            assert_ne!(status["state"], "open");
+            status["message"]
+                .as_str()?
+                .contains("without a planned stop")
+                .then_some(())
+        });
     });
+    let bank = Caller::new(&old, &cluster.dir().join("banks/bank01"));
     let limit = Duration::from_secs(3);
     let paid = bank.post_within(limit, &leader.url, "/v1/payments", &witness.request(1));
     assert!(!paid.is_ok_and(|reply| reply.status == 200));
