@@ -71,3 +71,12 @@ still goes by the first one's report.
 
 **A branch is as bad as an absence, until it is set aside.** If clones have put one on two keepers of five, and a
 third restarts within that second, nobody can wake or give way. An attested recovery reopens. This was argued, not searched.
+
+## A counterexample that only some runs found
+
+One search broke "no majority counts without all that was released" in one run of about five. A keeper set a branch aside, confirmed a payment, and was rolled back.
+Both of those starts got the same number, since the model gave 0 as the random part to the keeper's first process and to its last. The program draws 64 bits for each.
+The model now draws no 0.
+
+It showed only sometimes because the search treats all keepers as alike, while only some may restart or be rolled back. Which of two such states is followed depends on
+the threads, so a search can miss a schedule. That is not mended.

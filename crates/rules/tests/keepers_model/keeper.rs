@@ -99,9 +99,10 @@ impl World {
         self.start(at);
     }
 
-    /// Each start draws a lower random number than the last, which is the unlucky order.
+    /// Each start draws a lower random number than the last, which is the unlucky order. None draws 0:
+    /// the keeper's first process did, and uses it again when it sets a branch aside.
     fn start(&mut self, keeper: usize) {
-        let random = u64::from(self.restarts_left + self.rollbacks_left + self.damages_left);
+        let random = 1 + u64::from(self.restarts_left + self.rollbacks_left + self.damages_left);
         let is_released = |part: &Log| self.released().any(|it| it.holds(*part));
         let released = self.keepers[keeper].log.prefixes().find(is_released);
         let keeper = self.keeper(keeper);
