@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from rigs.gaps import sealed
-from rigs.imports import import_from, importer
+from rigs.imports import importer
 from rigs.operators import APPROVALS, await_archive, killed_recovery, planned
 from rigs.releases import STATE, expect_kept_whole, released_service, state, take_the_last_resort
 from rigs.service import (
@@ -131,7 +131,10 @@ def test_a_released_history_is_imported_with_keepers(site, version):
     require(made.ok, made)
     service = importer(site, folder / "data", **APPROVALS)
     service.start(*service.keepers)
-    imported = import_from(service, folder / "service.pem")
+    flags = "--import", service.office.with_suffix(".toml"), "--identity", folder / "service.pem"
+    dry_run, plan = planned(service, *flags)
+    require(dry_run.ok, dry_run)
+    imported = service.recover(*flags, "--approved", plan)
     expect(len(imported.json.get("new_keepers", [])) == 3, "three keepers", imported)
     listed = kedge("directory", "--dir", service.office, "--timeout", LONG).json
     expect(listed["operators_needed"] == 2, "the new service's settings", listed)

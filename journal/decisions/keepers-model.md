@@ -74,7 +74,7 @@ third restarts within that second, nobody can wake or give way. An attested reco
 
 ## A counterexample that only some runs found
 
-One search broke "no majority counts without all that was released" in one run of about five. A keeper set a branch aside, confirmed a payment, and was rolled back.
+One search broke "no majority counts without all that was released" in one run of three. A keeper set a branch aside, confirmed a payment, and was rolled back.
 Both of those starts got the same number, since the model gave 0 as the random part to the keeper's first process and to its last. The program draws 64 bits for each.
 The model now draws no 0.
 
