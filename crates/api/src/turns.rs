@@ -35,6 +35,9 @@ impl Turns {
             .or_insert_with(new)
             .clone();
         let turn = tokio::time::timeout(LONGEST_WAIT, turns.acquire_owned()).await;
+        // A listing never waits, so its turn would be free again before the next one asked. Thousands
+        // would then run back to back, ahead of every payment on this thread.
+        tokio::task::yield_now().await;
         turn.ok()
             .and_then(Result::ok)
             .ok_or_else(Refusal::overloaded)
