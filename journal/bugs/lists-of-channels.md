@@ -11,3 +11,7 @@
 **Cost.** A bank has two listings under way on a node, and an operator eight. One that waits 10 s for its turn gets a 503.
 
 **Test.** `field/reads/test_long_listings.py`.
+
+**It came back** when turns were moved behind the replica's catching up. A listing then never waited while it held its turn, so no turn was contended. With ten copies of the test
+at once, the payment came after 9 to 3,733 listings, and with 0.5.0 after 1 to 9. The test alone mostly passed. The first guess, that the test's own thread was late, was wrong.
+A read now yields once it has its turn, and the payment comes after 2 to 10.
